@@ -1,0 +1,1 @@
+"""Pretraining of one language model on volunteer machines."""

@@ -1,0 +1,1 @@
+"""Quantizers for activations and weight tiles."""

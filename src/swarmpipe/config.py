@@ -1,0 +1,100 @@
+"""The run configuration, which every node of a run shares."""
+
+from collections.abc import Mapping
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta
+
+from swarmpipe.errors import UserError
+from swarmpipe.presets import PRESETS
+
+Count = Annotated[int, Meta(ge=1)]
+Index = Annotated[int, Meta(ge=0)]
+Positive = Annotated[float, Meta(gt=0, le=1e12)]
+Fraction = Annotated[float, Meta(ge=0, le=1)]
+TileBits = Literal[1, 2, 4, 8]
+Precision = Literal["fp32", "bf16"]
+
+MIN_HOLDER_COUNT = 3
+ACTIVATION_CHUNK_ROWS = 32
+
+
+class RunConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Resolved settings. Fields without a default come from the preset that `model` names."""
+
+    model: str
+    stage_count: Annotated[int, Meta(ge=2, le=256)]
+    seed: Index = 0
+
+    # Model
+    width: Count
+    feed_forward_width: Count
+    head_width: Count
+    blocks_per_stage: Count
+    sequence_length: Count
+    vocabulary_size: Count = 256
+    tile_rows: Count
+
+    # Pipeline
+    microbatch_size: Count  # sequences
+    activation_bits: Annotated[int, Meta(ge=3, le=8)] = 6
+    max_staleness: Annotated[int, Meta(ge=1, le=16)] = 2
+    successor_count: Annotated[int, Meta(ge=1, le=32)] = 6
+    queue_factor: Positive = 1.5  # target ratio of a microbatch's queueing time to its service time
+
+    # Local and outer optimizer
+    step_interval_s: Positive  # the minimum; the leader lengthens it to follow the microbatch round trip
+    local_steps: Annotated[int, Meta(ge=1, le=64)] = 8
+    local_learning_rate: Fraction = 1e-3
+    outer_optimizer: Literal["muon", "nesterov", "average"] = "muon"
+    learning_rate: Positive = 0.01
+    momentum: Fraction = 0.75
+    weight_decay: Fraction = 0.0
+    warmup_steps: Index = 3
+    total_steps: Index = 0  # the learning rate decays until this step; 0 keeps it constant
+    update_bits: TileBits = 4
+    offset_bits: TileBits = 2
+    contribution_bits: TileBits = 2
+    published_bits: TileBits = 2
+
+    # Storage and membership
+    snapshot_steps: Count = 8
+    state_backup_steps: Count = 16
+    heartbeat_timeout_s: Positive = 4.0
+    rebalance_after_s: Annotated[float, Meta(ge=0)] = 20.0
+
+    # Verification and credit
+    audit_rate: Fraction = 0.02  # the floor
+    probation_audit_rate: Fraction = 0.25
+    screening: bool = True
+    probe_rate: Fraction = 0.002
+    audit_deadline_s: Positive = 72 * 3600.0
+    holding_steps: Count = 432
+
+    def __post_init__(self) -> None:
+        if self.width % self.head_width or self.head_width % 2:
+            raise ValueError(f"head_width={self.head_width} must be even and divide width={self.width}")
+        if self.width % 16 or self.feed_forward_width % 16:
+            raise ValueError(f"width={self.width} and feed_forward_width={self.feed_forward_width} must divide by 16")
+        if self.sequence_length % ACTIVATION_CHUNK_ROWS:
+            raise ValueError(f"sequence_length={self.sequence_length} must be a multiple of {ACTIVATION_CHUNK_ROWS}")
+
+    @property
+    def microbatch_tokens(self) -> int:
+        return self.microbatch_size * self.sequence_length
+
+    @property
+    def max_unsaved_updates(self) -> int:
+        return (self.max_staleness + 2) * self.local_steps
+
+
+def create_config(values: Mapping[str, Any]) -> RunConfig:
+    """Merge values over the defaults of the preset values["model"], and validate the result."""
+    model = values.get("model")
+    if not isinstance(model, str) or model not in PRESETS:
+        raise UserError(f"model={model!r} is not a preset; expected one of {', '.join(PRESETS)}")
+    try:
+        return msgspec.convert({**PRESETS[model], **values}, RunConfig)
+    except msgspec.ValidationError as error:
+        raise UserError(f"invalid run configuration: {error}") from error

@@ -1,0 +1,1 @@
+"""The lab's process that hosts the leader and the stage supervisors."""

@@ -1,0 +1,1 @@
+"""Tokenizing, shards and batch indexing."""

@@ -1,0 +1,1 @@
+"""Llama stages, their parameter layout and the Hugging Face export."""

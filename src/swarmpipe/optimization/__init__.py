@@ -1,0 +1,1 @@
+"""The stateless local optimizer and the outer optimizer, tile by tile."""

@@ -1,0 +1,47 @@
+"""Model shapes and the tuned defaults of each preset."""
+
+from typing import Any
+
+PRESETS: dict[str, dict[str, Any]] = {
+    "tiny": {
+        "width": 64,
+        "feed_forward_width": 176,
+        "head_width": 32,
+        "blocks_per_stage": 1,
+        "sequence_length": 128,
+        "tile_rows": 256,
+        "microbatch_size": 8,
+        "step_interval_s": 2.0,
+    },
+    "small": {
+        "width": 256,
+        "feed_forward_width": 688,
+        "head_width": 64,
+        "blocks_per_stage": 1,
+        "sequence_length": 256,
+        "tile_rows": 688,
+        "microbatch_size": 2,
+        "step_interval_s": 1.5,
+    },
+    "medium": {
+        "width": 1024,
+        "feed_forward_width": 2560,
+        "head_width": 64,
+        "blocks_per_stage": 1,
+        "sequence_length": 256,
+        "tile_rows": 512,
+        "microbatch_size": 2,
+        "step_interval_s": 15.0,
+    },
+    "20b": {
+        "width": 5888,
+        "feed_forward_width": 15744,
+        "head_width": 128,
+        "blocks_per_stage": 2,
+        "sequence_length": 2048,
+        "tile_rows": 128,
+        "microbatch_size": 1,
+        "step_interval_s": 600.0,
+        "state_backup_steps": 1,
+    },
+}

@@ -1,0 +1,1 @@
+"""Messages, receipts and log records. No module here performs I/O."""

@@ -1,0 +1,36 @@
+"""Content-addressed chunk lists. Any chunk can be verified alone against the root."""
+
+from collections.abc import Iterable, Sequence
+
+from blake3 import blake3
+
+DIGEST_SIZE = 32
+Chunk = bytes | memoryview
+
+
+def hash_bytes(data: Chunk) -> bytes:
+    return blake3(data).digest()
+
+
+def hash_chunks(chunks: Iterable[Chunk]) -> bytes:
+    """Return the concatenated digests of chunks. The root is hash_bytes of this list."""
+    return b"".join([blake3(chunk).digest() for chunk in chunks])
+
+
+def get_digest(digests: bytes, index: int) -> bytes:
+    return digests[index * DIGEST_SIZE : (index + 1) * DIGEST_SIZE]
+
+
+class Blob:
+    """An immutable list of chunks, their digests and the root over those digests."""
+
+    __slots__ = ("__weakref__", "chunks", "digests", "root")
+
+    def __init__(self, chunks: Sequence[Chunk], digests: bytes | None = None) -> None:
+        self.chunks = chunks
+        self.digests = hash_chunks(chunks) if digests is None else digests
+        self.root = hash_bytes(self.digests)
+
+    @property
+    def byte_count(self) -> int:
+        return sum(map(len, self.chunks))

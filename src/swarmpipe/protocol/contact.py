@@ -1,0 +1,28 @@
+"""Roles and addresses of nodes."""
+
+from typing import Literal
+
+import msgspec
+
+Role = Literal["worker", "coordinator", "referee", "relay", "admin", "anonymous"]
+
+# Coordinator i has node id FIRST_COORDINATOR_ID + i; relay i has FIRST_RELAY_ID + i.
+ANONYMOUS_ID = 0
+FIRST_COORDINATOR_ID = 1
+REFEREE_ID = 20
+ADMIN_ID = 21
+FIRST_RELAY_ID = 30
+FIRST_WORKER_ID = 100
+
+# "open" accepts inbound connections; "punchable" is behind a port-preserving NAT; "relayed" behind a symmetric one.
+Reachability = Literal["open", "punchable", "relayed"]
+
+
+class Contact(msgspec.Struct, frozen=True, array_like=True):
+    """How to reach a node. A node that is not open stays connected to relay, which introduces peers to it."""
+
+    node_id: int
+    host: str
+    port: int
+    reachability: Reachability = "open"
+    relay: "Contact | None" = None

@@ -1,0 +1,1 @@
+"""The lab's process that replays disputed work and scores held-out data."""

@@ -1,0 +1,1 @@
+"""Durable files: blobs, checkpoints and the ordered log."""

@@ -1,0 +1,1 @@
+"""Local and multi-machine swarms, faults, cheaters and the promise checker."""

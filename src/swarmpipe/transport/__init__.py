@@ -1,0 +1,1 @@
+"""Authenticated connections, RPC, NAT traversal and the relay."""

@@ -1,0 +1,1 @@
+"""Replay of signed work, shared by auditors and the referee."""

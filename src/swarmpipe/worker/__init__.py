@@ -1,0 +1,1 @@
+"""The volunteer's process: one replica of one stage."""

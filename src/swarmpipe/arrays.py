@@ -1,0 +1,10 @@
+"""Array and buffer type aliases."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+Floats = NDArray[np.float32]  # always C-contiguous
+Tokens = NDArray[np.integer[Any]]
+Payload = bytes | memoryview

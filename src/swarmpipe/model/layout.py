@@ -1,0 +1,120 @@
+"""The position of each matrix and tile in a stage's flat parameter vector, and its initial values."""
+
+import math
+from dataclasses import dataclass
+from typing import Literal
+
+import numpy as np
+from blake3 import blake3
+
+from swarmpipe.arrays import Floats
+from swarmpipe.config import RunConfig
+
+MatrixKind = Literal["block", "embedding", "head"]
+
+NORM_EPSILON = 1e-5
+ROTARY_BASE = 10_000.0
+
+
+@dataclass(frozen=True, slots=True)
+class Matrix:
+    """A row-major [output, input] matrix at parameters[start:stop]. name is its key in a Hugging Face Llama."""
+
+    name: str
+    start: int
+    stop: int
+    row_count: int
+    column_count: int
+    kind: MatrixKind
+
+
+@dataclass(frozen=True, slots=True)
+class Tile:
+    """A band of whole rows of matrices[matrix_index], at parameters[start:stop]."""
+
+    index: int
+    start: int
+    stop: int
+    row_count: int
+    column_count: int
+    kind: MatrixKind
+    matrix_index: int
+
+    @property
+    def size(self) -> int:
+        return self.stop - self.start
+
+
+@dataclass(frozen=True, slots=True)
+class StageLayout:
+    """Matrices in order: the embedding (first stage), q, k, v, o, gate, up, down of each block, the head (last)."""
+
+    config: RunConfig
+    stage_index: int
+    parameter_count: int
+    matrices: tuple[Matrix, ...]
+    tiles: tuple[Tile, ...]
+
+    @property
+    def is_first(self) -> bool:
+        return self.stage_index == 0
+
+    @property
+    def is_last(self) -> bool:
+        return self.stage_index == self.config.stage_count - 1
+
+
+def create_layout(config: RunConfig, stage_index: int) -> StageLayout:
+    if not 0 <= stage_index < config.stage_count:
+        raise ValueError(f"stage_index={stage_index} is outside stage_count={config.stage_count}")
+    matrices: list[Matrix] = []
+    tiles: list[Tile] = []
+    position = 0
+    for name, row_count, column_count, kind in _list_shapes(config, stage_index):
+        # Bands of nearly equal height, so that no tile is a thin remainder.
+        band_count = math.ceil(row_count / config.tile_rows)
+        for band_index in range(band_count):
+            first_row = row_count * band_index // band_count
+            end_row = row_count * (band_index + 1) // band_count
+            start, stop = position + first_row * column_count, position + end_row * column_count
+            tiles.append(Tile(len(tiles), start, stop, end_row - first_row, column_count, kind, len(matrices)))
+        matrices.append(Matrix(name, position, position + row_count * column_count, row_count, column_count, kind))
+        position = matrices[-1].stop
+    return StageLayout(config, stage_index, position, tuple(matrices), tuple(tiles))
+
+
+def create_initial_weights(layout: StageLayout) -> Floats:
+    """Return uniform random weights, bit-identical on every CPU.
+
+    Each value is a 16-bit integer from the BLAKE3 output stream of (seed, matrix name), times a per-matrix scale.
+    """
+    weights = np.empty(layout.parameter_count, np.float32)
+    for tile in layout.tiles:
+        matrix = layout.matrices[tile.matrix_index]
+        stream = blake3(f"swarmpipe initial weights v1 {layout.config.seed} {matrix.name}".encode())
+        integers = np.frombuffer(stream.digest(2 * tile.size, seek=2 * (tile.start - matrix.start)), "<i2")
+        values = weights[tile.start : tile.stop]
+        np.add(integers, np.float32(0.5), out=values)
+        values *= np.float32(_get_initial_rms(matrix) * math.sqrt(3) / 2**15)
+    return weights
+
+
+def _get_initial_rms(matrix: Matrix) -> float:
+    return 1.0 if matrix.kind == "embedding" else 1 / math.sqrt(3 * matrix.column_count)
+
+
+def _list_shapes(config: RunConfig, stage_index: int) -> list[tuple[str, int, int, MatrixKind]]:
+    width, hidden_width = config.width, config.feed_forward_width
+    shapes: list[tuple[str, int, int, MatrixKind]] = []
+    if stage_index == 0:
+        shapes.append(("model.embed_tokens.weight", config.vocabulary_size, width, "embedding"))
+    for block_index in range(config.blocks_per_stage):
+        prefix = f"model.layers.{stage_index * config.blocks_per_stage + block_index}"
+        for projection in "qkvo":
+            shapes.append((f"{prefix}.self_attn.{projection}_proj.weight", width, width, "block"))
+        shapes.append((f"{prefix}.mlp.gate_proj.weight", hidden_width, width, "block"))
+        shapes.append((f"{prefix}.mlp.up_proj.weight", hidden_width, width, "block"))
+        shapes.append((f"{prefix}.mlp.down_proj.weight", width, hidden_width, "block"))
+    if stage_index == config.stage_count - 1:
+        shapes.append(("lm_head.weight", config.vocabulary_size, width, "head"))
+    return shapes

@@ -1,0 +1,87 @@
+"""A coordinator's local copy of the whole log and of the blobs that it names."""
+
+import sqlite3
+from collections.abc import Sequence
+from pathlib import Path
+
+from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.storage.database import Database, Schema
+
+_SCHEMA = Schema(
+    name="archive",
+    application_id=int.from_bytes(b"SWPA"),
+    version=1,
+    statements=[
+        "CREATE TABLE IF NOT EXISTS entries (entry_index INTEGER PRIMARY KEY, data BLOB NOT NULL)",
+        "CREATE TABLE IF NOT EXISTS blobs (digest BLOB PRIMARY KEY, data BLOB NOT NULL)",
+        "CREATE TABLE IF NOT EXISTS snapshot (id INTEGER PRIMARY KEY, entry_count INTEGER, digest BLOB, data BLOB)",
+    ],
+)
+
+
+class Archive:
+    """Usable from any thread. Each write is atomic, and durable on return; a full disk raises OSError."""
+
+    def __init__(self, path: Path, *, read_only: bool = False) -> None:
+        self._database = Database(path, _SCHEMA, read_only=read_only)
+
+    def count_entries(self) -> int:
+        with self._database.begin_read() as connection:
+            return _count_entries(connection)
+
+    def append_entries(self, start: int, entries: Sequence[bytes]) -> None:
+        """Store entries from index start. They may overlap stored entries, but must not differ or leave a gap."""
+        with self._database.begin_write() as connection:
+            entry_count = _count_entries(connection)
+            if not 0 <= start <= entry_count:
+                raise ValueError(f"Cannot append at start={start} to an archive with entry_count={entry_count}")
+            stored_entries = _read_entries(connection, start, len(entries))
+            for index, (stored_entry, entry) in enumerate(zip(stored_entries, entries, strict=False), start):
+                if stored_entry != entry:
+                    raise ValueError(f"Entry {index} differs from the archived entry")
+            new_rows = enumerate(entries[len(stored_entries) :], entry_count)
+            connection.executemany("INSERT INTO entries VALUES (?, ?)", new_rows)
+
+    def read_entries(self, start: int, limit: int) -> list[bytes]:
+        with self._database.begin_read() as connection:
+            return _read_entries(connection, start, limit)
+
+    def put_blobs(self, blobs: Sequence[bytes]) -> None:
+        """Store each blob under hash_bytes(blob), replacing a corrupt copy."""
+        rows = [(hash_bytes(blob), blob) for blob in blobs]
+        with self._database.begin_write() as connection:
+            connection.executemany(
+                "INSERT INTO blobs VALUES (?, ?) "
+                "ON CONFLICT (digest) DO UPDATE SET data = excluded.data WHERE data != excluded.data",
+                rows,
+            )
+
+    def get_blob(self, digest: bytes) -> bytes | None:
+        """Return the blob, or None if it is missing or corrupt."""
+        with self._database.begin_read() as connection:
+            row = connection.execute("SELECT data FROM blobs WHERE digest = ?", (digest,)).fetchone()
+        return row[0] if row is not None and hash_bytes(row[0]) == digest else None
+
+    def save_snapshot(self, entry_count: int, data: bytes) -> None:
+        """Replace the snapshot with data, the state after the first entry_count entries."""
+        row = (entry_count, hash_bytes(data), data)
+        with self._database.begin_write() as connection:
+            connection.execute("INSERT OR REPLACE INTO snapshot VALUES (0, ?, ?, ?)", row)
+
+    def load_snapshot(self) -> tuple[int, bytes] | None:
+        """Return (entry_count, data), or None if the snapshot is missing or corrupt."""
+        with self._database.begin_read() as connection:
+            row = connection.execute("SELECT entry_count, digest, data FROM snapshot").fetchone()
+        return (row[0], row[2]) if row is not None and hash_bytes(row[2]) == row[1] else None
+
+    def close(self) -> None:
+        self._database.close()
+
+
+def _count_entries(connection: sqlite3.Connection) -> int:
+    return int(connection.execute("SELECT COALESCE(MAX(entry_index) + 1, 0) FROM entries").fetchone()[0])
+
+
+def _read_entries(connection: sqlite3.Connection, start: int, limit: int) -> list[bytes]:
+    query = "SELECT data FROM entries WHERE entry_index >= ? AND entry_index < ? ORDER BY entry_index"
+    return [data for (data,) in connection.execute(query, (start, start + limit))]

@@ -1,0 +1,119 @@
+"""A directory of content-addressed blobs, one file a blob, named by the hexadecimal root.
+
+File layout, little-endian: magic, version (uint32), chunk count (uint32), chunk sizes (uint64 each), chunk digests,
+then the chunks.
+"""
+
+import os
+import struct
+import threading
+from collections.abc import Iterable
+from itertools import chain
+from pathlib import Path
+from typing import BinaryIO
+
+from swarmpipe.protocol.blobs import DIGEST_SIZE, Blob, hash_bytes, hash_chunks
+from swarmpipe.storage import files
+from swarmpipe.storage.mapped_chunks import MAX_HEAP_BYTES, MappedChunks, split_buffer
+
+FORMAT_VERSION = 1
+_MAGIC = b"SWPBLOB\n"
+_HEADER = struct.Struct("<8sII")
+_TABLE_BYTES_PER_CHUNK = 8 + DIGEST_SIZE
+_FILE_PATTERN = "[0-9a-f]" * (2 * DIGEST_SIZE) + ".blob"
+
+
+class BlobDirectory:
+    """Usable from any thread. One process writes; others may read. Returned blobs outlive their files."""
+
+    def __init__(self, directory: Path) -> None:
+        files.create_directory(directory)
+        self.directory = directory
+        self._cleanup_lock = threading.Lock()
+        self._is_clean = False
+
+    def put(self, blob: Blob, *, durable: bool = True) -> None:
+        """Store blob, or raise OSError. A durable put always writes, since an existing file may be unsynced."""
+        self._remove_temporary_files()
+        if not durable and self.contains(blob.root):
+            return  # Replacing a synced file with an unsynced one would lose it in a power cut.
+        chunk_count = len(blob.chunks)
+        header = _HEADER.pack(_MAGIC, FORMAT_VERSION, chunk_count)
+        chunk_sizes = struct.pack(f"<{chunk_count}Q", *map(len, blob.chunks))
+        write = files.write_durably if durable else files.write_atomically
+        write(self.get_path(blob.root), chain([header, chunk_sizes, blob.digests], blob.chunks))
+
+    def get(self, root: bytes) -> Blob | None:
+        """Return the blob, or None if its file is missing or truncated. Chunk contents are not hashed."""
+        try:
+            with self.get_path(root).open("rb") as file:
+                table = _read_table(file, root)
+                if table is None:
+                    return None
+                chunk_sizes, digests = table
+                if sum(chunk_sizes) > MAX_HEAP_BYTES:
+                    return Blob(MappedChunks(file.fileno(), file.tell(), chunk_sizes), digests)
+                return Blob(split_buffer(file.read(), 0, chunk_sizes), digests)
+        except FileNotFoundError:
+            return None
+
+    def get_verified(self, root: bytes) -> Blob | None:
+        """Return the blob after hashing every chunk. A corrupt file is deleted."""
+        path = self.get_path(root)
+        try:
+            inode = path.stat().st_ino
+            blob = self.get(root)
+            if blob is not None and hash_chunks(blob.chunks) == blob.digests:
+                return blob
+            if path.stat().st_ino == inode:  # Otherwise a concurrent put has repaired the file.
+                path.unlink()
+        except FileNotFoundError:
+            pass
+        return None
+
+    def contains(self, root: bytes) -> bool:
+        """Return whether get would succeed."""
+        try:
+            with self.get_path(root).open("rb") as file:
+                return _read_table(file, root) is not None
+        except FileNotFoundError:
+            return False
+
+    def list_roots(self) -> list[bytes]:
+        """Return the roots of all files, without validating them."""
+        return sorted(bytes.fromhex(path.stem) for path in self.directory.glob(_FILE_PATTERN))
+
+    def retain(self, roots: Iterable[bytes]) -> None:
+        """Delete every blob whose root is not in roots."""
+        self._remove_temporary_files()
+        for root in set(self.list_roots()).difference(roots):
+            self.get_path(root).unlink(missing_ok=True)
+
+    def get_path(self, root: bytes) -> Path:
+        # Peers choose the roots that they request; an oversized one must not raise ENAMETOOLONG.
+        return self.directory / f"{root[: DIGEST_SIZE + 1].hex()}.blob"
+
+    def _remove_temporary_files(self) -> None:
+        """Delete the partial writes of a crashed process, once, before this object's first modification."""
+        with self._cleanup_lock:
+            if not self._is_clean:
+                for path in self.directory.glob(f".{_FILE_PATTERN}.*{files.TEMPORARY_SUFFIX}"):
+                    path.unlink(missing_ok=True)
+                self._is_clean = True
+
+
+def _read_table(file: BinaryIO, root: bytes) -> tuple[tuple[int, ...], bytes] | None:
+    """Return the chunk sizes and digests, or None unless they match root and the file size."""
+    file_size = os.fstat(file.fileno()).st_size
+    if file_size < _HEADER.size:
+        return None
+    magic, version, chunk_count = _HEADER.unpack(file.read(_HEADER.size))
+    if magic != _MAGIC:
+        return None
+    files.check_format_version(file.name, version, FORMAT_VERSION)
+    data_size = file_size - _HEADER.size - chunk_count * _TABLE_BYTES_PER_CHUNK
+    if data_size < 0:
+        return None
+    chunk_sizes = struct.unpack(f"<{chunk_count}Q", file.read(8 * chunk_count))
+    digests = file.read(DIGEST_SIZE * chunk_count)
+    return (chunk_sizes, digests) if sum(chunk_sizes) == data_size and hash_bytes(digests) == root else None

@@ -1,0 +1,101 @@
+"""A versioned SQLite file with serialized transactions."""
+
+import errno
+import sqlite3
+import threading
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import NamedTuple
+
+from swarmpipe.errors import UserError
+from swarmpipe.storage.files import check_format_version, create_directory, sync_directory
+
+_BUSY_TIMEOUT_S = 5.0
+
+
+class Schema(NamedTuple):
+    name: str
+    application_id: int
+    version: int
+    statements: Sequence[str]
+
+
+class Database:
+    """Usable from any thread. I/O failures raise OSError; a corrupt, foreign or newer file raises UserError."""
+
+    def __init__(self, path: Path, schema: Schema, *, read_only: bool = False) -> None:
+        self._path = path
+        self._lock = threading.Lock()
+        try:
+            if not read_only:
+                create_directory(path.parent)
+            with self._translate_errors():
+                self.connection = sqlite3.connect(
+                    f"{path.absolute().as_uri()}?mode={'ro' if read_only else 'rwc'}",
+                    uri=True,
+                    timeout=_BUSY_TIMEOUT_S,
+                    isolation_level=None,
+                    check_same_thread=False,
+                )
+            try:
+                if not self._check_schema(schema, allow_empty=not read_only):
+                    self._create_schema(schema)
+            except BaseException:
+                self.close()
+                raise
+        except OSError as error:
+            raise UserError(f"Cannot open the {schema.name}: {error}") from error
+
+    @contextmanager
+    def begin_read(self) -> Iterator[sqlite3.Connection]:
+        with self._lock, self._translate_errors(), self.connection:
+            self.connection.execute("BEGIN")
+            yield self.connection
+
+    @contextmanager
+    def begin_write(self, *, durable: bool = True) -> Iterator[sqlite3.Connection]:
+        """Commit on exit, with fsync if durable; roll back on an exception."""
+        with self._lock, self._translate_errors(), self.connection:
+            self.connection.execute(f"PRAGMA synchronous = {'FULL' if durable else 'NORMAL'}")
+            self.connection.execute("BEGIN IMMEDIATE")
+            yield self.connection
+
+    def close(self) -> None:
+        with self._lock:
+            self.connection.close()
+
+    def _check_schema(self, schema: Schema, *, allow_empty: bool) -> bool:
+        """Return whether the file is initialized."""
+        with self.begin_read() as connection:
+            (application_id,) = connection.execute("PRAGMA application_id").fetchone()
+            (version,) = connection.execute("PRAGMA user_version").fetchone()
+            (table_count,) = connection.execute("SELECT COUNT(*) FROM sqlite_master").fetchone()
+        if allow_empty and table_count == 0:
+            return False
+        if application_id != schema.application_id:
+            raise UserError(f"{self._path} is not a swarmpipe {schema.name}")
+        check_format_version(self._path, version, schema.version)
+        return True
+
+    def _create_schema(self, schema: Schema) -> None:
+        with self._translate_errors():
+            self.connection.execute("PRAGMA journal_mode = WAL")
+        with self.begin_write() as connection:
+            for statement in schema.statements:
+                connection.execute(statement)
+            connection.execute(f"PRAGMA application_id = {schema.application_id}")
+            connection.execute(f"PRAGMA user_version = {schema.version}")
+        sync_directory(self._path.parent)
+
+    @contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except sqlite3.OperationalError as error:
+            code = errno.ENOSPC if error.sqlite_errorcode == sqlite3.SQLITE_FULL else errno.EIO
+            raise OSError(code, str(error), str(self._path)) from error
+        except sqlite3.DatabaseError as error:
+            if type(error) is not sqlite3.DatabaseError:  # The subclasses report programming errors.
+                raise
+            raise UserError(f"{self._path} is corrupt: {error}") from error

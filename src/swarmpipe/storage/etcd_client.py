@@ -1,0 +1,133 @@
+"""Hedged requests to etcd's HTTP gateway."""
+
+import asyncio
+import ssl
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+import aiohttp
+import msgspec
+
+from swarmpipe.errors import UnavailableError, UserError
+
+Json = dict[str, Any]
+
+# A request is sent again, to the next endpoint, after each 1 / _HEDGE_COUNT of its timeout without a reply.
+_HEDGE_COUNT = 5
+_RETRY_DELAY_S = 0.05
+_GRPC_OUT_OF_RANGE = 11
+# A member without a leader then rejects the request at once instead of queueing it.
+_HEADERS = {"Content-Type": "application/json", "Grpc-Metadata-hasleader": "true"}
+
+
+@dataclass(frozen=True)
+class EtcdTls:
+    """PEM files for mutual TLS with https:// endpoints."""
+
+    ca_file: Path | str
+    certificate_file: Path | str
+    key_file: Path | str
+
+    def create_context(self) -> ssl.SSLContext:
+        try:
+            context = ssl.create_default_context(cafile=self.ca_file)
+            context.load_cert_chain(self.certificate_file, self.key_file)
+        except OSError as error:
+            raise UserError(
+                f"Cannot load the etcd TLS files {self.ca_file}, {self.certificate_file} and {self.key_file}: {error}"
+            ) from error
+        return context
+
+
+class RevisionCompactedError(Exception):
+    """The request names a revision that is outside etcd's retained history."""
+
+
+class EtcdClient:
+    """Sends idempotent requests: one call may be executed several times, also after it has returned.
+
+    etcd silently drops a proposal that was forwarded to a dead leader, and a frozen member accepts connections
+    without answering. Neither can be distinguished from a slow member, so earlier attempts stay open while later
+    ones start, and the first reply wins.
+    """
+
+    def __init__(self, endpoints: Sequence[str], tls: EtcdTls | None = None) -> None:
+        if not endpoints:
+            raise UserError("At least one etcd endpoint is required")
+        schemes = ("http", "https") if tls is None else ("https",)
+        for endpoint in endpoints:
+            _check_endpoint(endpoint, schemes)
+        self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
+        self._preferred_index = 0
+        self._ssl_context = None if tls is None else tls.create_context()
+        self._session: aiohttp.ClientSession | None = None
+
+    async def call(self, method: str, request: Json, timeout_s: float) -> Json:
+        """POST request to /v3/{method}, with bytes encoded as base64, and return the first successful reply."""
+        body = msgspec.json.encode(request)
+        loop = asyncio.get_running_loop()
+        deadline_s = loop.time() + timeout_s
+        attempts: dict[asyncio.Task[Json | str], int] = {}
+        failures: dict[str, str] = {}
+        endpoint_index = self._preferred_index
+        try:
+            while (remaining_s := deadline_s - loop.time()) > 0:
+                endpoint = self._endpoints[endpoint_index]
+                attempts[loop.create_task(self._post_request(f"{endpoint}/v3/{method}", body))] = endpoint_index
+                failures.setdefault(endpoint, "no reply")
+                endpoint_index = (endpoint_index + 1) % len(self._endpoints)
+                finished, _ = await asyncio.wait(
+                    attempts, timeout=min(remaining_s, timeout_s / _HEDGE_COUNT), return_when=asyncio.FIRST_COMPLETED
+                )
+                for attempt in finished:
+                    attempt_index = attempts.pop(attempt)
+                    result = attempt.result()
+                    if not isinstance(result, str):
+                        self._preferred_index = attempt_index
+                        return result
+                    failures[self._endpoints[attempt_index]] = result
+                if finished and len(failures) == len(set(self._endpoints)):
+                    await asyncio.sleep(_RETRY_DELAY_S)
+        finally:
+            for attempt in attempts:
+                if not attempt.cancel() and not attempt.cancelled():
+                    attempt.exception()
+        reasons = "; ".join(f"{endpoint}: {reason}" for endpoint, reason in failures.items())
+        raise UnavailableError(f"etcd did not complete {method} within {timeout_s} s ({reasons})")
+
+    async def close(self) -> None:
+        if self._session is not None:
+            await self._session.close()
+
+    async def _post_request(self, url: str, body: bytes) -> Json | str:
+        """Return the reply, or the reason for a failure that another attempt may not have."""
+        if self._session is None:  # A session needs a running event loop, which the constructor does not require.
+            connector = aiohttp.TCPConnector(ssl=self._ssl_context or True)
+            self._session = aiohttp.ClientSession(connector=connector, headers=_HEADERS)
+        try:
+            async with self._session.post(url, data=body, allow_redirects=False) as response:
+                content = await response.read()
+            reply = msgspec.json.decode(content, type=Json)
+        except (aiohttp.ClientError, OSError) as error:
+            return str(error) or type(error).__name__
+        except msgspec.DecodeError:
+            return f"HTTP {response.status} with a body that is not an etcd reply: {content[:200]!r}"
+        if response.status == 200 and "header" in reply:
+            return reply
+        if reply.get("code") == _GRPC_OUT_OF_RANGE:
+            raise RevisionCompactedError(reply.get("message"))
+        return f"HTTP {response.status}: {reply.get('message', 'not an etcd reply')}"
+
+
+def _check_endpoint(endpoint: str, schemes: Sequence[str]) -> None:
+    try:
+        parts = urlsplit(endpoint)
+        is_valid = parts.scheme in schemes and bool(parts.hostname) and parts.port != 0
+    except ValueError:
+        is_valid = False
+    if not is_valid:
+        expected = " or ".join(f"{scheme}://HOST:PORT" for scheme in schemes)
+        raise UserError(f"Invalid etcd endpoint {endpoint!r}: expected {expected}")

@@ -1,0 +1,83 @@
+"""Atomic file replacement, directory locks and format version checks."""
+
+import fcntl
+import os
+import secrets
+from collections.abc import Iterable
+from pathlib import Path
+from typing import BinaryIO
+
+from swarmpipe.errors import UserError
+from swarmpipe.protocol.blobs import Chunk
+
+TEMPORARY_SUFFIX = ".tmp"
+
+
+def write_durably(path: Path, chunks: Iterable[Chunk], *, private: bool = False) -> None:
+    """Replace path with chunks so that the new content survives a power cut. private selects mode 0600."""
+    write_file(path, chunks, durable=True, private=private)
+
+
+def write_atomically(path: Path, chunks: Iterable[Chunk], *, private: bool = False) -> None:
+    """Replace path with chunks without fsync. Readers never see a partial file, but a power cut can truncate it."""
+    write_file(path, chunks, durable=False, private=private)
+
+
+def write_file(path: Path, chunks: Iterable[Chunk], *, durable: bool, private: bool) -> None:
+    """Write a temporary file and rename it to path. A failed write keeps the old content and leaves no file behind.
+
+    Both public writers resolve this name at call time, so fault injection needs to replace only this function.
+    """
+    temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(6)}{TEMPORARY_SUFFIX}")
+    descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600 if private else 0o666)
+    try:
+        with open(descriptor, "wb") as file:
+            file.writelines(chunks)
+            file.flush()
+            if durable:
+                os.fsync(descriptor)
+        os.replace(temporary_path, path)
+    except BaseException:
+        temporary_path.unlink(missing_ok=True)
+        raise
+    if durable:
+        sync_directory(path.parent)
+
+
+def sync_directory(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def create_directory(path: Path) -> None:
+    """Create path and its missing parents so that they survive a power cut."""
+    if not path.is_dir():
+        create_directory(path.parent)
+        path.mkdir(exist_ok=True)
+        sync_directory(path.parent)
+
+
+def lock_directory(path: Path) -> BinaryIO:
+    """Create and lock the directory. The lock is held until the returned file is closed or garbage-collected."""
+    try:
+        create_directory(path)
+        file = (path / ".lock").open("ab")
+    except OSError as error:
+        raise UserError(f"Cannot use directory {path}: {error.strerror}") from error
+    try:
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        file.close()
+        raise UserError(f"Directory {path} is in use by another process; stop it or choose another directory") from None
+    return file
+
+
+def check_format_version(source: Path | str, version: int, supported_version: int) -> None:
+    if version > supported_version:
+        raise UserError(
+            f"{source} has format version {version}, but this release supports versions up to {supported_version}; "
+            "upgrade swarmpipe"
+        )

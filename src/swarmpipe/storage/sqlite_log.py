@@ -1,0 +1,93 @@
+"""The embedded OrderedLog, for a run with one coordinator."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar
+
+from swarmpipe.errors import UnavailableError
+from swarmpipe.storage.database import Database, Schema
+from swarmpipe.storage.liveness import Heartbeat, LivenessTracker
+from swarmpipe.storage.log import CompactedError, check_entry_size
+
+Result = TypeVar("Result")
+
+_SCHEMA = Schema(
+    name="log",
+    application_id=int.from_bytes(b"SWPL"),
+    version=1,
+    statements=[
+        "CREATE TABLE IF NOT EXISTS entries (entry_index INTEGER PRIMARY KEY, data BLOB NOT NULL)",
+        "CREATE TABLE IF NOT EXISTS bounds (id INTEGER PRIMARY KEY, first_index INTEGER, end_index INTEGER)",
+        "INSERT OR IGNORE INTO bounds VALUES (0, 0, 0)",
+        "CREATE TABLE IF NOT EXISTS heartbeats "
+        "(coordinator_index INTEGER PRIMARY KEY, revision INTEGER, archived_count INTEGER)",
+    ],
+)
+
+
+class SqliteLog:
+    """Runs transactions on one thread, so that fsync never blocks the event loop. Clients may share one path."""
+
+    def __init__(self, path: Path) -> None:
+        self._database = Database(path, _SCHEMA)
+        self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite-log")
+        self._liveness = LivenessTracker()
+
+    async def append(self, index: int, entry: bytes) -> bool:
+        check_entry_size(entry)
+        return await self._run_transaction(lambda: self._append_entry(index, entry))
+
+    async def read(self, start: int, limit: int = 256) -> list[bytes]:
+        return await self._run_transaction(lambda: self._read_entries(start, limit))
+
+    async def compact(self, index: int) -> None:
+        await self._run_transaction(lambda: self._delete_entries(index))
+
+    async def announce(self, coordinator_index: int, archived_count: int) -> dict[int, int]:
+        heartbeats = await self._run_transaction(lambda: self._exchange_heartbeats(coordinator_index, archived_count))
+        return self._liveness.observe_heartbeats(heartbeats, time.monotonic())
+
+    async def close(self) -> None:
+        await asyncio.to_thread(self._executor.shutdown)
+        self._database.close()
+
+    async def _run_transaction(self, transaction: Callable[[], Result]) -> Result:
+        try:
+            return await asyncio.get_running_loop().run_in_executor(self._executor, transaction)
+        except OSError as error:
+            self._liveness.record_outage()
+            raise UnavailableError(f"The SQLite log is unavailable: {error}") from error
+
+    def _append_entry(self, index: int, entry: bytes) -> bool:
+        with self._database.begin_write() as connection:
+            if connection.execute("UPDATE bounds SET end_index = end_index + 1 WHERE end_index = ?", (index,)).rowcount:
+                connection.execute("INSERT INTO entries VALUES (?, ?)", (index, entry))
+                return True
+            row = connection.execute("SELECT data FROM entries WHERE entry_index = ?", (index,)).fetchone()
+            return row is not None and row[0] == entry
+
+    def _read_entries(self, start: int, limit: int) -> list[bytes]:
+        with self._database.begin_read() as connection:
+            (first_index,) = connection.execute("SELECT first_index FROM bounds").fetchone()
+            if start < first_index:
+                raise CompactedError(start, first_index)
+            query = "SELECT data FROM entries WHERE entry_index >= ? AND entry_index < ? ORDER BY entry_index"
+            return [data for (data,) in connection.execute(query, (start, start + limit))]
+
+    def _delete_entries(self, index: int) -> None:
+        with self._database.begin_write() as connection:
+            connection.execute("UPDATE bounds SET first_index = MAX(first_index, MIN(?, end_index))", (index,))
+            connection.execute("DELETE FROM entries WHERE entry_index < ?", (index,))
+
+    def _exchange_heartbeats(self, coordinator_index: int, archived_count: int) -> dict[int, Heartbeat]:
+        with self._database.begin_write(durable=False) as connection:
+            connection.execute(
+                "INSERT INTO heartbeats VALUES (?, 0, ?) ON CONFLICT (coordinator_index) "
+                "DO UPDATE SET revision = revision + 1, archived_count = excluded.archived_count",
+                (coordinator_index, archived_count),
+            )
+            rows = connection.execute("SELECT coordinator_index, revision, archived_count FROM heartbeats")
+            return {index: Heartbeat(revision, count) for index, revision, count in rows}

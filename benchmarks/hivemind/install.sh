@@ -1,0 +1,9 @@
+#!/bin/bash
+# Install the benchmark's virtual environment and delay line into INSTALL_DIRECTORY. Requires Python 3.11 and cc.
+# The environment is separate from swarmpipe's because hivemind's 8-bit decompression fails with numpy 2.4.
+set -euo pipefail
+install_directory=${1:?usage: $0 INSTALL_DIRECTORY}
+"${PYTHON:-python3}" -m venv "$install_directory"
+"$install_directory/bin/pip" install --quiet torch==2.13.0
+"$install_directory/bin/pip" install --quiet hivemind==1.1.12 numpy==2.2.6 psutil==7.2.2 blake3 msgspec
+cc -O2 -o "$install_directory/bin/delay_line" "$(dirname "$0")/delay_line.c"

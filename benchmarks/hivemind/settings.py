@@ -1,0 +1,33 @@
+"""The swarm's shape and the benchmark's settings."""
+
+import msgspec
+
+from swarmpipe.config import create_config
+
+STAGE_COUNT, REPLICA_COUNT = 4, 3
+WORKER_COUNT = STAGE_COUNT * REPLICA_COUNT
+MODEL_CONFIG = create_config({"model": "small", "stage_count": STAGE_COUNT})
+
+
+class Settings(msgspec.Struct, frozen=True, kw_only=True):
+    """Each field is a command-line option. The defaults are the best row of journal/hivemind-baseline.md."""
+
+    duration_s: float = 600.0  # the learning rate decays linearly to 0 at this time
+    warmup_s: float = 15.0
+    snapshot_count: int = 20
+    learning_rate: float = 2e-3
+    microbatch_size: int = 4  # sequences
+    in_flight_count: int = 96  # microbatches, over all trainers
+    step_size: int = 32  # sequences for each AdamW step of a replica
+    averaging_period_s: float = 10.0
+    rpc_timeout_s: float = 5.0
+    ban_s: float = 30.0
+    precision: str = "bf16"  # or fp32, which is faster on a CPU without native bf16
+    seed: int = 0
+
+    def get_learning_rate(self, elapsed_s: float) -> float:
+        decay_factor = (self.duration_s - elapsed_s) / (self.duration_s - self.warmup_s)
+        return self.learning_rate * max(0.0, min(elapsed_s / self.warmup_s, decay_factor))
+
+    def list_snapshot_times(self) -> list[float]:
+        return [self.duration_s * (index + 1) / self.snapshot_count for index in range(self.snapshot_count)]

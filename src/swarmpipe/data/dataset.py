@@ -1,0 +1,123 @@
+"""Reads training batches and held-out sequences from a prepared dataset."""
+
+from collections.abc import Iterable
+from functools import cached_property
+from pathlib import Path
+from typing import Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+from swarmpipe.config import RunConfig
+from swarmpipe.data.manifest import (
+    HELDOUT_DIRECTORY,
+    MANIFEST_NAME,
+    TOKENIZER_NAME,
+    HeldoutManifest,
+    HeldoutSplit,
+    Manifest,
+    Shard,
+    compute_digest,
+    decode_manifest,
+    get_token_dtype,
+)
+from swarmpipe.data.sample_order import SampleOrder
+from swarmpipe.data.source import DatasetSource
+from swarmpipe.errors import UserError
+
+HELDOUT_SEED = 0  # independent of config.seed, so that runs with different seeds report comparable losses
+
+
+class _SplitReader:
+    """Reads samples from the shards of one split."""
+
+    def __init__(self, source: DatasetSource, prefix: str, shards: list[Shard], vocabulary_size: int) -> None:
+        self._source, self._prefix, self._shards = source, prefix, shards
+        self._dtype = get_token_dtype(vocabulary_size)
+        self._orders: dict[tuple[int, int], SampleOrder] = {}
+
+    def get_order(self, sequence_length: int, seed: int) -> SampleOrder:
+        if (sequence_length, seed) not in self._orders:
+            token_counts = [shard.token_count for shard in self._shards]
+            self._orders[sequence_length, seed] = SampleOrder(token_counts, sequence_length, seed)
+        return self._orders[sequence_length, seed]
+
+    def read_samples(self, locations: Iterable[tuple[int, int]], sequence_length: int) -> NDArray[np.uint32]:
+        token_size, samples = self._dtype.itemsize, []
+        for shard_index, token_offset in locations:
+            shard = self._shards[shard_index]
+            samples.append(
+                self._source.read_range(
+                    self._prefix + shard.name,
+                    shard.digest,
+                    token_offset * token_size,
+                    (sequence_length + 1) * token_size,
+                )
+            )
+        return np.frombuffer(b"".join(samples), self._dtype).astype(np.uint32).reshape(-1, sequence_length + 1)
+
+
+class Dataset:
+    """A prepared dataset. The first read of each shard blocks while the shard is fetched and hash-checked."""
+
+    def __init__(self, source: DatasetSource) -> None:
+        content = source.read_file(MANIFEST_NAME)
+        self._source = source
+        self._manifest = decode_manifest(content, Manifest, source.location)
+        self.digest = bytes.fromhex(compute_digest(content))
+        self.vocabulary_size = self._manifest.vocabulary_size
+        self._training_reader = _SplitReader(source, "", self._manifest.shards, self.vocabulary_size)
+
+    @classmethod
+    def open(cls, location: str, cache_directory: Path | None = None) -> Self:
+        """Open a directory or an http(s) URL. Without cache_directory, downloads go to a temporary directory."""
+        return cls(DatasetSource(location, cache_directory))
+
+    @cached_property
+    def tokenizer_json(self) -> str | None:
+        """The Hugging Face tokenizer, or None if the tokens are UTF-8 bytes."""
+        digest = self._manifest.tokenizer_digest
+        return None if digest is None else self._source.read_file(TOKENIZER_NAME, digest).decode()
+
+    def count_batches(self, config: RunConfig) -> int:
+        """Return the number of batches in an epoch."""
+        order = self._training_reader.get_order(config.sequence_length, config.seed)
+        if order.sample_count < config.microbatch_size:
+            raise UserError(
+                f"dataset {self._source.location} has {order.sample_count} training sequences of "
+                f"sequence_length={config.sequence_length}, fewer than microbatch_size={config.microbatch_size}"
+            )
+        return order.sample_count // config.microbatch_size
+
+    def read_batch(self, config: RunConfig, batch_id: int) -> NDArray[np.uint32]:
+        """Return [microbatch_size, sequence_length + 1] tokens. batch_id = epoch * count_batches + batch_index."""
+        order = self._training_reader.get_order(config.sequence_length, config.seed)
+        start = batch_id % self.count_batches(config) * config.microbatch_size
+        locations = map(order.locate_sample, range(start, start + config.microbatch_size))
+        return self._training_reader.read_samples(locations, config.sequence_length)
+
+    def read_heldout(
+        self, config: RunConfig, split: HeldoutSplit, sequence_count: int, start: int = 0
+    ) -> NDArray[np.uint32]:
+        """Return [sequence_count, sequence_length + 1] tokens from index start of the split's fixed, cyclic shuffle."""
+        reader = self._heldout_readers[split]
+        order = reader.get_order(config.sequence_length, HELDOUT_SEED)
+        if order.sample_count == 0:
+            raise UserError(
+                f"the {split} split of dataset {self._source.location} has no sequence of "
+                f"sequence_length={config.sequence_length}; prepare it with a larger --heldout-fraction"
+            )
+        indices = (index % order.sample_count for index in range(start, start + sequence_count))
+        return reader.read_samples(map(order.locate_sample, indices), config.sequence_length)
+
+    @cached_property
+    def _heldout_readers(self) -> dict[HeldoutSplit, _SplitReader]:
+        prefix = f"{HELDOUT_DIRECTORY}/"
+        try:
+            content = self._source.read_file(prefix + MANIFEST_NAME, self._manifest.heldout_digest)
+        except UserError as error:
+            raise UserError(f"held-out data needs a copy of the dataset that includes {prefix}: {error}") from error
+        splits = decode_manifest(content, HeldoutManifest, self._source.location).splits
+        return {
+            split: _SplitReader(self._source, prefix, shards, self.vocabulary_size) for split, shards in splits.items()
+        }

@@ -49,10 +49,14 @@ class RunConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     local_learning_rate: Fraction = 1e-3
     outer_optimizer: Literal["muon", "nesterov", "average"] = "muon"
     learning_rate: Positive = 0.01
-    momentum: Fraction = 0.75
+    embedding_rate_ratio: Positive = 1.0  # multiplies both learning rates
+    head_rate_ratio: Positive = 1.0
+    momentum: Annotated[float, Meta(ge=0, lt=1)] = 0.75
+    lookahead: Annotated[float, Meta(ge=0, le=2)] = 0.0  # steps by which saved weights lead the optimizer's iterate
     weight_decay: Fraction = 0.0
     warmup_steps: Index = 3
     total_steps: Index = 0  # the learning rate decays until this step; 0 keeps it constant
+    decay_fraction: Annotated[float, Meta(gt=0, le=1)] = 0.7  # the final share of total_steps with a linear decay
     update_bits: TileBits = 4
     offset_bits: TileBits = 2
     contribution_bits: TileBits = 2

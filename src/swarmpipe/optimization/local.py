@@ -1,0 +1,63 @@
+"""The stateless local optimizer: local weights are a pure function of a saved step and lodged updates."""
+
+import math
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+
+from swarmpipe.arrays import Floats, Payload
+from swarmpipe.compression.tiles import add_tile, encode_tile
+from swarmpipe.config import RunConfig
+from swarmpipe.model.layout import StageLayout, Tile
+from swarmpipe.optimization.schedule import get_tile_rate_ratio
+
+# Bounds the local step of a fast replica, and the influence of one update on a saved step.
+MAX_WEIGHTED_HOP_COUNT = 16
+
+
+def get_update_weight(hop_count: int) -> float:
+    """Return the weight of a unit-RMS update; the sum of hop_count noisy gradients has about this relative norm."""
+    return math.sqrt(min(hop_count, MAX_WEIGHTED_HOP_COUNT))
+
+
+def encode_local_update(layout: StageLayout, accumulator: Floats) -> Iterator[bytes]:
+    """Yield one payload a tile: `accumulator` at unit RMS per matrix, quantized to config.update_bits.
+
+    Raises FloatingPointError before the first payload if `accumulator` is not finite.
+    """
+    squared_norms = [0.0] * len(layout.matrices)
+    for tile in layout.tiles:
+        values = accumulator[tile.start : tile.stop]
+        squared_norms[tile.matrix_index] += float(np.einsum("i,i->", values, values))
+    if not math.isfinite(sum(squared_norms)):
+        raise FloatingPointError(f"the gradient accumulator of stage_index={layout.stage_index} is not finite")
+    for tile in layout.tiles:
+        matrix = layout.matrices[tile.matrix_index]
+        rms = math.sqrt(squared_norms[tile.matrix_index] / (matrix.stop - matrix.start))
+        values = accumulator[tile.start : tile.stop] * np.float32(1 / rms if rms else 0)
+        yield encode_tile(values.reshape(tile.row_count, tile.column_count), layout.config.update_bits)
+
+
+def combine_updates(
+    config: RunConfig, tile: Tile, payloads: Sequence[Payload], hop_counts: Sequence[int], bits: int
+) -> bytes:
+    """Quantize the weighted sum of one tile of several local updates, giving an offset or a contribution."""
+    total = np.zeros((tile.row_count, tile.column_count), np.float32)
+    for payload, hop_count in zip(payloads, hop_counts, strict=True):
+        add_tile(total, payload, config.update_bits, get_update_weight(hop_count))
+    return encode_tile(total, bits)
+
+
+def compute_local_tile(
+    config: RunConfig,
+    tile: Tile,
+    saved: Floats,
+    offset_payload: Payload | None,
+    rate_factor: float,
+) -> Floats:
+    """Return the flat local weights of `tile`, as a new array: `saved` minus the local rate times the offset."""
+    values = np.array(saved, np.float32)
+    if offset_payload is not None:
+        rate = config.local_learning_rate * rate_factor * get_tile_rate_ratio(config, tile)
+        add_tile(values.reshape(tile.row_count, tile.column_count), offset_payload, config.offset_bits, -rate)
+    return values

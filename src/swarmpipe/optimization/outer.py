@@ -1,0 +1,135 @@
+"""The outer optimizer: turns the contributions to one tile into its published update."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+import torch
+
+from swarmpipe.arrays import Floats, Payload
+from swarmpipe.compression.tiles import decode_tile, encode_tile
+from swarmpipe.config import RunConfig
+from swarmpipe.errors import ProtocolError
+from swarmpipe.model.layout import Tile
+from swarmpipe.optimization.local import get_update_weight
+from swarmpipe.optimization.published import MAX_PUBLISHED_RMS, measure_published_rms
+from swarmpipe.optimization.state import TileState, decode_state, encode_state
+
+Contribution = tuple[Payload, Sequence[int]]
+
+NEWTON_SCHULZ_COEFFICIENTS = ((3.4445, -4.775, 2.0315),) * 5
+ADAM_SECOND_MOMENT_DECAY = 0.97
+NESTEROV_RATE = 0.7
+# An honest contribution exceeds the sum of its update weights only by quantization noise and uneven rows.
+CONTRIBUTION_RMS_MARGIN = 1.5
+# encode_tile preserves the projection onto its input. Error feedback needs the least-squares scale, which is smaller.
+LEAST_SQUARES_SCALES = {1: 0.637, 2: 0.883, 4: 0.99, 8: 1.0}
+MAX_TARGET_RMS = 0.8 * MAX_PUBLISHED_RMS
+
+
+def aggregate_tile(
+    config: RunConfig, tile: Tile, contributions: Sequence[Contribution], state: Payload | None
+) -> tuple[bytes, bytes]:
+    """Return the published payload, without the learning rate, and the next state.
+
+    Each contribution is paired with the hop counts of its local updates. Without a valid contribution the
+    payload is empty and the state keeps its value. Raises ProtocolError if `state` is malformed.
+    """
+    tile_state = decode_state(tile, state)
+    total, contribution_count = sum_contributions(config, tile, contributions)
+    if not contribution_count:
+        return b"", encode_state(tile_state) if state is None else bytes(state)
+    tile_state.step_count += 1
+    if config.outer_optimizer != "muon":
+        direction = _compute_averaging_direction(config, total / np.float32(contribution_count), tile_state)
+    elif tile.kind == "block":
+        direction = orthogonalize_matrix(_update_momentum(config, total, tile_state))
+    else:
+        direction = _compute_adam_direction(config, total, tile_state)
+    return _encode_direction(config, tile, direction, tile_state), encode_state(tile_state)
+
+
+def sum_contributions(config: RunConfig, tile: Tile, contributions: Sequence[Contribution]) -> tuple[Floats, int]:
+    """Return the sum and the number of well-formed contributions, each clipped to the bound of its hop counts."""
+    # Updates have unit RMS per matrix, and the frequent tokens of a vocabulary may all lie in one tile.
+    concentration = 1.0 if tile.kind == "block" else math.sqrt(config.vocabulary_size / tile.row_count)
+    total = np.zeros((tile.row_count, tile.column_count), np.float32)
+    contribution_count = 0
+    for payload, hop_counts in contributions:
+        try:
+            values = decode_tile(payload, tile.row_count, tile.column_count, config.contribution_bits)
+        except ProtocolError:
+            continue
+        total += _clip_rms(values, CONTRIBUTION_RMS_MARGIN * concentration * sum(map(get_update_weight, hop_counts)))
+        contribution_count += 1
+    return total, contribution_count
+
+
+def orthogonalize_matrix(values: Floats) -> Floats:
+    """Equalize the singular values by Newton-Schulz iteration, and scale the result to unit RMS."""
+    is_tall = values.shape[0] > values.shape[1]
+    matrix = torch.from_numpy(_scale_to_rms(values, 1 / math.sqrt(values.size)))
+    matrix = matrix.T if is_tall else matrix
+    for linear, cubic, quintic in NEWTON_SCHULZ_COEFFICIENTS:
+        gram = matrix @ matrix.T
+        matrix = torch.addmm(matrix, torch.addmm(gram, gram, gram, beta=cubic, alpha=quintic), matrix, beta=linear)
+    return _scale_to_rms((matrix.T if is_tall else matrix).contiguous().numpy(), 1.0)
+
+
+def _update_momentum(config: RunConfig, gradient: Floats, state: TileState) -> Floats:
+    """Advance the moving average of `gradient`, and return its Nesterov extrapolation."""
+    decay = np.float32(config.momentum)
+    damped: Floats = (1 - decay) * gradient
+    state.momentum = decay * state.momentum + damped
+    return decay * state.momentum + damped
+
+
+def _compute_adam_direction(config: RunConfig, gradient: Floats, state: TileState) -> Floats:
+    assert state.gradient_rms is not None
+    decay = ADAM_SECOND_MOMENT_DECAY
+    numerator = _update_momentum(config, gradient, state)
+    state.gradient_rms = np.sqrt(decay * np.square(state.gradient_rms) + (1 - decay) * np.square(gradient))
+    bias_correction = math.sqrt(1 - decay**state.step_count)
+    direction: Floats = numerator * np.float32(bias_correction) / (np.abs(state.gradient_rms) + np.float32(1e-8))
+    return direction
+
+
+def _compute_averaging_direction(config: RunConfig, mean_offset: Floats, state: TileState) -> Floats:
+    """Express the replicas' mean weight change in units of config.learning_rate, which therefore cancels."""
+    change: Floats = mean_offset * np.float32(config.local_learning_rate / config.learning_rate)
+    if config.outer_optimizer == "average":
+        return change
+    decay = np.float32(config.momentum)
+    state.momentum = decay * state.momentum + change
+    return np.float32(NESTEROV_RATE) * (decay * state.momentum + change)
+
+
+def _encode_direction(config: RunConfig, tile: Tile, direction: Floats, state: TileState) -> bytes:
+    """Quantize `direction` with error feedback, overshooting by config.lookahead steps.
+
+    The overshoot stays in the residual, so the next step retracts it. Saved weights thus lead the optimizer's
+    iterate, and late gradients are evaluated nearer to the point at which they are applied.
+    """
+    pending = direction + state.residual
+    target = _clip_rms(pending + np.float32(config.lookahead) * direction, MAX_TARGET_RMS)
+    target *= np.float32(LEAST_SQUARES_SCALES[config.published_bits])
+    payload = encode_tile(target, config.published_bits)
+    rms = measure_published_rms(config, tile, payload)
+    if rms > MAX_PUBLISHED_RMS:  # sparse rows gain norm under coarse quantization
+        payload = encode_tile(target * np.float32(MAX_TARGET_RMS / rms), config.published_bits)
+    published = decode_tile(payload, tile.row_count, tile.column_count, config.published_bits)
+    state.residual = _clip_rms(pending - published, MAX_TARGET_RMS)
+    return payload
+
+
+def _measure_rms(values: Floats) -> float:
+    return math.sqrt(float(np.einsum("ij,ij->", values, values, dtype=np.float64)) / values.size)
+
+
+def _scale_to_rms(values: Floats, rms: float) -> Floats:
+    return values * np.float32(rms / max(_measure_rms(values), 1e-20))
+
+
+def _clip_rms(values: Floats, max_rms: float) -> Floats:
+    rms = _measure_rms(values)
+    return values if rms <= max_rms else values * np.float32(max_rms / rms)

@@ -1,0 +1,21 @@
+"""The learning-rate schedule, and the relative rate of each kind of matrix."""
+
+from swarmpipe.config import RunConfig
+from swarmpipe.model.layout import Tile
+
+# A run that outlasts total_steps continues at this fraction of the peak rate.
+MIN_RATE_FACTOR = 0.03
+
+
+def get_rate_factor(config: RunConfig, step: int) -> float:
+    """Return the fraction of the peak rate, in (0, 1], for the round that produces `step`."""
+    factor = min(1.0, max(step, 1) / (config.warmup_steps + 1))
+    if config.total_steps:
+        decay = (config.total_steps + 1 - step) / (config.decay_fraction * config.total_steps)
+        factor = min(factor, max(decay, MIN_RATE_FACTOR))
+    return factor
+
+
+def get_tile_rate_ratio(config: RunConfig, tile: Tile) -> float:
+    """Return the local and outer rates of `tile` as a multiple of the rates of a block matrix."""
+    return {"block": 1.0, "embedding": config.embedding_rate_ratio, "head": config.head_rate_ratio}[tile.kind]

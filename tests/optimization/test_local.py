@@ -1,0 +1,84 @@
+import numpy as np
+import pytest
+
+from swarmpipe.compression.tiles import decode_tile, encode_tile
+from swarmpipe.config import create_config
+from swarmpipe.errors import ProtocolError
+from swarmpipe.model.layout import create_layout
+from swarmpipe.optimization.local import (
+    MAX_WEIGHTED_HOP_COUNT,
+    combine_updates,
+    compute_local_tile,
+    encode_local_update,
+    get_update_weight,
+)
+from swarmpipe.optimization.schedule import MIN_RATE_FACTOR, get_rate_factor
+
+CONFIG = create_config({"model": "tiny", "stage_count": 2, "tile_rows": 48, "update_bits": 8, "offset_bits": 8})
+LAYOUT = create_layout(CONFIG, 0)
+BLOCK_TILE = next(tile for tile in LAYOUT.tiles if tile.kind == "block")
+
+
+def decode_update(payloads):
+    tiles = zip(LAYOUT.tiles, payloads, strict=True)
+    return np.concatenate([decode_tile(data, tile.row_count, tile.column_count, 8).ravel() for tile, data in tiles])
+
+
+def create_values(seed, shape=(BLOCK_TILE.row_count, BLOCK_TILE.column_count)):
+    return np.random.default_rng(seed).standard_normal(shape, np.float32)
+
+
+def test_update_has_unit_rms_per_matrix_and_keeps_the_ratio_between_tiles():
+    accumulator = create_values(0, LAYOUT.parameter_count)
+    for tile in LAYOUT.tiles:
+        accumulator[tile.start : tile.stop] *= 1e-3 * (1 + tile.index)
+    original = accumulator.copy()
+    update = decode_update(encode_local_update(LAYOUT, accumulator))
+    np.testing.assert_array_equal(accumulator, original)
+    for matrix in LAYOUT.matrices:
+        gradient = accumulator[matrix.start : matrix.stop]
+        expected = gradient / np.sqrt(np.mean(gradient**2))
+        assert np.sqrt(np.mean((update[matrix.start : matrix.stop] - expected) ** 2)) < 0.03
+
+
+def test_zero_accumulator_gives_a_zero_update():
+    assert not decode_update(encode_local_update(LAYOUT, np.zeros(LAYOUT.parameter_count, np.float32))).any()
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf])
+def test_non_finite_accumulator_fails_before_the_first_payload(value):
+    accumulator = create_values(0, LAYOUT.parameter_count)
+    accumulator[-1] = value
+    with pytest.raises(FloatingPointError, match="stage_index=0"):
+        next(encode_local_update(LAYOUT, accumulator))
+
+
+def test_local_weights_subtract_the_weighted_sum_of_updates():
+    first, second, saved = create_values(1), create_values(2), create_values(3).ravel()
+    offset = combine_updates(CONFIG, BLOCK_TILE, [encode_tile(first, 8), encode_tile(second, 8)], [1, 4], 8)
+    actual = (saved - compute_local_tile(CONFIG, BLOCK_TILE, saved, offset, 0.5)) / (0.5 * CONFIG.local_learning_rate)
+    expected = (get_update_weight(1) * first + get_update_weight(4) * second).ravel()
+    assert np.linalg.norm(actual - expected) < 0.03 * np.linalg.norm(expected)
+
+
+def test_local_weights_without_an_offset_are_a_copy_of_the_saved_weights():
+    saved = create_values(0).ravel()
+    values = compute_local_tile(CONFIG, BLOCK_TILE, saved, None, 1.0)
+    np.testing.assert_array_equal(values, saved)
+    assert not np.shares_memory(values, saved)
+
+
+def test_update_weight_is_bounded():
+    assert get_update_weight(1) < get_update_weight(MAX_WEIGHTED_HOP_COUNT) == get_update_weight(10**6)
+
+
+def test_truncated_update_is_a_protocol_error():
+    with pytest.raises(ProtocolError):
+        combine_updates(CONFIG, BLOCK_TILE, [encode_tile(create_values(0), 8)[:-1]], [1], 2)
+
+
+def test_schedule_warms_up_holds_and_decays_to_a_positive_floor():
+    values = {"model": "tiny", "stage_count": 2, "warmup_steps": 3, "total_steps": 100, "decay_fraction": 0.5}
+    factors = [get_rate_factor(create_config(values), step) for step in (0, 1, 2, 4, 51, 76, 100, 10**6)]
+    assert factors == pytest.approx([0.25, 0.25, 0.5, 1, 1, 0.5, MIN_RATE_FACTOR, MIN_RATE_FACTOR])
+    assert get_rate_factor(create_config({**values, "total_steps": 0}), 10**6) == 1

@@ -1,0 +1,145 @@
+import numpy as np
+import pytest
+
+from swarmpipe.compression.tiles import decode_tile, encode_tile
+from swarmpipe.config import create_config
+from swarmpipe.errors import ProtocolError
+from swarmpipe.model.layout import create_layout
+from swarmpipe.optimization.outer import aggregate_tile, orthogonalize_matrix, sum_contributions
+from swarmpipe.optimization.published import (
+    MAX_PUBLISHED_RMS,
+    apply_published_tile,
+    revert_published_tile,
+    validate_published_tile,
+)
+from swarmpipe.optimization.state import get_state_size
+
+
+def create_tile(kind="block", **values):
+    config = create_config({"model": "tiny", "stage_count": 2, **values})
+    layout = create_layout(config, 1 if kind == "head" else 0)
+    return config, next(tile for tile in layout.tiles if tile.kind == kind)
+
+
+def create_values(tile, seed):
+    return np.random.default_rng(seed).standard_normal((tile.row_count, tile.column_count), np.float32)
+
+
+def create_contribution(config, tile, seed, scale=1.0):
+    return encode_tile(create_values(tile, seed) * np.float32(scale), config.contribution_bits), [1]
+
+
+def decode_published(config, tile, payload):
+    return decode_tile(payload, tile.row_count, tile.column_count, config.published_bits)
+
+
+def measure_rms(values):
+    return float(np.sqrt(np.mean(np.square(values))))
+
+
+@pytest.mark.parametrize("shape", [(32, 96), (96, 32)])
+def test_orthogonalization_approximates_the_polar_factor(shape):
+    values = np.random.default_rng(0).standard_normal(shape, np.float32)
+    values *= np.geomspace(1, 30, shape[0], dtype=np.float32)[:, None]
+    left, _, right = np.linalg.svd(values, full_matrices=False)
+    expected = left @ right
+    assert measure_rms(orthogonalize_matrix(values) - expected / measure_rms(expected)) < 0.25
+
+
+@pytest.mark.parametrize("kind", ["block", "embedding", "head"])
+@pytest.mark.parametrize("outer_optimizer", ["muon", "nesterov", "average"])
+def test_optimizer_minimizes_a_quadratic(kind, outer_optimizer):
+    rates = {"learning_rate": 0.02, "local_learning_rate": 0.02, "embedding_rate_ratio": 1, "head_rate_ratio": 1}
+    config, tile = create_tile(kind, outer_optimizer=outer_optimizer, weight_decay=0, **rates)
+    values, state = create_values(tile, 0), None
+    for step in range(200):
+        contribution = encode_tile(values / np.float32(measure_rms(values)), config.contribution_bits)
+        payload, state = aggregate_tile(config, tile, [(contribution, [1])], state)
+        validate_published_tile(config, tile, payload)
+        apply_published_tile(config, tile, values.ravel(), payload, config.learning_rate * (1 - step / 200))
+    assert measure_rms(values) < 0.1
+    assert len(state) == get_state_size(tile)
+
+
+@pytest.mark.parametrize("published_bits", [1, 2])
+@pytest.mark.parametrize("lookahead", [0.0, 1.0])
+def test_sum_of_published_updates_tracks_the_exact_sum(published_bits, lookahead):
+    config, tile = create_tile(momentum=0, published_bits=published_bits, lookahead=lookahead)
+    contribution = create_contribution(config, tile, 0)
+    direction = orthogonalize_matrix(sum_contributions(config, tile, [contribution])[0])
+    total, state = 0, None
+    for _ in range(30):
+        payload, state = aggregate_tile(config, tile, [contribution], state)
+        total += decode_published(config, tile, payload)
+    assert measure_rms(total / (30 + lookahead) - direction) < 0.15  # 0.6 at 1 bit without a residual
+
+
+def test_lookahead_overshoots_once_and_retracts_the_overshoot():
+    config, tile = create_tile(momentum=0, published_bits=8, lookahead=0.5)
+    contributions = [create_contribution(config, tile, 0)]
+    first, state = aggregate_tile(config, tile, contributions, None)
+    second, _ = aggregate_tile(config, tile, contributions, state)
+    assert measure_rms(decode_published(config, tile, first)) == pytest.approx(1.5, abs=0.02)
+    assert measure_rms(decode_published(config, tile, second)) == pytest.approx(1.0, abs=0.02)
+
+
+@pytest.mark.parametrize("scale", [1e3, 1e9])
+def test_inflated_contribution_is_clipped_to_the_bound_of_its_hop_counts(scale):
+    config, tile = create_tile()
+    total, contribution_count = sum_contributions(config, tile, [create_contribution(config, tile, 0, scale)])
+    assert contribution_count == 0 or measure_rms(total) == pytest.approx(1.5, rel=1e-3)
+
+
+def test_malformed_contributions_are_ignored():
+    config, tile = create_tile()
+    valid = create_contribution(config, tile, 0)
+    malformed = [(valid[0][:-1], [1]), (b"\xff" * len(valid[0]), [1])]
+    payload, state = aggregate_tile(config, tile, [valid], None)
+    assert aggregate_tile(config, tile, [*malformed, valid], None) == (payload, state)
+    assert aggregate_tile(config, tile, malformed, state) == (b"", state)
+
+
+@pytest.mark.parametrize("kind", ["block", "head"])
+def test_malformed_state_is_a_protocol_error(kind):
+    config, tile = create_tile(kind)
+    contributions = [create_contribution(config, tile, 0)]
+    _, state = aggregate_tile(config, tile, contributions, None)
+    for malformed in (b"", state[:-1], b"\x09" + state[1:], state[:8] + b"\xff" * (len(state) - 8)):
+        with pytest.raises(ProtocolError):
+            aggregate_tile(config, tile, contributions, malformed)
+
+
+@pytest.mark.parametrize("kind", ["block", "embedding"])
+@pytest.mark.parametrize("published_bits", [1, 2, 4, 8])
+def test_honest_aggregate_of_sparse_contributions_satisfies_the_public_bound(kind, published_bits):
+    config, tile = create_tile(kind, published_bits=published_bits, contribution_bits=8, lookahead=2.0)
+    state = None
+    for seed in range(12):
+        values = create_values(tile, seed) * (create_values(tile, 99) > 2) * np.float32(seed % 3)
+        payload, state = aggregate_tile(config, tile, [(encode_tile(values, 8), [16])], state)
+        validate_published_tile(config, tile, payload)
+        assert measure_rms(decode_published(config, tile, payload)) < 1.02 * MAX_PUBLISHED_RMS
+
+
+def test_oversized_or_truncated_published_tile_is_rejected():
+    config, tile = create_tile()
+    payload = encode_tile(create_values(tile, 0) * np.float32(1.1 * MAX_PUBLISHED_RMS), config.published_bits)
+    with pytest.raises(ProtocolError, match="exceeding the bound"):
+        validate_published_tile(config, tile, payload)
+    with pytest.raises(ProtocolError):
+        validate_published_tile(config, tile, payload[:-1])
+
+
+def test_revert_inverts_apply_and_an_empty_payload_changes_nothing():
+    config, tile = create_tile("head", weight_decay=0.5)
+    original = create_values(tile, 0).ravel()
+    values = original.copy()
+    validate_published_tile(config, tile, b"")
+    apply_published_tile(config, tile, values, b"", 0.1)
+    revert_published_tile(config, tile, values, b"", 0.2)
+    np.testing.assert_array_equal(values, original)
+    payload = encode_tile(create_values(tile, 1), config.published_bits)
+    apply_published_tile(config, tile, values, payload, 0.1)
+    assert measure_rms(values - original) > 0.01
+    revert_published_tile(config, tile, values, payload, 0.1)
+    np.testing.assert_allclose(values, original, atol=1e-5)

@@ -1,0 +1,45 @@
+"""MessagePack encoding of structs, and packed lists of node ids."""
+
+import functools
+import struct
+from collections.abc import Collection
+from typing import Any, TypeVar
+
+import msgspec
+
+from swarmpipe.errors import ProtocolError
+from swarmpipe.protocol.blobs import Blob, Chunk
+
+T = TypeVar("T")
+
+
+def encode(value: object) -> bytes:
+    return msgspec.msgpack.encode(value)
+
+
+@functools.cache
+def _get_decoder(value_type: Any) -> msgspec.msgpack.Decoder[Any]:
+    return msgspec.msgpack.Decoder(value_type)
+
+
+def decode(data: Chunk, value_type: type[T]) -> T:
+    try:
+        value: T = _get_decoder(value_type).decode(data)  # type: ignore[arg-type]
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise ProtocolError(f"malformed {getattr(value_type, '__name__', 'value')}: {error}") from error
+    return value
+
+
+def encode_blob(value: object) -> Blob:
+    """Return a one-chunk blob. Its root is the id of value."""
+    return Blob([encode(value)])
+
+
+def pack_ids(node_ids: Collection[int]) -> bytes:
+    return struct.pack(f"<{len(node_ids)}I", *node_ids)
+
+
+def unpack_ids(packed: bytes) -> tuple[int, ...]:
+    if len(packed) % 4:
+        raise ProtocolError(f"a packed id list has length={len(packed)}, which is not a multiple of 4")
+    return struct.unpack(f"<{len(packed) // 4}I", packed)

@@ -1,0 +1,98 @@
+"""Messages that workers accept from other workers."""
+
+from typing import Annotated
+
+import msgspec
+
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.signing import Signed
+from swarmpipe.protocol.work import Count, Digest, Ticket
+
+Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e6)]
+
+
+class Message(msgspec.Struct, frozen=True, array_like=True):
+    """The base class of wire messages."""
+
+
+class Forward(Message, frozen=True):
+    """An activation. Reply: ForwardAck, once the receiver has processed it."""
+
+    ticket: Ticket
+    tokens: bytes
+    receipt: Signed
+    chunks: list[bytes]
+    return_contacts: Annotated[list[Contact], msgspec.Meta(min_length=1, max_length=2)]  # sender, its predecessor
+
+
+class ForwardAck(Message, frozen=True):
+    is_accepted: bool  # False: the receiver has no free slot, and the sender keeps the microbatch
+    open_count: Count  # microbatches that await a pass on the receiver
+    service_s: Seconds  # the receiver's time for one hop, on its compute or its uplink, whichever is longer
+
+
+class Backward(Message, frozen=True):
+    """A gradient. Reply: None. queue_s and service_s are sums along the path, for the first stage's window."""
+
+    grant: Signed
+    receipt: Signed
+    chunks: list[bytes]
+    queue_s: Seconds
+    service_s: Seconds
+
+
+class Repair(Message, frozen=True):
+    """Asks a substitute for the backward pass of a hop whose worker failed. Reply: None."""
+
+    forward: Forward
+    backward: Backward
+
+
+class Abort(Message, frozen=True):
+    """Tells the predecessor that no gradient will return. One-way."""
+
+    batch_id: Count
+    is_failure: bool  # False for a probe or a lost claim, which say nothing about the path
+
+
+class Contribute(Message, frozen=True):
+    """One contribution tile, to its aggregator. Reply: None."""
+
+    statement: Signed
+    payload: bytes
+
+
+class Publish(Message, frozen=True):
+    """One published tile, from its aggregator. Reply: None."""
+
+    round_id: Digest
+    tile_index: Count
+    payload: bytes
+
+
+class FetchPublished(Message, frozen=True):
+    """Asks any replica for one published tile. Reply: Chunks, with no chunk if the replica lacks it."""
+
+    digest: Digest
+
+
+class BackUpState(Message, frozen=True):
+    """The outer optimizer state of a tile, from its aggregator to the backup holder. Reply: None."""
+
+    tile_index: Count
+    state: bytes
+
+
+class FetchChunks(Message, frozen=True):
+    """Asks for chunks [start, stop) of a blob. Reply: Chunks, which may hold only a prefix of that range."""
+
+    root: Digest
+    start: Count
+    stop: Count
+    needs_digests: bool
+    is_bulk: bool = False
+
+
+class Chunks(Message, frozen=True):
+    chunks: list[bytes]
+    digests: bytes = b""

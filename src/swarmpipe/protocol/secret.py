@@ -1,0 +1,28 @@
+"""Values derived from the run secret, which only coordinators and the referee hold."""
+
+from blake3 import blake3
+
+from swarmpipe.protocol.encoding import encode
+from swarmpipe.protocol.signing import Signer
+
+PROBE_BATCH_COUNT = 256
+
+
+class RunSecret:
+    """A keyed hash. Its results survive failover and cannot be predicted by workers."""
+
+    def __init__(self, key: bytes) -> None:
+        self._key = key
+        self.grant_signer = Signer(0, self.derive("grant key"))
+
+    def derive(self, purpose: str, *values: object) -> bytes:
+        return blake3(encode((purpose, values)), key=self._key).digest()
+
+    def draw(self, purpose: str, *values: object) -> float:
+        """Return a uniform value in [0, 1)."""
+        return int.from_bytes(self.derive(purpose, *values)[:6], "little") / 2**48
+
+    def get_probe_index(self, batch_id: int, lease_step: int, probe_rate: float) -> int | None:
+        """Return the held-out batch that this lease carries in place of training data, or None."""
+        value = self.draw("probe", batch_id, lease_step)
+        return int(value / probe_rate * PROBE_BATCH_COUNT) if value < probe_rate else None

@@ -1,0 +1,207 @@
+"""Messages between a worker and the coordinators. Those without a documented reply are one-way."""
+
+from typing import Annotated
+
+import msgspec
+
+from swarmpipe.config import RunConfig
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.peer_messages import Message, Seconds
+from swarmpipe.protocol.signing import Signed
+from swarmpipe.protocol.work import Count, Digest, Ticket
+
+Label = Annotated[str, msgspec.Meta(max_length=128)]
+
+
+class JoinRequest(Message, frozen=True):
+    """Sent anonymously; repeating it is harmless. Reply: JoinReply. The last three fields need a trusted invite."""
+
+    token: Digest
+    public_key: Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+    account: Label = ""
+    host_id: Label = ""
+    stage_index: Count | None = None
+
+
+class JoinReply(Message, frozen=True):
+    rejection: str = ""
+    certificate_pem: bytes = b""
+    relays: list[Contact] = []
+
+
+class Register(Message, frozen=True):
+    """Opens a session with the supervisor of the sender's stage. Reply: RegisterReply.
+
+    An empty contact.host stands for the address that the coordinator observes.
+    """
+
+    contact: Contact
+    incarnation: Count
+
+
+class Welcome(Message, frozen=True):
+    config: RunConfig
+    stage_index: int
+    grant_public_key: bytes
+    contact: Contact
+    coordinators: list[Contact]
+
+
+class RegisterReply(Message, frozen=True):
+    welcome: Welcome | None = None
+    redirect: Contact | None = None
+    rejection: str = ""  # final: the node is flagged or revoked
+
+
+class Heartbeat(Message, frozen=True):
+    """Reply: None. It fails if the sender has no session, and the sender then registers again."""
+
+    step: int  # the saved step that the worker holds, or -1
+    service_s: Seconds
+    round_trip_s: Seconds  # of a microbatch; first stage only
+    is_accepting: bool  # False while it drains, is paused or is out of disk
+    losses: Annotated[list[tuple[int, float]], msgspec.Meta(max_length=4096)] = []  # (batch_id, loss); last stage only
+
+
+class Leave(Message, frozen=True):
+    pass
+
+
+class StepSummary(Message, frozen=True):
+    """What a replica needs to reach a saved step from its parent and to check the result."""
+
+    step: int
+    learning_rate: float
+    update_root: bytes  # the published tiles; none for step 0
+    weights_root: bytes
+
+
+class StageView(Message, frozen=True):
+    """The supervisor's view of the run, pushed on every change."""
+
+    recent_steps: list[StepSummary]  # the latest saved steps, oldest first; empty before step 0
+    resolved_sequence: int  # the receiver's updates up to this one are saved or refused
+    flagged_ids: bytes
+    is_paused: bool
+    step_interval_s: float
+    cut_in_s: float
+
+
+class Wiring(Message, frozen=True):
+    successors: list[Contact]
+
+
+class GetSources(Message, frozen=True):
+    """Asks the supervisor of a stage where to download it. Reply: Sources."""
+
+    stage_index: Count
+
+
+class Sources(Message, frozen=True):
+    history: list[StepSummary]  # consecutive steps that cover the last two snapshots
+    contacts: list[Contact]
+
+
+class RequestLeases(Message, frozen=True):
+    """Reply: Leases."""
+
+    count: Annotated[int, msgspec.Meta(ge=1, le=64)]
+
+
+class Leases(Message, frozen=True):
+    batches: list[tuple[Ticket, bytes]]  # with the tokens
+
+
+class Claim(Message, frozen=True):
+    """Sent by the last stage with its predecessor's receipt. Reply: ClaimReply."""
+
+    ticket: Ticket
+    receipt: Signed
+
+
+class ClaimReply(Message, frozen=True):
+    grant: Signed | None = None
+    is_probe: bool = False
+
+
+class Lodge(Message, frozen=True):
+    header: Signed  # UpdateHeader
+
+
+class TileState(Message, frozen=True):
+    """Where an aggregator finds a tile's optimizer state, best copy first, and where it backs up the next one."""
+
+    tile_index: int
+    copies: list[tuple[bytes, Contact]]
+    backup_target: Contact | None
+
+
+class AggregatorDuty(Message, frozen=True):
+    tiles: list[TileState]
+    contributors: dict[int, list[tuple[bytes, int]]]  # node id -> (update id, hop count) of its admitted updates
+    replicas: list[Contact]
+
+
+class RoundPlan(Message, frozen=True):
+    """Starts a round, and cancels any earlier one. round_id is the hash of the admission plan."""
+
+    round_id: bytes
+    step: int
+    update_ids: list[bytes]  # the receiver's admitted updates
+    aggregators: list[Contact]
+    tile_owners: list[int]  # for each tile, an index into aggregators
+    duty: AggregatorDuty | None
+    timeout_s: float
+
+
+class TilesAggregated(Message, frozen=True):
+    round_id: Digest
+    statements: list[Signed]  # AggregateStatement
+
+
+class RoundResult(Message, frozen=True):
+    round_id: bytes
+    step: int
+    learning_rate: float
+    digests: bytes  # of the published tiles; a tile that missed its deadline is the empty chunk
+    sources: list[Contact]
+
+
+class TilesMissing(Message, frozen=True):
+    """The sender could get no valid copy of these tiles."""
+
+    round_id: Digest
+    tile_indices: list[Count]
+
+
+class StepStored(Message, frozen=True):
+    """The sender has fsynced the round's step. agreements gives the cosine of each tile with its own contribution."""
+
+    round_id: Digest
+    weights_root: Digest
+    agreements: dict[int, float] = {}
+
+
+class StorageChallenge(Message, frozen=True):
+    round_id: bytes
+    tile_index: int
+    leaf_index: int
+
+
+class StorageProof(Message, frozen=True):
+    round_id: Digest
+    tile_roots: bytes
+    leaf_digests: bytes
+    leaf: bytes
+
+
+class GetCredit(Message, frozen=True):
+    """Reply: Credit of the sender, in hops."""
+
+
+class Credit(Message, frozen=True):
+    final: int = 0
+    pending: int = 0
+    void: int = 0
+    refused: dict[str, int] = {}  # by reason
+    open_audit_count: int = 0

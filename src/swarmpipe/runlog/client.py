@@ -1,0 +1,50 @@
+"""Calls to whichever coordinator can answer."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import TypeVar
+
+import msgspec
+
+from swarmpipe.errors import UnavailableError
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.transport.endpoint import Endpoint
+
+T = TypeVar("T")
+
+ATTEMPT_TIMEOUT_S = 3.0
+RETRY_DELAY_S = 0.2
+
+
+class CoordinatorClient:
+    """Rotates over the coordinators. One that does not hold the required role refuses, and the next is tried."""
+
+    def __init__(self, endpoint: Endpoint, contacts: Sequence[Contact]) -> None:
+        self.endpoint = endpoint
+        self.contacts = contacts
+        self._indices: dict[object, int] = {}
+
+    async def call(
+        self, message: msgspec.Struct, reply_type: type[T], timeout_s: float = 15.0, affinity: object = None
+    ) -> T:
+        """Send an idempotent message, first to the coordinator that last answered this type and affinity."""
+        key = (type(message), affinity)
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + timeout_s
+        errors: dict[str, str] = {}
+        while True:
+            first_index = self._indices.get(key, 0)
+            for offset in range(len(self.contacts)):
+                index = (first_index + offset) % len(self.contacts)
+                contact = self.contacts[index]
+                try:
+                    reply = await self.endpoint.call(contact, message, reply_type, ATTEMPT_TIMEOUT_S)
+                except UnavailableError as error:
+                    errors[f"{contact.host}:{contact.port}"] = str(error)
+                else:
+                    self._indices[key] = index
+                    return reply
+            if loop.time() >= deadline:
+                details = "; ".join(f"{address}: {error}" for address, error in errors.items())
+                raise UnavailableError(f"no coordinator answered {type(message).__name__} ({details})")
+            await asyncio.sleep(RETRY_DELAY_S)

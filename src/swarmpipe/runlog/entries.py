@@ -1,0 +1,194 @@
+"""Log entries and the stage records that StepSaved names. This is a stored format: add fields only with defaults."""
+
+from typing import Literal
+
+import msgspec
+
+from swarmpipe.config import RunConfig
+from swarmpipe.errors import UserError
+from swarmpipe.protocol.encoding import decode
+
+LOG_FORMAT_VERSION = 1
+
+RefusalReason = Literal["stale", "duplicate_batch", "unleased_batch", "flagged_dependency"]
+
+
+class Record(msgspec.Struct, frozen=True, array_like=True):
+    pass
+
+
+class SavedUpdate(Record, frozen=True):
+    sequence: int
+    update_id: bytes
+    version: int
+    batch_ids: list[int]
+    is_drawn: bool  # for a full audit
+
+
+class NodeWork(Record, frozen=True):
+    """What one step resolves of one node's lodged updates."""
+
+    node_id: int
+    resolved_sequence: int
+    updates: list[SavedUpdate]
+    delivered_share: float  # of the stage's parameters, the share whose published tile includes this contribution
+    refused_hops: dict[str, int]  # by RefusalReason
+
+
+class TileRecord(Record, frozen=True):
+    aggregator_id: int = 0  # of this step; 0 if the tile got a zero update
+    state_root: bytes = b""
+    state_holder_id: int = 0
+    backup_root: bytes = b""
+    backup_holder_id: int = 0
+    is_state_reset: bool = False  # this step restarted the optimizer state from zero
+
+
+class Holder(Record, frozen=True):
+    node_id: int
+    host_id: str
+
+
+class AuditPass(Record, frozen=True):
+    node_id: int
+    sequence: int  # the update may be saved before, with or after this record
+    auditor_id: int
+    hop_count: int
+
+
+class AuditOutcomes(Record, frozen=True):
+    passes: list[AuditPass] = []
+    expired_ids: list[int] = []  # nodes with an audit unanswered for audit_deadline_s: their pending credit is void
+
+
+class StageRecord(Record, frozen=True):
+    """One stage's part of a step's manifest. It is stored as a blob under hash_bytes of its encoding."""
+
+    stage_index: int
+    step: int
+    round_id: bytes
+    update_root: bytes
+    weights_root: bytes
+    holders: list[Holder]
+    work: list[NodeWork]
+    dependencies: bytes  # packed ids of every node whose work is in this record, aggregators included
+    tiles: list[TileRecord]
+    audits: AuditOutcomes
+
+
+class NodeRecord(Record, frozen=True):
+    node_id: int
+    public_key: bytes
+    account: str
+    invite_id: bytes
+    host_id: str  # "" follows the observed address
+    stage_index: int
+
+
+class InviteRecord(Record, frozen=True):
+    invite_id: bytes  # hash_bytes of the token
+    account: str
+    max_node_count: int  # admitted nodes of this account
+    is_trusted: bool = False  # its holder names each node's account, host and stage: for lab machines and the testbed
+
+
+class Flag(Record, frozen=True):
+    node_id: int
+    reason: str
+    evidence_id: bytes
+
+
+class BaseEntry(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class RunCreated(BaseEntry, frozen=True):
+    format_version: int
+    config: RunConfig
+    batches_per_epoch: int
+    dataset_digest: bytes
+
+
+class RolesAssigned(BaseEntry, frozen=True):
+    """Elects the leader and the supervisors. The previous leader's next append fails, because this took its index."""
+
+    leader_index: int
+    supervisor_indices: list[int]
+
+
+class RunStarted(BaseEntry, frozen=True):
+    """Enough workers are present to save step 0."""
+
+
+class NodesAdmitted(BaseEntry, frozen=True):
+    nodes: list[NodeRecord]
+
+
+class NodesMoved(BaseEntry, frozen=True):
+    stage_indices: dict[int, int]  # by node id
+
+
+class BatchesLeased(BaseEntry, frozen=True):
+    """Leases batches at the latest saved step to the first stage's supervisor, which issues each at most once."""
+
+    batch_ids: list[int]
+    nonce: bytes  # distinguishes the appends of two coordinators
+
+
+class StepSaved(BaseEntry, frozen=True):
+    step: int
+    record_digests: list[bytes]  # one StageRecord a stage
+    unix_time: float  # for reports and payout periods only
+    step_interval_s: float
+    cut_delay_s: float  # from this entry to the next cut
+    next_learning_rate: float
+
+
+class NodesFlagged(BaseEntry, frozen=True):
+    flags: list[Flag]
+
+
+class FlagOverturned(BaseEntry, frozen=True):
+    node_id: int
+
+
+class InviteCreated(BaseEntry, frozen=True):
+    invite: InviteRecord
+
+
+class InviteRevoked(BaseEntry, frozen=True):
+    """The invite admits no more nodes, and its nodes are disconnected. Their credit stands."""
+
+    invite_id: bytes
+
+
+class PauseChanged(BaseEntry, frozen=True):
+    is_paused: bool
+
+
+class LearningRateChanged(BaseEntry, frozen=True):
+    learning_rate: float  # replaces config.learning_rate; the schedule still applies
+
+
+OperatorEntry = FlagOverturned | InviteCreated | InviteRevoked | PauseChanged | LearningRateChanged
+Entry = (
+    RunCreated
+    | RolesAssigned
+    | RunStarted
+    | NodesAdmitted
+    | NodesMoved
+    | BatchesLeased
+    | StepSaved
+    | NodesFlagged
+    | OperatorEntry
+)
+
+
+def decode_entry(data: bytes) -> Entry:
+    entry: Entry = decode(data, Entry)  # type: ignore[arg-type]
+    if isinstance(entry, RunCreated) and entry.format_version > LOG_FORMAT_VERSION:
+        raise UserError(
+            f"the log has format_version={entry.format_version}, but this release reads up to {LOG_FORMAT_VERSION}; "
+            "upgrade swarmpipe"
+        )
+    return entry

@@ -1,0 +1,83 @@
+"""Messages among the lab's processes: coordinators, the referee and the operator's commands."""
+
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.peer_messages import Message
+from swarmpipe.runlog.entries import Flag, OperatorEntry, StageRecord
+
+
+class ReadLog(Message, frozen=True):
+    """Any coordinator answers from its archive. Reply: Blobs, the encoded entries from start."""
+
+    start: int
+
+
+class GetBlobs(Message, frozen=True):
+    """Reply: Blobs, those of the digests that the archive holds, up to a size limit."""
+
+    digests: list[bytes]
+
+
+class Blobs(Message, frozen=True):
+    blobs: list[bytes]
+
+
+class PutBlobs(Message, frozen=True):
+    """Reply: None, once they are durable."""
+
+    blobs: list[bytes]
+
+
+class LogAdvanced(Message, frozen=True):
+    """A hint from the leader that new entries can be read."""
+
+
+class ReplicaStatus(Message, frozen=True):
+    contact: Contact
+    host_id: str
+    step: int
+    capacity: float  # hops a second
+    condition: str  # "working", "syncing", "idle" or "suspended"
+
+
+class StageStatus(Message, frozen=True):
+    """Sent periodically by a supervisor to every coordinator."""
+
+    stage_index: int
+    replicas: list[ReplicaStatus]
+    pause_reason: str
+    round_trip_s: float  # first stage only
+    training_loss: float  # last stage only
+
+
+class StagePrepared(Message, frozen=True):
+    """From a supervisor to the leader, repeated until the step is saved. No record withdraws the previous one."""
+
+    stage_index: int
+    record: StageRecord | None
+
+
+class LeaseBatches(Message, frozen=True):
+    """From the first stage's supervisor to the leader. Reply: BatchLease."""
+
+    count: int
+
+
+class BatchLease(Message, frozen=True):
+    step: int
+    batch_ids: list[int]
+
+
+class Convict(Message, frozen=True):
+    """From the referee to the leader. Reply: None, once the flag is in the log."""
+
+    flag: Flag
+
+
+class Operate(Message, frozen=True):
+    """From the operator to the leader. Reply: OperateReply."""
+
+    entry: OperatorEntry
+
+
+class OperateReply(Message, frozen=True):
+    rejection: str = ""

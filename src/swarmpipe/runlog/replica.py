@@ -1,0 +1,132 @@
+"""A local copy of the log, with the state that it determines."""
+
+import asyncio
+from collections.abc import Callable, Iterator, Sequence
+
+from swarmpipe.errors import ProtocolError, UnavailableError, UserError
+from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.encoding import decode, encode
+from swarmpipe.runlog.client import CoordinatorClient
+from swarmpipe.runlog.entries import Entry, RunCreated, StageRecord, StepSaved, decode_entry
+from swarmpipe.runlog.messages import Blobs, GetBlobs, ReadLog
+from swarmpipe.runlog.state import RunState
+from swarmpipe.storage.archive import Archive
+
+READ_LIMIT = 256
+SNAPSHOT_ENTRIES = 1000
+
+Listener = Callable[[Entry, Sequence[StageRecord]], None]
+
+
+def read_records(archive: Archive, entry: Entry) -> list[StageRecord]:
+    records = []
+    for digest in entry.record_digests if isinstance(entry, StepSaved) else ():
+        if (data := archive.get_blob(digest)) is None:
+            raise UserError(f"the archive lacks stage record {digest.hex()[:16]}; restore it from another coordinator")
+        records.append(decode(data, StageRecord))
+    return records
+
+
+def iterate_entries(archive: Archive, start: int = 0) -> Iterator[tuple[Entry, list[StageRecord]]]:
+    while batch := archive.read_entries(start, READ_LIMIT):
+        for data in batch:
+            entry = decode_entry(data)
+            yield entry, read_records(archive, entry)
+        start += len(batch)
+
+
+def apply_entry(state: RunState | None, entry: Entry, records: Sequence[StageRecord]) -> RunState:
+    if state is None:
+        assert isinstance(entry, RunCreated), "the log starts with RunCreated"
+        return RunState.create(entry)
+    state.apply_entry(entry, records)
+    return state
+
+
+def load_state(archive: Archive) -> RunState | None:
+    """Return the state after the archive's last entry, or None if it is empty. The snapshot is only a cache."""
+    state = None
+    if snapshot := archive.load_snapshot():
+        try:
+            state = decode(snapshot[1], RunState)
+        except ProtocolError:
+            state = None  # written by a release with other fields
+    for entry, records in iterate_entries(archive, state.entry_count if state else 0):
+        state = apply_entry(state, entry, records)
+    return state
+
+
+class LogReplica:
+    """Archives each entry with its stage records, then applies it and calls the listeners."""
+
+    def __init__(self, archive: Archive, client: CoordinatorClient) -> None:
+        self.archive = archive
+        self.state = load_state(archive)
+        self.listeners: list[Listener] = []
+        self._client = client
+        self._lock = asyncio.Lock()
+
+    @property
+    def entry_count(self) -> int:
+        return self.state.entry_count if self.state else 0
+
+    async def extend(self, start: int, encoded_entries: Sequence[bytes]) -> None:
+        """Add committed entries from index start, skipping those already applied."""
+        async with self._lock:
+            encoded_entries = encoded_entries[self.entry_count - start :]
+            if not encoded_entries:
+                return
+            new_entries = [decode_entry(data) for data in encoded_entries]
+            for entry in new_entries:
+                if isinstance(entry, StepSaved):
+                    await self._fetch_blobs(entry.record_digests)
+            await asyncio.to_thread(self.archive.append_entries, self.entry_count, encoded_entries)
+            snapshot_index = self.entry_count // SNAPSHOT_ENTRIES
+            for entry in new_entries:
+                records = read_records(self.archive, entry)
+                self.state = apply_entry(self.state, entry, records)
+                for listener in self.listeners:
+                    listener(entry, records)
+            if self.entry_count // SNAPSHOT_ENTRIES > snapshot_index:
+                await asyncio.to_thread(self.archive.save_snapshot, self.entry_count, encode(self.state))
+
+    async def pull_entries(self) -> int:
+        """Copy what any reachable coordinator has archived beyond this copy. Return the number of new entries."""
+        initial_count = self.entry_count
+        while True:
+            start = self.entry_count
+            encoded_entries = await self._request_blobs(ReadLog(start))
+            await self.extend(start, encoded_entries)
+            if len(encoded_entries) < READ_LIMIT:
+                return self.entry_count - initial_count
+
+    async def _fetch_blobs(self, digests: Sequence[bytes]) -> None:
+        missing = {digest for digest in digests if self.archive.get_blob(digest) is None}
+        while missing:
+            blobs = await self._request_blobs(GetBlobs(sorted(missing)))
+            if not blobs:
+                raise UnavailableError(f"no reachable coordinator holds {len(missing)} stage records")
+            await asyncio.to_thread(self.archive.put_blobs, blobs)
+            missing -= {hash_bytes(blob) for blob in blobs}
+
+    async def _request_blobs(self, message: ReadLog | GetBlobs) -> list[bytes]:
+        """Ask all coordinators at once and return the first reply that is not empty."""
+
+        async def request(contact: Contact) -> list[bytes] | None:
+            try:
+                return (await self._client.endpoint.call(contact, message, Blobs, 3.0)).blobs
+            except UnavailableError:
+                return None
+
+        tasks = [asyncio.create_task(request(contact)) for contact in self._client.contacts]
+        try:
+            for task in asyncio.as_completed(tasks):
+                if blobs := await task:
+                    return blobs
+        finally:
+            for task in tasks:
+                task.cancel()
+        if all(task.result() is None for task in tasks):
+            raise UnavailableError(f"no coordinator answered {type(message).__name__}")
+        return []

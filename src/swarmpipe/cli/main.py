@@ -1,0 +1,45 @@
+"""The `swarmpipe` command.
+
+Every other module of this package has add_commands(subparsers), which sets run=function(arguments) -> exit status or
+None. Those modules import their implementation inside that function, so that --help loads no dependency.
+"""
+
+import argparse
+import importlib
+import os
+import pkgutil
+import signal
+import sys
+from collections.abc import Sequence
+
+from swarmpipe import cli
+from swarmpipe.errors import ProtocolError, UnavailableError, UserError
+
+
+def create_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        prog="swarmpipe",
+        description="Pretrain one language model on volunteer machines with slow links, churn and cheaters.",
+    )
+    subparsers = parser.add_subparsers(metavar="COMMAND", required=True)
+    for module_info in pkgutil.iter_modules(cli.__path__):
+        if module_info.name not in ("main", "arguments"):
+            importlib.import_module(f"{cli.__name__}.{module_info.name}").add_commands(subparsers)
+    return parser
+
+
+def main(argv: Sequence[str] | None = None) -> int:
+    arguments = create_parser().parse_args(argv)
+    try:
+        exit_status = arguments.run(arguments) or 0
+        sys.stdout.flush()
+        return exit_status
+    except KeyboardInterrupt:
+        return 128 + signal.SIGINT
+    except BrokenPipeError:
+        # The reader of stdout exited. Redirect it, or the interpreter's final flush fails again.
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+        return 1
+    except (UserError, UnavailableError, ProtocolError, OSError) as error:
+        print(f"swarmpipe: error: {error}", file=sys.stderr)
+        return 1

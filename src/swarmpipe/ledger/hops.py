@@ -1,0 +1,51 @@
+"""One row per credited hop, streamed from an archive."""
+
+from collections.abc import Iterator
+from itertools import islice
+from typing import Literal
+
+import msgspec
+
+from swarmpipe.ledger.book import CreditState, is_delivered
+from swarmpipe.runlog.replica import apply_entry, iterate_entries
+from swarmpipe.runlog.state import RunState
+from swarmpipe.storage.archive import Archive
+
+
+class HopRow(msgspec.Struct, gc=False):
+    epoch: int
+    batch_index: int
+    stage_index: int
+    node_id: int
+    step: int
+    state: CreditState
+    verification: Literal["replayed", "sampled"]  # "replayed" has a passed audit on record
+    sequence: int  # of the local update that contains the hop
+
+
+def iterate_hops(archive: Archive) -> Iterator[HopRow]:
+    """Yield hops in log order. A first pass finds their states, so memory does not grow with the number of hops."""
+    state: RunState | None = None
+    passes: set[tuple[int, int]] = set()
+    for entry, records in iterate_entries(archive):
+        state = apply_entry(state, entry, records)
+        passes.update((item.node_id, item.sequence) for record in records for item in record.audits.passes)
+    if state is None:
+        return
+    states = {node_id: balance.get_unfinalized_states() for node_id, balance in state.ledger.balances.items()}
+    for _, records in islice(iterate_entries(archive), state.entry_count):
+        for record in records:
+            for work in filter(is_delivered, record.work):
+                for update in work.updates:
+                    credit_state = states[work.node_id].get(update.sequence, "final")
+                    is_replayed = (work.node_id, update.sequence) in passes
+                    for batch_id in update.batch_ids:
+                        yield HopRow(
+                            *divmod(batch_id, state.batches_per_epoch),
+                            record.stage_index,
+                            work.node_id,
+                            record.step,
+                            credit_state,
+                            "replayed" if is_replayed else "sampled",
+                            update.sequence,
+                        )

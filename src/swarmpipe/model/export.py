@@ -13,7 +13,7 @@ from tokenizers import Tokenizer, decoders, models
 from swarmpipe.arrays import Floats
 from swarmpipe.config import RunConfig
 from swarmpipe.errors import UserError
-from swarmpipe.model.layout import NORM_EPSILON, ROTARY_BASE, StageLayout, create_layout
+from swarmpipe.model.layout import NORM_EPSILON, ROTARY_BASE, StageLayout, create_layout, get_block_indices
 
 _END_OF_TEXT_TOKENS = ("<|endoftext|>", "<|end_of_text|>", "</s>", "<eos>")
 
@@ -63,8 +63,7 @@ def _write_shard(layout: StageLayout, weights: Floats, path: Path) -> dict[str, 
         matrix.name: weights[matrix.start : matrix.stop].reshape(matrix.row_count, matrix.column_count)
         for matrix in layout.matrices
     }
-    first_block = layout.stage_index * config.blocks_per_stage
-    for block_index in range(first_block, first_block + config.blocks_per_stage):
+    for block_index in get_block_indices(config, layout.stage_index):
         for norm_name in ("input_layernorm", "post_attention_layernorm"):
             tensors[f"model.layers.{block_index}.{norm_name}.weight"] = np.ones(config.width, np.float32)
     if layout.is_last:
@@ -80,7 +79,7 @@ def _create_model_config(config: RunConfig, end_token_id: int | None) -> dict[st
         "vocab_size": config.vocabulary_size,
         "hidden_size": config.width,
         "intermediate_size": config.feed_forward_width,
-        "num_hidden_layers": config.stage_count * config.blocks_per_stage,
+        "num_hidden_layers": get_block_indices(config, config.stage_count - 1).stop,
         "num_attention_heads": config.width // config.head_width,
         "num_key_value_heads": config.width // config.head_width,
         "head_dim": config.head_width,

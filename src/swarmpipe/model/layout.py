@@ -83,6 +83,16 @@ def create_layout(config: RunConfig, stage_index: int) -> StageLayout:
     return StageLayout(config, stage_index, position, tuple(matrices), tuple(tiles))
 
 
+def get_block_indices(config: RunConfig, stage_index: int) -> range:
+    """Return the stage's blocks. An end stage gives up as many as match its vocabulary matrix in size, but keeps one."""
+    block_columns = 4 * config.width + 3 * config.feed_forward_width
+    end_count = max(1, config.blocks_per_stage - round(config.vocabulary_size / block_columns))
+    if stage_index == 0:
+        return range(end_count)
+    start = end_count + (stage_index - 1) * config.blocks_per_stage
+    return range(start, start + (end_count if stage_index == config.stage_count - 1 else config.blocks_per_stage))
+
+
 def create_initial_weights(layout: StageLayout) -> Floats:
     """Return uniform random weights, bit-identical on every CPU.
 
@@ -108,8 +118,8 @@ def _list_shapes(config: RunConfig, stage_index: int) -> list[tuple[str, int, in
     shapes: list[tuple[str, int, int, MatrixKind]] = []
     if stage_index == 0:
         shapes.append(("model.embed_tokens.weight", config.vocabulary_size, width, "embedding"))
-    for block_index in range(config.blocks_per_stage):
-        prefix = f"model.layers.{stage_index * config.blocks_per_stage + block_index}"
+    for block_index in get_block_indices(config, stage_index):
+        prefix = f"model.layers.{block_index}"
         for projection in "qkvo":
             shapes.append((f"{prefix}.self_attn.{projection}_proj.weight", width, width, "block"))
         shapes.append((f"{prefix}.mlp.gate_proj.weight", hidden_width, width, "block"))

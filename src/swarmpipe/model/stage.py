@@ -1,86 +1,156 @@
 """Forward and backward passes of one pipeline stage."""
 
+from collections.abc import Iterator
 from typing import Literal
 
 import numpy as np
-import torch
-from torch.nn import functional
 
 from swarmpipe.arrays import Floats, Tokens
 from swarmpipe.config import Precision
-from swarmpipe.model.layout import NORM_EPSILON, ROTARY_BASE, StageLayout, Tile
+from swarmpipe.model.block import MATRICES_PER_BLOCK, Block, Linear, Trace
+from swarmpipe.model.hardware import configure_process, create_operations, select_precision
+from swarmpipe.model.layout import ROTARY_BASE, StageLayout, Tile
+from swarmpipe.model.operations import Array, Indices, Operations
 
+__all__ = ["StageExecutor", "configure_process", "select_precision"]
 
-def select_precision(device: str = "cpu") -> Precision:
-    return "fp32"
-
-
-def configure_process(thread_count: int = 1) -> None:
-    torch.set_num_threads(thread_count)
+GROUP_TOKEN_COUNT = 512  # sequences are processed in groups of about this many tokens, which bounds transient memory
+MAX_LOGIT_COUNT = 2**25  # logits that exist at one time
 
 
 class StageExecutor:
-    def __init__(self, layout: StageLayout, precision: Precision | Literal["fp64"], device: str = "cpu") -> None:
+    """Owns a stage's local weights in compute precision. Every pass is a pure function of them and its arguments.
+
+    Inputs are integer tokens [n, t] on the first stage and Floats[n, t, width] elsewhere, with t <= sequence_length.
+    A sequence's results do not depend on the other sequences of the call. Arguments are never modified, except for
+    the accumulator. operations overrides the implementation that precision and device select.
+    """
+
+    def __init__(
+        self,
+        layout: StageLayout,
+        precision: Precision | Literal["fp64"],
+        device: str = "cpu",
+        *,
+        operations: Operations | None = None,
+    ) -> None:
         self.layout = layout
         self.precision = precision
-        self._weights = torch.zeros(layout.parameter_count, dtype=torch.float64 if precision == "fp64" else None)
+        self._operations = operations = operations or create_operations(precision, device)
+        self._weights = operations.create_weights(layout.parameter_count)
+        matrices = [matrix for matrix in layout.matrices if matrix.kind == "block"]
+        self._blocks = [
+            Block(operations, self._weights, matrices[start : start + MATRICES_PER_BLOCK])
+            for start in range(0, len(matrices), MATRICES_PER_BLOCK)
+        ]
+        self._embedding = Linear(operations, self._weights, layout.matrices[:1]) if layout.is_first else None
+        self._head = Linear(operations, self._weights, layout.matrices[-1:]) if layout.is_last else None
+        pair_count = layout.config.head_width // 2
+        angles = np.outer(range(layout.config.sequence_length), ROTARY_BASE ** (-np.arange(pair_count) / pair_count))
+        self._rotary = operations.import_array(np.hstack([np.cos(angles), np.sin(angles)]))
 
     def load_tile(self, tile: Tile, values: Floats) -> None:
-        self._weights.numpy()[tile.start : tile.stop] = values
+        self._operations.store_weights(self._weights[tile.start : tile.stop], values)
 
     def load_weights(self, weights: Floats) -> None:
-        self._weights.numpy()[:] = weights
+        for tile in self.layout.tiles:
+            self.load_tile(tile, weights[tile.start : tile.stop])
 
     def forward(self, inputs: Floats | Tokens) -> Floats:
-        return self._run(self._convert(inputs), self._weights).float().numpy()
+        """Return the output of the stage's last block."""
+        outputs = self._create_activations(inputs)
+        for group in self._split_groups(inputs):
+            self._store_rows(outputs[group], self._compute_outputs(inputs[group]))
+        return outputs
 
     def compute_loss(self, inputs: Floats, targets: Tokens) -> Floats:
-        logits = self._run(self._convert(inputs), self._weights)
-        return functional.cross_entropy(logits.mT, self._convert(targets), reduction="none").mean(1).float().numpy()
+        """Return each sequence's mean loss in nats a token."""
+        losses = np.empty(len(inputs), np.float32)
+        for group in self._split_groups(inputs):
+            token_losses = self._apply_head(self._compute_outputs(inputs[group]), targets[group], 1.0, None)
+            losses[group] = token_losses.reshape(-1, inputs.shape[1]).mean(1)
+        return losses
 
     def backward(self, inputs: Floats | Tokens, output_gradient: Floats, accumulator: Floats) -> Floats | None:
-        x, weights = self._convert(inputs), self._weights.detach().requires_grad_()
-        outputs = self._run(x.requires_grad_(not self.layout.is_first), weights)
-        torch.autograd.backward(outputs, self._convert(output_gradient).view_as(outputs))
-        assert weights.grad is not None
-        accumulator += weights.grad.numpy()
-        return None if x.grad is None else x.grad.float().numpy()
+        """Add the weight gradient to accumulator and return the input gradient, or None on the first stage."""
+        input_gradient = self._create_activations(inputs)
+        output_gradient = output_gradient.reshape(input_gradient.shape)
+        for group in self._split_groups(inputs):
+            traces = self._compute_traces(inputs[group])
+            gradient = self._import_rows(output_gradient[group])
+            self._backpropagate(traces, inputs.shape[1], gradient, accumulator)
+            if self._embedding is None:
+                self._store_rows(input_gradient[group], gradient)
+            else:
+                indices = self._flatten_tokens(inputs[group])
+                self._operations.accumulate_rows(self._embedding.get_gradient(accumulator), indices, gradient)
+        return None if self.layout.is_first else input_gradient
 
     def backward_loss(self, inputs: Floats, targets: Tokens, accumulator: Floats) -> tuple[Floats, float]:
-        x, weights = self._convert(inputs).requires_grad_(), self._weights.detach().requires_grad_()
-        loss = functional.cross_entropy(self._run(x, weights).flatten(0, 1), self._convert(targets).flatten())
-        input_gradient, weight_gradient = torch.autograd.grad(loss, [x, weights])
-        accumulator += weight_gradient.numpy()
-        return input_gradient.float().numpy(), loss.item()
+        """Add the weight gradient of the mean loss to accumulator. Return its input gradient and the mean loss."""
+        input_gradient = self._create_activations(inputs)
+        loss_sum = 0.0
+        for group in self._split_groups(inputs):
+            traces = self._compute_traces(inputs[group])
+            rows = self._blocks[-1].compute_outputs(traces[-1])
+            loss_sum += float(self._apply_head(rows, targets[group], 1 / targets.size, accumulator).sum())
+            self._backpropagate(traces, inputs.shape[1], rows, accumulator)
+            self._store_rows(input_gradient[group], rows)
+        return input_gradient, loss_sum / targets.size
 
-    def _convert(self, array: Floats | Tokens) -> torch.Tensor:
-        if array.dtype.kind == "f":
-            return torch.tensor(array, dtype=self._weights.dtype)
-        return torch.from_numpy(array.astype(np.int64))
-
-    def _run(self, x: torch.Tensor, weights: torch.Tensor) -> torch.Tensor:
+    def _split_groups(self, inputs: Floats | Tokens) -> Iterator[slice]:
         config = self.layout.config
-        parts = weights.split_with_sizes([m.stop - m.start for m in self.layout.matrices])
-        matrices = [part.view(m.row_count, -1) for part, m in zip(parts, self.layout.matrices, strict=True)]
-        if self.layout.is_first:
-            x = functional.embedding(x, matrices.pop(0))
-        half = config.head_width // 2
-        angles = torch.arange(x.shape[1])[:, None] * ROTARY_BASE ** (-torch.arange(half).double() / half)
-        cos, sin = angles.cos().to(x.dtype), angles.sin().to(x.dtype)
+        row_shape = () if self.layout.is_first else (config.width,)
+        if inputs.ndim < 2 or inputs.shape[2:] != row_shape or not 0 < inputs.shape[1] <= config.sequence_length:
+            raise ValueError(f"inputs of shape={inputs.shape} do not fit stage_index={self.layout.stage_index}")
+        group_size = max(1, GROUP_TOKEN_COUNT // inputs.shape[1])
+        return (slice(start, start + group_size) for start in range(0, len(inputs), group_size))
 
-        def normalize(x: torch.Tensor) -> torch.Tensor:
-            return functional.rms_norm(x, [config.width], eps=NORM_EPSILON)
+    def _create_activations(self, inputs: Floats | Tokens) -> Floats:
+        return np.empty((*inputs.shape[:2], self.layout.config.width), np.float32)
 
-        def rotate(x: torch.Tensor) -> torch.Tensor:
-            a, b = x.chunk(2, -1)
-            return torch.cat([a * cos - b * sin, b * cos + a * sin], -1)
+    def _flatten_tokens(self, tokens: Floats | Tokens) -> Indices:
+        indices = tokens.astype(np.int64, order="C").reshape(-1)
+        if not 0 <= indices.min() <= indices.max() < self.layout.config.vocabulary_size:
+            raise ValueError(f"a token is outside vocabulary_size={self.layout.config.vocabulary_size}")
+        return indices
 
-        for index in range(config.blocks_per_stage):
-            wq, wk, wv, wo, gate, up, down = matrices[7 * index : 7 * index + 7]
-            h = normalize(x)
-            q, k, v = ((h @ w.T).view(*x.shape[:2], -1, 2 * half).transpose(1, 2) for w in (wq, wk, wv))
-            a = functional.scaled_dot_product_attention(rotate(q), rotate(k), v, is_causal=True)
-            x = x + a.transpose(1, 2).flatten(2) @ wo.T
-            h = normalize(x)
-            x = x + (functional.silu(h @ gate.T) * (h @ up.T)) @ down.T
-        return normalize(x) @ matrices[-1].T if self.layout.is_last else x
+    def _import_rows(self, inputs: Floats | Tokens) -> Array:
+        if self._embedding is not None and inputs.ndim == 2:
+            return self._operations.gather_rows(self._embedding.weights, self._flatten_tokens(inputs))
+        return self._operations.import_array(np.asarray(inputs, np.float32).reshape(-1, self.layout.config.width))
+
+    def _store_rows(self, target: Floats, rows: Array) -> None:
+        target[:] = self._operations.export_array(rows).reshape(target.shape)
+
+    def _compute_outputs(self, inputs: Floats | Tokens) -> Array:
+        rows = self._import_rows(inputs)
+        for block in self._blocks:
+            rows = block.compute_outputs(block.compute_trace(rows, self._rotary[: inputs.shape[1]]))
+        return rows
+
+    def _compute_traces(self, inputs: Floats | Tokens) -> list[Trace]:
+        rotary = self._rotary[: inputs.shape[1]]
+        traces = [self._blocks[0].compute_trace(self._import_rows(inputs), rotary)]
+        for previous, block in zip(self._blocks, self._blocks[1:], strict=False):
+            traces.append(block.compute_trace(previous.compute_outputs(traces[-1]), rotary))
+        return traces
+
+    def _backpropagate(self, traces: list[Trace], token_count: int, gradient: Array, accumulator: Floats) -> None:
+        for block in reversed(self._blocks):
+            block.backward(traces.pop(), self._rotary[:token_count], gradient, accumulator)
+
+    def _apply_head(self, rows: Array, targets: Tokens, scale: float, accumulator: Floats | None) -> Floats:
+        """Return each row's loss. With an accumulator, also replace rows by the gradient of scale * sum(losses)."""
+        if self._head is None:
+            raise ValueError(f"stage_index={self.layout.stage_index} is not the last stage and has no head")
+        indices = self._flatten_tokens(targets)
+        losses = np.empty(len(rows), np.float32)
+        band_rows = max(1, MAX_LOGIT_COUNT // self.layout.config.vocabulary_size)
+        for start in range(0, len(rows), band_rows):
+            band = slice(start, start + band_rows)
+            logits = self._head.forward(self._operations.normalize(rows[band]))
+            losses[band], gradient = self._operations.compute_cross_entropy(logits, indices[band], scale)
+            if accumulator is not None:
+                rows[band] = self._head.backward_normalized(rows[band], gradient, accumulator)
+        return losses

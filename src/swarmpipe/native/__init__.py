@@ -1,0 +1,1 @@
+"""C extension modules for measured hot spots. setup.py builds them."""

@@ -1,0 +1,98 @@
+/* Calls a C kernel from Python on two-dimensional buffers, without the GIL. */
+#pragma once
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <string.h>
+
+#define INLINE static inline __attribute__((always_inline))
+#define MIN(a, b) ((a) < (b) ? (a) : (b))
+#define MAX_ARGUMENT_COUNT 8
+
+typedef ptrdiff_t Size;
+
+/* A one-dimensional buffer is one row. Strides count elements. */
+typedef struct {
+    void *data;
+    Size row_count, column_count, row_stride, column_stride, item_size;
+} Array;
+
+/* A kernel receives its array and number arguments in order. It returns NULL, or a message for ValueError. */
+typedef const char *(*Kernel)(const Array *arrays, const double *numbers);
+
+#define REQUIRE(condition) \
+    if (!(condition)) return "kernel requires " #condition
+
+INLINE float *get_row(Array array, Size row) { return (float *)array.data + row * array.row_stride; }
+
+INLINE bool has_shape(Array array, Size row_count, Size column_count) {
+    return array.row_count == row_count && array.column_count == column_count;
+}
+
+INLINE Size round_up(Size value, Size multiple) { return (value + multiple - 1) / multiple * multiple; }
+
+/* Argument codes: f and F are contiguous float32 (read-only and writable), b and B contiguous bytes, i contiguous
+   int64, s strided float32 or bfloat16 (stored as uint16), and n a number. */
+static int acquire_array(PyObject *object, char code, Py_buffer *view, Array *array) {
+    int flags = code == 's' ? PyBUF_STRIDES : PyBUF_C_CONTIGUOUS;
+    if (code == 'F' || code == 'B') flags |= PyBUF_WRITABLE;
+    if (PyObject_GetBuffer(object, view, flags | PyBUF_FORMAT) < 0) return -1;
+    const char *formats = code == 's' ? "fH" : code == 'i' ? "lq" : code == 'f' || code == 'F' ? "f" : "B";
+    const char *format = view->format + (view->format[0] == '=' || view->format[0] == '<');
+    if (view->ndim < 1 || view->ndim > 2 || !strchr(formats, format[0])) {
+        PyErr_Format(PyExc_TypeError, "buffer has format=%s and ndim=%d; expected a format in %s and ndim 1 or 2",
+                     view->format, view->ndim, formats);
+        PyBuffer_Release(view);
+        return -1;
+    }
+    int last = view->ndim - 1;
+    *array = (Array){view->buf, last ? view->shape[0] : 1, view->shape[last], view->shape[last], 1, view->itemsize};
+    if (code == 's') {
+        array->row_stride = view->strides[0] / view->itemsize;
+        array->column_stride = view->strides[last] / view->itemsize;
+    }
+    return 0;
+}
+
+static PyObject *call_kernel(Kernel kernel, const char *codes, PyObject *const *arguments, Py_ssize_t count) {
+    if (count != (Py_ssize_t)strlen(codes))
+        return PyErr_Format(PyExc_TypeError, "kernel takes %zu arguments, not %zd", strlen(codes), count);
+    Py_buffer views[MAX_ARGUMENT_COUNT];
+    Array arrays[MAX_ARGUMENT_COUNT];
+    double numbers[MAX_ARGUMENT_COUNT];
+    int array_count = 0, number_count = 0;
+    for (Py_ssize_t index = 0; index < count && !PyErr_Occurred(); index++) {
+        if (codes[index] == 'n')
+            numbers[number_count++] = PyFloat_AsDouble(arguments[index]);
+        else if (acquire_array(arguments[index], codes[index], &views[array_count], &arrays[array_count]) == 0)
+            array_count++;
+    }
+    if (!PyErr_Occurred()) {
+        PyThreadState *thread = PyEval_SaveThread();
+        const char *error = kernel(arrays, numbers);
+        PyEval_RestoreThread(thread);
+        if (error) PyErr_SetString(PyExc_ValueError, error);
+    }
+    while (array_count) PyBuffer_Release(&views[--array_count]);
+    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+}
+
+/* Defines the kernel `name`; its body follows the macro. */
+#define KERNEL(name, codes)                                                                                 \
+    static const char *run_##name(const Array *arrays, const double *numbers);                              \
+    static PyObject *call_##name(PyObject *module, PyObject *const *arguments, Py_ssize_t argument_count) { \
+        return call_kernel(run_##name, codes, arguments, argument_count);                                   \
+    }                                                                                                       \
+    static const char *run_##name(const Array *arrays, const double *numbers)
+
+#define METHOD(name) {#name, (PyCFunction)(void (*)(void))call_##name, METH_FASTCALL, NULL}
+
+/* Expands `name` before DEFINE_NAMED_MODULE concatenates it. */
+#define DEFINE_MODULE(name, ...) DEFINE_NAMED_MODULE(name, __VA_ARGS__)
+#define DEFINE_NAMED_MODULE(name, ...)                                                    \
+    static PyMethodDef methods[] = {__VA_ARGS__, {NULL, NULL, 0, NULL}};                  \
+    static PyModuleDef definition = {PyModuleDef_HEAD_INIT, #name, NULL, 0, methods};     \
+    PyMODINIT_FUNC PyInit_##name(void) { return PyModuleDef_Init(&definition); }

@@ -1,0 +1,187 @@
+/* Matrix multiplication with float32 sums and output.
+
+   Both operands are viewed as [index, depth], where depth is the reduced dimension, and are packed into panels of
+   LEFT_WIDTH or RIGHT_WIDTH indices, laid out [word][index] and padded with zeros. The order of each sum depends only
+   on the depth, so an output row does not depend on the other rows of the call. */
+#pragma once
+#include "simd.h"
+
+#define LEFT_WIDTH (LANES / 2)
+#define RIGHT_WIDTH (2 * LANES)
+#ifndef BLOCK_WORDS
+#define BLOCK_WORDS 256     /* a right panel is 32 KiB and stays in L1 */
+#define BLOCK_ROWS 256      /* the left block is 256 KiB and stays in L2 */
+#define BLOCK_COLUMNS 1024  /* the right block is 1 MiB */
+#endif
+
+typedef struct {
+    float *words;
+    Size word_count; /* of each index, padded to a multiple of LANES */
+} Panels;
+
+INLINE Size count_words(Size depth) { return (depth + WORD_DEPTH - 1) / WORD_DEPTH; }
+
+INLINE Size count_packed_words(Size index_count, Size depth) {
+    return round_up(index_count, RIGHT_WIDTH) * round_up(count_words(depth), LANES);
+}
+
+INLINE Array transpose_array(Array a) {
+    return (Array){a.data, a.column_count, a.row_count, a.column_stride, a.row_stride, a.item_size};
+}
+
+INLINE Array slice_array(Array a, Size row, Size row_count, Size column, Size column_count) {
+    a.data = (char *)a.data + (row * a.row_stride + column * a.column_stride) * a.item_size;
+    a.row_count = MIN(row_count, a.row_count - row);
+    a.column_count = MIN(column_count, a.column_count - column);
+    return a;
+}
+
+INLINE void store_words(Panels panels, Size width, Size index, Size word, Vector value) {
+    if (width == RIGHT_WIDTH) {
+        VECTOR_AT(panels.words + (index & -width) * panels.word_count + word * width + (index & LANES)) = value;
+    } else {
+        float *target = panels.words + index * panels.word_count + word * width;
+        memcpy(target, &value, sizeof value / 2);
+        memcpy(target + width * panels.word_count, (float *)&value + width, sizeof value / 2);
+    }
+}
+
+/* Packs a source whose depth is contiguous. */
+INLINE void pack_transposing(Array source, Size item_size, Size width, Panels panels) {
+    for (Size index = 0; index < round_up(source.row_count, width); index += LANES)
+        for (Size word = 0; word < panels.word_count; word += LANES) {
+            const char *corner = (char *)source.data + (index * source.row_stride + word * WORD_DEPTH) * item_size;
+            Size depth = source.column_count - word * WORD_DEPTH;
+            Vector block[LANES];
+            if (depth >= LANES * WORD_DEPTH && index + LANES <= source.row_count) {
+#pragma GCC unroll 16
+                for (int row = 0; row < LANES; row++)
+                    block[row] = load_words(corner + row * source.row_stride * item_size, item_size, 2 * LANES);
+            } else {
+#pragma GCC unroll 16
+                for (int row = 0; row < LANES; row++)
+                    block[row] = load_words(corner + row * source.row_stride * item_size, item_size,
+                                            index + row < source.row_count ? depth : 0);
+            }
+            transpose_block(block);
+#pragma GCC unroll 16
+            for (int row = 0; row < LANES; row++) store_words(panels, width, index, word + row, block[row]);
+        }
+}
+
+/* Packs a source whose index is contiguous, in bands of 4 words so that each store fills its cache lines. */
+INLINE void pack_copying(Array source, Size item_size, Size width, Panels panels) {
+    Size word_count = count_words(source.column_count), stride = source.column_stride;
+    for (Size band = 0; band < word_count; band += 4)
+        for (Size index = 0; index < source.row_count; index += RIGHT_WIDTH)
+            for (Size word = band; word < MIN(band + 4, word_count); word++) {
+                const char *row = (char *)source.data + (word * WORD_DEPTH * stride + index) * item_size;
+                Size count = source.row_count - index, depth = source.column_count - word * WORD_DEPTH;
+                Vector words[2];
+                if (count >= RIGHT_WIDTH && depth >= WORD_DEPTH)
+                    load_word_row(row, item_size, stride, RIGHT_WIDTH, WORD_DEPTH, words);
+                else
+                    load_word_row(row, item_size, stride, count, depth, words);
+                store_words(panels, width, index, word, words[0]);
+                store_words(panels, width, index + LANES, word, words[1]);
+            }
+}
+
+INLINE Panels pack_panels(Array source, Size width, float *buffer) {
+    Panels panels = {buffer, round_up(count_words(source.column_count), LANES)};
+    bool is_bfloat16 = WORD_DEPTH == 2 && source.item_size == 2;
+    if (source.column_stride == 1)
+        is_bfloat16 ? pack_transposing(source, 2, width, panels) : pack_transposing(source, 4, width, panels);
+    else
+        is_bfloat16 ? pack_copying(source, 2, width, panels) : pack_copying(source, 4, width, panels);
+    return panels;
+}
+
+/* `buffer` holds count_packed_words(source.row_count, source.column_count) words. */
+static Panels pack_left(Array source, float *buffer) { return pack_panels(source, LEFT_WIDTH, buffer); }
+static Panels pack_right(Array source, float *buffer) { return pack_panels(source, RIGHT_WIDTH, buffer); }
+
+/* Computes one LEFT_WIDTH x RIGHT_WIDTH tile in registers and writes its first row_count x column_count values. */
+INLINE void multiply_tile(const float *left, const float *right, Size word_count, float *target, Size stride,
+                          Size row_count, Size column_count, bool accumulate) {
+    Vector sums[LEFT_WIDTH][2];
+#pragma GCC unroll 8
+    for (int row = 0; row < LEFT_WIDTH; row++) {
+        sums[row][0] = sums[row][1] = broadcast(0);
+        if (word_count >= 64)
+            for (int column = 0; column <= RIGHT_WIDTH; column += 16) __builtin_prefetch(target + row * stride + column);
+    }
+#pragma GCC unroll 2
+    for (Size word = 0; word < word_count; word++, left += LEFT_WIDTH, right += RIGHT_WIDTH) {
+        Vector low = VECTOR_AT(right), high = VECTOR_AT(right + LANES);
+#pragma GCC unroll 8
+        for (int row = 0; row < LEFT_WIDTH; row++) {
+            Vector factor = broadcast(left[row]);
+            sums[row][0] = multiply_add_words(sums[row][0], factor, low);
+            sums[row][1] = multiply_add_words(sums[row][1], factor, high);
+        }
+    }
+#pragma GCC unroll 8
+    for (int row = 0; row < LEFT_WIDTH; row++)
+#pragma GCC unroll 2
+        for (int half = 0; half < 2; half++) {
+            float *values = target + row * stride + half * LANES;
+            Size count = row < row_count ? column_count - half * LANES : 0;
+            Vector sum = sums[row][half];
+            if (accumulate) sum += load_prefix(values, count);
+            if (count >= LANES)
+                VECTOR_AT(values) = sum;
+            else if (count > 0)
+                store_prefix(values, count, sum);
+        }
+}
+
+/* target (+)= left @ right.T over the first `depth` values of the reduced dimension. */
+static void multiply_panels(Panels left, Panels right, Size depth, Array target, bool accumulate) {
+    Size word_count = count_words(depth), stride = target.row_stride;
+    for (Size column = 0; column < target.column_count; column += RIGHT_WIDTH)
+        for (Size row = 0; row < target.row_count; row += LEFT_WIDTH) {
+            const float *a = left.words + row * left.word_count, *b = right.words + column * right.word_count;
+            float *corner = get_row(target, row) + column;
+            Size row_count = target.row_count - row, column_count = target.column_count - column;
+            if (row_count >= LEFT_WIDTH && column_count >= RIGHT_WIDTH)
+                multiply_tile(a, b, word_count, corner, stride, LEFT_WIDTH, RIGHT_WIDTH, accumulate);
+            else
+                multiply_tile(a, b, word_count, corner, stride, row_count, column_count, accumulate);
+        }
+}
+
+/* Returns the size of the fewest, nearly equal blocks of at most `limit` that cover `size`. */
+INLINE Size get_block_size(Size size, Size limit) {
+    Size block_count = (size + limit - 1) / limit;
+    return round_up((size + block_count - 1) / block_count, RIGHT_WIDTH);
+}
+
+INLINE bool is_operand(Array a) {
+    return a.row_count && a.column_count && (a.row_stride == 1 || a.column_stride == 1) &&
+           a.item_size * WORD_DEPTH >= 4;
+}
+
+/* multiply(left[m, k], right[k, n], target[m, n], accumulate) */
+KERNEL(multiply, "ssFn") {
+    Array left = arrays[0], right = transpose_array(arrays[1]), target = arrays[2];
+    REQUIRE(is_operand(left) && is_operand(right) && left.column_count == right.column_count);
+    REQUIRE(has_shape(target, left.row_count, right.row_count));
+    Size block_rows = get_block_size(target.row_count, BLOCK_ROWS);
+    Size block_columns = get_block_size(target.column_count, BLOCK_COLUMNS);
+    Size block_depth = get_block_size(left.column_count, BLOCK_WORDS * WORD_DEPTH);
+    Size left_size = count_packed_words(block_rows, block_depth);
+    float *buffer = aligned_alloc(64, 4 * (left_size + count_packed_words(block_columns, block_depth)));
+    REQUIRE(buffer != NULL);
+    for (Size column = 0; column < target.column_count; column += block_columns)
+        for (Size depth = 0; depth < left.column_count; depth += block_depth) {
+            Array right_block = slice_array(right, column, block_columns, depth, block_depth);
+            Panels right_panels = pack_right(right_block, buffer + left_size);
+            for (Size row = 0; row < target.row_count; row += block_rows)
+                multiply_panels(pack_left(slice_array(left, row, block_rows, depth, block_depth), buffer), right_panels,
+                                right_block.column_count, slice_array(target, row, block_rows, column, block_columns),
+                                numbers[0] || depth);
+        }
+    free(buffer);
+    return NULL;
+}

@@ -1,1 +1,1 @@
-"""Authenticated connections, RPC, NAT traversal and the relay."""
+"""Authenticated connections, prioritized RPC, NAT traversal and the relay."""

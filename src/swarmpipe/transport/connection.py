@@ -1,0 +1,460 @@
+"""Messages, calls and liveness on one authenticated stream."""
+
+import asyncio
+import functools
+import inspect
+import logging
+import time
+from collections import Counter, deque
+from collections.abc import Awaitable, Callable, Coroutine
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple, TypeVar
+
+import msgspec
+
+from swarmpipe.errors import ProtocolError, UnavailableError
+from swarmpipe.protocol.contact import Contact, Role
+from swarmpipe.transport.certificates import Peer
+from swarmpipe.transport.errors import CallTimeoutError, RefusedError
+from swarmpipe.transport.frames import (
+    MESSAGE,
+    REFUSAL,
+    REPLY,
+    REQUEST,
+    FrameDecoder,
+    Priority,
+    Signal,
+    encode_frame_header,
+    encode_signal,
+)
+from swarmpipe.transport.scheduler import Frame, Outbox, Scheduler
+from swarmpipe.transport.stream import Stream
+
+logger = logging.getLogger(__name__)
+
+Reply = TypeVar("Reply")
+Handler = Callable[["Connection", Any], Any]
+
+DEFAULT_MAX_FRAME_BYTES = 32 * 2**20
+MAX_ANONYMOUS_FRAME_BYTES = 16 * 1024
+MAX_REASON_BYTES = 1000
+MAX_HANDLER_COUNT = 1024
+MAX_ANONYMOUS_HANDLER_COUNT = 4
+
+# Limits in multiples of max_frame_bytes. Each applies to queued bytes, and separately to received bytes that are held.
+CONNECTION_FRAME_COUNT = 4
+NODE_FRAME_COUNT = 16
+
+# Liveness counts sweeps, not seconds, so that a node that was itself suspended does not blame its peers.
+ACKNOWLEDGE_SWEEP_COUNT = 2
+STALE_SWEEP_COUNT = 4
+DEAD_SWEEP_COUNT = 12
+
+
+class Registration(NamedTuple):
+    name: str
+    message_type: type
+    handler: Handler
+    roles: frozenset[Role]
+    reply_priority: Priority
+
+
+@dataclass
+class NodeState:
+    """What the connections of one endpoint share."""
+
+    scheduler: Scheduler
+    max_frame_bytes: int = DEFAULT_MAX_FRAME_BYTES
+    registrations: dict[bytes, Registration] = field(default_factory=dict)
+    connections: set["Connection"] = field(default_factory=set)
+    tasks: set[asyncio.Task[Any]] = field(default_factory=set)
+    sent_bytes: Counter[str] = field(default_factory=Counter)
+    received_byte_count: int = 0
+    relayed_byte_count: int = 0
+    dropped_message_count: int = 0
+    held_bytes: int = 0
+
+    def start_task(self, coroutine: Coroutine[Any, Any, Reply]) -> asyncio.Task[Reply]:
+        task = asyncio.get_running_loop().create_task(coroutine)
+        self.tasks.add(task)
+        task.add_done_callback(self.tasks.discard)
+        return task
+
+
+@functools.cache
+def _get_decoder(value_type: Any) -> msgspec.msgpack.Decoder[Any]:
+    return msgspec.msgpack.Decoder(value_type)
+
+
+def _decode_body(body: bytes | bytearray, value_type: Any, description: str) -> Any:
+    try:
+        return _get_decoder(value_type).decode(body)
+    except (msgspec.DecodeError, ValueError, OverflowError, RecursionError) as error:
+        raise ProtocolError(f"malformed {description}: {error}") from error
+
+
+def _encode_reason(reason: str) -> bytes:
+    return reason.encode(errors="replace")[:MAX_REASON_BYTES]
+
+
+def _decode_reason(payload: bytes | bytearray) -> str:
+    """A peer's text reaches logs and terminals, so control characters are removed."""
+    return "".join(filter(str.isprintable, payload[:MAX_REASON_BYTES].decode(errors="replace")))
+
+
+class Connection:
+    def __init__(self, node: NodeState, stream: Stream, peer: Peer, on_close: Callable[["Connection"], None]) -> None:
+        self.peer = peer
+        self.stream = stream
+        self.remote_host = stream.remote_host
+        self.is_closed = False
+        self.is_retiring = False  # closes, or has closed, by agreement: this does not indicate a failed peer
+        self.is_pinned = False  # exempt from eviction by the pool
+        self.close_reason = ""
+        self.contacts: tuple[Contact, ...] = ()  # the contacts for which the pool returns this connection
+        self.used_at = self._received_at = time.monotonic()
+        self.held_bytes = 0  # in reassembly, or in messages whose handlers have not finished
+        self._node = node
+        self._on_close = on_close
+        self._loop = asyncio.get_running_loop()
+        self._outbox = Outbox(stream)
+        self._decoder = FrameDecoder(self)
+        is_anonymous = peer.role == "anonymous" and not stream.is_client
+        self._max_frame_bytes = MAX_ANONYMOUS_FRAME_BYTES if is_anonymous else node.max_frame_bytes
+        self._max_handler_count = MAX_ANONYMOUS_HANDLER_COUNT if is_anonymous else MAX_HANDLER_COUNT
+        self._calls: dict[int, asyncio.Future[bytes | bytearray]] = {}
+        self._last_call_id = 0
+        self._handler_count = 0
+        self._deferred_frames: deque[tuple[int, int, bytes, bytes | bytearray]] | None = None
+        self._silent_sweep_count: int | None = None  # None while no byte is expected from the peer
+        self._unacknowledged_sweep_count: int | None = None  # None while the peer expects no byte
+        self._swept_written_bytes = 0
+        self._has_sent_retire = self._has_received_retire = False
+        stream.listener = self
+        node.connections.add(self)
+
+    def __repr__(self) -> str:
+        return f"{self.peer.role} {self.peer.node_id} at {self.remote_host}"
+
+    @property
+    def idle_s(self) -> float:
+        return time.monotonic() - self._received_at
+
+    @property
+    def is_stale(self) -> bool:
+        """Whether the peer has left data unacknowledged for long enough to justify a new connection."""
+        return (self._silent_sweep_count or 0) >= STALE_SWEEP_COUNT
+
+    @property
+    def is_busy(self) -> bool:
+        is_receiving = self._deferred_frames or (not self.is_closed and self._decoder.has_partial_frame)
+        return bool(self._calls or self._handler_count or self._outbox.frames or is_receiving)
+
+    @property
+    def queued_bytes(self) -> int:
+        return self._outbox.queued_bytes
+
+    def send(self, message: msgspec.Struct, priority: Priority = Priority.CONTROL) -> None:
+        """Queue a one-way message. It is dropped if the connection is closed or its queue is full."""
+        try:
+            self._submit_message(MESSAGE, 0, message, priority)
+        except UnavailableError as error:
+            self._node.dropped_message_count += 1
+            logger.log(logging.DEBUG if self.is_closed else logging.WARNING, "dropped a message: %s", error)
+
+    async def call(
+        self, message: msgspec.Struct, reply_type: type[Reply], timeout_s: float, priority: Priority = Priority.CONTROL
+    ) -> Reply:
+        name = type(message).__name__
+        call_id = self._last_call_id = self._last_call_id % 0xFFFFFFFF + 1
+        frame = self._submit_message(REQUEST, call_id, message, priority)
+        future = self._calls[call_id] = self._loop.create_future()
+        timer = self._loop.call_later(timeout_s, self._expire_call, future, name, timeout_s)
+        try:
+            reply: Reply = _decode_body(await future, reply_type, "reply")
+        except ProtocolError as error:
+            raise UnavailableError(f"{name} to {self} failed: {error}") from error
+        finally:
+            timer.cancel()
+            del self._calls[call_id], future  # an exception would form a reference cycle with its future
+            if frame is not None:
+                self._node.scheduler.cancel_frame(frame)
+        return reply
+
+    def close(self, reason: str = "closed locally") -> None:
+        """Close at once. Of the queued frames, only small CONTROL frames are still sent."""
+        if not self.is_closed:
+            self._node.scheduler.flush_control_frames(self._outbox)
+            self.stream.close(reason)
+
+    def retire(self) -> None:
+        """Close once both ends have finished their calls and messages, so that none is lost."""
+        self.is_retiring = True
+        if self.is_busy or self.is_closed:
+            return
+        if not self._has_sent_retire:
+            self._has_sent_retire = True
+            self._expect_bytes()
+            self._send_signal(Signal.RETIRE)
+        if self._has_received_retire:
+            self.close("retired")
+
+    def check_liveness(self) -> None:
+        """Acknowledge received data, and close the connection if the peer does not. Called once a sweep."""
+        if self._outbox.written_bytes != self._swept_written_bytes:
+            self._count_relayed_bytes(self._outbox.written_bytes - self._swept_written_bytes)
+            self._swept_written_bytes = self._outbox.written_bytes
+        if self._outbox.parked_frames:
+            self._expect_bytes()
+        if self._unacknowledged_sweep_count is not None:
+            self._unacknowledged_sweep_count += 1
+            if self._unacknowledged_sweep_count >= ACKNOWLEDGE_SWEEP_COUNT:
+                self._send_signal(Signal.ACKNOWLEDGE)
+        if self._silent_sweep_count is not None:
+            self._silent_sweep_count += 1
+            if self._silent_sweep_count == STALE_SWEEP_COUNT - 2 and self._outbox.frames:
+                self._send_signal(Signal.PING)  # the peer cannot acknowledge frames that are still queued
+            if self._silent_sweep_count >= DEAD_SWEEP_COUNT:
+                self.stream.close(f"no byte arrived for {self.idle_s:.0f} s")
+        if self.is_retiring:
+            self.retire()
+
+    # Sending
+
+    def _submit_message(self, kind: int, call_id: int, message: msgspec.Struct, priority: int) -> Frame | None:
+        name = type(message).__name__
+        header_name = name.encode()
+        frame = self._submit_frame(kind, call_id, name, header_name, msgspec.msgpack.encode(message), priority)
+        self._expect_bytes()
+        return frame
+
+    def _submit_frame(
+        self, kind: int, call_id: int, name: str, header_name: bytes, body: bytes, priority: int
+    ) -> Frame | None:
+        node = self._node
+        if len(body) > node.max_frame_bytes:
+            raise UnavailableError(f"{name} has {len(body)} bytes, exceeding max_frame_bytes={node.max_frame_bytes}")
+        if node.scheduler.queued_bytes:
+            self._check_queue_limits(name, len(body))
+        if self.is_closed:
+            raise UnavailableError(f"cannot send {name} to {self}: {self.close_reason}")
+        self.used_at = time.monotonic()
+        node.sent_bytes[name] += len(body)
+        header = encode_frame_header(kind, call_id, header_name, len(body))
+        frame = node.scheduler.submit_frame(self._outbox, priority, header, body)
+        if frame is None:
+            self._unacknowledged_sweep_count = None
+        return frame
+
+    def _check_queue_limits(self, name: str, byte_count: int) -> None:
+        scheduler, max_frame_bytes = self._node.scheduler, self._node.max_frame_bytes
+        node_limit = NODE_FRAME_COUNT * max_frame_bytes - byte_count
+        if scheduler.queued_bytes > node_limit and scheduler.stalled_outboxes:
+            largest = max(scheduler.stalled_outboxes, key=lambda outbox: outbox.queued_bytes)
+            largest.stream.close(f"the peer did not read {largest.queued_bytes} queued bytes")
+        if scheduler.queued_bytes > node_limit or self.queued_bytes > CONNECTION_FRAME_COUNT * max_frame_bytes:
+            raise UnavailableError(f"cannot send {name} to {self}: the send queue is full")
+
+    def _send_signal(self, signal: Signal, payload: bytes = b"") -> None:
+        self._unacknowledged_sweep_count = None
+        if self.stream.is_writable:
+            self.stream.write_immediately(self.stream.encrypt(encode_signal(signal, payload)))
+
+    def _send_reply(self, call_id: int, registration: Registration, reply: object) -> None:
+        if call_id and not self.is_closed:
+            try:
+                body = msgspec.msgpack.encode(reply)
+                self._submit_frame(REPLY, call_id, registration.name, b"", body, registration.reply_priority)
+            except Exception as error:
+                self._report_error(call_id, registration, error)
+
+    def _refuse_frame(self, call_id: int, reason: str) -> None:
+        logger.debug("refused a message from %s: %s", self, reason)
+        if call_id:
+            try:
+                self._submit_frame(REFUSAL, call_id, "Refusal", b"", _encode_reason(reason), Priority.CONTROL)
+            except UnavailableError as error:
+                self.stream.close(str(error))
+
+    def _report_error(self, call_id: int, registration: Registration, error: Exception) -> None:
+        if isinstance(error, ProtocolError | UnavailableError):
+            self._refuse_frame(call_id, str(error))
+        else:
+            logger.error("the handler of %s from %s failed", registration.name, self, exc_info=error)
+            self._refuse_frame(call_id, f"internal error: {type(error).__name__}: {error}")
+
+    def _expect_bytes(self) -> None:
+        if self._silent_sweep_count is None:
+            self._silent_sweep_count = 0
+
+    def _owe_acknowledgement(self) -> None:
+        if self._unacknowledged_sweep_count is None:
+            self._unacknowledged_sweep_count = 0
+
+    def _expire_call(self, future: asyncio.Future[bytes | bytearray], name: str, timeout_s: float) -> None:
+        if not future.done():
+            future.set_exception(CallTimeoutError(f"{name} to {self} timed out after {timeout_s:.3g} s"))
+            if self._silent_sweep_count is None:
+                self._expect_bytes()
+                self._send_signal(Signal.PING)
+
+    def _count_relayed_bytes(self, byte_count: int) -> None:
+        if self.stream.is_relayed:
+            self._node.relayed_byte_count += byte_count
+
+    # StreamListener
+
+    def receive_plaintext(self, data: bytes) -> None:
+        self._received_at = time.monotonic()
+        self._silent_sweep_count = None
+        self._node.received_byte_count += len(data)
+        decoder = self._decoder
+        buffered_bytes = decoder.buffered_bytes
+        try:
+            decoder.feed_bytes(data)
+        except ProtocolError as error:
+            if not self.is_closed:
+                self._fail(str(error))
+        if decoder.buffered_bytes != buffered_bytes:
+            self._hold_bytes(decoder.buffered_bytes - buffered_bytes)
+        if decoder.has_partial_frame:
+            self._owe_acknowledgement()
+
+    def resume_sending(self) -> None:
+        self._node.scheduler.resume_outbox(self._outbox)
+
+    def receive_close(self, reason: str) -> None:
+        self.is_closed = True
+        self.close_reason = reason
+        self._node.connections.discard(self)
+        self._node.scheduler.discard_outbox(self._outbox)
+        self._count_relayed_bytes(self._outbox.written_bytes - self._swept_written_bytes)
+        for future in self._calls.values():
+            if not future.done():
+                future.set_exception(UnavailableError(f"the connection to {self} closed: {reason}"))
+        self._loop.call_soon(self._finish_close)
+
+    def _finish_close(self) -> None:
+        if self._deferred_frames is not None:
+            self._loop.call_soon(self._finish_close)
+            return
+        self._hold_bytes(-self._decoder.buffered_bytes)
+        self._decoder.discard_frames()
+        del self._decoder  # breaks the reference cycle, so the TLS buffers are freed without the garbage collector
+        self._on_close(self)
+
+    def _fail(self, reason: str) -> None:
+        logger.warning("closing the connection to %s: %s", self, reason)
+        self._send_signal(Signal.FAIL, _encode_reason(reason))
+        self.stream.close(reason)
+
+    def _hold_bytes(self, byte_count: int) -> None:
+        node = self._node
+        self.held_bytes += byte_count
+        node.held_bytes += byte_count
+        if byte_count <= 0 or self.is_closed:
+            return
+        if self.held_bytes > CONNECTION_FRAME_COUNT * self._max_frame_bytes:
+            self._fail(f"{self.held_bytes} received bytes are unprocessed, exceeding the limit of a connection")
+        elif node.held_bytes > NODE_FRAME_COUNT * node.max_frame_bytes:
+            largest = max(node.connections, key=lambda connection: connection.held_bytes)
+            largest._fail(f"{node.held_bytes} received bytes are unprocessed, exceeding the limit of a node")
+
+    # FrameSink
+
+    def accept_frame(self, kind: int, call_id: int, name: bytes, body_size: int) -> bool:
+        if self.is_closed:
+            return False
+        self.used_at = self._received_at
+        if kind >= REPLY:
+            future = self._calls.get(call_id)
+            if future is not None and not future.done() and body_size > self._max_frame_bytes:
+                reason = f"has {body_size} bytes, exceeding max_frame_bytes={self._max_frame_bytes}"
+                future.set_exception(UnavailableError(f"the reply of {self} {reason}"))
+            return future is not None and not future.done()
+        self._owe_acknowledgement()
+        registration = self._node.registrations.get(name)
+        if registration is None:
+            reason = f"no handler is registered for {_decode_reason(name)}"
+        elif self.peer.role not in registration.roles:
+            reason = f"role={self.peer.role} may not send {registration.name}"
+        elif body_size > self._max_frame_bytes:
+            reason = f"{registration.name} has {body_size} bytes, exceeding max_frame_bytes={self._max_frame_bytes}"
+        else:
+            return True
+        self._refuse_frame(call_id if kind == REQUEST else 0, reason)
+        return False
+
+    def receive_frame(self, kind: int, call_id: int, name: bytes, body: bytes | bytearray) -> None:
+        if kind >= REPLY:
+            future = self._calls.get(call_id)
+            if future is None or future.done():
+                return
+            if kind == REPLY:
+                future.set_result(body)
+            else:
+                future.set_exception(RefusedError(f"{self} refused the request: {_decode_reason(body)}"))
+            self._defer_frames()
+        elif self._deferred_frames is not None:
+            self._deferred_frames.append((kind, call_id, name, body))
+        else:
+            self._start_handler(kind, call_id, name, body)
+
+    def receive_signal(self, signal: Signal, payload: bytes) -> None:
+        if signal is Signal.PING:
+            self._send_signal(Signal.ACKNOWLEDGE)
+        elif signal is Signal.RETIRE:
+            self._has_received_retire = True
+            self._owe_acknowledgement()
+            self.retire()
+        elif signal is Signal.FAIL:
+            self.stream.close(f"the peer reported: {_decode_reason(payload)}")
+
+    # Handlers
+
+    def _defer_frames(self) -> None:
+        """Hold back later messages until a task that was just created or woken has run, to keep arrival order."""
+        if self._deferred_frames is None:
+            self._deferred_frames = deque()
+            self._loop.call_soon(self._start_deferred_handlers)
+
+    def _start_deferred_handlers(self) -> None:
+        frames = self._deferred_frames
+        while frames:
+            if self._start_handler(*frames.popleft()):
+                self._loop.call_soon(self._start_deferred_handlers)
+                return
+        self._deferred_frames = None
+
+    def _start_handler(self, kind: int, call_id: int, name: bytes, body: bytes | bytearray) -> bool:
+        """Return whether the handler continues in a new task."""
+        registration = self._node.registrations[name]
+        call_id = call_id if kind == REQUEST else 0
+        try:
+            if self._handler_count >= self._max_handler_count:
+                raise UnavailableError(f"{self._handler_count} handlers are already running for this connection")
+            result = registration.handler(self, _decode_body(body, registration.message_type, registration.name))
+        except Exception as error:
+            self._report_error(call_id, registration, error)
+            return False
+        if result is None or isinstance(result, msgspec.Struct) or not inspect.isawaitable(result):
+            self._send_reply(call_id, registration, result)
+            return False
+        self._handler_count += 1
+        self._node.start_task(self._finish_handler(call_id, registration, result, len(body)))
+        self._defer_frames()
+        return True
+
+    async def _finish_handler(
+        self, call_id: int, registration: Registration, result: Awaitable[object], body_size: int
+    ) -> None:
+        self._hold_bytes(body_size)
+        try:
+            reply = await result
+        except Exception as error:
+            self._report_error(call_id, registration, error)
+        else:
+            self._send_reply(call_id, registration, reply)
+        finally:
+            self._handler_count -= 1
+            self._hold_bytes(-body_size)

@@ -1,0 +1,428 @@
+"""A node's listening socket, handlers and pooled connections."""
+
+import asyncio
+import functools
+import logging
+import os
+import socket
+import ssl
+import time
+from collections import Counter
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Sequence
+from typing import TypeVar
+
+import msgspec
+
+from swarmpipe.errors import ProtocolError, UnavailableError, UserError
+from swarmpipe.protocol.contact import Contact, Role
+from swarmpipe.transport.certificates import (
+    ANONYMOUS_PEER,
+    Credentials,
+    create_anonymous_context,
+    read_peer,
+    verify_certificate,
+)
+from swarmpipe.transport.connection import DEFAULT_MAX_FRAME_BYTES, Connection, NodeState, Registration
+from swarmpipe.transport.errors import CallTimeoutError, IncompatiblePeerError
+from swarmpipe.transport.frames import Priority
+from swarmpipe.transport.link import Link, convert_mbps
+from swarmpipe.transport.pool import ConnectionPool
+from swarmpipe.transport.scheduler import Scheduler
+from swarmpipe.transport.stream import Stream
+from swarmpipe.transport.traversal import NatTraversal
+
+__all__ = ["Connection", "Endpoint", "Priority", "call_anonymously"]
+
+logger = logging.getLogger(__name__)
+
+Message = TypeVar("Message", bound=msgspec.Struct)
+Reply = TypeVar("Reply")
+HandshakeCallback = Callable[[Stream, UnavailableError | None], None]
+
+SWEEP_INTERVAL_S = 1.0
+DIAL_TIMEOUT_S = 10.0
+HANDSHAKE_TIMEOUT_S = 15.0
+CLOSE_TIMEOUT_S = 1.0
+LISTEN_BACKLOG = 4096
+MAX_WAITING_MESSAGE_COUNT = 1024  # one-way messages to a peer that is being dialled
+
+
+class GetAuthority(msgspec.Struct, frozen=True):
+    pass
+
+
+class AuthorityCertificate(msgspec.Struct, frozen=True):
+    pem: bytes
+
+
+class _Dial:
+    """One attempt to reach a contact, shared by every caller."""
+
+    def __init__(self) -> None:
+        self.waiters: list[asyncio.Future[Connection] | tuple[msgspec.Struct, Priority]] = []
+
+
+async def _open_stream(
+    target: tuple[str, int] | socket.socket,
+    create_stream: Callable[[HandshakeCallback], Stream],
+    create_connection: Callable[[Stream], Connection],
+) -> Connection:
+    """Run the handshake with an address or on a connected socket. The caller applies the timeout."""
+    loop = asyncio.get_running_loop()
+    outcome: asyncio.Future[Connection | UnavailableError] = loop.create_future()
+
+    def finish_handshake(stream: Stream, error: UnavailableError | None) -> None:
+        if not outcome.done():
+            try:
+                outcome.set_result(error or create_connection(stream))
+            except UnavailableError as rejection:
+                outcome.set_result(rejection)
+                stream.close(str(rejection))
+
+    stream = create_stream(finish_handshake)
+    try:
+        if isinstance(target, socket.socket):
+            await loop.create_connection(lambda: stream, sock=target)
+        else:
+            await loop.create_connection(lambda: stream, *target)
+        result = await outcome
+    except BaseException as error:
+        stream.close("the dial was abandoned")
+        if isinstance(error, OSError | ValueError | OverflowError):  # the last two: an invalid host or port
+            raise UnavailableError(str(error) or type(error).__name__) from error
+        raise
+    if isinstance(result, UnavailableError):
+        raise result
+    return result
+
+
+class Endpoint:
+    def __init__(
+        self,
+        credentials: Credentials,
+        *,
+        link: Link | None = None,
+        upload_mbps: float | None = None,
+        max_frame_bytes: int = DEFAULT_MAX_FRAME_BYTES,
+        max_connections: int = 512,
+    ) -> None:
+        self.credentials = credentials
+        self.on_close: Callable[[Connection], None] | None = None
+        self.listen_address: tuple[str, int] | None = None
+        self._link = link
+        self._max_connections = max_connections
+        self._node = NodeState(Scheduler(link, None), max_frame_bytes)
+        self._pool = ConnectionPool(credentials.peer.node_id, max_connections)
+        self._session_id = os.urandom(8)
+        self._server: asyncio.Server | None = None
+        self._sweep_timer: asyncio.TimerHandle | None = None
+        self._inbound_handshakes: dict[Stream, None] = {}
+        self._dials: dict[Contact, _Dial] = {}
+        self._is_closed = False
+        self._traversal = NatTraversal(self)
+        self.set_upload_mbps(upload_mbps)
+        self.register(GetAuthority, lambda *_: AuthorityCertificate(credentials.authority_pem), ["anonymous"])
+
+    @property
+    def sent_bytes(self) -> Counter[str]:
+        """Encoded bytes by message class name. A reply counts under its request."""
+        return self._node.sent_bytes
+
+    @property
+    def received_byte_count(self) -> int:
+        return self._node.received_byte_count
+
+    @property
+    def relayed_byte_count(self) -> int:
+        """Bytes that this node has sent through relays, updated once a second."""
+        return self._node.relayed_byte_count
+
+    @property
+    def dropped_message_count(self) -> int:
+        return self._node.dropped_message_count
+
+    @property
+    def connection_count(self) -> int:
+        return len(self._node.connections)
+
+    def get_upload_rate(self) -> float:
+        return self._node.scheduler.get_upload_rate()
+
+    def get_upload_backlog_s(self) -> float:
+        return self._node.scheduler.get_backlog_s()
+
+    def set_upload_mbps(self, upload_mbps: float | None) -> None:
+        if upload_mbps is not None and not upload_mbps > 0:
+            raise UserError(f"upload_mbps={upload_mbps} must be positive")
+        self._node.scheduler.cap = convert_mbps(upload_mbps)
+
+    def get_connection(self, node_id: int) -> Connection | None:
+        """Return a working connection to node_id, in either direction, without dialling."""
+        return self._pool.get_connection(node_id)
+
+    def register(
+        self,
+        message_type: type[Message],
+        handler: Callable[[Connection, Message], Awaitable[object] | object],
+        roles: Collection[Role],
+        reply_priority: Priority = Priority.CONTROL,
+    ) -> None:
+        name = message_type.__name__
+        previous = self._node.registrations.get(name.encode())
+        if previous is not None and previous.message_type is not message_type:
+            raise ValueError(f"{message_type} and {previous.message_type} have the same name on the wire")
+        registration = Registration(name, message_type, handler, frozenset(roles), reply_priority)
+        self._node.registrations[name.encode()] = registration
+
+    async def listen(self, host: str, port: int, protocol_factory: Callable[[], asyncio.Protocol] | None = None) -> int:
+        """Return the bound port. A protocol_factory must hand swarmpipe streams over to accept_stream."""
+        try:
+            self._server = await asyncio.get_running_loop().create_server(
+                protocol_factory or self.accept_stream, host, port, backlog=LISTEN_BACKLOG
+            )
+        except (OSError, OverflowError) as error:
+            raise UserError(f"cannot listen on {host}:{port}: {error}") from error
+        bound_port: int = self._server.sockets[0].getsockname()[1]
+        self.listen_address = (host, bound_port)
+        return bound_port
+
+    async def connect(self, contact: Contact, timeout_s: float = DIAL_TIMEOUT_S) -> Connection:
+        connection = self._pool.find_connection(contact)
+        if connection is not None:
+            return connection
+        waiter: asyncio.Future[Connection] = asyncio.get_running_loop().create_future()
+        dial = self._get_dial(contact)
+        dial.waiters.append(waiter)
+        try:
+            async with asyncio.timeout(timeout_s):
+                return await waiter
+        except TimeoutError:
+            raise CallTimeoutError(f"{_describe_contact(contact)} did not answer within {timeout_s:.3g} s") from None
+
+    async def call(
+        self,
+        contact: Contact,
+        message: msgspec.Struct,
+        reply_type: type[Reply],
+        timeout_s: float,
+        priority: Priority = Priority.CONTROL,
+    ) -> Reply:
+        """timeout_s includes the dial."""
+        connection = self._pool.find_connection(contact)
+        if connection is None:
+            deadline = time.monotonic() + timeout_s
+            connection = await self.connect(contact, timeout_s)
+            timeout_s = max(0.0, deadline - time.monotonic())
+        return await connection.call(message, reply_type, timeout_s, priority)
+
+    def send(self, contact: Contact, message: msgspec.Struct, priority: Priority = Priority.CONTROL) -> None:
+        connection = self._pool.find_connection(contact)
+        if connection is not None:
+            connection.send(message, priority)
+        elif not self._is_closed and len((dial := self._get_dial(contact)).waiters) < MAX_WAITING_MESSAGE_COUNT:
+            dial.waiters.append((message, priority))
+        else:
+            self._node.dropped_message_count += 1
+
+    async def discover_contact(self, listen_port: int, relays: Sequence[Contact], advertised_host: str) -> Contact:
+        """Return how peers reach this node. A node behind NAT stays attached to the relay in the result."""
+        return await self._traversal.discover_contact(listen_port, relays, advertised_host)
+
+    async def close(self) -> None:
+        """Give queued frames CLOSE_TIMEOUT_S to leave, then close every connection and cancel the handlers."""
+        self._is_closed = True
+        self.on_close = None
+        if self._server is not None:
+            self._server.close()
+        deadline = time.monotonic() + CLOSE_TIMEOUT_S
+        while self._node.scheduler.queued_bytes and time.monotonic() < deadline:
+            await asyncio.sleep(0.01)
+        if self._sweep_timer is not None:
+            self._sweep_timer.cancel()
+        for stream in list(self._inbound_handshakes):
+            stream.close("the endpoint closed")
+        for connection in list(self._node.connections):
+            connection.close("the endpoint closed")
+        await asyncio.sleep(0)  # tasks that were just created must start before they can be cancelled cleanly
+        tasks = self._node.tasks - {asyncio.current_task()}
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+        if self._link is not None:
+            await self._link.wait_until_flushed(CLOSE_TIMEOUT_S)
+
+    # Building blocks of dialling, shared with NAT traversal and the relay
+
+    def accept_stream(self) -> Stream:
+        stream = self._create_stream(False, self._finish_inbound_handshake)
+        if len(self._inbound_handshakes) >= self._max_connections + 64:
+            next(iter(self._inbound_handshakes)).close("too many handshakes are in progress")
+        self._inbound_handshakes[stream] = None
+        return stream
+
+    async def open_connection(
+        self, target: tuple[str, int] | socket.socket, node_id: int, *, is_client: bool = True, is_relayed: bool = False
+    ) -> Connection:
+        """Authenticate node_id at an address or on a connected socket, and pool the result. Has no timeout."""
+
+        def create_connection(stream: Stream) -> Connection:
+            stream.is_relayed = is_relayed
+            return self._add_connection(stream, node_id)
+
+        return await _open_stream(target, functools.partial(self._create_stream, is_client), create_connection)
+
+    def start_task(self, coroutine: Coroutine[object, object, None]) -> asyncio.Task[None]:
+        """Run coroutine until it returns or the endpoint closes."""
+        return self._node.start_task(coroutine)
+
+    @functools.cached_property
+    def _client_context(self) -> ssl.SSLContext:
+        return self.credentials.create_context(is_server=False)
+
+    @functools.cached_property
+    def _server_context(self) -> ssl.SSLContext:
+        return self.credentials.create_context(is_server=True)
+
+    def _create_stream(self, is_client: bool, on_handshake: HandshakeCallback) -> Stream:
+        if self._sweep_timer is None:
+            self._sweep_timer = asyncio.get_running_loop().call_later(SWEEP_INTERVAL_S, self._sweep)
+        context = self._client_context if is_client else self._server_context
+        return Stream(
+            context, is_client, self._session_id, self._link, self._node.scheduler.reserve_uplink, on_handshake
+        )
+
+    def _finish_inbound_handshake(self, stream: Stream, error: UnavailableError | None) -> None:
+        self._inbound_handshakes.pop(stream, None)
+        if error is not None:
+            logger.debug("an inbound handshake failed: %s", error)
+            return
+        try:
+            self._add_connection(stream, None)
+        except UnavailableError as rejection:
+            stream.close(str(rejection))
+
+    def _add_connection(self, stream: Stream, expected_node_id: int | None) -> Connection:
+        if self._is_closed:
+            raise UnavailableError("the endpoint closed")
+        certificate = stream.get_peer_certificate()
+        try:
+            peer = ANONYMOUS_PEER if certificate is None else read_peer(certificate)
+        except ProtocolError as error:
+            raise UnavailableError(str(error)) from error
+        if expected_node_id is not None and peer.node_id != expected_node_id:
+            raise UnavailableError(f"its certificate has node_id={peer.node_id}; expected {expected_node_id}")
+        connection = Connection(self._node, stream, peer, self._handle_close)
+        self._pool.add_connection(connection)
+        # A connection from the peer also satisfies those who wait for a dial to it.
+        if expected_node_id is None:
+            for contact in [contact for contact in self._dials if contact.node_id == peer.node_id]:
+                self._release_waiters(contact, self._dials[contact], connection)
+        return connection
+
+    def _handle_close(self, connection: Connection) -> None:
+        self._pool.remove_connection(connection)
+        self._traversal.handle_close(connection)
+        if self.on_close is not None:
+            self.on_close(connection)
+
+    def _get_dial(self, contact: Contact) -> _Dial:
+        if self._is_closed:
+            raise UnavailableError("the endpoint closed")
+        dial = self._dials.get(contact)
+        if dial is None:
+            dial = self._dials[contact] = _Dial()
+            self.start_task(self._run_dial(contact, dial))
+        return dial
+
+    async def _run_dial(self, contact: Contact, dial: _Dial) -> None:
+        previous = self._pool.get_connection(contact.node_id)
+        outcome: Connection | UnavailableError = UnavailableError("the endpoint closed")
+        try:
+            async with asyncio.timeout(DIAL_TIMEOUT_S):
+                outcome = await self._traversal.dial_contact(contact)
+            if previous is not None and previous is not outcome and previous.contacts:
+                # The address has changed. The old one may still circulate, and must not cause another dial.
+                outcome.contacts = previous.contacts
+                previous.retire()
+        except TimeoutError:
+            outcome = CallTimeoutError(f"{_describe_contact(contact)} did not answer within {DIAL_TIMEOUT_S:.3g} s")
+        except UnavailableError as error:
+            outcome = type(error)(f"cannot connect to {_describe_contact(contact)}: {error}")
+        finally:
+            del self._dials[contact]
+            if isinstance(outcome, UnavailableError):
+                outcome = self._pool.get_connection(contact.node_id) or outcome
+            self._release_waiters(contact, dial, outcome)
+
+    def _release_waiters(self, contact: Contact, dial: _Dial, outcome: Connection | UnavailableError) -> None:
+        waiters, dial.waiters = dial.waiters, []
+        if isinstance(outcome, Connection):
+            self._pool.add_contact(outcome, contact)
+        for waiter in waiters:
+            if isinstance(waiter, tuple):
+                if isinstance(outcome, Connection):
+                    outcome.send(*waiter)
+                else:
+                    self._node.dropped_message_count += 1
+            elif waiter.done():
+                continue
+            elif isinstance(outcome, Connection):
+                waiter.set_result(outcome)
+            else:
+                waiter.set_exception(type(outcome)(*outcome.args))
+
+    def _sweep(self) -> None:
+        self._sweep_timer = asyncio.get_running_loop().call_later(SWEEP_INTERVAL_S, self._sweep)
+        deadline = time.monotonic() - HANDSHAKE_TIMEOUT_S
+        for stream in [stream for stream in self._inbound_handshakes if stream.created_at < deadline]:
+            stream.close(f"the handshake took more than {HANDSHAKE_TIMEOUT_S:.0f} s")
+        self._pool.sweep_connections()
+        self._node.scheduler.update_rate_estimate()
+
+
+def _describe_contact(contact: Contact) -> str:
+    return f"node {contact.node_id} at {contact.host}:{contact.port}"
+
+
+async def call_anonymously(
+    host: str,
+    port: int,
+    authority_fingerprint: bytes,
+    message: msgspec.Struct,
+    reply_type: type[Reply],
+    timeout_s: float,
+    link: Link | None = None,
+) -> tuple[Reply, bytes]:
+    """Call a coordinator without a certificate. Return its reply and the authority's PEM certificate.
+
+    message is sent only after the server has proved that it is a coordinator of the authority with that fingerprint.
+    """
+    node = NodeState(Scheduler(link, None))
+
+    def create_stream(on_handshake: HandshakeCallback) -> Stream:
+        return Stream(
+            create_anonymous_context(), True, os.urandom(8), link, node.scheduler.reserve_uplink, on_handshake
+        )
+
+    try:
+        async with asyncio.timeout(timeout_s):
+            connection = await _open_stream(
+                (host, port), create_stream, lambda stream: Connection(node, stream, ANONYMOUS_PEER, lambda _: None)
+            )
+            authority = await connection.call(GetAuthority(), AuthorityCertificate, timeout_s)
+            certificate = connection.stream.get_peer_certificate()
+            assert certificate is not None, "a TLS 1.3 server always presents a certificate"
+            verify_certificate(certificate, authority.pem, authority_fingerprint)
+            connection.peer = read_peer(certificate)
+            if connection.peer.role != "coordinator":
+                raise ProtocolError(f"the server has role={connection.peer.role}; expected coordinator")
+            return await connection.call(message, reply_type, timeout_s), authority.pem
+    except TimeoutError:
+        raise CallTimeoutError(f"{host}:{port} did not answer within {timeout_s:.3g} s") from None
+    except ProtocolError as error:
+        raise IncompatiblePeerError(f"{host}:{port}: {error}") from error
+    except UnavailableError as error:
+        raise type(error)(f"{host}:{port}: {error}") from error
+    finally:
+        for open_connection in list(node.connections):
+            open_connection.close()

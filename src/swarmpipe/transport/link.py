@@ -1,0 +1,56 @@
+"""Hooks through which the testbed shapes a node's traffic below TLS. A real node has no Link."""
+
+import asyncio
+from typing import Protocol
+
+# A 1,500-byte packet carries 1,448 bytes after the IPv4 header, the TCP header and its timestamp option.
+SEGMENT_BYTES = 1448
+PACKET_HEADER_BYTES = 52
+
+
+def get_wire_size(byte_count: int) -> int:
+    """Return the IP bytes that carry byte_count bytes of a TCP stream."""
+    return byte_count + -(-byte_count // SEGMENT_BYTES) * PACKET_HEADER_BYTES
+
+
+def convert_mbps(rate_mbps: float | None) -> float | None:
+    """Return rate_mbps in bytes a second. None means unlimited."""
+    return None if rate_mbps is None else rate_mbps * 125_000
+
+
+class StreamReceiver(Protocol):
+    """The layer above a LinkStream."""
+
+    def receive_bytes(self, data: bytes) -> None: ...
+
+    def receive_close(self, reason: str) -> None: ...
+
+    def update_writability(self) -> None: ...
+
+
+class LinkStream(Protocol):
+    """One TCP connection as seen through a Link. Times are time.monotonic() of this process."""
+
+    is_full: bool
+
+    def start(self, peer_label: bytes) -> None:
+        """Supply the peer's Link.label, which is empty if the peer has no Link."""
+
+    def write(self, data: bytes, sent_at: float) -> None:
+        """Transmit data, whose last byte leaves the uplink at sent_at."""
+
+    def close(self) -> None: ...
+
+    def receive_bytes(self, data: bytes) -> None: ...
+
+    def receive_close(self, reason: str) -> None: ...
+
+
+class Link(Protocol):
+    label: bytes  # at most 255 bytes; sent to each peer in the hello
+    upload_rate: float | None  # bytes a second, enforced by the endpoint's scheduler
+
+    def open_stream(self, transport: asyncio.Transport, receiver: StreamReceiver, is_client: bool) -> LinkStream: ...
+
+    async def wait_until_flushed(self, timeout_s: float) -> None:
+        """Wait until the closed streams have passed their delayed bytes to the kernel."""

@@ -1,0 +1,266 @@
+"""The node-wide send queue, which decides whose fragment uses the uplink next.
+
+With a known rate, a virtual clock records when the uplink becomes free. Each change to the queue first replays
+the time since the last one, so a late wake-up changes neither the order nor the rate. With an unknown rate,
+fragments are written until the socket's small unsent buffer is full, and the kernel shares the uplink between peers.
+"""
+
+import asyncio
+import time
+from collections import deque
+
+from swarmpipe.transport.frames import MAX_FRAGMENT_BYTES, Priority, Signal, encode_fragment, encode_signal
+from swarmpipe.transport.link import Link, convert_mbps, get_wire_size
+from swarmpipe.transport.stream import Stream
+
+FRAGMENT_S = 0.004  # the longest wait of a CONTROL frame behind a fragment, down to MIN_FRAGMENT_BYTES
+MIN_FRAGMENT_BYTES = 1400
+FRAME_OVERHEAD_BYTES = 512  # counted for each queued frame, so that the byte limits also bound the frame count
+WRITE_BYTES = 32 * 1024  # the largest write to an unshaped socket
+SHAPED_WRITE_BYTES = 256 * 1024
+SHAPED_BATCH_S = 0.025  # a shaped link backdates its writes, so it can wake once for several fragments
+SHAPED_CATCH_UP_S = 2.0
+CAPPED_CATCH_UP_S = 0.05  # the largest burst above upload_mbps after a late wake-up
+TIMER_RESOLUTION_S = 0.001
+INITIAL_RATE_ESTIMATE = 5e6
+MIN_RATE_ESTIMATE = 1e5
+
+
+class Outbox:
+    """The scheduler's state for one stream."""
+
+    __slots__ = ("frames", "parked_frames", "queued_bytes", "stream", "written_bytes")
+
+    def __init__(self, stream: Stream) -> None:
+        self.stream = stream
+        self.frames: dict[Frame, None] = {}  # every unfinished frame, in order of submission
+        self.parked_frames: list[Frame] = []  # those taken out of the queues while the stream is not writable
+        self.queued_bytes = 0
+        self.written_bytes = 0
+
+
+class Frame:
+    __slots__ = ("body", "header", "offset", "outbox", "priority")
+
+    def __init__(self, outbox: Outbox, priority: int, header: bytes, body: bytes) -> None:
+        self.outbox = outbox
+        self.priority = priority
+        self.header = header  # empty once the first fragment has left
+        self.body = body
+        self.offset = 0
+
+
+class Scheduler:
+    def __init__(self, link: Link | None, upload_mbps: float | None) -> None:
+        self.cap = convert_mbps(upload_mbps)
+        self.queued_bytes = 0
+        self.written_bytes = 0
+        self.stalled_outboxes: set[Outbox] = set()
+        self._link = link
+        self._queues: list[deque[Frame]] = [deque() for _ in Priority]
+        self._free_at = 0.0
+        self._bulk_credit = 0
+        self._timer: asyncio.TimerHandle | None = None
+        self._wake_at = 0.0
+        self._rate_estimate = INITIAL_RATE_ESTIMATE
+        self._sample = (time.monotonic(), 0, False)
+
+    def get_rate_limit(self) -> float | None:
+        link_rate = None if self._link is None else self._link.upload_rate
+        return min(link_rate, self.cap) if link_rate and self.cap else link_rate or self.cap
+
+    def get_upload_rate(self) -> float:
+        return self.get_rate_limit() or self._rate_estimate
+
+    def get_backlog_s(self) -> float:
+        """With a known rate, a stalled stream indicates a slow peer, so its bytes do not count."""
+        rate = self.get_rate_limit()
+        if rate is None:
+            return self.queued_bytes / self._rate_estimate
+        stalled_bytes = sum(outbox.queued_bytes for outbox in self.stalled_outboxes)
+        backlog_s = get_wire_size(self.queued_bytes - stalled_bytes) / rate
+        return max(0.0, backlog_s + self._free_at - time.monotonic())
+
+    def update_rate_estimate(self) -> None:
+        """Follow the peak throughput. Only an interval that starts and ends with a backlog lowers the estimate."""
+        sampled_at, written_bytes, had_backlog = self._sample
+        now = time.monotonic()
+        throughput = (self.written_bytes - written_bytes) / (now - sampled_at)
+        if throughput > self._rate_estimate or (had_backlog and self.queued_bytes and throughput > 0):
+            self._rate_estimate = max(MIN_RATE_ESTIMATE, (self._rate_estimate + throughput) / 2)
+        self._sample = (now, self.written_bytes, self.queued_bytes > 0)
+
+    def reserve_uplink(self, byte_count: int) -> float:
+        """Charge bytes that bypass the queues, and return the time at which they have left."""
+        now = time.monotonic()
+        rate = self.get_rate_limit()
+        self.written_bytes += byte_count
+        if rate is None:
+            return now
+        self._free_at = (self._free_at if any(self._queues) else max(self._free_at, now)) + (
+            get_wire_size(byte_count) / rate
+        )
+        return max(now, self._free_at)
+
+    def submit_frame(self, outbox: Outbox, priority: int, header: bytes, body: bytes) -> Frame | None:
+        """Return the queued frame, or None if it has already left."""
+        now = time.monotonic()
+        rate = self.get_rate_limit()
+        if self.queued_bytes:
+            self._advance_clock(now, rate)
+        if not any(self._queues):
+            self._free_at = max(self._free_at, now)
+            if len(body) <= MIN_FRAGMENT_BYTES and not outbox.frames and outbox.stream.is_writable:
+                is_uplink_free = rate is None or self._free_at <= now + FRAGMENT_S
+                if is_uplink_free:
+                    record = outbox.stream.encrypt(encode_fragment(priority, header, body))
+                    if rate is not None:
+                        self._free_at += get_wire_size(len(record)) / rate
+                    self._write_records(outbox, record)
+                    return None
+        frame = Frame(outbox, priority, header, body)
+        outbox.frames[frame] = None
+        self._count_bytes(outbox, len(body) + FRAME_OVERHEAD_BYTES)
+        (outbox.parked_frames or self._queues[priority]).append(frame)
+        self._schedule_wakeup(now, rate)
+        return frame
+
+    def cancel_frame(self, frame: Frame) -> None:
+        """Remove frame from the queue. If a part of it has left, tell the peer to discard that part."""
+        outbox = frame.outbox
+        if frame not in outbox.frames:
+            return
+        self._remove_frame(frame)
+        if not frame.header and not outbox.stream.is_closed:
+            abort = encode_signal(Signal.ABORT, bytes([frame.priority]))
+            outbox.stream.write_immediately(outbox.stream.encrypt(abort))
+
+    def flush_control_frames(self, outbox: Outbox) -> None:
+        """Write the small CONTROL frames of a stream that is about to close."""
+        for frame in [frame for frame in outbox.frames if frame.priority == Priority.CONTROL]:
+            if not outbox.stream.is_writable or len(frame.header) + len(frame.body) > MAX_FRAGMENT_BYTES:
+                return
+            fragment = encode_fragment(frame.priority, frame.header, frame.body[frame.offset :])
+            outbox.stream.write_immediately(outbox.stream.encrypt(fragment))
+            self._remove_frame(frame)
+
+    def resume_outbox(self, outbox: Outbox) -> None:
+        if not outbox.parked_frames:
+            return
+        now = time.monotonic()
+        rate = self.get_rate_limit()
+        self._advance_clock(now, rate)
+        if not any(self._queues):
+            self._free_at = max(self._free_at, now)
+        for frame in reversed(outbox.parked_frames):
+            self._queues[frame.priority].appendleft(frame)
+        outbox.parked_frames.clear()
+        self.stalled_outboxes.discard(outbox)
+        self._schedule_wakeup(now, rate)
+
+    def discard_outbox(self, outbox: Outbox) -> None:
+        self._park_outbox(outbox)
+        self._count_bytes(outbox, -outbox.queued_bytes)
+        outbox.frames.clear()
+        outbox.parked_frames.clear()
+        self.stalled_outboxes.discard(outbox)
+
+    def _count_bytes(self, outbox: Outbox, byte_count: int) -> None:
+        outbox.queued_bytes += byte_count
+        self.queued_bytes += byte_count
+
+    def _remove_frame(self, frame: Frame) -> None:
+        outbox = frame.outbox
+        (outbox.parked_frames or self._queues[frame.priority]).remove(frame)
+        del outbox.frames[frame]
+        self._count_bytes(outbox, frame.offset - len(frame.body) - FRAME_OVERHEAD_BYTES)
+        if not outbox.parked_frames:
+            self.stalled_outboxes.discard(outbox)
+
+    def _park_outbox(self, outbox: Outbox) -> None:
+        if outbox.frames and not outbox.parked_frames:
+            outbox.parked_frames.extend(outbox.frames)
+            self.stalled_outboxes.add(outbox)
+            for priority in {frame.priority for frame in outbox.frames}:
+                self._queues[priority] = deque(frame for frame in self._queues[priority] if frame.outbox is not outbox)
+
+    def _select_frame(self) -> Frame | None:
+        """Strict priority, except that BULK gets one byte for every two of AVERAGING, BACKWARD and FORWARD."""
+        while True:
+            control, averaging, backward, forward, bulk = self._queues
+            queue = control or (bulk if bulk and self._bulk_credit > 0 else averaging or backward or forward or bulk)
+            if not queue:
+                return None
+            if queue[0].outbox.stream.is_writable:
+                return queue[0]
+            self._park_outbox(queue[0].outbox)
+
+    def _advance_clock(self, now: float, rate: float | None) -> None:
+        """Write every fragment whose turn on the uplink has begun by now."""
+        is_shaped = self._link is not None
+        if rate is None:
+            self._free_at = now
+        else:
+            self._free_at = max(self._free_at, now - (SHAPED_CATCH_UP_S if is_shaped else CAPPED_CATCH_UP_S))
+        fragment_bytes = _get_fragment_size(rate)
+        write_bytes = SHAPED_WRITE_BYTES if is_shaped else WRITE_BYTES
+        deadline = now + TIMER_RESOLUTION_S
+        while self._free_at <= deadline and (frame := self._select_frame()) is not None:
+            outbox, body, start = frame.outbox, memoryview(frame.body), frame.offset
+            records = []
+            while True:
+                stop = min(len(body), frame.offset + fragment_bytes - len(frame.header))
+                record = outbox.stream.encrypt(encode_fragment(frame.priority, frame.header, body[frame.offset : stop]))
+                records.append(record)
+                self._count_bytes(outbox, frame.offset - stop)
+                self._update_bulk_credit(frame.priority, len(record))
+                frame.header, frame.offset = b"", stop
+                if rate is not None:
+                    self._free_at += get_wire_size(len(record)) / rate
+                if stop == len(body):
+                    self._remove_frame(frame)
+                    break
+                is_write_full = stop - start + fragment_bytes > write_bytes
+                if is_write_full or self._free_at > deadline or self._select_frame() is not frame:
+                    break
+            self._write_records(outbox, b"".join(records))
+
+    def _update_bulk_credit(self, priority: int, byte_count: int) -> None:
+        if priority == Priority.BULK:
+            self._bulk_credit = max(self._bulk_credit - 2 * byte_count, -2 * MAX_FRAGMENT_BYTES)
+        elif priority != Priority.CONTROL and self._queues[Priority.BULK]:
+            self._bulk_credit += byte_count
+
+    def _write_records(self, outbox: Outbox, ciphertext: bytes) -> None:
+        self.written_bytes += len(ciphertext)
+        outbox.written_bytes += len(ciphertext)
+        outbox.stream.write(ciphertext, self._free_at)
+
+    def _schedule_wakeup(self, now: float, rate: float | None) -> None:
+        while (frame := self._select_frame()) is not None:
+            wake_at = now if rate is None else self._free_at
+            if rate is not None and self._link is not None:
+                leading_bytes = len(frame.body) - frame.offset - _get_fragment_size(rate)
+                if leading_bytes > 0:  # wake when the last fragment has begun
+                    wake_at += min(SHAPED_BATCH_S, get_wire_size(len(frame.body) - frame.offset) / rate)
+            if wake_at > now + TIMER_RESOLUTION_S:
+                if self._timer is None or wake_at < self._wake_at:
+                    if self._timer is not None:
+                        self._timer.cancel()
+                    self._wake_at = wake_at
+                    self._timer = asyncio.get_running_loop().call_later(wake_at - now, self._handle_timer)
+                return
+            self._advance_clock(now, rate)
+
+    def _handle_timer(self) -> None:
+        self._timer = None
+        now = time.monotonic()
+        rate = self.get_rate_limit()
+        self._advance_clock(now, rate)
+        self._schedule_wakeup(now, rate)
+
+
+def _get_fragment_size(rate: float | None) -> int:
+    if rate is None:
+        return MAX_FRAGMENT_BYTES
+    return max(MIN_FRAGMENT_BYTES, min(MAX_FRAGMENT_BYTES, int(rate * FRAGMENT_S)))

@@ -1,0 +1,230 @@
+"""One TCP connection: a plaintext hello, then TLS 1.3 over memory buffers.
+
+ssl.MemoryBIO replaces the event loop's TLS because it needs less memory (journal/transport.md), lets the shaper
+work on ciphertext, and lets either end of a punched or relayed socket be the TLS server.
+"""
+
+import asyncio
+import contextlib
+import socket
+import ssl
+import struct
+import time
+from collections.abc import Callable
+from typing import Protocol, cast
+
+from cryptography import x509
+
+from swarmpipe.errors import UnavailableError
+from swarmpipe.transport.errors import IncompatiblePeerError
+from swarmpipe.transport.frames import TLS_RECORD_BYTES
+from swarmpipe.transport.link import Link, LinkStream
+
+# Increase with every incompatible change of a message or of the framing. The layout of HELLO never changes.
+WIRE_VERSION = 1
+MAGIC = b"SWRM"
+HELLO = struct.Struct("!4sH8sB")  # magic, wire version, session id, length of the link label that follows
+
+# Bytes that the kernel and the event loop hold beyond those in flight. They cannot be overtaken by CONTROL frames.
+KERNEL_UNSENT_BYTES = 32 * 1024
+WRITE_BUFFER_BYTES = 8 * 1024
+CIPHERTEXT_SLICE_BYTES = TLS_RECORD_BYTES + 256  # a MemoryBIO never shrinks, so it gets one record at a time
+LINGER_S = 5.0
+
+
+class StreamListener(Protocol):
+    """The layer above an established Stream."""
+
+    def receive_plaintext(self, data: bytes) -> None: ...
+
+    def resume_sending(self) -> None: ...
+
+    def receive_close(self, reason: str) -> None: ...
+
+
+def limit_unsent_bytes(transport: asyncio.Transport) -> None:
+    transport.set_write_buffer_limits(high=WRITE_BUFFER_BYTES)
+    if hasattr(socket, "TCP_NOTSENT_LOWAT"):  # Linux and macOS
+        with contextlib.suppress(OSError):
+            raw_socket = transport.get_extra_info("socket")
+            raw_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES)
+
+
+def close_transport(transport: asyncio.Transport) -> None:
+    """Close transport once its buffer is written, or after LINGER_S if the peer does not read."""
+    if not transport.is_closing():
+        if transport.get_write_buffer_size():
+            asyncio.get_running_loop().call_later(LINGER_S, transport.abort)
+        transport.close()
+
+
+class Stream(asyncio.Protocol):
+    """on_handshake is called exactly once: with None and a need to set listener, or with the failure."""
+
+    def __init__(
+        self,
+        context: ssl.SSLContext,
+        is_client: bool,
+        session_id: bytes,
+        link: Link | None,
+        reserve_uplink: Callable[[int], float],
+        on_handshake: Callable[["Stream", UnavailableError | None], None],
+    ) -> None:
+        self.is_client = is_client
+        self.is_writable = True
+        self.is_closed = False
+        self.is_relayed = False
+        self.listener: StreamListener | None = None
+        self.peer_session_id = b""
+        self.created_at = time.monotonic()
+        self._session_id = session_id
+        self._link = link
+        self._link_stream: LinkStream | None = None
+        self._reserve_uplink = reserve_uplink
+        self._on_handshake = on_handshake
+        self._hello: bytes | None = b""
+        self._is_socket_full = False
+        self._incoming = ssl.MemoryBIO()
+        self._outgoing = ssl.MemoryBIO()
+        self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=not is_client)
+        self._transport: asyncio.Transport | None = None
+
+    def get_peer_certificate(self) -> x509.Certificate | None:
+        certificate_der = self._tls.getpeercert(binary_form=True)
+        return None if certificate_der is None else x509.load_der_x509_certificate(certificate_der)
+
+    def encrypt(self, plaintext: bytes) -> bytes:
+        """Return one TLS record. Records must be passed to write in the order of encryption."""
+        self._tls.write(plaintext)
+        return self._outgoing.read()
+
+    def write(self, ciphertext: bytes, sent_at: float) -> None:
+        if self._link_stream is not None:
+            self._link_stream.write(ciphertext, sent_at)
+        elif self._transport is not None and not self._transport.is_closing():
+            self._transport.write(ciphertext)
+
+    def write_immediately(self, ciphertext: bytes) -> None:
+        """Write without queueing in the scheduler, which still charges the bytes to the uplink."""
+        if ciphertext:
+            self.write(ciphertext, self._reserve_uplink(len(ciphertext)))
+
+    def close(self, reason: str, error_type: type[UnavailableError] = UnavailableError) -> None:
+        if self.is_closed:
+            return
+        self.is_closed = True
+        self.is_writable = False
+        if self._link_stream is not None:
+            self._link_stream.close()
+        elif self._transport is not None:
+            close_transport(self._transport)
+        listener, self.listener = self.listener, None
+        if listener is None:
+            self._on_handshake(self, error_type(reason))
+        else:
+            listener.receive_close(reason)
+        self._link_stream = self._transport = None
+
+    # Callbacks of the event loop
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        transport = cast(asyncio.Transport, transport)
+        peer_address = transport.get_extra_info("peername")
+        if self.is_closed or peer_address is None:
+            transport.close()
+            self.close("the connection was reset")
+            return
+        self._transport = transport
+        self.remote_host: str = peer_address[0].removeprefix("::ffff:")
+        self.remote_port: int = peer_address[1]
+        self.local_port: int = transport.get_extra_info("sockname")[1]
+        limit_unsent_bytes(transport)
+        label = b"" if self._link is None else self._link.label
+        transport.write(HELLO.pack(MAGIC, WIRE_VERSION, self._session_id, len(label)) + label)
+        if self._link is not None:
+            self._link_stream = self._link.open_stream(transport, self, self.is_client)
+        if self.is_client:
+            self.receive_bytes(b"")
+
+    def data_received(self, data: bytes) -> None:
+        if self._hello is not None:
+            data = self._read_hello(self._hello + data)
+            if not data:
+                return
+        (self._link_stream or self).receive_bytes(data)
+
+    def connection_lost(self, error: Exception | None) -> None:
+        (self._link_stream or self).receive_close("the peer closed the connection" if error is None else str(error))
+
+    def pause_writing(self) -> None:
+        self._is_socket_full = True
+        self.is_writable = False
+
+    def resume_writing(self) -> None:
+        self._is_socket_full = False
+        self.update_writability()
+
+    # StreamReceiver
+
+    def update_writability(self) -> None:
+        is_link_full = self._link_stream is not None and self._link_stream.is_full
+        self.is_writable = not (self.is_closed or self._is_socket_full or is_link_full)
+        if self.is_writable and self.listener is not None:
+            asyncio.get_running_loop().call_soon(self.listener.resume_sending)  # the scheduler is not reentrant
+
+    def receive_close(self, reason: str) -> None:
+        self.close(reason)
+
+    def receive_bytes(self, data: bytes) -> None:
+        try:
+            if len(data) <= CIPHERTEXT_SLICE_BYTES:
+                self._decrypt(data)
+            else:
+                view = memoryview(data)
+                for start in range(0, len(data), CIPHERTEXT_SLICE_BYTES):
+                    self._decrypt(view[start : start + CIPHERTEXT_SLICE_BYTES])
+        except ssl.SSLError as error:
+            self.write_immediately(self._outgoing.read())  # the TLS alert
+            if isinstance(error, ssl.SSLCertVerificationError):
+                self.close(f"the certificate belongs to another run: {error.verify_message}", IncompatiblePeerError)
+            else:
+                self.close(f"TLS failed: {error.reason or error}")
+
+    def _decrypt(self, ciphertext: bytes | memoryview) -> None:
+        if self.is_closed:
+            return
+        self._incoming.write(ciphertext)
+        try:
+            if self.listener is None:
+                self._tls.do_handshake()
+                self.write_immediately(self._outgoing.read())
+                self._on_handshake(self, None)
+            while self._incoming.pending and (listener := self.listener) is not None:
+                plaintext = self._tls.read(TLS_RECORD_BYTES)
+                if not plaintext:
+                    self.close("the peer closed the connection")
+                    return
+                listener.receive_plaintext(plaintext)
+        except ssl.SSLWantReadError:
+            if self._outgoing.pending:
+                self.write_immediately(self._outgoing.read())
+
+    def _read_hello(self, data: bytes) -> bytes:
+        """Return the bytes after the hello, or none while it is incomplete."""
+        self._hello = data
+        if not MAGIC.startswith(data[: len(MAGIC)]):
+            self.close("the peer does not speak the swarmpipe protocol")
+        if self.is_closed or len(data) < HELLO.size:
+            return b""
+        _, version, self.peer_session_id, label_length = HELLO.unpack_from(data)
+        stop = HELLO.size + label_length
+        if version != WIRE_VERSION:
+            advice = "upgrade swarmpipe" if version > WIRE_VERSION else "install the swarmpipe release that it runs"
+            reason = f"the peer uses wire version {version} and this installation uses {WIRE_VERSION}: {advice}"
+            self.close(reason, IncompatiblePeerError)
+        if self.is_closed or len(data) < stop:
+            return b""
+        self._hello = None
+        if self._link_stream is not None:
+            self._link_stream.start(data[HELLO.size : stop])
+        return data[stop:]

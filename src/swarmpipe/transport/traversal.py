@@ -1,0 +1,237 @@
+"""Reaches nodes behind NAT through their relay: by a reverse dial, by TCP hole punching, or by a relayed circuit.
+
+Every method ends in the same end-to-end TLS handshake, so a relay can neither read traffic nor impersonate a node.
+"""
+
+import asyncio
+import contextlib
+import logging
+import random
+import socket
+from collections.abc import Iterator, Sequence
+from typing import TYPE_CHECKING, Annotated, Literal
+
+import msgspec
+
+from swarmpipe.errors import ProtocolError, UnavailableError
+from swarmpipe.protocol.contact import Contact, Reachability
+from swarmpipe.transport.connection import Connection
+
+if TYPE_CHECKING:
+    from swarmpipe.transport.endpoint import Endpoint
+
+logger = logging.getLogger(__name__)
+
+CIRCUIT_MAGIC = b"SWCI"
+TOKEN_BYTES = 16
+
+RELAY_CALL_TIMEOUT_S = 6.0
+DIRECT_ATTEMPT_TIMEOUT_S = 3.5  # covers the SYN retransmissions after 1 and 3 s
+CIRCUIT_TIMEOUT_S = 8.0
+KEEPALIVE_INTERVAL_S = 10.0  # also keeps the NAT mapping, and detects a changed address
+MIN_REATTACH_DELAY_S = 0.5
+MAX_REATTACH_DELAY_S = 8.0
+MAX_ANSWER_COUNT = 256
+
+Port = Annotated[int, msgspec.Meta(ge=0, le=65535)]
+Method = Literal["reverse", "punch", "circuit"]
+
+
+class ProbeReachability(msgspec.Struct, frozen=True):
+    """Node to relay: dial listen_port at the address that this request comes from."""
+
+    listen_port: Port
+
+
+class ObservedAddress(msgspec.Struct, frozen=True):
+    host: str
+    port: Port
+    is_dialable: bool
+
+
+class KeepAttached(msgspec.Struct, frozen=True):
+    pass
+
+
+class RequestIntroduction(msgspec.Struct, frozen=True):
+    """Dialling node to relay. port is where it listens ("reverse") or where it will dial from ("punch")."""
+
+    node_id: int
+    method: Method
+    port: Port = 0
+
+
+class Introduction(msgspec.Struct, frozen=True):
+    """Relay to both nodes: the other's address as the relay observes it, and the token of this end of a circuit."""
+
+    node_id: int
+    method: Method
+    host: str
+    port: Port
+    token: bytes
+
+
+class IntroductionAnswer(msgspec.Struct, frozen=True):
+    port: Port
+
+
+@contextlib.contextmanager
+def _create_socket(host: str) -> Iterator[socket.socket]:
+    """Yield a socket bound to an unused port, for a peer with the address family of host. An error closes it."""
+    raw_socket = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET)
+    try:
+        raw_socket.setblocking(False)
+        raw_socket.bind(("", 0))
+        yield raw_socket
+    except BaseException:
+        raw_socket.close()
+        raise
+
+
+class NatTraversal:
+    def __init__(self, endpoint: "Endpoint") -> None:
+        self._endpoint = endpoint
+        self._node_id = endpoint.credentials.peer.node_id
+        self._reachability: Reachability = "open"
+        self._attachment: asyncio.Task[None] | None = None
+        self._relay_connection: Connection | None = None
+        self._relay_closed = asyncio.Event()
+        self._answer_count = 0
+        endpoint.register(Introduction, self._answer_introduction, ["relay"])
+
+    async def discover_contact(self, listen_port: int, relays: Sequence[Contact], advertised_host: str) -> Contact:
+        if not relays:
+            self._set_attachment(None, "open")
+            return Contact(self._node_id, advertised_host, listen_port)
+        errors = []
+        for index in range(len(relays)):
+            relay = relays[(self._node_id + index) % len(relays)]
+            try:
+                connection = await self._endpoint.connect(relay, RELAY_CALL_TIMEOUT_S)
+                observed = await connection.call(ProbeReachability(listen_port), ObservedAddress, RELAY_CALL_TIMEOUT_S)
+            except UnavailableError as error:
+                errors.append(str(error))
+                continue
+            if observed.is_dialable:
+                self._set_attachment(None, "open")
+                return Contact(self._node_id, observed.host, listen_port)
+            self._set_attachment(relay, "punchable" if observed.port == connection.stream.local_port else "relayed")
+            return Contact(self._node_id, observed.host, listen_port, self._reachability, relay)
+        raise UnavailableError(f"no relay is reachable: {'; '.join(errors)}")
+
+    async def dial_contact(self, contact: Contact) -> Connection:
+        """Try the methods that can work for this pair, cheapest first. The caller applies the overall timeout."""
+        listen_address = self._endpoint.listen_address
+        if contact.reachability == "open":
+            return await self._endpoint.open_connection((contact.host, contact.port), contact.node_id)
+        if contact.node_id == self._node_id and listen_address is not None:
+            host = {"0.0.0.0": "127.0.0.1", "::": "::1"}.get(listen_address[0], listen_address[0])
+            return await self._endpoint.open_connection((host, listen_address[1]), contact.node_id)
+        if contact.relay is None or contact.relay.reachability != "open":
+            raise UnavailableError(f"reachability={contact.reachability} requires a relay that is open")
+        relay = await self._endpoint.connect(contact.relay)
+        try:
+            async with asyncio.timeout(DIRECT_ATTEMPT_TIMEOUT_S + 1):
+                if self._reachability == "open" and listen_address is not None:
+                    return await self._dial_in_reverse(relay, contact.node_id, listen_address[1])
+                if self._reachability == contact.reachability == "punchable":
+                    return await self._dial_by_punching(relay, contact.node_id)
+        except (UnavailableError, OSError) as error:
+            logger.debug("using a relay for node %d: %r", contact.node_id, error)
+        introduction = await self._request_introduction(relay, RequestIntroduction(contact.node_id, "circuit"))
+        return await self._join_circuit(relay, introduction, is_client=True)
+
+    def handle_close(self, connection: Connection) -> None:
+        if connection is self._relay_connection:
+            self._relay_closed.set()
+
+    def _set_attachment(self, relay: Contact | None, reachability: Reachability) -> None:
+        self._reachability = reachability
+        if self._attachment is not None:
+            self._attachment.cancel()
+        self._attachment = None if relay is None else self._endpoint.start_task(self._stay_attached(relay))
+
+    async def _stay_attached(self, relay: Contact) -> None:
+        """Keep a connection to relay. Peers learn this node's current address from it, so the Contact stays valid."""
+        delay_s = MIN_REATTACH_DELAY_S
+        while True:
+            try:
+                connection = self._relay_connection = await self._endpoint.connect(relay)
+                connection.is_pinned = True
+                self._relay_closed.clear()
+                await connection.call(KeepAttached(), type(None), RELAY_CALL_TIMEOUT_S)
+                delay_s = MIN_REATTACH_DELAY_S
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(KEEPALIVE_INTERVAL_S):
+                        await self._relay_closed.wait()
+            except UnavailableError as error:
+                logger.debug("not attached to relay %d: %s", relay.node_id, error)
+                delay_s = min(2 * delay_s, MAX_REATTACH_DELAY_S)
+            await asyncio.sleep(random.uniform(0, delay_s))
+
+    @staticmethod
+    async def _request_introduction(relay: Connection, request: RequestIntroduction) -> Introduction:
+        introduction = await relay.call(request, Introduction, RELAY_CALL_TIMEOUT_S)
+        return msgspec.structs.replace(introduction, node_id=request.node_id)  # the relay is not trusted
+
+    async def _dial_in_reverse(self, relay: Connection, node_id: int, listen_port: int) -> Connection:
+        await self._request_introduction(relay, RequestIntroduction(node_id, "reverse", listen_port))
+        # The peer has finished its half of the handshake, but the relay's reply may overtake the last flight.
+        while (connection := self._endpoint.get_connection(node_id)) is None:
+            await asyncio.sleep(0.02)
+        return connection
+
+    async def _dial_by_punching(self, relay: Connection, node_id: int) -> Connection:
+        with _create_socket(relay.remote_host) as raw_socket:
+            request = RequestIntroduction(node_id, "punch", raw_socket.getsockname()[1])
+            return await self._punch_hole(raw_socket, await self._request_introduction(relay, request), is_client=True)
+
+    async def _punch_hole(self, raw_socket: socket.socket, peer: Introduction, is_client: bool) -> Connection:
+        """TCP simultaneous open: each side's SYN creates the NAT mapping that admits the other side's SYN."""
+        await asyncio.get_running_loop().sock_connect(raw_socket, (peer.host, peer.port))
+        return await self._endpoint.open_connection(raw_socket, peer.node_id, is_client=is_client)
+
+    async def _join_circuit(self, relay: Connection, peer: Introduction, is_client: bool) -> Connection:
+        loop = asyncio.get_running_loop()
+        try:
+            with _create_socket(relay.remote_host) as raw_socket:
+                await loop.sock_connect(raw_socket, (relay.remote_host, relay.contacts[-1].port))
+                await loop.sock_sendall(raw_socket, CIRCUIT_MAGIC + peer.token)
+                connection = await self._endpoint.open_connection(
+                    raw_socket, peer.node_id, is_client=is_client, is_relayed=True
+                )
+        except OSError as error:
+            raise UnavailableError(f"cannot open a circuit through {relay}: {error}") from error
+        connection.remote_host = peer.host
+        return connection
+
+    async def _answer_introduction(self, relay: Connection, peer: Introduction) -> IntroductionAnswer:
+        if not relay.contacts or self._attachment is None:
+            raise ProtocolError(f"node {self._node_id} is not attached to {relay}")
+        if self._answer_count >= MAX_ANSWER_COUNT:
+            raise UnavailableError(f"{self._answer_count} introductions are already in progress")
+        bound_port: asyncio.Future[int] = asyncio.get_running_loop().create_future()
+        self._answer_count += 1
+        self._endpoint.start_task(self._meet_peer(relay, peer, bound_port))
+        return IntroductionAnswer(await bound_port)
+
+    async def _meet_peer(self, relay: Connection, peer: Introduction, bound_port: asyncio.Future[int]) -> None:
+        """Set bound_port as soon as the dialling node can proceed, then complete the connection."""
+        try:
+            async with asyncio.timeout(CIRCUIT_TIMEOUT_S if peer.method == "circuit" else DIRECT_ATTEMPT_TIMEOUT_S):
+                if peer.method == "reverse":
+                    await self._endpoint.open_connection((peer.host, peer.port), peer.node_id)
+                    bound_port.set_result(0)
+                elif peer.method == "punch":
+                    with _create_socket(peer.host) as raw_socket:
+                        bound_port.set_result(raw_socket.getsockname()[1])
+                        await self._punch_hole(raw_socket, peer, is_client=False)
+                else:
+                    bound_port.set_result(0)
+                    await self._join_circuit(relay, peer, is_client=False)
+        except (UnavailableError, OSError, ValueError) as error:
+            logger.debug("method=%s failed for node %d: %r", peer.method, peer.node_id, error)
+            if not bound_port.done():
+                bound_port.set_exception(UnavailableError(f"method={peer.method} failed: {error!r}"))
+        finally:
+            self._answer_count -= 1

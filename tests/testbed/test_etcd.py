@@ -10,7 +10,7 @@ import pytest
 
 from swarmpipe.errors import UnavailableError, UserError
 from swarmpipe.testbed.etcd import EtcdCluster, MemberAddress
-from tests.storage.log_support import open_etcd_logs, retry_until_available, start_cluster
+from tests.storage.support import open_etcd_logs, retry_until_available, start_cluster
 
 
 def wait_until(condition, timeout_s=60):

@@ -31,7 +31,7 @@ class Database:
             if not read_only:
                 create_directory(path.parent)
             with self._translate_errors():
-                self.connection = sqlite3.connect(
+                self._connection = sqlite3.connect(
                     f"{path.absolute().as_uri()}?mode={'ro' if read_only else 'rwc'}",
                     uri=True,
                     timeout=_BUSY_TIMEOUT_S,
@@ -49,21 +49,21 @@ class Database:
 
     @contextmanager
     def begin_read(self) -> Iterator[sqlite3.Connection]:
-        with self._lock, self._translate_errors(), self.connection:
-            self.connection.execute("BEGIN")
-            yield self.connection
+        with self._lock, self._translate_errors(), self._connection:
+            self._connection.execute("BEGIN")
+            yield self._connection
 
     @contextmanager
     def begin_write(self, *, durable: bool = True) -> Iterator[sqlite3.Connection]:
         """Commit on exit, with fsync if durable; roll back on an exception."""
-        with self._lock, self._translate_errors(), self.connection:
-            self.connection.execute(f"PRAGMA synchronous = {'FULL' if durable else 'NORMAL'}")
-            self.connection.execute("BEGIN IMMEDIATE")
-            yield self.connection
+        with self._lock, self._translate_errors(), self._connection:
+            self._connection.execute(f"PRAGMA synchronous = {'FULL' if durable else 'NORMAL'}")
+            self._connection.execute("BEGIN IMMEDIATE")
+            yield self._connection
 
     def close(self) -> None:
         with self._lock:
-            self.connection.close()
+            self._connection.close()
 
     def _check_schema(self, schema: Schema, *, allow_empty: bool) -> bool:
         """Return whether the file is initialized."""
@@ -80,7 +80,7 @@ class Database:
 
     def _create_schema(self, schema: Schema) -> None:
         with self._translate_errors():
-            self.connection.execute("PRAGMA journal_mode = WAL")
+            self._connection.execute("PRAGMA journal_mode = WAL")
         with self.begin_write() as connection:
             for statement in schema.statements:
                 connection.execute(statement)

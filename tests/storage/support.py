@@ -1,6 +1,7 @@
-"""Helpers shared by the log and etcd tests."""
+"""Helpers shared by the storage and etcd tests."""
 
 import asyncio
+import resource
 import shutil
 import time
 from contextlib import AsyncExitStack, asynccontextmanager, contextmanager
@@ -41,3 +42,14 @@ async def retry_until_available(operation, *arguments, timeout_s=60):
             if time.monotonic() > deadline_s:
                 raise
             await asyncio.sleep(0.05)
+
+
+@contextmanager
+def limit_file_size(byte_count):
+    """Make the kernel refuse writes beyond byte_count in any file, as it does on a full disk."""
+    original_limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (byte_count, original_limits[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, original_limits)

@@ -22,8 +22,8 @@ def create_extension(name: str, source: str, flags: list[str]) -> Extension:
     )
 
 
-# Quantized bytes and saved weights must be bit-identical on every CPU, so that module never fuses a multiply and an add.
-extensions = []
+# Quantized bytes and saved weights must be bit-identical on every CPU, so that module has no fused multiply-add.
+extensions = [create_extension("quantizers", "quantizers.c", ["-ffp-contract=off"])]
 if platform.machine() == "x86_64":
     extensions += [create_extension(f"layers_{name}", "layers.c", flags) for name, flags in INSTRUCTION_SETS.items()]
 setup(ext_modules=extensions)

@@ -1,50 +1,88 @@
-"""Unclipped quantizer for activations and their gradients."""
+"""Unclipped quantizer for activations and their gradients, at an average of 3 to 8 bits a value.
 
-from collections.abc import Sequence
+Each chunk of ACTIVATION_CHUNK_ROWS rows is encoded alone, to a fixed size:
+
+1. A fixed random Hadamard rotation spreads outlier channels, which makes each row nearly Gaussian.
+2. A weighted mean of the rows is sent once and subtracted.
+3. Each residual's scale is its largest magnitude, so nothing clips. Levels are denser near zero.
+4. Rows share the chunk's bits according to their scales. The decoder derives the same allocation from the scales.
+
+Every result is bit-identical on every CPU. native/activation_codec.h defines the byte layout, and
+journal/quantizer-kernels.md gives the gain of each step.
+"""
+
+import math
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 
 import numpy as np
 
 from swarmpipe.arrays import Floats, Payload
 from swarmpipe.config import ACTIVATION_CHUNK_ROWS
 from swarmpipe.errors import ProtocolError
+from swarmpipe.native import quantizers
+
+_HEADER_SIZE = 2 * (1 + ACTIVATION_CHUNK_ROWS)
 
 
 def get_encoded_size(row_count: int, width: int, bits: int) -> int:
-    return row_count * (4 + width * bits // 8)
+    """Return the total size in bytes of the chunks of row_count rows, a multiple of ACTIVATION_CHUNK_ROWS."""
+    return row_count // ACTIVATION_CHUNK_ROWS * _HEADER_SIZE + row_count * width * bits // 8
 
 
 def encode_activations(values: Floats, bits: int) -> list[bytes]:
-    if not np.isfinite(values).all():
-        raise FloatingPointError("activations contain a non-finite value")
-    rows = values.reshape(-1, values.shape[-1])
-    steps = np.abs(rows).max(1, keepdims=True) / np.float32(2 ** (bits - 1))
-    codes = np.clip(np.floor(rows / np.maximum(steps, 1e-37)) + 2 ** (bits - 1), 0, 2**bits - 1).astype(np.uint8)
-    packed = np.packbits((codes[:, None] >> np.arange(bits, dtype=np.uint8)[:, None]) & 1).reshape(len(rows), -1)
-    records = np.concatenate([steps.view(np.uint8), packed], axis=1)
-    return [records[start : start + ACTIVATION_CHUNK_ROWS].tobytes() for start in range(0, len(rows), 32)]
+    """Encode values[..., width]. Raises FloatingPointError if a value is non-finite or a scale exceeds 2**40."""
+    rows = _flatten_rows(values)
+    payload = bytearray(get_encoded_size(len(rows), rows.shape[1], bits))
+    quantizers.encode_activations(rows, payload, bits)
+    joined, chunk_size = bytes(payload), get_encoded_size(ACTIVATION_CHUNK_ROWS, rows.shape[1], bits)
+    return [joined[start : start + chunk_size] for start in range(0, len(joined), chunk_size)]
 
 
 def decode_activations(chunks: Sequence[Payload], width: int, bits: int) -> Floats:
-    size = get_encoded_size(1, width, bits)
-    if not chunks or any(len(chunk) != ACTIVATION_CHUNK_ROWS * size for chunk in chunks):
-        raise ProtocolError("activation chunk has the wrong size")
-    records = np.frombuffer(b"".join(chunks), np.uint8).reshape(-1, size)
-    steps = records[:, :4].copy().view(np.float32)
-    if not (np.abs(steps) <= 2.0**40).all():
-        raise ProtocolError("activation chunk has an invalid scale")
-    planes = np.unpackbits(records[:, 4:]).reshape(len(records), bits, width)
-    codes = np.bitwise_or.reduce(planes << np.arange(bits, dtype=np.uint8)[:, None], axis=1)
-    return np.asarray((codes - np.float32((2**bits - 1) / 2)) * steps, np.float32)
+    """Return [rows, width]. Raises ProtocolError if a chunk has the wrong size or an invalid scale."""
+    with _join_chunks(chunks, width, bits) as payload:
+        values = np.empty((len(chunks) * ACTIVATION_CHUNK_ROWS, width), np.float32)
+        quantizers.decode_activations(values, payload, bits)
+    return values
 
 
 def measure_activation_excess(chunks: Sequence[Payload], exact: Floats, bits: int) -> Floats:
-    rows = exact.reshape(-1, exact.shape[-1])
-    errors = np.abs(decode_activations(chunks, rows.shape[1], bits) - rows)
-    excess = np.maximum(errors - np.abs(rows).max(1, keepdims=True) * 1.001 / 2**bits, 0)
-    return np.asarray(np.linalg.norm(excess, axis=1), np.float32)
+    """Return each row's L2 distance from `exact` to the quantization cells that chunks name.
+
+    It is 0 if chunks encode `exact`. A scale or center that `exact` does not justify adds to the distance, so a
+    sender cannot widen its cells. It is infinite if `exact` is not finite. Validates like decode_activations.
+    """
+    rows = _flatten_rows(exact)
+    if len(chunks) * ACTIVATION_CHUNK_ROWS != len(rows):
+        raise ProtocolError(f"chunk_count={len(chunks)} does not match row_count={len(rows)}")
+    excesses = np.empty(len(rows), np.float32)
+    with _join_chunks(chunks, rows.shape[1], bits) as payload:
+        quantizers.measure_excess(rows, payload, excesses, bits)
+    return excesses
 
 
 def normalize_gradient(gradient: Floats) -> None:
-    rms = np.sqrt(np.mean(np.square(gradient, dtype=np.float64)))
-    if rms > 0:
-        gradient /= rms
+    """Scale a finite gradient to unit RMS in place. Zero stays zero."""
+    magnitude = max(gradient.max(), -gradient.min())
+    if magnitude > 0:
+        gradient /= magnitude  # keeps the squares within the range of float32
+        rows = _flatten_rows(gradient)
+        gradient *= math.sqrt(gradient.size / np.einsum("ij,ij->i", rows, rows).sum(dtype=np.float64))
+
+
+def _flatten_rows(values: Floats) -> Floats:
+    return np.ascontiguousarray(values, np.float32).reshape(-1, values.shape[-1])
+
+
+@contextmanager
+def _join_chunks(chunks: Sequence[Payload], width: int, bits: int) -> Iterator[bytes]:
+    """Yield the concatenated chunks, and report a wrong size or a kernel's invalid scale as ProtocolError."""
+    expected_size = get_encoded_size(ACTIVATION_CHUNK_ROWS, width, bits)
+    sizes = set(map(len, chunks))
+    if sizes != {expected_size}:
+        raise ProtocolError(f"activation chunks have sizes={sorted(sizes)[:4]}; expected {expected_size}")
+    try:
+        yield b"".join(chunks)
+    except FloatingPointError as error:
+        raise ProtocolError("an activation chunk has a scale that is negative, not finite or above 2**40") from error

@@ -1,11 +1,14 @@
-"""Quantizer for weight-update tiles: uniform mid-rise levels with one float32 scale a row."""
+"""Quantizer for weight-update tiles: uniform mid-rise levels with one scale a row.
+
+bits is 1, 2, 4 or 8, and column_count is a multiple of 16. Every result is bit-identical on every CPU.
+native/tile_codec.h defines the byte layout.
+"""
 
 import numpy as np
 
 from swarmpipe.arrays import Floats, Payload
 from swarmpipe.errors import ProtocolError
-
-_STEP_PER_RMS = {1: 1.596, 2: 0.9957, 4: 0.3352, 8: 0.0308}
+from swarmpipe.native import quantizers
 
 
 def get_tile_size(row_count: int, column_count: int, bits: int) -> int:
@@ -13,29 +16,29 @@ def get_tile_size(row_count: int, column_count: int, bits: int) -> int:
 
 
 def encode_tile(values: Floats, bits: int) -> bytes:
-    if not np.isfinite(values).all():
-        raise FloatingPointError("tile contains a non-finite value")
-    exact = values.astype(np.float64)
-    squares = (exact * exact).sum(1, keepdims=True)
-    step = np.sqrt(squares / values.shape[1]) * _STEP_PER_RMS[bits] + 1e-300
-    codes = np.clip(np.floor(exact / step) + 2 ** (bits - 1), 0, 2**bits - 1)
-    scales = squares / ((exact * (codes - (2**bits - 1) / 2)).sum(1, keepdims=True) + 1e-300)
-    planes = codes.astype(np.uint8).reshape(len(values), 8 // bits, -1)
-    packed = np.bitwise_or.reduce(planes << np.arange(0, 8, bits, dtype=np.uint8)[:, None], axis=1)
-    return bytes(scales.astype("<f4").tobytes() + packed.tobytes())
+    """Quantize each row x to q with <x, q> = <x, x>. Raises FloatingPointError if a value is non-finite or huge."""
+    payload = bytearray(get_tile_size(values.shape[0], values.shape[1], bits))
+    quantizers.encode_tile(np.ascontiguousarray(values, np.float32), payload, bits)
+    return bytes(payload)
 
 
 def decode_tile(payload: Payload, row_count: int, column_count: int, bits: int) -> Floats:
-    if len(payload) != get_tile_size(row_count, column_count, bits):
-        raise ProtocolError(f"tile payload has the wrong size {len(payload)}")
-    scales = np.frombuffer(payload, "<f4", row_count)
-    if not (np.abs(scales) <= 2.0**60).all():
-        raise ProtocolError("tile payload has an invalid scale")
-    packed = np.frombuffer(payload, np.uint8, offset=4 * row_count).reshape(row_count, 1, -1)
-    codes = (packed >> np.arange(0, 8, bits, dtype=np.uint8)[:, None]) & (2**bits - 1)
-    levels = codes.reshape(row_count, column_count).astype(np.float32) - np.float32((2**bits - 1) / 2)
-    return levels * scales[:, None]
+    """Raises ProtocolError if payload has the wrong size, or a scale that is non-finite or above 2**60."""
+    values = np.empty((row_count, column_count), np.float32)
+    _decode_into(values, payload, bits, 1.0, accumulate=False)
+    return values
 
 
 def add_tile(target: Floats, payload: Payload, bits: int, factor: float) -> None:
-    target += decode_tile(payload, target.shape[0], target.shape[1], bits) * np.float32(factor)
+    """Compute target += float32(factor) * decode_tile(payload). A ProtocolError leaves target unchanged."""
+    _decode_into(target, payload, bits, factor, accumulate=True)
+
+
+def _decode_into(target: Floats, payload: Payload, bits: int, factor: float, *, accumulate: bool) -> None:
+    expected_size = get_tile_size(target.shape[0], target.shape[1], bits)
+    if len(payload) != expected_size:
+        raise ProtocolError(f"tile payload has size={len(payload)}; expected {expected_size}")
+    try:
+        quantizers.decode_tile(target, payload, bits, factor, accumulate)
+    except FloatingPointError as error:
+        raise ProtocolError("tile payload has a scale that is not finite or exceeds 2**60") from error

@@ -84,7 +84,7 @@ def create_layout(config: RunConfig, stage_index: int) -> StageLayout:
 
 
 def get_block_indices(config: RunConfig, stage_index: int) -> range:
-    """Return the stage's blocks. An end stage gives up as many as match its vocabulary matrix in size, but keeps one."""
+    """Return the stage's blocks. An end stage trades blocks for its vocabulary matrix, but keeps at least one."""
     block_columns = 4 * config.width + 3 * config.feed_forward_width
     end_count = max(1, config.blocks_per_stage - round(config.vocabulary_size / block_columns))
     if stage_index == 0:

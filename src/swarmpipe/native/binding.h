@@ -23,6 +23,9 @@ typedef struct {
 /* A kernel receives its array and number arguments in order. It returns NULL, or a message for ValueError. */
 typedef const char *(*Kernel)(const Array *arrays, const double *numbers);
 
+/* The one message that raises FloatingPointError instead. */
+static const char OUT_OF_RANGE[] = "a value is not finite or exceeds the range of the format";
+
 #define REQUIRE(condition) \
     if (!(condition)) return "kernel requires " #condition
 
@@ -74,7 +77,7 @@ static PyObject *call_kernel(Kernel kernel, const char *codes, PyObject *const *
         PyThreadState *thread = PyEval_SaveThread();
         const char *error = kernel(arrays, numbers);
         PyEval_RestoreThread(thread);
-        if (error) PyErr_SetString(PyExc_ValueError, error);
+        if (error) PyErr_SetString(error == OUT_OF_RANGE ? PyExc_FloatingPointError : PyExc_ValueError, error);
     }
     while (array_count) PyBuffer_Release(&views[--array_count]);
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);

@@ -1,0 +1,247 @@
+/* The activation format; compression/activations.py describes the method.
+
+   A chunk has 1 + CHUNK_ROWS records: the center, then each row's residual. It holds their scales as little-endian
+   bfloat16, then their codes in 16 interleaved bit streams of 16-bit words. Column c belongs to stream c % 16. */
+#pragma once
+#include "rotation.h"
+
+#define CHUNK_ROWS 32
+#define RECORD_COUNT (1 + CHUNK_ROWS)
+#define CENTER_BITS 4
+#define MAX_BITS_BELOW 2 /* a row gets from bits - MAX_BITS_BELOW to bits + MAX_BITS_ABOVE bits a value */
+#define MAX_BITS_ABOVE 4
+#define MAX_ACTIVATION_SCALE 0x1p40f
+#define SCALE_ROUNDING (1 + 0x1p-7f) /* a scale is the record's magnitude, rounded up to bfloat16 */
+#define CURVATURE 1.7f               /* of the compander; fits a Gaussian whose magnitude is 3 to 4 deviations */
+#define STREAM_COUNT 16
+
+typedef struct {
+    uint8_t *position;
+    uint32_t pending[STREAM_COUNT];
+    int pending_bits;
+} Streams;
+
+typedef struct {
+    Rotation rotation;
+    Size width;
+    int bits;
+    float *records; /* [RECORD_COUNT][width] */
+    float *center;  /* decoded */
+    float *errors;
+    int32_t *codes;
+} Codec;
+
+INLINE Size get_chunk_size(Size width, int bits) { return 2 * RECORD_COUNT + CHUNK_ROWS * width * bits / 8; }
+
+INLINE float get_scale(uint16_t stored) { return create_float((uint32_t)stored << 16); }
+
+/* Maps [-1, 1] onto itself, from uniformly spaced levels to values. compress_value is its inverse. */
+INLINE float expand_level(float level) { return level / sqrtf(1 + CURVATURE - CURVATURE * level * level); }
+INLINE float compress_value(float value) { return value * sqrtf((1 + CURVATURE) / (1 + CURVATURE * value * value)); }
+
+/* position counts cells from the lower bound: code + 0.5 is the decoded value, code and code + 1 bound its cell. */
+INLINE float get_value(float position, int bits, float scale) {
+    return expand_level(position * (2.0f / (1 << bits)) - 1) * scale;
+}
+
+INLINE void write_codes(Streams *streams, const int32_t *restrict codes, Size count, int bits) {
+    for (Size start = 0; start < count; start += STREAM_COUNT) {
+#pragma GCC unroll 1
+        for (int lane = 0; lane < STREAM_COUNT; lane++)
+            streams->pending[lane] |= (uint32_t)codes[start + lane] << streams->pending_bits;
+        streams->pending_bits += bits;
+        if (streams->pending_bits < 16) continue;
+        uint16_t words[STREAM_COUNT];
+#pragma GCC unroll 1
+        for (int lane = 0; lane < STREAM_COUNT; lane++) words[lane] = streams->pending[lane], streams->pending[lane] >>= 16;
+        memcpy(streams->position, words, sizeof words);
+        streams->position += sizeof words;
+        streams->pending_bits -= 16;
+    }
+}
+
+INLINE void read_codes(Streams *streams, int32_t *restrict codes, Size count, int bits) {
+    for (Size start = 0; start < count; start += STREAM_COUNT) {
+        if (streams->pending_bits < bits) {
+            uint16_t words[STREAM_COUNT];
+            memcpy(words, streams->position, sizeof words);
+#pragma GCC unroll 1
+            for (int lane = 0; lane < STREAM_COUNT; lane++)
+                streams->pending[lane] |= (uint32_t)words[lane] << streams->pending_bits;
+            streams->position += sizeof words;
+            streams->pending_bits += 16;
+        }
+#pragma GCC unroll 1
+        for (int lane = 0; lane < STREAM_COUNT; lane++)
+            codes[start + lane] = streams->pending[lane] & ((1 << bits) - 1), streams->pending[lane] >>= bits;
+        streams->pending_bits -= bits;
+    }
+}
+
+/* Shares the chunk's bits among the records: a row gets one more bit for each doubling of its scale.
+
+   A stored scale rises by 128 an octave. Appending the row index makes the keys distinct modulo an octave, so the sum
+   changes by at most 1 as the threshold does, and the bisection meets the budget exactly. */
+INLINE void allocate_bits(const uint16_t *scales, int bits, int32_t *record_bits) {
+    int32_t keys[CHUNK_ROWS], threshold = -(1 << 20);
+    for (int row = 0; row < CHUNK_ROWS; row++) keys[row] = scales[1 + row] * CHUNK_ROWS + row;
+    record_bits[0] = CENTER_BITS;
+    for (int32_t stride = 1 << 20;; stride /= 2) {
+        int32_t sum = CENTER_BITS;
+        for (int row = 0; row < CHUNK_ROWS; row++)
+            sum += record_bits[1 + row] =
+                clamp_integer((keys[row] - threshold - stride) >> 12, bits - MAX_BITS_BELOW, bits + MAX_BITS_ABOVE);
+        if (sum == CHUNK_ROWS * bits) return;
+        if (sum > CHUNK_ROWS * bits) threshold += stride;
+    }
+}
+
+/* Fills codec.records with the rotated rows and their center: the mean weighted by 1 / magnitude^2, which ignores rows
+   of extreme norm and never exceeds the smallest row by much. */
+INLINE void transform_chunk(Codec codec, const float *values) {
+    float magnitudes[CHUNK_ROWS], minimum = INFINITY, weight_sum = 0, *restrict center = codec.records;
+    for (int row = 0; row < CHUNK_ROWS; row++) {
+        float *record = codec.records + (1 + row) * codec.width;
+        apply_rotation(codec.rotation, values + row * codec.width, record);
+        magnitudes[row] = find_magnitude(record, codec.width) + MIN_MAGNITUDE;
+        minimum = MIN(minimum, magnitudes[row]);
+    }
+    memset(center, 0, 4 * codec.width);
+    for (int row = 0; row < CHUNK_ROWS; row++) {
+        float ratio = minimum / magnitudes[row], weight = ratio * ratio;
+        const float *record = codec.records + (1 + row) * codec.width;
+        for (Size column = 0; column < codec.width; column++) center[column] += weight * record[column];
+        weight_sum += weight;
+    }
+    for (Size column = 0; column < codec.width; column++) center[column] /= weight_sum;
+}
+
+INLINE void quantize_record(Codec codec, const float *record, int bits, float scale) {
+    float inverse = scale ? 1 / scale : 0, half = 1 << (bits - 1);
+    for (Size column = 0; column < codec.width; column++)
+        codec.codes[column] =
+            clamp_integer((int32_t)(compress_value(record[column] * inverse) * half + half), 0, (1 << bits) - 1);
+}
+
+INLINE void decode_center(Codec codec, float scale) {
+    for (Size column = 0; column < codec.width; column++)
+        codec.center[column] = get_value(codec.codes[column] + 0.5f, CENTER_BITS, scale);
+}
+
+INLINE void subtract_center(Codec codec, float *record) {
+    for (Size column = 0; column < codec.width; column++) record[column] -= codec.center[column];
+}
+
+DISPATCHED bool encode_chunk(Codec codec, const float *values, uint8_t *chunk) {
+    uint16_t scales[RECORD_COUNT];
+    int32_t record_bits[RECORD_COUNT];
+    Streams streams = {chunk + sizeof scales};
+    transform_chunk(codec, values);
+    for (int index = 0; index < RECORD_COUNT; index++) {
+        float *record = codec.records + index * codec.width;
+        if (index) subtract_center(codec, record);
+        float magnitude = find_magnitude(record, codec.width);
+        if (!(magnitude <= MAX_ACTIVATION_SCALE)) return false;
+        scales[index] = magnitude < MIN_MAGNITUDE ? 0 : (get_float_bits(magnitude) + 0xffff) >> 16;
+        if (index) continue;
+        quantize_record(codec, record, CENTER_BITS, get_scale(scales[0]));
+        decode_center(codec, get_scale(scales[0]));
+    }
+    memcpy(chunk, scales, sizeof scales);
+    allocate_bits(scales, codec.bits, record_bits);
+    for (int index = 0; index < RECORD_COUNT; index++) {
+        if (index) quantize_record(codec, codec.records + index * codec.width, record_bits[index], get_scale(scales[index]));
+        write_codes(&streams, codec.codes, codec.width, record_bits[index]);
+    }
+    return true;
+}
+
+INLINE bool read_header(const uint8_t *chunk, int bits, uint16_t *scales, int32_t *record_bits) {
+    memcpy(scales, chunk, 2 * RECORD_COUNT);
+    for (int index = 0; index < RECORD_COUNT; index++)
+        if (scales[index] > get_float_bits(MAX_ACTIVATION_SCALE) >> 16) return false;
+    allocate_bits(scales, bits, record_bits);
+    return true;
+}
+
+DISPATCHED bool decode_chunk(Codec codec, uint8_t *chunk, float *values) {
+    uint16_t scales[RECORD_COUNT];
+    int32_t record_bits[RECORD_COUNT];
+    Streams streams = {chunk + sizeof scales};
+    if (!read_header(chunk, codec.bits, scales, record_bits)) return false;
+    read_codes(&streams, codec.codes, codec.width, CENTER_BITS);
+    decode_center(codec, get_scale(scales[0]));
+    for (int index = 1; index < RECORD_COUNT; index++) {
+        float *row = values + (index - 1) * codec.width, scale = get_scale(scales[index]);
+        int bits = record_bits[index];
+        read_codes(&streams, codec.codes, codec.width, bits);
+        for (Size column = 0; column < codec.width; column++)
+            row[column] = get_value(codec.codes[column] + 0.5f, bits, scale) + codec.center[column];
+        invert_rotation(codec.rotation, row);
+    }
+    return true;
+}
+
+/* Returns the squared distance from `record` to the cells of codec.codes, plus the squared excess of `scale`. The
+   cells of an inflated scale shrink to the size that the honest scale gives them. */
+INLINE float measure_record(Codec codec, const float *record, int bits, float scale) {
+    float honest_scale = MIN(find_magnitude(record, codec.width) * SCALE_ROUNDING, scale);
+    float shrinkage = scale ? honest_scale / scale : 0, rounding_error = 4e-6f * honest_scale;
+    for (Size column = 0; column < codec.width; column++) {
+        float code = codec.codes[column], decoded = get_value(code + 0.5f, bits, scale);
+        float error = record[column] - decoded, bound = get_value(code + (error > 0 ? 1 : 0), bits, scale) - decoded;
+        float excess = fabsf(error) - fabsf(bound) * shrinkage - rounding_error;
+        codec.errors[column] = excess < 0 ? 0 : excess;
+    }
+    return sum_products(codec.errors, codec.errors, codec.width) + (scale - honest_scale) * (scale - honest_scale);
+}
+
+/* A false center would inflate every residual's scale, so its excess counts against every row. */
+DISPATCHED bool measure_chunk(Codec codec, uint8_t *chunk, const float *exact, float *excesses) {
+    uint16_t scales[RECORD_COUNT];
+    int32_t record_bits[RECORD_COUNT];
+    Streams streams = {chunk + sizeof scales};
+    if (!read_header(chunk, codec.bits, scales, record_bits)) return false;
+    transform_chunk(codec, exact);
+    read_codes(&streams, codec.codes, codec.width, CENTER_BITS);
+    decode_center(codec, get_scale(scales[0]));
+    float center_excess = measure_record(codec, codec.records, CENTER_BITS, get_scale(scales[0]));
+    for (int index = 1; index < RECORD_COUNT; index++) {
+        float *record = codec.records + index * codec.width;
+        subtract_center(codec, record);
+        read_codes(&streams, codec.codes, codec.width, record_bits[index]);
+        float excess = center_excess + measure_record(codec, record, record_bits[index], get_scale(scales[index]));
+        excesses[index - 1] = isnan(excess) ? INFINITY : sqrtf(excess);
+    }
+    return true;
+}
+
+typedef enum { ENCODE, DECODE, MEASURE } Action;
+
+static const char *process_chunks(Action action, Array values, Array payload, int bits, float *excesses) {
+    Size width = values.column_count, chunk_size = get_chunk_size(width, bits);
+    REQUIRE(bits >= 3 && bits <= 8 && width > 0 && width % 16 == 0 && values.row_count % CHUNK_ROWS == 0);
+    REQUIRE(has_shape(payload, 1, values.row_count / CHUNK_ROWS * chunk_size));
+    float *buffer = aligned_alloc(64, 4 * width * (5 + RECORD_COUNT));
+    REQUIRE(buffer != NULL);
+    Codec codec = {create_rotation(width, buffer), width, bits, buffer + 5 * width, buffer + 2 * width,
+                   buffer + 3 * width, (int32_t *)(buffer + 4 * width)};
+    bool is_valid = true;
+    for (Size row = 0; row < values.row_count && is_valid; row += CHUNK_ROWS) {
+        uint8_t *chunk = (uint8_t *)payload.data + row / CHUNK_ROWS * chunk_size;
+        is_valid = action == ENCODE   ? encode_chunk(codec, get_row(values, row), chunk)
+                   : action == DECODE ? decode_chunk(codec, chunk, get_row(values, row))
+                                      : measure_chunk(codec, chunk, get_row(values, row), excesses + row);
+    }
+    free(buffer);
+    return is_valid ? NULL : OUT_OF_RANGE;
+}
+
+/* Each takes (values[rows, width], the concatenated chunks, ..., bits). */
+KERNEL(encode_activations, "fBn") { return process_chunks(ENCODE, arrays[0], arrays[1], numbers[0], NULL); }
+KERNEL(decode_activations, "Fbn") { return process_chunks(DECODE, arrays[0], arrays[1], numbers[0], NULL); }
+
+KERNEL(measure_excess, "fbFn") {
+    REQUIRE(has_shape(arrays[2], 1, arrays[0].row_count));
+    return process_chunks(MEASURE, arrays[0], arrays[1], numbers[0], arrays[2].data);
+}

@@ -1,0 +1,45 @@
+/* Portable reductions in a fixed order, so that every CPU and every clone returns the same bits. */
+#pragma once
+#include <math.h>
+
+#include "binding.h"
+
+#if defined(__x86_64__) && defined(__GLIBC__)
+#define DISPATCHED __attribute__((target_clones("arch=x86-64-v4", "avx2", "default"))) static
+#else
+#define DISPATCHED static
+#endif
+
+#define MIN_MAGNITUDE 0x1p-100f /* smaller rows encode as zero, so no reciprocal overflows */
+
+typedef float Octet __attribute__((vector_size(32), aligned(4), may_alias));
+#define OCTET_AT(pointer) (*(Octet *)(pointer))
+
+INLINE uint32_t get_float_bits(float value) { return (union { float f; uint32_t u; }){.f = value}.u; }
+INLINE float create_float(uint32_t bits) { return (union { uint32_t u; float f; }){.u = bits}.f; }
+
+/* Returns the largest magnitude; NaN if a value is NaN. */
+INLINE float find_magnitude(const float *values, Size count) {
+    int32_t maximum = 0;
+    for (Size index = 0; index < count; index++) {
+        int32_t magnitude = get_float_bits(values[index]) & 0x7fffffff;
+        maximum = magnitude > maximum ? magnitude : maximum;
+    }
+    return create_float(maximum);
+}
+
+/* count is a multiple of 16. */
+INLINE float sum_products(const float *a, const float *b, Size count) {
+    Octet even = {0}, odd = {0};
+    for (Size index = 0; index < count; index += 16) {
+        even += OCTET_AT(a + index) * OCTET_AT(b + index);
+        odd += OCTET_AT(a + index + 8) * OCTET_AT(b + index + 8);
+    }
+    Octet s = even + odd;
+    return ((s[0] + s[4]) + (s[1] + s[5])) + ((s[2] + s[6]) + (s[3] + s[7]));
+}
+
+INLINE int32_t clamp_integer(int32_t value, int32_t minimum, int32_t maximum) {
+    value = value < minimum ? minimum : value;
+    return value > maximum ? maximum : value;
+}

@@ -7,6 +7,7 @@ import time
 import msgspec
 from nacl.signing import SigningKey
 
+from swarmpipe.errors import UnavailableError
 from swarmpipe.eventloop import run_event_loop
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.transport.certificates import CertificateAuthority, Credentials
@@ -48,14 +49,14 @@ class Network:
         self.authority = CertificateAuthority.create("test")
         self.endpoints = []
 
-    async def start_node(self, node_id, role="worker", port=0, **options):
+    async def start_node(self, node_id, role="worker", host="127.0.0.1", port=0, **options):
         """Return an endpoint with the extra attributes contact and notes, the Note messages that it received."""
         endpoint = Endpoint(issue_credentials(self.authority, self.directory, node_id, role), **options)
         self.endpoints.append(endpoint)
         endpoint.notes = []
         endpoint.register(Echo, handle_echo, ROLES)
         endpoint.register(Note, lambda _, note: endpoint.notes.append(note), ROLES)
-        endpoint.contact = Contact(node_id, "127.0.0.1", await endpoint.listen("127.0.0.1", port))
+        endpoint.contact = Contact(node_id, "127.0.0.1", await endpoint.listen(host, port))
         return endpoint
 
     def run(self, test, run_loop=run_event_loop):
@@ -71,3 +72,12 @@ class Network:
 
         run_loop(run_test())
         assert loop_errors == []
+
+
+async def call_until_success(endpoint, contact, timeout_s=60):
+    async with asyncio.timeout(timeout_s):
+        while True:
+            try:
+                return await endpoint.call(contact, Echo(), Echo, 0.5)
+            except UnavailableError:
+                await asyncio.sleep(0.05)

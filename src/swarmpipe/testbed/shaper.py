@@ -18,6 +18,8 @@ from swarmpipe.transport.stream import close_transport
 WINDOW_BYTES = 4 * 2**20  # Linux's default limit of a TCP send buffer
 BLOCKED_WINDOW_BYTES = 64 * 1024
 DOWNLINK_QUEUE_BYTES = 256 * 1024  # a stream with more undelivered bytes stops reading, which slows its sender
+DOWNLINK_BUFFER_S = 0.05  # the router queue of a full downlink, which is all that a short message waits for
+SHORT_MESSAGE_BYTES = 4096
 MIN_RETRANSMISSION_TIMEOUT_S = 0.2
 SYN_RETRANSMISSION_TIMEOUT_S = 1.0
 MAX_RETRANSMISSION_TIMEOUT_S = 120.0
@@ -178,7 +180,10 @@ class ShapedStream:
 
     def receive_bytes(self, data: bytes) -> None:
         assert self._peer is not None
-        due_at = self._link.reserve_downlink(len(data), time.monotonic(), self._peer)
+        now = time.monotonic()
+        due_at = self._link.reserve_downlink(len(data), now, self._peer)
+        if len(data) <= SHORT_MESSAGE_BYTES and not self._inbound.items:
+            due_at = min(due_at, now + DOWNLINK_BUFFER_S)
         self._inbound.add_item(due_at, data)
         if self._inbound.byte_count > DOWNLINK_QUEUE_BYTES:
             self.update_flow_control()

@@ -47,7 +47,8 @@ NODE_FRAME_COUNT = 16
 
 # Liveness counts sweeps, not seconds, so that a node that was itself suspended does not blame its peers.
 ACKNOWLEDGE_SWEEP_COUNT = 2
-STALE_SWEEP_COUNT = 4
+PING_SWEEP_COUNT = 3
+STALE_SWEEP_COUNT = 5
 DEAD_SWEEP_COUNT = 12
 
 
@@ -212,7 +213,7 @@ class Connection:
                 self._send_signal(Signal.ACKNOWLEDGE)
         if self._silent_sweep_count is not None:
             self._silent_sweep_count += 1
-            if self._silent_sweep_count == STALE_SWEEP_COUNT - 2 and self._outbox.frames:
+            if self._silent_sweep_count == PING_SWEEP_COUNT:
                 self._send_signal(Signal.PING)  # the peer cannot acknowledge frames that are still queued
             if self._silent_sweep_count >= DEAD_SWEEP_COUNT:
                 self.stream.close(f"no byte arrived for {self.idle_s:.0f} s")
@@ -257,7 +258,8 @@ class Connection:
 
     def _send_signal(self, signal: Signal, payload: bytes = b"") -> None:
         self._unacknowledged_sweep_count = None
-        if self.stream.is_writable:
+        # A peer that sends PING without reading must not be able to grow the write buffer.
+        if self.stream.is_writable or not (self.is_closed or signal is Signal.ACKNOWLEDGE):
             self.stream.write_immediately(self.stream.encrypt(encode_signal(signal, payload)))
 
     def _send_reply(self, call_id: int, registration: Registration, reply: object) -> None:
@@ -295,7 +297,7 @@ class Connection:
         if not future.done():
             future.set_exception(CallTimeoutError(f"{name} to {self} timed out after {timeout_s:.3g} s"))
             if self._silent_sweep_count is None:
-                self._expect_bytes()
+                self._silent_sweep_count = PING_SWEEP_COUNT - 1
                 self._send_signal(Signal.PING)
 
     def _count_relayed_bytes(self, byte_count: int) -> None:

@@ -38,6 +38,7 @@ logger = logging.getLogger(__name__)
 Message = TypeVar("Message", bound=msgspec.Struct)
 Reply = TypeVar("Reply")
 HandshakeCallback = Callable[[Stream, UnavailableError | None], None]
+DialWaiters = list[asyncio.Future[Connection] | tuple[msgspec.Struct, Priority]]  # callers and one-way messages
 
 SWEEP_INTERVAL_S = 1.0
 DIAL_TIMEOUT_S = 10.0
@@ -55,19 +56,12 @@ class AuthorityCertificate(msgspec.Struct, frozen=True):
     pem: bytes
 
 
-class _Dial:
-    """One attempt to reach a contact, shared by every caller."""
-
-    def __init__(self) -> None:
-        self.waiters: list[asyncio.Future[Connection] | tuple[msgspec.Struct, Priority]] = []
-
-
 async def _open_stream(
     target: tuple[str, int] | socket.socket,
     create_stream: Callable[[HandshakeCallback], Stream],
     create_connection: Callable[[Stream], Connection],
 ) -> Connection:
-    """Run the handshake with an address or on a connected socket. The caller applies the timeout."""
+    """Run the handshake with an address or on a duplicate of a connected socket. The caller applies the timeout."""
     loop = asyncio.get_running_loop()
     outcome: asyncio.Future[Connection | UnavailableError] = loop.create_future()
 
@@ -82,7 +76,8 @@ async def _open_stream(
     stream = create_stream(finish_handshake)
     try:
         if isinstance(target, socket.socket):
-            await loop.create_connection(lambda: stream, sock=target)
+            # Cancelling this call would let both uvloop and the socket object close the same descriptor.
+            await asyncio.shield(loop.create_connection(lambda: stream, sock=target.dup()))
         else:
             await loop.create_connection(lambda: stream, *target)
         result = await outcome
@@ -117,7 +112,7 @@ class Endpoint:
         self._server: asyncio.Server | None = None
         self._sweep_timer: asyncio.TimerHandle | None = None
         self._inbound_handshakes: dict[Stream, None] = {}
-        self._dials: dict[Contact, _Dial] = {}
+        self._dials: dict[Contact, DialWaiters] = {}
         self._is_closed = False
         self._traversal = NatTraversal(self)
         self.set_upload_mbps(upload_mbps)
@@ -191,8 +186,7 @@ class Endpoint:
         if connection is not None:
             return connection
         waiter: asyncio.Future[Connection] = asyncio.get_running_loop().create_future()
-        dial = self._get_dial(contact)
-        dial.waiters.append(waiter)
+        self._join_dial(contact).append(waiter)
         try:
             async with asyncio.timeout(timeout_s):
                 return await waiter
@@ -219,8 +213,8 @@ class Endpoint:
         connection = self._pool.find_connection(contact)
         if connection is not None:
             connection.send(message, priority)
-        elif not self._is_closed and len((dial := self._get_dial(contact)).waiters) < MAX_WAITING_MESSAGE_COUNT:
-            dial.waiters.append((message, priority))
+        elif not self._is_closed and len(waiters := self._join_dial(contact)) < MAX_WAITING_MESSAGE_COUNT:
+            waiters.append((message, priority))
         else:
             self._node.dropped_message_count += 1
 
@@ -316,7 +310,7 @@ class Endpoint:
         # A connection from the peer also satisfies those who wait for a dial to it.
         if expected_node_id is None:
             for contact in [contact for contact in self._dials if contact.node_id == peer.node_id]:
-                self._release_waiters(contact, self._dials[contact], connection)
+                self._release_waiters(contact, connection)
         return connection
 
     def _handle_close(self, connection: Connection) -> None:
@@ -325,16 +319,15 @@ class Endpoint:
         if self.on_close is not None:
             self.on_close(connection)
 
-    def _get_dial(self, contact: Contact) -> _Dial:
+    def _join_dial(self, contact: Contact) -> DialWaiters:
         if self._is_closed:
             raise UnavailableError("the endpoint closed")
-        dial = self._dials.get(contact)
-        if dial is None:
-            dial = self._dials[contact] = _Dial()
-            self.start_task(self._run_dial(contact, dial))
-        return dial
+        if contact not in self._dials:
+            self._dials[contact] = []
+            self.start_task(self._run_dial(contact))
+        return self._dials[contact]
 
-    async def _run_dial(self, contact: Contact, dial: _Dial) -> None:
+    async def _run_dial(self, contact: Contact) -> None:
         previous = self._pool.get_connection(contact.node_id)
         outcome: Connection | UnavailableError = UnavailableError("the endpoint closed")
         try:
@@ -349,13 +342,13 @@ class Endpoint:
         except UnavailableError as error:
             outcome = type(error)(f"cannot connect to {_describe_contact(contact)}: {error}")
         finally:
-            del self._dials[contact]
             if isinstance(outcome, UnavailableError):
                 outcome = self._pool.get_connection(contact.node_id) or outcome
-            self._release_waiters(contact, dial, outcome)
+            self._release_waiters(contact, outcome)
+            del self._dials[contact]
 
-    def _release_waiters(self, contact: Contact, dial: _Dial, outcome: Connection | UnavailableError) -> None:
-        waiters, dial.waiters = dial.waiters, []
+    def _release_waiters(self, contact: Contact, outcome: Connection | UnavailableError) -> None:
+        waiters, self._dials[contact] = self._dials[contact], []
         if isinstance(outcome, Connection):
             self._pool.add_contact(outcome, contact)
         for waiter in waiters:

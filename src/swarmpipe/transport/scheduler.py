@@ -130,10 +130,15 @@ class Scheduler:
         outbox = frame.outbox
         if frame not in outbox.frames:
             return
-        self._remove_frame(frame)
-        if not frame.header and not outbox.stream.is_closed:
-            abort = encode_signal(Signal.ABORT, bytes([frame.priority]))
-            outbox.stream.write_immediately(outbox.stream.encrypt(abort))
+        now = time.monotonic()
+        rate = self.get_rate_limit()
+        self._advance_clock(now, rate)
+        if frame in outbox.frames:
+            self._remove_frame(frame)
+            if not frame.header:
+                abort = encode_signal(Signal.ABORT, bytes([frame.priority]))
+                outbox.stream.write_immediately(outbox.stream.encrypt(abort))
+        self._schedule_wakeup(now, rate)
 
     def flush_control_frames(self, outbox: Outbox) -> None:
         """Write the small CONTROL frames of a stream that is about to close."""

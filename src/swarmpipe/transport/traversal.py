@@ -8,7 +8,7 @@ import contextlib
 import logging
 import random
 import socket
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import TYPE_CHECKING, Annotated, Literal
 
 import msgspec
@@ -75,17 +75,12 @@ class IntroductionAnswer(msgspec.Struct, frozen=True):
     port: Port
 
 
-@contextlib.contextmanager
-def _create_socket(host: str) -> Iterator[socket.socket]:
-    """Yield a socket bound to an unused port, for a peer with the address family of host. An error closes it."""
+def _create_socket(host: str) -> socket.socket:
+    """Return a socket bound to an unused port, for a peer with the address family of host."""
     raw_socket = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET)
-    try:
-        raw_socket.setblocking(False)
-        raw_socket.bind(("", 0))
-        yield raw_socket
-    except BaseException:
-        raw_socket.close()
-        raise
+    raw_socket.setblocking(False)
+    raw_socket.bind(("", 0))
+    return raw_socket
 
 
 class NatTraversal:

@@ -1,0 +1,51 @@
+import datetime
+import os
+
+import pytest
+from cryptography import x509
+from nacl.signing import SigningKey
+
+from swarmpipe.errors import ProtocolError, UserError
+from swarmpipe.transport.certificates import CertificateAuthority, Credentials, Peer
+from tests.transport.network import issue_credentials
+
+
+def test_saved_authority_issues_credentials_that_load_again(tmp_path):
+    created = CertificateAuthority.create("run")
+    created.save(tmp_path / "authority")
+    authority = CertificateAuthority.load(tmp_path / "authority")
+    assert authority.fingerprint == created.fingerprint
+    account = "Zoë, title=admin/" * 8
+    issued = issue_credentials(authority, tmp_path, 123, "worker", account)
+    loaded = Credentials.load(issued.directory)
+    assert loaded.seed == issued.seed
+    assert loaded.peer == Peer(123, "worker", bytes(SigningKey(issued.seed).verify_key), account)
+    assert [path.stat().st_mode & 0o077 for path in tmp_path.rglob("*.key")] == [0, 0]
+
+
+def test_validity_covers_any_clock_setting(tmp_path):
+    credentials = issue_credentials(CertificateAuthority.create("run"), tmp_path, 100)
+    for pem in (credentials.certificate_pem, credentials.authority_pem):
+        certificate = x509.load_pem_x509_certificate(pem)
+        assert certificate.not_valid_before_utc < datetime.datetime.fromtimestamp(0, datetime.UTC)
+        assert certificate.not_valid_after_utc.year == 9999
+
+
+@pytest.mark.parametrize("file_name", ["node.key", "node.pem", "authority.pem"])
+@pytest.mark.parametrize("damage", ["missing", "truncated", "foreign"])
+def test_damaged_credentials_are_a_user_error(tmp_path, file_name, damage):
+    credentials, foreign = (issue_credentials(CertificateAuthority.create("run"), tmp_path, i) for i in (100, 101))
+    path = credentials.directory / file_name
+    if damage == "missing":
+        path.unlink()
+    else:
+        path.write_bytes(
+            path.read_bytes()[:40] if damage == "truncated" else (foreign.directory / file_name).read_bytes()
+        )
+    with pytest.raises(UserError, match=str(credentials.directory)):
+        Credentials.load(credentials.directory)
+
+
+def test_invalid_public_key_is_a_protocol_error():
+    with pytest.raises(ProtocolError, match="public_key has 31 bytes"):
+        CertificateAuthority.create("run").issue(os.urandom(31), 100, "worker")

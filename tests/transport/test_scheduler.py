@@ -1,0 +1,172 @@
+"""The scheduler against a simulated clock, then through real sockets."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from swarmpipe.errors import UnavailableError
+from swarmpipe.transport import scheduler as scheduler_module
+from swarmpipe.transport.frames import MESSAGE, FrameDecoder, Priority, encode_frame_header
+from swarmpipe.transport.scheduler import Outbox, Scheduler
+from tests.transport.network import Echo, Note, wait_until
+
+RATE = 5e6
+
+
+class Simulation:
+    """A scheduler whose timers fire lateness_s late. completions maps each frame's name to when it had left."""
+
+    def __init__(self, monkeypatch, lateness_s=0.0, is_shaped=True):
+        self.now = 0.0
+        self.lateness_s = lateness_s
+        self.timer = None
+        self.completions = {}
+        monkeypatch.setattr(scheduler_module, "time", SimpleNamespace(monotonic=lambda: self.now))
+        monkeypatch.setattr(scheduler_module, "asyncio", SimpleNamespace(get_running_loop=lambda: self))
+        self.scheduler = Scheduler(SimpleNamespace(upload_rate=RATE), None) if is_shaped else Scheduler(None, 40)
+
+    def call_later(self, delay_s, callback):
+        self.timer = (self.now + delay_s + self.lateness_s, callback)
+        return SimpleNamespace(cancel=lambda: None)
+
+    def run_until(self, deadline):
+        while self.timer is not None and self.timer[0] <= deadline:
+            (self.now, callback), self.timer = self.timer, None
+            callback()
+        self.now = deadline
+
+    def create_outbox(self):
+        def write(data, sent_at):
+            sink.receive_frame = lambda kind, call_id, name, body: self.completions.update({name.decode(): sent_at})
+            decoder.feed_bytes(data)
+
+        sink = SimpleNamespace(accept_frame=lambda *_: True)
+        decoder = FrameDecoder(sink)
+        stream = SimpleNamespace(is_writable=True, is_closed=False, encrypt=bytes, write=write)
+        stream.write_immediately = lambda data: write(data, self.scheduler.reserve_uplink(len(data)))
+        return Outbox(stream)
+
+    def submit_frame(self, outbox, name, priority, size):
+        header = encode_frame_header(MESSAGE, 0, name.encode(), size)
+        return self.scheduler.submit_frame(outbox, priority, header, bytes(size))
+
+
+@pytest.mark.parametrize("lateness_s", [0.0, 0.007, 0.3])
+def test_rate_and_order_do_not_depend_on_late_timers(monkeypatch, lateness_s):
+    simulation = Simulation(monkeypatch, lateness_s)
+    outboxes = [simulation.create_outbox() for _ in range(7)]
+    for index in range(50):
+        simulation.submit_frame(outboxes[index % 7], str(index), Priority.FORWARD, 100_000)
+    assert simulation.scheduler.get_backlog_s() == pytest.approx(1.04, rel=0.01)
+    simulation.run_until(10)
+    expected = [(index + 1) * 100_000 * 1.037 / RATE for index in range(50)]
+    assert list(simulation.completions) == [str(index) for index in range(50)]
+    assert list(simulation.completions.values()) == pytest.approx(expected, rel=0.003)
+    assert simulation.scheduler.queued_bytes == 0
+
+
+def test_cap_limits_the_burst_after_a_late_timer(monkeypatch):
+    simulation = Simulation(monkeypatch, lateness_s=1.0, is_shaped=False)
+    simulation.submit_frame(simulation.create_outbox(), "bulk", Priority.BULK, 10_000_000)
+    simulation.run_until(1.5)
+    assert 200_000 < simulation.scheduler.written_bytes < 300_000
+
+
+@pytest.mark.parametrize("is_shaped", [False, True])
+def test_control_overtakes_in_the_middle_of_a_frame(monkeypatch, is_shaped):
+    simulation = Simulation(monkeypatch, is_shaped=is_shaped)
+    outbox = simulation.create_outbox()
+    simulation.submit_frame(outbox, "large", Priority.AVERAGING, 5_000_000)
+    simulation.run_until(0.5)
+    simulation.submit_frame(outbox, "control", Priority.CONTROL, 100)
+    simulation.run_until(10)
+    assert 0.5 < simulation.completions["control"] < 0.505
+    assert simulation.completions["large"] == pytest.approx(1.037, rel=0.003)
+
+
+def test_priorities_are_strict_but_bulk_gets_a_third(monkeypatch):
+    simulation = Simulation(monkeypatch)
+    for priority in reversed(Priority):
+        simulation.submit_frame(simulation.create_outbox(), priority.name, priority, 1_000_000)
+    simulation.run_until(10)
+    frame_s = 1_000_000 * 1.037 / RATE
+    expected = {"CONTROL": 1, "AVERAGING": 2.5, "BACKWARD": 4, "BULK": 4, "FORWARD": 5}
+    assert {name: at / frame_s for name, at in simulation.completions.items()} == pytest.approx(expected, abs=0.06)
+
+
+def test_stalled_stream_is_skipped_and_resumes_in_order(monkeypatch):
+    simulation = Simulation(monkeypatch)
+    stalled, healthy = simulation.create_outbox(), simulation.create_outbox()
+    simulation.submit_frame(stalled, "first", Priority.FORWARD, 1_000_000)
+    simulation.submit_frame(healthy, "healthy", Priority.FORWARD, 1_000_000)
+    simulation.run_until(0.1)
+    stalled.stream.is_writable = False
+    simulation.submit_frame(stalled, "second", Priority.FORWARD, 10)
+    simulation.run_until(1)
+    assert list(simulation.completions) == ["healthy"]
+    assert simulation.scheduler.get_backlog_s() == 0
+    stalled.stream.is_writable = True
+    simulation.scheduler.resume_outbox(stalled)
+    simulation.run_until(2)
+    assert list(simulation.completions) == ["healthy", "first", "second"]
+    assert simulation.completions["first"] > 1.1
+
+
+def test_cancelled_frames_leave_the_queue_even_when_partly_sent(monkeypatch):
+    simulation = Simulation(monkeypatch)
+    outbox = simulation.create_outbox()
+    frames = [simulation.submit_frame(outbox, name, Priority.BULK, 1_000_000) for name in ("partial", "unsent", "kept")]
+    simulation.run_until(0.1)
+    simulation.scheduler.cancel_frame(frames[0])
+    simulation.scheduler.cancel_frame(frames[1])
+    simulation.run_until(10)
+    assert simulation.completions == {"kept": pytest.approx(0.31, abs=0.01)}
+    assert simulation.scheduler.queued_bytes == outbox.queued_bytes == 0
+
+
+def test_timed_out_and_cancelled_requests_are_never_delivered(network):
+    async def test():
+        client, server = await network.start_node(100, upload_mbps=0.1), await network.start_node(101)
+        connection = await client.connect(server.contact)
+        cancelled = asyncio.create_task(connection.call(Note(1, bytes(1_000_000)), type(None), 600, Priority.BULK))
+        with pytest.raises(UnavailableError, match="timed out"):
+            await connection.call(Note(2, bytes(1_000_000)), type(None), 0.3, Priority.FORWARD)
+        cancelled.cancel()
+        await connection.call(Note(3), type(None), 30, Priority.BULK)
+        assert server.notes == [Note(3)]
+
+    network.run(test)
+
+
+@pytest.mark.parametrize("upload_mbps", [None, 1000])
+def test_peer_that_does_not_read_blocks_nobody_and_its_queue_is_bounded(network, upload_mbps):
+    async def test():
+        client = await network.start_node(100, upload_mbps=upload_mbps, max_frame_bytes=4_000_000)
+        stalled, healthy = await network.start_node(101), await network.start_node(102)
+        await client.call(stalled.contact, Echo(), Echo, 30)
+        socket_transport = stalled.get_connection(100).stream._transport
+        socket_transport.pause_reading()
+        for index in range(40):
+            client.send(stalled.contact, Note(index, bytes(1_000_000)), Priority.FORWARD)
+        assert client.get_connection(101).queued_bytes < 18_000_000
+        client.send(stalled.contact, Note(-1))
+        accepted_count = 41 - client.dropped_message_count
+        await client.call(healthy.contact, Echo(bytes(1_000_000)), Echo, 30, Priority.FORWARD)
+        socket_transport.resume_reading()
+        await wait_until(lambda: len(stalled.notes) == accepted_count)
+        assert 10 < accepted_count < 41
+
+    network.run(test)
+
+
+def test_control_overtakes_data_queued_behind_a_full_socket(network):
+    async def test():
+        client, server = await network.start_node(100), await network.start_node(101)
+        connection = await client.connect(server.contact)
+        connection.send(Note(0, bytes(30_000_000)), Priority.AVERAGING)
+        connection.send(Note(1))
+        await wait_until(lambda: len(server.notes) == 2)
+        assert [note.index for note in server.notes] == [1, 0]
+
+    network.run(test)

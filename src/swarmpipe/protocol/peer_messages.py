@@ -48,6 +48,12 @@ class Repair(Message, frozen=True):
     backward: Backward
 
 
+class CheckHop(Message, frozen=True):
+    """Asks a successor whether it still holds a microbatch. Reply: None if it does, otherwise an error."""
+
+    batch_id: Count
+
+
 class Abort(Message, frozen=True):
     """Tells the predecessor that no gradient will return. One-way."""
 

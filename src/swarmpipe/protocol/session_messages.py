@@ -39,12 +39,33 @@ class Register(Message, frozen=True):
     incarnation: Count
 
 
+class StepSummary(Message, frozen=True):
+    """What a replica needs to reach a saved step from its parent and to check the result."""
+
+    step: int
+    learning_rate: float
+    update_root: bytes  # the published tiles; none for step 0
+    weights_root: bytes
+
+
+class StageView(Message, frozen=True):
+    """The supervisor's view of the run, pushed on every change."""
+
+    recent_steps: list[StepSummary]  # the latest saved steps, oldest first; empty before step 0
+    resolved_sequence: int  # the receiver's updates up to this one are saved or refused
+    flagged_ids: bytes
+    is_paused: bool
+    step_interval_s: float
+    cut_in_s: float
+
+
 class Welcome(Message, frozen=True):
     config: RunConfig
     stage_index: int
     grant_public_key: bytes
     contact: Contact
     coordinators: list[Contact]
+    view: StageView
 
 
 class RegisterReply(Message, frozen=True):
@@ -65,26 +86,6 @@ class Heartbeat(Message, frozen=True):
 
 class Leave(Message, frozen=True):
     pass
-
-
-class StepSummary(Message, frozen=True):
-    """What a replica needs to reach a saved step from its parent and to check the result."""
-
-    step: int
-    learning_rate: float
-    update_root: bytes  # the published tiles; none for step 0
-    weights_root: bytes
-
-
-class StageView(Message, frozen=True):
-    """The supervisor's view of the run, pushed on every change."""
-
-    recent_steps: list[StepSummary]  # the latest saved steps, oldest first; empty before step 0
-    resolved_sequence: int  # the receiver's updates up to this one are saved or refused
-    flagged_ids: bytes
-    is_paused: bool
-    step_interval_s: float
-    cut_in_s: float
 
 
 class Wiring(Message, frozen=True):
@@ -152,6 +153,13 @@ class RoundPlan(Message, frozen=True):
     tile_owners: list[int]  # for each tile, an index into aggregators
     duty: AggregatorDuty | None
     timeout_s: float
+
+
+class ContributorLost(Message, frozen=True):
+    """Tells an aggregator not to wait for a contributor that has left."""
+
+    round_id: bytes
+    node_id: int
 
 
 class TilesAggregated(Message, frozen=True):

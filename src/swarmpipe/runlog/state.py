@@ -34,6 +34,7 @@ class RunState(msgspec.Struct):
     supervisor_indices: list[int] = []
     is_started: bool = False
     is_paused: bool = False
+    start_unix_time: float = 0.0  # of step 0
     last_saved: entries.StepSaved | None = None
     nodes: dict[int, NodeRecord] = {}
     resolved_sequences: dict[int, int] = {}
@@ -154,5 +155,7 @@ class RunState(msgspec.Struct):
                 self.resolved_sequences[work.node_id] = work.resolved_sequence
                 stage.token_count += len(batch_ids) * config.microbatch_tokens * work.delivered_share
         self.last_saved = entry
+        if entry.step == 0:
+            self.start_unix_time = entry.unix_time
         self.batches.close_leases(entry.step - config.max_staleness, config.stage_count)
         self.ledger.apply_step(config, entry.step, records)

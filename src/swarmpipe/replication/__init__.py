@@ -1,0 +1,1 @@
+"""Holding, downloading and advancing the saved weights of a stage."""

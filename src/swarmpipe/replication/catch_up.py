@@ -1,0 +1,149 @@
+"""Brings a stage's weights to the latest saved step, from disk where possible and from peers otherwise."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+import numpy as np
+
+from swarmpipe.compression.tiles import get_tile_size
+from swarmpipe.errors import UnavailableError
+from swarmpipe.protocol.blobs import Blob, get_digest
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.session_messages import Sources, StepSummary
+from swarmpipe.protocol.weights_tree import hash_weight_tile
+from swarmpipe.replication.checkpoints import Checkpoints
+from swarmpipe.replication.download import Download
+from swarmpipe.replication.saved_weights import SavedWeights, view_bytes
+from swarmpipe.transport.endpoint import Endpoint
+
+MAX_PREFETCH_BYTES = 64 << 20
+
+
+class StageFollower:
+    """Keeps saved and checkpoints at the same step. After catch_up returns, that step is durable here."""
+
+    def __init__(self, endpoint: Endpoint, saved: SavedWeights, checkpoints: Checkpoints) -> None:
+        self.endpoint = endpoint
+        self.saved = saved
+        self.checkpoints = checkpoints
+        self.durable_step = -1
+        self.download_fraction = 0.0  # of the snapshot being downloaded
+        self.on_step: Callable[[StepSummary], None] = lambda summary: None
+        self.find_tile: Callable[[bytes], bytes | None] = lambda digest: None  # a published tile already at hand
+        layout = saved.layout
+        self._update_sizes = [
+            get_tile_size(tile.row_count, tile.column_count, layout.config.published_bits) for tile in layout.tiles
+        ]
+
+    async def catch_up(self, sources: Sources) -> None:
+        """Advance to the last step of sources.history. Raises UnavailableError or OSError; a retry resumes."""
+        history = sources.history
+        if not history or self.durable_step >= history[-1].step:
+            return
+        if self.durable_step < self.saved.step:
+            await self._finish_step(history)
+        if self.saved.step < max(0, history[0].step - 1):
+            await self._load_snapshot(sources)
+            await self._finish_step(history, is_on_disk=True)
+        summaries = [summary for summary in history if summary.step > self.saved.step]
+        batch_size = max(1, MAX_PREFETCH_BYTES // sum(self._update_sizes))
+        for start in range(0, len(summaries), batch_size):
+            batch = summaries[start : start + batch_size]
+            tasks = [asyncio.create_task(self._get_update(summary, sources.contacts)) for summary in batch]
+            try:
+                for summary, task in zip(batch, tasks, strict=True):
+                    await asyncio.to_thread(self.saved.advance, summary, await task)
+                    await self._finish_step(history)
+            finally:
+                for task in tasks:
+                    task.cancel()
+                await asyncio.gather(*tasks, return_exceptions=True)
+
+    async def _finish_step(self, history: Sequence[StepSummary], is_on_disk: bool = False) -> None:
+        """Check the held step against the log, and write its snapshot if one is due."""
+        summary = next((summary for summary in history if summary.step == self.saved.step), None)
+        if summary is None or self.saved.root != summary.weights_root:
+            step, self.durable_step = self.saved.step, -1
+            self.saved.reset()
+            raise UnavailableError(f"the weights in memory do not match step {step}; reloading them")
+        self.on_step(summary)
+        if self.checkpoints.is_snapshot_step(summary.step) and not is_on_disk:
+            await asyncio.to_thread(self.checkpoints.put_snapshot, self.saved)
+        self.durable_step = summary.step
+
+    async def _load_snapshot(self, sources: Sources) -> None:
+        self.durable_step = -1
+        self.saved.reset()
+        if await asyncio.to_thread(self.checkpoints.load_snapshot, self.saved, sources.history):
+            return
+        snapshots = [summary for summary in sources.history if self.checkpoints.is_snapshot_step(summary.step)]
+        snapshots.sort(key=lambda summary: (self._get_partial_path(summary).exists(), summary.step), reverse=True)
+        error = UnavailableError("the history holds no snapshot")
+        for summary in snapshots:
+            if summary.step == 0:
+                return await asyncio.to_thread(self.checkpoints.create_initial_step, self.saved)
+            try:
+                return await self._download_snapshot(summary, sources.contacts)
+            except UnavailableError as download_error:
+                error = download_error
+        raise error
+
+    def _get_partial_path(self, summary: StepSummary) -> Path:
+        return self.checkpoints.directory / f"partial-{summary.weights_root.hex()}"
+
+    async def _download_snapshot(self, summary: StepSummary, contacts: Sequence[Contact]) -> None:
+        """Download into memory and into a sparse partial file, whose verified tiles a later attempt reuses."""
+        tiles = self.saved.layout.tiles
+        download = Download(
+            self.endpoint, contacts, summary.weights_root, [4 * tile.size for tile in tiles], hash_weight_tile
+        )
+        await download.fetch_digests()
+        values = np.zeros(self.saved.layout.parameter_count, np.float32)
+        views = [view_bytes(values[tile.start : tile.stop]) for tile in tiles]
+        path = self._get_partial_path(summary)
+
+        def find_missing_tiles() -> set[int]:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            for other_path in set(path.parent.glob("partial-*")) - {path}:
+                other_path.unlink()
+            path.touch()
+            with path.open("rb") as file:
+                return {
+                    index
+                    for index, view in enumerate(views)
+                    if not file.readinto(view) or hash_weight_tile(view) != get_digest(download.digests, index)
+                }
+
+        def write_tile(index: int, chunk: bytes) -> None:
+            views[index][:] = chunk
+            with path.open("r+b") as file:
+                file.seek(4 * tiles[index].start)
+                file.write(chunk)
+
+        async def store_tile(index: int, chunk: bytes) -> None:
+            await asyncio.to_thread(write_tile, index, chunk)
+            missing.discard(index)
+            self.download_fraction = 1 - len(missing) / len(tiles)
+
+        missing = await asyncio.to_thread(find_missing_tiles)
+        await download.fetch_chunks(missing, store_tile)
+        await asyncio.to_thread(self.saved.reset, summary.step, values)
+        await asyncio.to_thread(self.checkpoints.put_snapshot, self.saved)
+        path.unlink()
+
+    async def _get_update(self, summary: StepSummary, contacts: Sequence[Contact]) -> Blob:
+        if update := await asyncio.to_thread(self.checkpoints.get_update, summary):
+            return update
+        download = Download(self.endpoint, contacts, summary.update_root, self._update_sizes)
+        await download.fetch_digests()
+        found = (self.find_tile(get_digest(download.digests, index)) for index in range(len(self._update_sizes)))
+        chunks = {index: chunk for index, chunk in enumerate(found) if chunk is not None}
+
+        async def store_chunk(index: int, chunk: bytes) -> None:
+            chunks[index] = chunk
+
+        await download.fetch_chunks(set(range(len(self._update_sizes))) - chunks.keys(), store_chunk)
+        update = Blob([chunks[index] for index in range(len(chunks))], download.digests)
+        await asyncio.to_thread(self.checkpoints.put_update, summary.step, update)
+        return update

@@ -1,0 +1,98 @@
+"""A stage's saved steps on disk.
+
+Directory S holds the snapshot of step S, and the published updates of steps S + 1 to S + snapshot_steps. Files are
+named by the roots in the log, so a candidate that was never committed is never read.
+"""
+
+import shutil
+from collections.abc import Sequence
+from pathlib import Path
+
+import numpy as np
+
+from swarmpipe.arrays import Floats
+from swarmpipe.model.layout import StageLayout, create_initial_weights
+from swarmpipe.protocol.blobs import Blob
+from swarmpipe.protocol.session_messages import StepSummary
+from swarmpipe.replication.saved_weights import SavedWeights
+from swarmpipe.storage.blob_directory import BlobDirectory
+
+SERVED_SEGMENT_COUNT = 3
+
+
+def get_checkpoint_directory(node_directory: Path, stage_index: int) -> Path:
+    return node_directory / f"stage-{stage_index}" / "checkpoints"
+
+
+class Checkpoints:
+    """Blocking; usable from any thread. retained_steps extends the minimum retention of two snapshots."""
+
+    def __init__(self, directory: Path, layout: StageLayout, retained_steps: int = 0) -> None:
+        self.directory = directory
+        self.layout = layout
+        self._interval = layout.config.snapshot_steps
+        self._retained_steps = max(retained_steps, self._interval)
+        self._segments = {int(path.name): BlobDirectory(path) for path in directory.glob("[0-9]*")}
+
+    def get_blob(self, root: bytes) -> Blob | None:
+        """Return a recent snapshot or update, unverified: the peer that asked for it verifies it."""
+        for _, segment in sorted(self._segments.copy().items(), reverse=True)[:SERVED_SEGMENT_COUNT]:
+            if blob := segment.get(root):
+                return blob
+        return None
+
+    def put_update(self, step: int, update: Blob) -> None:
+        self._open_segment(step - 1).put(update)
+
+    def get_update(self, summary: StepSummary) -> Blob | None:
+        segment = self._segments.get(self._get_segment_step(summary.step - 1))
+        return segment.get_verified(summary.update_root) if segment else None
+
+    def put_snapshot(self, saved: SavedWeights) -> None:
+        """Persist the held step, which must be a snapshot step, and delete the segments that it makes obsolete."""
+        self._open_segment(saved.step).put(saved.get_snapshot())
+        for step in [step for step in self._segments if step + self._interval <= saved.step - self._retained_steps]:
+            shutil.rmtree(self._segments.pop(step).directory, ignore_errors=True)
+
+    def is_snapshot_step(self, step: int) -> bool:
+        return step % self._interval == 0
+
+    def load_snapshot(self, saved: SavedWeights, history: Sequence[StepSummary]) -> bool:
+        """Load the latest intact snapshot of a step in history. Return whether there is one."""
+        for summary in reversed(history):
+            segment = self._segments.get(summary.step)
+            blob = segment.get(summary.weights_root) if segment else None
+            if blob is None or list(map(len, blob.chunks)) != [4 * tile.size for tile in self.layout.tiles]:
+                continue
+            values = np.empty(self.layout.parameter_count, np.float32)
+            for tile, chunk in zip(self.layout.tiles, blob.chunks, strict=True):
+                values[tile.start : tile.stop] = np.frombuffer(chunk, np.float32)
+            saved.reset(summary.step, values)
+            if saved.root == summary.weights_root:
+                return True
+            saved.reset()
+        return False
+
+    def restore(self, history: Sequence[StepSummary]) -> Floats | None:
+        """Rebuild the last step of history, a run of consecutive steps. Return None unless its hash matches."""
+        saved = SavedWeights(self.layout)
+        if not self.load_snapshot(saved, history):
+            return None
+        for summary in history[saved.step - history[0].step + 1 :]:
+            if (update := self.get_update(summary)) is None:
+                return None
+            saved.advance(summary, update)
+        return saved.take_weights() if saved.root == history[-1].weights_root else None
+
+    def create_initial_step(self, saved: SavedWeights) -> None:
+        saved.reset(0, create_initial_weights(self.layout))
+        self.put_snapshot(saved)
+
+    def _get_segment_step(self, step: int) -> int:
+        return step - step % self._interval
+
+    def _open_segment(self, step: int) -> BlobDirectory:
+        segment_step = self._get_segment_step(step)
+        if segment_step not in self._segments:
+            self._segments[segment_step] = BlobDirectory(self.directory / f"{segment_step:08d}")
+        return self._segments[segment_step]

@@ -1,0 +1,95 @@
+"""The thread that runs the model, and the accounting of CPU time by kind of work."""
+
+import asyncio
+import itertools
+import queue
+import threading
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from enum import IntEnum
+from typing import Any, TypeVar
+
+T = TypeVar("T")
+
+
+class Urgency(IntEnum):
+    """Lower runs first. Backward passes precede forward ones, so that gradients age least."""
+
+    UPDATE = 0
+    SCREEN = 1
+    BACKWARD = 2
+    AUDIT = 3
+    FORWARD = 4
+
+
+class ComputeThread:
+    """Runs jobs one at a time, so the executor and the accumulator need no lock."""
+
+    def __init__(self) -> None:
+        self.cpu_seconds: dict[str, float] = defaultdict(float)
+        self.queued_count = 0
+        self._loop = asyncio.get_running_loop()
+        self._jobs: queue.PriorityQueue[tuple[int, int, Callable[[], None] | None]] = queue.PriorityQueue()
+        self._job_numbers = itertools.count()
+        threading.Thread(target=self._run_jobs, name="compute", daemon=True).start()
+
+    async def run(self, urgency: Urgency, kind: str, function: Callable[..., T], *arguments: Any) -> T:
+        return (await self.run_timed(urgency, kind, function, *arguments))[0]
+
+    async def run_timed(
+        self, urgency: Urgency, kind: str, function: Callable[..., T], *arguments: Any
+    ) -> tuple[T, float, float]:
+        """Return the result, the seconds that the job was queued and the seconds that it ran."""
+        future: asyncio.Future[tuple[T, float, float]] = self._loop.create_future()
+        queue_time = time.monotonic()
+
+        def settle(setter: Callable[[Any], None], value: object) -> None:
+            if not future.done():
+                setter(value)
+
+        def run_job() -> None:
+            if future.cancelled():
+                return
+            start_time = time.monotonic()
+            try:
+                result = self.execute(lambda: self._call_accounted(kind, function, *arguments))
+            except Exception as error:
+                self._loop.call_soon_threadsafe(settle, future.set_exception, error)
+            else:
+                timed_result = (result, start_time - queue_time, time.monotonic() - start_time)
+                self._loop.call_soon_threadsafe(settle, future.set_result, timed_result)
+
+        self._jobs.put((urgency, next(self._job_numbers), run_job))
+        self.queued_count += 1
+        try:
+            return await future
+        finally:
+            self.queued_count -= 1
+
+    async def run_beside(self, kind: str, function: Callable[..., T], *arguments: Any) -> T:
+        """Run a function that does not touch the executor on another thread, without waiting for a pass."""
+        return await asyncio.to_thread(self._call_accounted, kind, function, *arguments)
+
+    def execute(self, job: Callable[[], T]) -> T:
+        """Run one job on the compute thread. The testbed overrides this to emulate a slower machine."""
+        return job()
+
+    def stop(self) -> None:
+        self._jobs.put((-1, 0, None))
+
+    def _call_accounted(self, kind: str, function: Callable[..., T], *arguments: Any) -> T:
+        start_seconds = time.thread_time()
+        try:
+            return function(*arguments)
+        finally:
+            self.cpu_seconds[kind] += time.thread_time() - start_seconds
+
+    def _run_jobs(self) -> None:
+        while job := self._jobs.get()[2]:
+            try:
+                job()
+            except RuntimeError:
+                if not self._loop.is_closed():
+                    raise
+            del job  # it references the pass's tensors

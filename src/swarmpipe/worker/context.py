@@ -1,0 +1,72 @@
+"""What the components of one replica share."""
+
+import time
+from collections.abc import Callable, Collection
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from swarmpipe.config import Precision, RunConfig
+from swarmpipe.events import EventLog
+from swarmpipe.model.layout import StageLayout
+from swarmpipe.protocol.contact import Contact, Role
+from swarmpipe.protocol.encoding import unpack_ids
+from swarmpipe.protocol.session_messages import StageView
+from swarmpipe.protocol.signing import Signer
+from swarmpipe.protocol.work import is_fresh
+from swarmpipe.tasks import Notifier, TaskSet
+from swarmpipe.transport.endpoint import Connection, Endpoint
+from swarmpipe.worker.compute import ComputeThread
+from swarmpipe.worker.evidence import EvidenceStore
+from swarmpipe.worker.session import Session
+
+Handlers = dict[type, tuple[Callable[[Connection, Any], Any], Collection[Role]]]
+WORKERS: tuple[Role, ...] = ("worker",)
+COORDINATORS: tuple[Role, ...] = ("coordinator",)
+
+
+@dataclass(kw_only=True)
+class ReplicaContext:
+    config: RunConfig
+    layout: StageLayout
+    directory: Path  # of this stage
+    endpoint: Endpoint
+    contact: Contact
+    signer: Signer
+    grant_public_key: bytes
+    events: EventLog
+    session: Session
+    compute: ComputeThread
+    evidence: EvidenceStore
+    precision: Precision
+    device: str
+    view: StageView
+    flagged_ids: frozenset[int] = frozenset()
+    last_lodge_time: float = 0.0  # monotonic; an update lodged later misses the next cut
+    tasks: TaskSet = field(default_factory=TaskSet)
+    changes: Notifier = field(default_factory=Notifier)  # of the view, the held step or the local weights
+
+    @property
+    def node_id(self) -> int:
+        return self.signer.node_id
+
+    @property
+    def stage_index(self) -> int:
+        return self.layout.stage_index
+
+    @property
+    def saved_step(self) -> int:
+        """The run's latest saved step, which this replica may not hold yet."""
+        return self.view.recent_steps[-1].step if self.view.recent_steps else -1
+
+    @property
+    def spill_directory(self) -> Path:
+        return self.directory / "spill"
+
+    def depends_on_flagged(self, path: bytes) -> bool:
+        return bool(self.flagged_ids) and not self.flagged_ids.isdisjoint(unpack_ids(path))
+
+    def will_be_fresh(self, version: int) -> bool:
+        """Return whether a gradient accumulated now will be fresh at the step that it is bound for."""
+        parent_step = self.saved_step + (time.monotonic() > self.last_lodge_time)
+        return is_fresh(min(version, parent_step), parent_step, self.config.max_staleness)

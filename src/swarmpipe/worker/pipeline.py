@@ -1,0 +1,355 @@
+"""The life of a microbatch at one replica: forward, the wait for its gradient, backward, and repair."""
+
+import asyncio
+import random
+import time
+from collections.abc import Collection
+from dataclasses import dataclass, field
+
+from swarmpipe.errors import ProtocolError, UnavailableError
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.peer_messages import Abort, Backward, CheckHop, Forward, ForwardAck, Repair
+from swarmpipe.protocol.session_messages import Claim, ClaimReply, Wiring
+from swarmpipe.protocol.work import Grant, Receipt, Ticket
+from swarmpipe.tasks import Notifier
+from swarmpipe.transport.endpoint import Connection, Priority
+from swarmpipe.worker.compute import Urgency
+from swarmpipe.worker.context import COORDINATORS, WORKERS, Handlers, ReplicaContext
+from swarmpipe.worker.hop_inputs import attach_gradient, get_tensor_size, read_forward, verify_gradient
+from swarmpipe.worker.routing import MIN_TIMEOUT_S, MovingAverage, Router, Successor
+from swarmpipe.worker.trainer import Trainer
+from swarmpipe.worker.work_items import Hop
+
+MAX_QUEUED_COUNT = 24
+MAX_OPEN_COUNT = 1024
+MAX_SEND_ATTEMPTS = 6
+MAX_UNREPORTED_LOSSES = 4096
+CHECK_TIMEOUT_S = 1.5
+
+
+class HopLostError(UnavailableError):
+    """No gradient can return, because a node failed. Plain UnavailableError means that it is not needed."""
+
+
+@dataclass(eq=False)
+class OpenHop:
+    hop: Hop
+    ticket: Ticket
+    return_contacts: list[Contact]  # the predecessor, then its predecessor; empty on the first stage
+    is_queued: bool = True  # it occupies a slot until it is sent on
+    queue_s: float = 0.0
+    service_s: float = 0.0
+    successor_ids: list[int] = field(default_factory=list)
+    gradient: Backward | None = None
+    orphan: Backward | None = None  # a gradient from two stages on, whose own predecessor failed
+    abort: Abort | None = None
+    changes: Notifier = field(default_factory=Notifier)
+
+
+class Pipeline:
+    def __init__(self, context: ReplicaContext, trainer: Trainer) -> None:
+        self.context = context
+        self.trainer = trainer
+        config, layout = context.config, context.layout
+        remaining_stage_count = config.stage_count - 1 - layout.stage_index
+        self.router = Router(
+            random.Random(),
+            initial_latency_s=max(0.6, config.step_interval_s / 20),
+            initial_round_trip_s=max(config.step_interval_s, 0.4 * remaining_stage_count),
+        )
+        self.open_hops: dict[int, OpenHop] = {}
+        self.is_accepting = False
+        self.queued_count = 0
+        self.losses: list[tuple[int, float]] = []
+        self.forward_time = MovingAverage(0.0, 0.05)
+        self.backward_time = MovingAverage(0.0, 0.05)
+        self.changes = Notifier()  # of the successors' slots and of open_hops
+        self._return_latency = MovingAverage(max(0.6, config.step_interval_s / 20))
+        self._upload_bytes = get_tensor_size(config) * (2 - layout.is_first - layout.is_last)
+        self.handlers: Handlers = {
+            Forward: (self.handle_forward, WORKERS),
+            Backward: (self.handle_backward, WORKERS),
+            Repair: (self.handle_repair, WORKERS),
+            Abort: (self.handle_abort, WORKERS),
+            CheckHop: (self.handle_check, WORKERS),
+            Wiring: (self.handle_wiring, COORDINATORS),
+        }
+
+    @property
+    def service_s(self) -> float:
+        """The time of one hop on the busier of the compute thread and the uplink; 0 before the first."""
+        if not self.backward_time.sample_count:
+            return 0.0
+        compute_s = self.forward_time.value + self.backward_time.value
+        return max(compute_s, self._upload_bytes / self.context.endpoint.get_upload_rate())
+
+    def handle_wiring(self, connection: Connection, message: Wiring) -> None:
+        self.router.set_successors(message.successors)
+        self.changes.notify()
+
+    async def handle_forward(self, connection: Connection, message: Forward) -> ForwardAck:
+        is_accepted = self._has_free_slot()
+        if is_accepted:
+            hop = read_forward(self.context, connection.peer, message)
+            open_hop = OpenHop(hop, message.ticket, message.return_contacts)
+            self.start_hop(open_hop)
+            await open_hop.changes.wait_until(lambda: hop.forward or not open_hop.is_queued)
+        return ForwardAck(is_accepted, len(self.open_hops), self.service_s)
+
+    def handle_repair(self, connection: Connection, message: Repair) -> None:
+        if not self._has_free_slot():
+            raise UnavailableError("no slot is free for a repair")
+        hop = read_forward(self.context, connection.peer, message.forward)
+        # Only a coordinator knows the gradient's signer's key, so an audit checks that signature.
+        verify_gradient(self.context, hop, message.backward, public_key=None)
+        self.start_hop(OpenHop(hop, message.forward.ticket, message.forward.return_contacts, gradient=message.backward))
+
+    def handle_backward(self, connection: Connection, message: Backward) -> None:
+        receipt = message.receipt.read(Receipt)
+        open_hop = self._get_open_hop(receipt.batch_id)
+        if message.receipt.signer_id != connection.peer.node_id or open_hop.hop.forward is None:
+            raise ProtocolError(f"node {connection.peer.node_id} sent an unexpected gradient")
+        if open_hop.gradient is None:
+            is_orphan = receipt.stage_index == self.context.stage_index + 2
+            verify_gradient(self.context, open_hop.hop, message, connection.peer.public_key, is_orphan)
+            if is_orphan:
+                open_hop.orphan = message
+            else:
+                open_hop.gradient = message
+            open_hop.changes.notify()
+
+    def handle_abort(self, connection: Connection, message: Abort) -> None:
+        open_hop = self.open_hops.get(message.batch_id)
+        if open_hop and open_hop.successor_ids[-1:] == [connection.peer.node_id]:
+            open_hop.abort = message
+            open_hop.changes.notify()
+
+    def handle_check(self, connection: Connection, message: CheckHop) -> None:
+        self._get_open_hop(message.batch_id)
+
+    def start_hop(self, open_hop: OpenHop) -> asyncio.Task[bool]:
+        if open_hop.hop.batch_id in self.open_hops:
+            raise UnavailableError(f"batch {open_hop.hop.batch_id} is already open here")
+        self.open_hops[open_hop.hop.batch_id] = open_hop
+        self.queued_count += 1
+        return self.context.tasks.spawn(self._run_hop(open_hop))
+
+    def _has_free_slot(self) -> bool:
+        return self.is_accepting and self.queued_count < MAX_QUEUED_COUNT and len(self.open_hops) < MAX_OPEN_COUNT
+
+    def _get_open_hop(self, batch_id: int) -> OpenHop:
+        if (open_hop := self.open_hops.get(batch_id)) is None:
+            raise UnavailableError(f"batch {batch_id} is not open here")
+        return open_hop
+
+    def _release_slot(self, open_hop: OpenHop) -> None:
+        self.queued_count -= open_hop.is_queued
+        open_hop.is_queued = False
+        open_hop.changes.notify()
+        self.changes.notify()
+
+    async def _run_hop(self, open_hop: OpenHop) -> bool:
+        """Return whether the hop was accumulated."""
+        hop = open_hop.hop
+        try:
+            if self.context.layout.is_last:
+                await self._claim_batch(open_hop)
+            else:
+                if open_hop.gradient is None:
+                    await self._run_forward(open_hop)
+                    await self._exchange_activation(open_hop)
+                assert open_hop.gradient is not None
+                attach_gradient(self.context, hop, open_hop.gradient)
+                open_hop.queue_s += open_hop.gradient.queue_s
+                open_hop.service_s += open_hop.gradient.service_s
+            await self._run_backward(open_hop)
+        except (UnavailableError, ProtocolError, FloatingPointError, OSError) as error:
+            self.context.events.emit("hop_dropped", batch_id=hop.batch_id, reason=str(error)[:80])
+            for contact in open_hop.return_contacts[:1]:
+                self.context.endpoint.send(contact, Abort(hop.batch_id, type(error) is not UnavailableError))
+            return False
+        else:
+            self._release_slot(open_hop)
+            if open_hop.return_contacts:
+                await self._return_gradient(open_hop)
+            return True
+        finally:
+            del self.open_hops[hop.batch_id]
+            self._release_slot(open_hop)
+
+    async def _run_forward(self, open_hop: OpenHop) -> None:
+        hop = open_hop.hop
+        if not self.context.will_be_fresh(hop.version):
+            raise UnavailableError("stale")
+        _, queue_s, run_s = await self.context.compute.run_timed(
+            Urgency.FORWARD, "forward", self.trainer.run_forward, hop
+        )
+        self.forward_time.add(run_s)
+        open_hop.queue_s += queue_s
+        open_hop.changes.notify()
+        self.context.evidence.retain_hop(hop)
+        self._emit_pass("forward", open_hop)
+
+    async def _run_backward(self, open_hop: OpenHop) -> None:
+        hop = open_hop.hop
+        _, queue_s, run_s = await self.context.compute.run_timed(
+            Urgency.BACKWARD, "backward", self.trainer.run_backward, hop
+        )
+        self.backward_time.add(run_s)
+        open_hop.queue_s += queue_s
+        open_hop.service_s += self.service_s
+        assert hop.backward is not None
+        if hop.forward is None:
+            self.context.evidence.retain_hop(hop)
+        if self.context.layout.is_last:
+            self._record_loss(hop, hop.backward.receipt.loss)
+        self._emit_pass("backward", open_hop)
+
+    def _emit_pass(self, event: str, open_hop: OpenHop) -> None:
+        result = open_hop.hop.backward or open_hop.hop.forward
+        if result and self.context.events.is_verbose:
+            receipt = result.receipt
+            self.context.events.emit(
+                event,
+                batch_id=receipt.batch_id,
+                stage_index=receipt.stage_index,
+                version=receipt.version,
+                weights_step=receipt.weights_step,
+                lease_step=open_hop.ticket.lease_step,
+                path=receipt.path,
+            )
+
+    def _record_loss(self, hop: Hop, loss: float) -> None:
+        if len(self.losses) < MAX_UNREPORTED_LOSSES:
+            self.losses.append((hop.batch_id, loss))
+
+    async def _claim_batch(self, open_hop: OpenHop) -> None:
+        hop = open_hop.hop
+        assert hop.upstream is not None
+        # The claim's round trip is link delay, not queueing, so it occupies no slot.
+        self._release_slot(open_hop)
+        reply = await self.context.session.call(Claim(open_hop.ticket, hop.upstream), ClaimReply)
+        if reply.is_probe:
+            self._record_loss(
+                hop, await self.context.compute.run(Urgency.FORWARD, "probe", self.trainer.run_probe, hop)
+            )
+            raise UnavailableError("probe")
+        if reply.grant is None:
+            raise UnavailableError("claim_lost")
+        hop.grant = reply.grant
+        hop.version = min(hop.version, reply.grant.read(Grant).version)
+        open_hop.is_queued = True
+        self.queued_count += 1
+
+    async def _exchange_activation(self, open_hop: OpenHop) -> None:
+        """Send the activation on, and wait until open_hop.gradient is set."""
+        start_time = time.monotonic()
+        message = self._create_forward(open_hop)
+        successor = await self._send_forward(open_hop, message)
+        deadline = time.monotonic() + self.router.gradient_timeout_s
+        is_repaired = False
+        while open_hop.gradient is None:
+            has_news = await open_hop.changes.wait_until(
+                lambda: open_hop.gradient or open_hop.orphan or open_hop.abort, deadline - time.monotonic()
+            )
+            if not has_news:
+                self.router.record_failure(successor, time.monotonic())
+                self.router.round_trip.add(1.5 * self.router.round_trip.value)
+                raise HopLostError("gradient_timeout")
+            orphan, abort, open_hop.orphan, open_hop.abort = open_hop.orphan, open_hop.abort, None, None
+            if orphan and not is_repaired and not await self._is_held_by(successor, open_hop) and not open_hop.gradient:
+                is_repaired = True
+                successor = await self._send_repair(open_hop, Repair(message, orphan))
+            elif abort and abort.is_failure:
+                self.router.record_loss(successor)
+                raise HopLostError("lost_downstream")
+            elif abort and (is_repaired or len(open_hop.successor_ids) == 1):  # an earlier attempt may still return
+                raise UnavailableError("dropped_downstream")
+        self.router.record_gradient(successor, time.monotonic() - start_time)
+
+    def _create_forward(self, open_hop: OpenHop) -> Forward:
+        result = open_hop.hop.forward
+        assert result is not None and result.output is not None
+        chunks = list(map(bytes, result.output.chunks))
+        return_contacts = [self.context.contact, *open_hop.return_contacts[:1]]
+        return Forward(open_hop.ticket, open_hop.hop.tokens, result.signed_receipt, chunks, return_contacts)
+
+    async def _wait_for_successor(self, open_hop: OpenHop, excluded_ids: Collection[int]) -> Successor:
+        start_time = time.monotonic()
+        while (successor := self.router.choose_successor(time.monotonic(), excluded_ids)) is None:
+            if time.monotonic() - start_time > self.router.gradient_timeout_s:
+                raise HopLostError("no_successor")
+            await self.changes.wait(0.2)
+        open_hop.queue_s += time.monotonic() - start_time + self.context.endpoint.get_upload_backlog_s()
+        open_hop.successor_ids.append(successor.contact.node_id)
+        self.context.events.emit_verbose(
+            "routed", batch_id=open_hop.hop.batch_id, successor_id=successor.contact.node_id
+        )
+        return successor
+
+    async def _send_forward(self, open_hop: OpenHop, message: Forward) -> Successor:
+        for _ in range(MAX_SEND_ATTEMPTS):
+            successor = await self._wait_for_successor(open_hop, self.context.flagged_ids)
+            self._release_slot(open_hop)
+            send_time = time.monotonic()
+            successor.send_times.append(send_time)
+            timeout_s = successor.timeout_s + self.context.endpoint.get_upload_backlog_s()
+            try:
+                ack = await self.context.endpoint.call(
+                    successor.contact, message, ForwardAck, timeout_s, Priority.FORWARD
+                )
+            except UnavailableError:
+                self.router.record_failure(successor, time.monotonic())
+                if open_hop.gradient or open_hop.orphan:
+                    return successor
+                continue
+            finally:
+                successor.send_times.remove(send_time)
+                self.changes.notify()
+            self.router.record_ack(successor, ack, send_time, time.monotonic())
+            if ack.is_accepted:
+                return successor
+            open_hop.successor_ids.pop()
+            open_hop.queue_s += time.monotonic() - send_time
+        raise HopLostError("no_successor")
+
+    async def _is_held_by(self, successor: Successor, open_hop: OpenHop) -> bool:
+        """Return whether the gradient may still come through successor, in which case a repair would duplicate it."""
+        try:
+            await self.context.endpoint.call(
+                successor.contact, CheckHop(open_hop.hop.batch_id), type(None), CHECK_TIMEOUT_S
+            )
+        except UnavailableError:
+            return False
+        return True
+
+    async def _send_repair(self, open_hop: OpenHop, message: Repair) -> Successor:
+        for _ in range(MAX_SEND_ATTEMPTS):
+            substitute = await self._wait_for_successor(open_hop, {*self.context.flagged_ids, *open_hop.successor_ids})
+            try:
+                await self.context.endpoint.call(
+                    substitute.contact, message, type(None), substitute.timeout_s, Priority.BACKWARD
+                )
+            except UnavailableError:
+                continue
+            self.context.events.emit("repaired", batch_id=open_hop.hop.batch_id)
+            return substitute
+        raise HopLostError("no_substitute")
+
+    async def _return_gradient(self, open_hop: OpenHop) -> None:
+        """Send the gradient to the predecessor or, if that fails, to the node that can find it a substitute."""
+        hop, endpoint = open_hop.hop, self.context.endpoint
+        assert hop.backward is not None and hop.backward.output is not None and hop.grant is not None
+        backlog_s = endpoint.get_upload_backlog_s()
+        chunks = list(map(bytes, hop.backward.output.chunks))
+        queue_s, service_s = min(open_hop.queue_s + backlog_s, 1e6), min(open_hop.service_s, 1e6)
+        message = Backward(hop.grant, hop.backward.signed_receipt, chunks, queue_s, service_s)
+        for contact in open_hop.return_contacts:
+            send_time = time.monotonic()
+            timeout_s = max(MIN_TIMEOUT_S, 5 * self._return_latency.value) + backlog_s
+            try:
+                await endpoint.call(contact, message, type(None), timeout_s, Priority.BACKWARD)
+            except UnavailableError:
+                continue
+            self._return_latency.add(time.monotonic() - send_time)
+            return

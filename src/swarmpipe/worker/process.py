@@ -1,0 +1,249 @@
+"""The worker process: admission, its session, and the replica of whichever stage it is assigned."""
+
+import asyncio
+import contextlib
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from typing import Any
+
+from swarmpipe.errors import ProtocolError, UnavailableError
+from swarmpipe.events import EventLog
+from swarmpipe.model.layout import create_layout
+from swarmpipe.model.stage import configure_process, select_precision
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.peer_messages import FetchChunks, FetchPublished
+from swarmpipe.protocol.session_messages import Credit, GetCredit, Heartbeat, Leave, Welcome
+from swarmpipe.protocol.signing import Signer
+from swarmpipe.storage.files import create_directory, lock_directory
+from swarmpipe.tasks import TaskSet
+from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
+from swarmpipe.transport.link import Link
+from swarmpipe.worker.context import ReplicaContext
+from swarmpipe.worker.evidence import EvidenceStore
+from swarmpipe.worker.identity import open_identity
+from swarmpipe.worker.replica import Replica
+from swarmpipe.worker.session import Session
+from swarmpipe.worker.settings import WorkerSettings
+
+USAGE_INTERVAL_S = 5.0
+DRAIN_STEP_COUNT = 6
+SIDE_THREAD_COUNT = 3
+REPLY_PRIORITIES: dict[type, Priority] = {FetchChunks: Priority.BULK, FetchPublished: Priority.AVERAGING}
+
+
+@dataclass(frozen=True, kw_only=True)
+class WorkerProgress:
+    condition: str  # "connecting", "waiting" (for step 0), "downloading", "working", "paused" or "draining"
+    detail: str = ""  # the latest error, while it persists
+    node_id: int = 0
+    stage_index: int = -1
+    step: int = -1
+    download_fraction: float = 0.0
+    hop_count: int = 0
+    open_audit_count: int = 0
+
+
+class Worker:
+    replica_class = Replica
+    endpoint: Endpoint
+    session: Session
+    events: EventLog
+
+    def __init__(self, settings: WorkerSettings, link: Link | None = None) -> None:
+        self.settings = settings
+        self.link = link
+        self.replica: Replica | None = None
+        self.node_id = 0
+        self._is_paused = False
+        self._is_draining = False
+        self._leave_request = asyncio.Event()
+        self._replica_task: asyncio.Task[None] | None = None
+        self._earlier_counts = (0, 0)  # passes of the replicas before the current one
+        self._contact: Contact | None = None
+
+    async def run(self) -> None:
+        """Work until leave() is called. Raises UserError if the run refuses this machine."""
+        with lock_directory(self.settings.directory):
+            asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(SIDE_THREAD_COUNT))
+            configure_process(self.settings.thread_count)
+            self.events = EventLog(self.settings.directory, self.settings.is_verbose)
+            self.events.emit("started")
+            self._tasks = TaskSet()
+            tasks = [asyncio.create_task(coroutine) for coroutine in (self._serve(), self._wait_for_departure())]
+            try:
+                await next(asyncio.as_completed(tasks))
+            finally:
+                for task in tasks:
+                    task.cancel()
+                await asyncio.gather(*tasks, return_exceptions=True)
+
+    def leave(self, drain: bool) -> None:
+        """Stop. Draining first waits until this node's work is saved and its audits are closed."""
+        self._is_draining = drain
+        self._leave_request.set()
+        self._refresh_enabled()
+
+    def set_paused(self, is_paused: bool) -> None:
+        self._is_paused = is_paused
+        self._refresh_enabled()
+
+    def get_progress(self) -> WorkerProgress:
+        replica = self.replica
+        if replica is None:
+            return WorkerProgress(condition="connecting", detail=self.session.last_error if self.node_id else "")
+        detail = replica.saver.error
+        if self.session.supervisor is None:
+            condition, detail = "connecting", self.session.last_error
+        elif self._is_draining:
+            condition = "draining"
+        elif replica.base_step < 0:
+            condition = "waiting" if replica.context.saved_step < 0 else "downloading"
+        else:
+            condition = "paused" if self._is_paused or replica.context.view.is_paused else "working"
+        return WorkerProgress(
+            condition=condition,
+            detail=detail,
+            node_id=self.node_id,
+            stage_index=replica.context.stage_index,
+            step=replica.base_step,
+            download_fraction=replica.saver.follower.download_fraction,
+            hop_count=self._count_passes()[1],
+            open_audit_count=replica.auditor.open_audit_count,
+        )
+
+    async def get_credit(self) -> Credit:
+        if not self.node_id:
+            raise UnavailableError("this machine is not admitted yet")
+        return await self.session.call(GetCredit(), Credit)
+
+    async def _serve(self) -> None:
+        settings = self.settings
+        identity, credentials = await open_identity(settings, self.link)
+        self.endpoint = Endpoint(credentials, link=self.link, upload_mbps=settings.upload_mbps)
+        self.session = Session(self.endpoint, settings.invite.coordinators, identity.incarnation)
+        self.node_id = self.events.node_id = credentials.peer.node_id
+        self._signer = Signer(self.node_id, identity.seed)
+        self._sequences = itertools.count(identity.incarnation << 32)
+        self._compute = self.replica_class.compute_class()
+        self._evidence = EvidenceStore(settings.directory / "evidence")
+        try:
+            port = await self.endpoint.listen(settings.listen_host, settings.listen_port)
+
+            async def get_contact() -> Contact:
+                """Repeat the discovery for each new session, since the address may have changed."""
+                while self._contact is None:
+                    try:
+                        self._contact = await self.endpoint.discover_contact(
+                            port, identity.relays, settings.advertised_host
+                        )
+                    except UnavailableError as error:
+                        self.session.last_error = str(error)
+                        await asyncio.sleep(2.0)
+                return self._contact
+
+            self._tasks.spawn(self.session.run(get_contact, self._handle_welcome, self._create_heartbeat))
+            self._tasks.spawn(self._report_usage())
+            await self._tasks.run()
+        finally:
+            self._emit_usage()
+            self._compute.stop()
+            await self.endpoint.close()
+
+    def _handle_welcome(self, welcome: Welcome) -> None:
+        assert self.session.supervisor is not None
+        self._contact = None
+        self.events.emit("registered", stage_index=welcome.stage_index, coordinator_id=self.session.supervisor.node_id)
+        if self.replica is None or self.replica.context.stage_index != welcome.stage_index:
+            self._start_replica(welcome)
+        assert self.replica is not None
+        self.replica.context.contact = welcome.contact
+        self.replica.resume_session(welcome.view)
+
+    def _start_replica(self, welcome: Welcome) -> None:
+        if self._replica_task:
+            self._replica_task.cancel()
+        self._earlier_counts = self._count_passes()
+        settings = self.settings
+        directory = settings.directory / f"stage-{welcome.stage_index}"
+        create_directory(directory)
+        context = ReplicaContext(
+            config=welcome.config,
+            layout=create_layout(welcome.config, welcome.stage_index),
+            directory=directory,
+            endpoint=self.endpoint,
+            contact=welcome.contact,
+            signer=self._signer,
+            grant_public_key=welcome.grant_public_key,
+            events=self.events,
+            session=self.session,
+            compute=self._compute,
+            evidence=self._evidence,
+            precision=settings.precision or select_precision(settings.device),
+            device=settings.device,
+            view=welcome.view,
+        )
+        is_first_replica = self.replica is None
+        self.replica = self.replica_class(context, self._sequences)
+        if is_first_replica:
+            for message_type, (_, roles) in self.replica.handlers.items():
+                priority = REPLY_PRIORITIES.get(message_type, Priority.CONTROL)
+                self.endpoint.register(message_type, self._dispatch, roles, priority)
+        self._refresh_enabled()
+        self._replica_task = self._tasks.spawn(self.replica.run())
+
+    def _dispatch(self, connection: Connection, message: Any) -> Any:
+        """Pass a message to the current replica, unless its sender is a deposed supervisor or a flagged node."""
+        assert self.replica is not None
+        peer, supervisor = connection.peer, self.session.supervisor
+        if peer.role == "coordinator" and (supervisor is None or supervisor.node_id != peer.node_id):
+            raise UnavailableError(f"coordinator {peer.node_id} is not this node's supervisor")
+        if peer.node_id in self.replica.context.flagged_ids:
+            raise ProtocolError(f"node {peer.node_id} is flagged")
+        return self.replica.handlers[type(message)][0](connection, message)
+
+    def _create_heartbeat(self) -> Heartbeat:
+        assert self.replica is not None
+        return self.replica.create_heartbeat()
+
+    def _refresh_enabled(self) -> None:
+        if self.replica:
+            self.replica.is_enabled = not self._is_paused and not self._leave_request.is_set()
+            self.replica.refresh_acceptance()
+            self.session.request_heartbeat()
+
+    async def _wait_for_departure(self) -> None:
+        await self._leave_request.wait()
+        if (replica := self.replica) is None:
+            return
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(DRAIN_STEP_COUNT * replica.context.view.step_interval_s):
+                while self._is_draining and (replica.has_unsaved_work or replica.auditor.open_audit_count):
+                    await asyncio.sleep(0.1)
+        if self.session.supervisor:
+            with contextlib.suppress(UnavailableError):
+                await self.session.call(Leave(), type(None), timeout_s=1.0)
+        self.events.emit("left")
+
+    def _count_passes(self) -> tuple[int, int]:
+        forward_count, backward_count = self._earlier_counts
+        if self.replica:
+            forward_count += self.replica.pipeline.forward_time.sample_count
+            backward_count += self.replica.pipeline.backward_time.sample_count
+        return forward_count, backward_count
+
+    async def _report_usage(self) -> None:
+        while True:
+            await asyncio.sleep(USAGE_INTERVAL_S)
+            self._emit_usage()
+
+    def _emit_usage(self) -> None:
+        forward_count, backward_count = self._count_passes()
+        self.events.emit(
+            "usage",
+            compute_s={kind: round(seconds, 3) for kind, seconds in self._compute.cpu_seconds.copy().items()},
+            sent_bytes=dict(self.endpoint.sent_bytes),
+            relayed_byte_count=self.endpoint.relayed_byte_count,
+            forward_count=forward_count,
+            backward_count=backward_count,
+        )

@@ -1,0 +1,199 @@
+"""One replica of one stage: its components, and the schedule of its local updates."""
+
+import asyncio
+import shutil
+import time
+from collections.abc import Iterator
+
+from swarmpipe.errors import UnavailableError
+from swarmpipe.protocol.encoding import unpack_ids
+from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
+from swarmpipe.protocol.session_messages import Heartbeat, Lodge, StageView
+from swarmpipe.replication.download import select_chunks
+from swarmpipe.replication.saved_weights import SavedWeights
+from swarmpipe.transport.endpoint import Connection
+from swarmpipe.worker.auditor import Auditor
+from swarmpipe.worker.averager import Averager
+from swarmpipe.worker.compute import ComputeThread, Urgency
+from swarmpipe.worker.context import COORDINATORS, Handlers, ReplicaContext
+from swarmpipe.worker.feeder import Feeder
+from swarmpipe.worker.pipeline import Pipeline
+from swarmpipe.worker.saver import Saver
+from swarmpipe.worker.trainer import Trainer
+from swarmpipe.worker.work_items import LocalUpdate
+
+
+class Replica:
+    trainer_class = Trainer
+    pipeline_class = Pipeline
+    averager_class = Averager
+    saver_class = Saver
+    auditor_class = Auditor
+    compute_class = ComputeThread
+
+    def __init__(self, context: ReplicaContext, sequences: Iterator[int]) -> None:
+        self.context = context
+        self.compute = context.compute
+        self.evidence = context.evidence
+        self.saved = SavedWeights(context.layout)
+        self.trainer = self.trainer_class(context, self.saved, sequences)
+        self.pipeline = self.pipeline_class(context, self.trainer)
+        self.averager = self.averager_class(context, lambda: self.trainer.updates)
+        self.saver = self.saver_class(context, self.saved, self.averager)
+        self.auditor = self.auditor_class(context, self.saved)
+        self.is_enabled = True  # False while the volunteer pauses or drains
+        self.base_step = -1  # of the local weights
+        self._first_step = context.saved_step
+        self.handlers: Handlers = {
+            StageView: (self.handle_view, COORDINATORS),
+            FetchChunks: (self.handle_fetch, ("worker", "referee", "admin")),
+        }
+        for component in (self.pipeline, self.averager, self.saver, self.auditor):
+            self.handlers.update(component.handlers)
+
+    @property
+    def has_unsaved_work(self) -> bool:
+        return bool(self.pipeline.open_hops or self.trainer.hops or self.trainer.updates)
+
+    async def run(self) -> None:
+        tasks = self.context.tasks
+        for coroutine in (self.saver.run(), self.auditor.run(), self._follow_view(), self._close_updates()):
+            tasks.spawn(coroutine)
+        if self.context.layout.is_first:
+            tasks.spawn(Feeder(self.context, self.pipeline).run())
+        await tasks.run()
+
+    def resume_session(self, view: StageView) -> None:
+        """A new supervisor knows nothing of the updates that were lodged with its predecessor."""
+        self.set_view(view)
+        for update in self.trainer.updates:
+            self.context.session.send(Lodge(update.signed_header))
+
+    def handle_view(self, connection: Connection, view: StageView) -> None:
+        self.set_view(view)
+
+    def set_view(self, view: StageView) -> None:
+        context = self.context
+        if (view.recent_steps[-1].step if view.recent_steps else -1) < context.saved_step:
+            return
+        if view.flagged_ids != context.view.flagged_ids or not context.flagged_ids:
+            context.flagged_ids = frozenset(unpack_ids(view.flagged_ids))
+        context.view = view
+        # The last update before a cut must wait for the current pass, be encoded and travel to the supervisor.
+        margin_s = context.session.round_trip.value + 2 * self.pipeline.backward_time.value + 0.02
+        context.last_lodge_time = time.monotonic() + view.cut_in_s - margin_s
+        self.refresh_acceptance()
+        context.changes.notify()
+
+    async def handle_fetch(self, connection: Connection, request: FetchChunks) -> Chunks:
+        if blob := self.evidence.get(request.root):
+            return select_chunks(blob, request)
+        return await asyncio.to_thread(self.read_stored_chunks, request)
+
+    def read_stored_chunks(self, request: FetchChunks) -> Chunks:
+        blob = self.saver.checkpoints.get_blob(request.root) or self.averager.states.blobs.get(request.root)
+        return select_chunks(blob, request)
+
+    def create_heartbeat(self) -> Heartbeat:
+        pipeline = self.pipeline
+        self.refresh_acceptance()
+        losses, pipeline.losses = pipeline.losses, []
+        round_trip = pipeline.router.round_trip
+        round_trip_s = round_trip.value if self.context.layout.is_first and round_trip.sample_count else 0.0
+        return Heartbeat(self.saver.follower.durable_step, pipeline.service_s, round_trip_s, self._is_able(), losses)
+
+    def refresh_acceptance(self) -> None:
+        is_accepting = (
+            self._is_able()
+            and not self.context.view.is_paused
+            and len(self.trainer.updates) < self.context.config.max_unsaved_updates
+        )
+        if is_accepting != self.pipeline.is_accepting:
+            self.pipeline.is_accepting = is_accepting
+            self.pipeline.changes.notify()
+
+    def lodge_update(self, update: LocalUpdate) -> None:
+        header = update.header
+        self.context.events.emit(
+            "update_lodged",
+            stage_index=header.stage_index,
+            sequence=header.sequence,
+            update_id=update.update_id,
+            version=header.version,
+            batch_ids=header.batch_ids,
+            dependencies=header.dependencies,
+        )
+        self.context.session.send(Lodge(update.signed_header))
+
+    def _is_able(self) -> bool:
+        return self.is_enabled and self.base_step >= max(0, self.context.saved_step - 1)
+
+    async def _follow_view(self) -> None:
+        """Rebase whenever this replica holds the viewed step and the view or the weights have changed."""
+        context = self.context
+        applied_view = None
+        while True:
+            await context.changes.wait_until(
+                lambda applied_view=applied_view: (  # type: ignore[misc]
+                    (context.view is not applied_view or self.base_step < 0)
+                    and self.saved.step >= context.saved_step >= 0
+                )
+            )
+            applied_view, step, was_able = context.view, context.saved_step, self._is_able()
+            try:
+                await self.compute.run(
+                    Urgency.UPDATE, "update", self.trainer.rebase, step, applied_view.resolved_sequence
+                )
+            except (UnavailableError, OSError):
+                self.base_step = -1
+                await asyncio.sleep(0.5)
+                continue
+            if self.base_step < 0:
+                context.events.emit("synced", step=step, stage_index=context.stage_index)
+            self.base_step = step
+            self.evidence.advance(step, applied_view.resolved_sequence)
+            self.refresh_acceptance()
+            if not was_able:
+                await context.changes.wait_until(lambda step=step: self.saver.follower.durable_step >= step, 1.0)  # type: ignore[misc]
+                context.session.request_heartbeat()
+            if step == self._first_step + 2:
+                self._remove_other_stages()
+
+    def _remove_other_stages(self) -> None:
+        """A worker that moved keeps its former stage's copy until later steps have replaced it."""
+        for path in set(self.context.directory.parent.glob("stage-*")) - {self.context.directory}:
+            shutil.rmtree(path, ignore_errors=True)
+
+    async def _close_updates(self) -> None:
+        """Close local_steps updates a step, timed so that one arrives just before each cut."""
+        context = self.context
+        close_time = time.monotonic()
+        while True:
+            period_s = context.view.step_interval_s / context.config.local_steps
+            earliest_time = max(close_time + period_s / 2, time.monotonic())
+            due_time = earliest_time + (context.last_lodge_time - earliest_time) % period_s
+            view = context.view
+            if await context.changes.wait_until(
+                lambda view=view: context.view is not view, due_time - time.monotonic()
+            ):  # type: ignore[misc]
+                continue
+            close_time = time.monotonic()
+            try:
+                await self._close_update()
+            except (UnavailableError, OSError):
+                self.base_step = -1
+                context.changes.notify()
+            self.refresh_acceptance()
+
+    async def _close_update(self) -> None:
+        if not self.trainer.hops:
+            return
+        loop = asyncio.get_running_loop()
+
+        def close_and_load() -> None:
+            if closed := self.trainer.close_update():
+                loop.call_soon_threadsafe(self.evidence.retain_update, *closed)
+                loop.call_soon_threadsafe(self.lodge_update, closed[0])
+                self.trainer.load_local_weights()
+
+        await self.compute.run(Urgency.UPDATE, "update", close_and_load)

@@ -1,0 +1,212 @@
+"""Stores each round's step, proves that it is stored, and follows the steps that the leader commits."""
+
+import asyncio
+import contextlib
+import random
+import time
+from dataclasses import dataclass
+
+import numpy as np
+
+from swarmpipe.arrays import Floats
+from swarmpipe.compression.tiles import decode_tile
+from swarmpipe.errors import ProtocolError, UnavailableError
+from swarmpipe.model.layout import Tile
+from swarmpipe.optimization.published import apply_published_tile, validate_published_tile
+from swarmpipe.protocol.blobs import Blob, get_digest, hash_bytes
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.peer_messages import Chunks, FetchPublished
+from swarmpipe.protocol.session_messages import (
+    GetSources,
+    RoundResult,
+    Sources,
+    StepStored,
+    StepSummary,
+    StorageChallenge,
+    StorageProof,
+    TilesMissing,
+)
+from swarmpipe.protocol.weights_tree import create_proof, hash_weight_tile
+from swarmpipe.replication.catch_up import StageFollower
+from swarmpipe.replication.checkpoints import Checkpoints
+from swarmpipe.replication.saved_weights import SavedWeights, view_bytes
+from swarmpipe.transport.endpoint import Connection
+from swarmpipe.worker.averager import Averager, Round
+from swarmpipe.worker.context import COORDINATORS, Handlers, ReplicaContext
+
+MIN_TILE_SILENCE_S = 0.8  # without a new tile for this long, the missing ones are fetched from other replicas
+FETCH_ATTEMPT_COUNT = 8
+RETRY_DELAY_S = 0.3
+
+
+@dataclass(frozen=True)
+class Candidate:
+    """A step that is stored here but not yet committed."""
+
+    result: RoundResult
+    update: Blob
+    tile_roots: bytes
+
+
+class Saver:
+    def __init__(self, context: ReplicaContext, saved: SavedWeights, averager: Averager) -> None:
+        self.context = context
+        self.saved = saved
+        self.averager = averager
+        self.checkpoints = Checkpoints(context.directory / "checkpoints", context.layout)
+        self.follower = StageFollower(context.endpoint, saved, self.checkpoints)
+        self.follower.find_tile = averager.find_tile
+        self.follower.on_step = self._announce_step
+        self.error = ""  # why this replica cannot reach the saved step
+        self._candidate: Candidate | None = None
+        self._result: RoundResult | None = None
+        self._store_task: asyncio.Task[None] | None = None
+        self.handlers: Handlers = {
+            RoundResult: (self.handle_result, COORDINATORS),
+            StorageChallenge: (self.handle_challenge, COORDINATORS),
+        }
+
+    async def run(self) -> None:
+        context, follower = self.context, self.follower
+        while True:
+            await context.changes.wait_until(lambda: follower.durable_step < context.saved_step)
+            try:
+                await follower.catch_up(await self._get_sources())
+                self.error = ""
+            except (UnavailableError, OSError) as error:
+                if self.error != str(error):
+                    context.events.emit("sync_failed", reason=str(error))
+                self.error = str(error)
+                await asyncio.sleep(RETRY_DELAY_S * random.uniform(1, 2))
+            context.changes.notify()
+
+    def handle_result(self, connection: Connection, result: RoundResult) -> None:
+        if self._store_task:
+            self._store_task.cancel()
+        self._result = result
+        self._store_task = self.context.tasks.spawn(self._store_step(result))
+
+    async def handle_challenge(self, connection: Connection, challenge: StorageChallenge) -> None:
+        if self._candidate and self._candidate.result.round_id == challenge.round_id:
+            proof = await self.context.compute.run_beside("saving", self.create_proof, self._candidate, challenge)
+            self.context.session.send(proof)
+
+    def create_proof(self, candidate: Candidate, challenge: StorageChallenge) -> StorageProof:
+        values = self._compute_tile(candidate.result, candidate.update, self.context.layout.tiles[challenge.tile_index])
+        return create_proof(challenge, candidate.tile_roots, view_bytes(values))
+
+    def persist_update(self, result: RoundResult, update: Blob) -> None:
+        self.checkpoints.put_update(result.step, update)
+
+    def _announce_step(self, summary: StepSummary) -> None:
+        self.context.events.emit(
+            "step_applied", step=summary.step, stage_index=self.context.stage_index, weights_root=summary.weights_root
+        )
+        self.averager.states.advance_step()
+        self.context.changes.notify()
+
+    async def _get_sources(self) -> Sources:
+        """A replica that took part in the round needs nothing more from the supervisor."""
+        context, result = self.context, self._result
+        if result and not self.error and result.step == context.saved_step <= self.follower.durable_step + 1:
+            if self._store_task:
+                await asyncio.wait([self._store_task], timeout=context.view.step_interval_s / 2)
+            return Sources(context.view.recent_steps, self._exclude_self(result.sources))
+        sources = await context.session.call(GetSources(context.stage_index), Sources)
+        return Sources(sources.history, self._exclude_self(sources.contacts))
+
+    def _exclude_self(self, contacts: list[Contact]) -> list[Contact]:
+        return [contact for contact in contacts if contact.node_id != self.context.node_id]
+
+    async def _store_step(self, result: RoundResult) -> None:
+        context, current = self.context, self.averager.round
+        try:
+            if result.step == 0:
+                if context.saved_step < 0 and self.saved.step < 0:
+                    await context.compute.run_beside("saving", self.checkpoints.create_initial_step, self.saved)
+                update = Blob([b""] * len(context.layout.tiles))
+            elif current and current.plan.round_id == result.round_id:
+                update = await self._collect_tiles(current, result)
+                await context.changes.wait_until(lambda: self.follower.durable_step >= result.step - 1)
+                await context.compute.run_beside("saving", self.persist_update, result, update)
+            else:
+                return
+        except OSError as error:
+            if result.step == 0:
+                self.saved.reset()
+            context.events.emit("store_failed", step=result.step, reason=str(error))
+            return
+        if context.saved_step < result.step:
+            tile_roots, agreements = await context.compute.run_beside(
+                "saving", self._hash_step, result, update, current
+            )
+            self._candidate = Candidate(result, update, tile_roots)
+            context.events.emit("step_stored", step=result.step, weights_root=hash_bytes(tile_roots))
+            context.session.send(StepStored(result.round_id, hash_bytes(tile_roots), agreements))
+
+    async def _collect_tiles(self, current: Round, result: RoundResult) -> Blob:
+        """Return the round's valid published tiles, or report the missing ones and raise UnavailableError."""
+        averager, tiles = self.averager, self.context.layout.tiles
+        digests = [get_digest(result.digests, tile.index) for tile in tiles]
+        missing = set(range(len(tiles)))
+
+        def is_complete() -> bool:
+            missing.difference_update([index for index in missing if averager.find_tile(digests[index]) is not None])
+            return not missing
+
+        start_time = time.monotonic()
+        silence_s = max(MIN_TILE_SILENCE_S, 0.1 * (start_time - current.start_time))
+        while (remaining_s := max(start_time, current.last_tile_time) + silence_s - time.monotonic()) > 0:
+            if await averager.changes.wait_until(is_complete, remaining_s):
+                break
+        await asyncio.gather(*(self._fetch_tile(current, result, digests[index]) for index in list(missing)))
+        is_complete()
+        chunks = [averager.find_tile(digest) or b"" for digest in digests]
+        missing |= await self.context.compute.run_beside("saving", self._find_invalid_tiles, chunks)
+        if missing:
+            self.context.session.send(TilesMissing(result.round_id, sorted(missing)))
+            raise UnavailableError(f"{len(missing)} tiles of step {result.step} are missing")
+        return Blob(chunks, result.digests)
+
+    async def _fetch_tile(self, current: Round, result: RoundResult, digest: bytes) -> None:
+        sources = self._exclude_self(result.sources)
+        for _ in range(FETCH_ATTEMPT_COUNT if sources else 0):
+            if self.averager.find_tile(digest) is not None:
+                return
+            with contextlib.suppress(UnavailableError):
+                reply = await self.context.endpoint.call(
+                    random.choice(sources), FetchPublished(digest), Chunks, current.plan.timeout_s / 3
+                )
+                if reply.chunks and hash_bytes(reply.chunks[0]) == digest:
+                    current.published[digest] = reply.chunks[0]
+                    return
+            await asyncio.sleep(RETRY_DELAY_S)
+
+    def _find_invalid_tiles(self, chunks: list[bytes]) -> set[int]:
+        invalid_indices = set()
+        for tile, chunk in zip(self.context.layout.tiles, chunks, strict=True):
+            try:
+                validate_published_tile(self.context.config, tile, chunk)
+            except ProtocolError:
+                invalid_indices.add(tile.index)
+        return invalid_indices
+
+    def _compute_tile(self, result: RoundResult, update: Blob, tile: Tile) -> Floats:
+        """Return a tile of the candidate step. It is never held whole, which saves a copy of the stage."""
+        values = self.saved.read_tile(tile, max(0, result.step - 1))
+        apply_published_tile(self.context.config, tile, values, update.chunks[tile.index], result.learning_rate)
+        return values
+
+    def _hash_step(self, result: RoundResult, update: Blob, current: Round | None) -> tuple[bytes, dict[int, float]]:
+        """Return the candidate's tile roots, and the cosine of sampled tiles with this replica's contribution."""
+        config, tiles = self.context.config, self.context.layout.tiles
+        tile_roots = b"".join(hash_weight_tile(view_bytes(self._compute_tile(result, update, tile))) for tile in tiles)
+        agreements = {}
+        for index, contribution in current.own_contributions.copy().items() if current and result.step else ():
+            if payload := update.chunks[index]:
+                shape = tiles[index].row_count, tiles[index].column_count
+                own = decode_tile(contribution, *shape, config.contribution_bits).ravel()
+                published = decode_tile(payload, *shape, config.published_bits).ravel()
+                norms = float(np.linalg.norm(own)) * float(np.linalg.norm(published))
+                agreements[index] = float(own @ published) / norms if norms else 0.0
+        return tile_roots, agreements

@@ -1,0 +1,126 @@
+"""A worker's connection to the supervisor of its stage, across failovers."""
+
+import asyncio
+import random
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from typing import TypeVar
+
+import msgspec
+
+from swarmpipe.errors import UnavailableError, UserError
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.session_messages import Heartbeat, Register, RegisterReply, Welcome
+from swarmpipe.tasks import Notifier
+from swarmpipe.transport.endpoint import Endpoint
+from swarmpipe.worker.routing import MovingAverage
+
+T = TypeVar("T")
+
+HEARTBEAT_INTERVAL_S = 1.0
+CALL_TIMEOUT_S = 2.5
+RECONNECT_WAIT_S = 6.0
+MIN_BACKOFF_S = 0.25
+MAX_BACKOFF_S = 4.0
+
+
+class Session:
+    def __init__(self, endpoint: Endpoint, coordinators: Sequence[Contact], incarnation: int) -> None:
+        self.endpoint = endpoint
+        self.coordinators = list(coordinators)
+        self.incarnation = incarnation
+        self.supervisor: Contact | None = None
+        self.round_trip = MovingAverage(0.15, 0.2)
+        self.last_error = ""
+        self._changes = Notifier()
+        self._heartbeat_request = asyncio.Event()
+
+    def send(self, message: msgspec.Struct) -> None:
+        """Send a one-way message if there is a session. A new session repeats what the supervisor needs."""
+        if self.supervisor is not None:
+            self.endpoint.send(self.supervisor, message)
+
+    async def call(self, message: msgspec.Struct, reply_type: type[T], timeout_s: float = 2 * CALL_TIMEOUT_S) -> T:
+        await self._changes.wait_until(lambda: self.supervisor, RECONNECT_WAIT_S)
+        if self.supervisor is None:
+            raise UnavailableError("no_supervisor")
+        return await self.endpoint.call(self.supervisor, message, reply_type, timeout_s)
+
+    def request_heartbeat(self) -> None:
+        self._heartbeat_request.set()
+
+    async def run(
+        self,
+        get_contact: Callable[[], Awaitable[Contact]],
+        on_welcome: Callable[[Welcome], None],
+        create_heartbeat: Callable[[], Heartbeat],
+    ) -> None:
+        previous = None
+        while True:
+            supervisor, welcome = await self._register(get_contact, previous)
+            self.supervisor = previous = supervisor
+            self.coordinators = welcome.coordinators
+            on_welcome(welcome)
+            self._changes.notify()
+            try:
+                await self._send_heartbeats(supervisor, create_heartbeat)
+            except UnavailableError as error:
+                self.supervisor, self.last_error = None, str(error)
+
+    async def _send_heartbeats(self, supervisor: Contact, create_heartbeat: Callable[[], Heartbeat]) -> None:
+        loop = asyncio.get_running_loop()
+        while True:
+            self._heartbeat_request.clear()
+            timer = loop.call_later(HEARTBEAT_INTERVAL_S, self._heartbeat_request.set)
+            start_time = time.monotonic()
+            await self.endpoint.call(supervisor, create_heartbeat(), type(None), CALL_TIMEOUT_S)
+            self.round_trip.add(time.monotonic() - start_time)
+            await self._heartbeat_request.wait()
+            timer.cancel()
+
+    async def _register(
+        self, get_contact: Callable[[], Awaitable[Contact]], previous: Contact | None
+    ) -> tuple[Contact, Welcome]:
+        """Retry with jittered backoff. Attempts overlap, so that a frozen coordinator does not delay the others."""
+        attempts: dict[int, asyncio.Task[RegisterReply]] = {}
+        contacts = {contact.node_id: contact for contact in self.coordinators}
+        rotation = random.sample(self.coordinators, len(self.coordinators))
+        candidates = [previous] if previous else []
+        backoff_s = MIN_BACKOFF_S
+        try:
+            while True:
+                message = Register(await get_contact(), self.incarnation)
+                if not candidates:
+                    rotation.sort(key=lambda contact: contact.node_id in attempts)
+                    rotation.append(rotation.pop(0))
+                    candidates = rotation[-1:]
+                    backoff_s = min(MAX_BACKOFF_S, 1.25 * backoff_s)
+                if (candidate := candidates.pop()).node_id not in attempts:
+                    contacts[candidate.node_id] = candidate
+                    call = self.endpoint.call(candidate, message, RegisterReply, 2 * CALL_TIMEOUT_S)
+                    attempts[candidate.node_id] = asyncio.create_task(call)
+                deadline = time.monotonic() + backoff_s * random.uniform(1, 2)
+                while not candidates and (remaining_s := deadline - time.monotonic()) > 0:
+                    if not attempts:
+                        await asyncio.sleep(remaining_s)
+                        break
+                    await asyncio.wait(attempts.values(), timeout=remaining_s, return_when=asyncio.FIRST_COMPLETED)
+                    for node_id in [node_id for node_id, task in attempts.items() if task.done()]:
+                        reply = self._read_reply(attempts.pop(node_id))
+                        if reply.welcome:
+                            return contacts[node_id], reply.welcome
+                        if reply.redirect:
+                            candidates = [reply.redirect]
+        finally:
+            for task in attempts.values():
+                task.cancel()
+
+    def _read_reply(self, task: asyncio.Task[RegisterReply]) -> RegisterReply:
+        try:
+            reply = task.result()
+        except UnavailableError as error:
+            self.last_error = str(error)
+            return RegisterReply()
+        if reply.rejection:
+            raise UserError(f"the run refuses this machine: {reply.rejection}")
+        return reply

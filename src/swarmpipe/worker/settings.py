@@ -1,0 +1,26 @@
+"""The settings of one worker process."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from swarmpipe.config import Precision
+from swarmpipe.protocol.invite import Invite
+
+
+@dataclass(frozen=True, kw_only=True)
+class WorkerSettings:
+    directory: Path
+    invite: Invite
+    listen_host: str = "0.0.0.0"
+    listen_port: int = 0
+    advertised_host: str = ""  # empty: the address that the coordinator observes
+    upload_mbps: float | None = None
+    thread_count: int = 1
+    device: str = "cpu"
+    precision: Precision | None = None  # None: bf16 where the device computes it natively, otherwise fp32
+    is_verbose: bool = False
+
+    # Only a trusted invite may choose these.
+    account: str = ""
+    host_id: str = ""
+    stage_index: int | None = None

@@ -1,0 +1,70 @@
+"""A replica's records of its own work. Holding one keeps the blobs that an audit of it needs."""
+
+from dataclasses import dataclass
+
+from swarmpipe.protocol.blobs import Blob
+from swarmpipe.protocol.signing import Signed
+from swarmpipe.protocol.work import HopRecord, Receipt, UpdateHeader
+
+
+@dataclass(frozen=True, slots=True)
+class LocalUpdate:
+    header: UpdateHeader
+    signed_header: Signed
+    header_blob: Blob
+    tiles: Blob
+    hop_records: Blob
+
+    @property
+    def update_id(self) -> bytes:
+        return self.header_blob.root
+
+
+@dataclass(frozen=True, slots=True)
+class LocalWeights:
+    step: int
+    manifest: Blob  # an encoded WeightsManifest, whose root is the weights id
+    offset: Blob | None
+    updates: tuple[LocalUpdate, ...]
+
+
+@dataclass(slots=True)
+class Pass:
+    """The result of one forward or backward pass."""
+
+    receipt: Receipt
+    signed_receipt: Signed
+    weights: LocalWeights
+    output: Blob | None  # None for the first stage's backward pass
+
+
+@dataclass(slots=True)
+class Hop:
+    """One microbatch at this replica. version and path describe everything that its next pass is computed from."""
+
+    batch_id: int
+    tokens: bytes
+    token_digest: bytes
+    version: int
+    path: bytes
+    upstream: Signed | None = None
+    input: Blob | None = None
+    forward: Pass | None = None
+    grant: Signed | None = None
+    downstream: Signed | None = None
+    gradient: Blob | None = None
+    backward: Pass | None = None
+
+    def get_record(self) -> HopRecord:
+        forward = self.forward.signed_receipt if self.forward else None
+        backward = self.backward.signed_receipt if self.backward else None
+        return HopRecord(self.tokens, self.upstream, forward, self.grant, self.downstream, backward)
+
+    def list_blobs(self) -> list[Blob]:
+        """Return every blob that a replay of this hop can ask for."""
+        blobs = [self.input, self.gradient]
+        for result in filter(None, (self.forward, self.backward)):
+            blobs += [result.output, result.weights.manifest, result.weights.offset]
+            for update in result.weights.updates:
+                blobs += [update.header_blob, update.tiles]
+        return [blob for blob in blobs if blob is not None]

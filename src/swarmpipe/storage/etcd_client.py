@@ -96,7 +96,7 @@ class EtcdClient:
                 if not attempt.cancel() and not attempt.cancelled():
                     attempt.exception()
         reasons = "; ".join(f"{endpoint}: {reason}" for endpoint, reason in failures.items())
-        raise UnavailableError(f"etcd did not complete {method} within {timeout_s} s ({reasons})")
+        raise UnavailableError(f"etcd did not complete {method} within {timeout_s:.1f} s ({reasons})")
 
     async def close(self) -> None:
         if self._session is not None:

@@ -6,6 +6,7 @@ Keys under the prefix, with decimal values:
     end             written once by each append, so etcd's version of this key is the number of entries ever appended
     first           the lowest index that is not compacted
     entries/INDEX   one entry
+    sizes/INDEX     its length, because etcd can limit a range only by key count
     heartbeats/I    coordinator I's archived_count; its mod_revision changes with each heartbeat
 """
 
@@ -13,7 +14,7 @@ import asyncio
 import contextlib
 import time
 from base64 import b64decode
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from swarmpipe.errors import UnavailableError
 from swarmpipe.storage.etcd_client import EtcdClient, EtcdTls, Json, RevisionCompactedError
@@ -29,10 +30,10 @@ REQUEST_TIMEOUT_S = 2.5
 # etcd keeps every overwritten heartbeat and deleted entry until its history is compacted, which it never does by
 # default. The history holds between one and two times this many revisions: at most 270 s with 3 coordinators.
 RETAINED_REVISION_COUNT = 1000
-# etcd limits a range by key count only. Pages start small and then follow the size of the entries already read.
-_MIN_PAGE_ENTRIES = 4
-_MAX_PAGE_ENTRIES = 32
-_TARGET_PAGE_BYTES = 4 << 20
+_MAX_PAGE_BYTES = 1 << 20
+# The gateway needs about 0.13 s for each MiB. With a fixed timeout, the hedged copies of one large request
+# starve each other on a loaded machine.
+_TIMEOUT_S_PER_BYTE = 15 / (1 << 20)
 
 
 class EtcdLog:
@@ -51,40 +52,42 @@ class EtcdLog:
 
     async def append(self, index: int, entry: bytes) -> bool:
         check_entry_size(entry)
-        key = self._get_entry_key(index)
+        key = self._get_indexed_key("entries", index)
         # Comparing the absence of key instead would accept compacted indices and gaps.
         reply = await self._run_transaction(
             compare=[_compare_version(self._end_key, index)],
-            success=[_put_value(key, entry), _put_value(self._end_key, b"%d" % (index + 1))],
+            success=[
+                _put_value(key, entry),
+                _put_value(self._get_indexed_key("sizes", index), b"%d" % len(entry)),
+                _put_value(self._end_key, b"%d" % (index + 1)),
+            ],
             failure=[_get_range(key)],
+            timeout_s=_compute_timeout(len(entry)),
         )
-        return bool(reply.get("succeeded")) or [_decode_value(pair) for pair in _get_pairs(reply, 0)] == [entry]
+        return bool(reply.get("succeeded")) or _decode_values(reply, 0) == [entry]
 
     async def read(self, start: int, limit: int = 256) -> list[bytes]:
+        sizes = [int(size) for size in await self._read_range("sizes", start, limit, REQUEST_TIMEOUT_S)]
         entries: list[bytes] = []
-        page_size = _MIN_PAGE_ENTRIES
-        while len(entries) < limit:
-            page_start = start + len(entries)
-            page_size = min(page_size, limit - len(entries))
-            page_range = _get_range(self._get_entry_key(page_start), self._get_entry_key(page_start + page_size))
-            reply = await self._run_transaction(success=[_get_range(self._first_key), page_range])
-            first_index = _decode_integer(reply, 0)
-            if start < first_index:
-                raise CompactedError(start, first_index)
-            page = [_decode_value(pair) for pair in _get_pairs(reply, 1)]
-            entries += page
-            if len(page) < page_size:
-                break
-            page_size = min(_MAX_PAGE_ENTRIES, _TARGET_PAGE_BYTES // max(1, *map(len, page)))
+        for page in _split_pages(sizes):
+            entries += await self._read_range("entries", start + len(entries), len(page), _compute_timeout(sum(page)))
         return entries
 
     async def compact(self, index: int) -> None:
         reply = await self._run_transaction(success=[_get_range(self._end_key)])
         index = min(index, _decode_integer(reply, 0))
-        deleted_range = {"key": self._get_entry_key(0), "range_end": self._get_entry_key(index)}
+        deletions = [
+            {
+                "request_delete_range": {
+                    "key": self._get_indexed_key(name, 0),
+                    "range_end": self._get_indexed_key(name, index),
+                }
+            }
+            for name in ("entries", "sizes")
+        ]
         await self._run_transaction(
             compare=[{"key": self._first_key, "target": "VALUE", "result": "LESS", "value": _encode_index(index)}],
-            success=[_put_value(self._first_key, _encode_index(index)), {"request_delete_range": deleted_range}],
+            success=[_put_value(self._first_key, _encode_index(index)), *deletions],
         )
 
     async def announce(self, coordinator_index: int, archived_count: int) -> dict[int, int]:
@@ -111,6 +114,14 @@ class EtcdLog:
             self._history_compaction.cancel()
             await asyncio.wait([self._history_compaction])
         await self._client.close()
+
+    async def _read_range(self, name: str, start: int, count: int, timeout_s: float) -> list[bytes]:
+        key_range = _get_range(self._get_indexed_key(name, start), self._get_indexed_key(name, start + count))
+        reply = await self._run_transaction(success=[_get_range(self._first_key), key_range], timeout_s=timeout_s)
+        first_index = _decode_integer(reply, 0)
+        if start < first_index:
+            raise CompactedError(start, first_index)
+        return _decode_values(reply, 1)
 
     async def _run_transaction(self, *, timeout_s: float = REQUEST_TIMEOUT_S, **transaction: list[Json]) -> Json:
         if not self._is_format_checked:
@@ -147,8 +158,24 @@ class EtcdLog:
     def _get_key(self, name: str) -> bytes:
         return f"{self._prefix}/{name}".encode()
 
-    def _get_entry_key(self, index: int) -> bytes:
-        return self._get_key("entries/") + _encode_index(index)
+    def _get_indexed_key(self, name: str, index: int) -> bytes:
+        return self._get_key(f"{name}/") + _encode_index(index)
+
+
+def _compute_timeout(byte_count: int) -> float:
+    return REQUEST_TIMEOUT_S + byte_count * _TIMEOUT_S_PER_BYTE
+
+
+def _split_pages(sizes: Sequence[int]) -> Iterator[list[int]]:
+    """Yield consecutive runs of sizes that total at most _MAX_PAGE_BYTES, or hold a single size."""
+    page: list[int] = []
+    for size in sizes:
+        if page and sum(page) + size > _MAX_PAGE_BYTES:
+            yield page
+            page = []
+        page.append(size)
+    if page:
+        yield page
 
 
 def _encode_index(index: int) -> bytes:
@@ -175,6 +202,10 @@ def _get_pairs(reply: Json, operation_index: int) -> list[Json]:
 
 def _decode_value(pair: Json) -> bytes:
     return b64decode(pair.get("value", ""))
+
+
+def _decode_values(reply: Json, operation_index: int) -> list[bytes]:
+    return [_decode_value(pair) for pair in _get_pairs(reply, operation_index)]
 
 
 def _decode_integer(reply: Json, operation_index: int) -> int:

@@ -7,6 +7,7 @@ from typing import Literal
 import msgspec
 
 from swarmpipe.ledger.book import CreditState, is_delivered
+from swarmpipe.ledger.statements import WHOLE_RUN, Period, require_period
 from swarmpipe.runlog.replica import apply_entry, iterate_entries
 from swarmpipe.runlog.state import RunState
 from swarmpipe.storage.archive import Archive
@@ -23,19 +24,23 @@ class HopRow(msgspec.Struct, gc=False):
     sequence: int  # of the local update that contains the hop
 
 
-def iterate_hops(archive: Archive) -> Iterator[HopRow]:
-    """Yield hops in log order. A first pass finds their states, so memory does not grow with the number of hops."""
+def iterate_hops(archive: Archive, period: Period = WHOLE_RUN) -> Iterator[HopRow]:
+    """Yield the hops saved in period, in log order, with their states at its end.
+
+    A first pass finds the states, so that the hops are never all in memory.
+    """
     state: RunState | None = None
     passes: set[tuple[int, int]] = set()
     for entry, records in iterate_entries(archive):
         state = apply_entry(state, entry, records)
         passes.update((item.node_id, item.sequence) for record in records for item in record.audits.passes)
-    if state is None:
-        return
+        if state.step == period.last_step:
+            break
+    state = require_period(state, period)
     states = {node_id: balance.get_unfinalized_states() for node_id, balance in state.ledger.balances.items()}
     for _, records in islice(iterate_entries(archive), state.entry_count):
         for record in records:
-            for work in filter(is_delivered, record.work):
+            for work in filter(is_delivered, record.work if record.step >= period.first_step else ()):
                 for update in work.updates:
                     credit_state = states[work.node_id].get(update.sequence, "final")
                     is_replayed = (work.node_id, update.sequence) in passes

@@ -1,0 +1,42 @@
+PYTHON ?= python3
+BIN := .venv/bin
+CORE_COUNT := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+# A test process that imports torch needs about 0.5 GB, and more than 8 of them gain nothing.
+UNIT_JOBS ?= $(shell echo $$(( $(CORE_COUNT) < 8 ? $(CORE_COUNT) : 8 )))
+# A swarm test needs about 4 cores. With fewer than 8, they run one at a time.
+SWARM_JOBS ?= $(shell echo $$(( $(CORE_COUNT) < 8 ? 0 : $(CORE_COUNT) / 4 )))
+DEMO_DIRECTORY ?= runs/demo-$(shell date +%Y%m%d-%H%M%S)
+
+.PHONY: demo test lint unit-tests swarm-tests system-packages
+.NOTPARALLEL:
+
+demo: .venv/.installed
+	$(BIN)/swarmpipe local --output-directory $(DEMO_DIRECTORY)
+
+test: lint unit-tests swarm-tests
+
+lint: .venv/.installed-test
+	$(BIN)/ruff format --check .
+	$(BIN)/ruff check .
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+unit-tests: .venv/.installed-test system-packages
+	$(BIN)/pytest -q -n $(UNIT_JOBS) -m "not swarm"
+
+swarm-tests: .venv/.installed-test system-packages
+	$(BIN)/pytest -q -n $(SWARM_JOBS) -m swarm
+
+system-packages:
+	scripts/install_system_packages.sh
+
+$(BIN)/python:
+	$(PYTHON) -m venv .venv
+
+.venv/.installed: pyproject.toml $(wildcard src/swarmpipe/native/*.[ch]) | $(BIN)/python
+	$(BIN)/python -m pip install --quiet --disable-pip-version-check --editable .
+	touch $@
+
+.venv/.installed-test: pyproject.toml $(wildcard src/swarmpipe/native/*.[ch]) | $(BIN)/python
+	$(BIN)/python -m pip install --quiet --disable-pip-version-check --editable ".[test]"
+	touch .venv/.installed $@

@@ -1,0 +1,18 @@
+#!/bin/sh
+# Installs the programs that the tests start, unless they are on PATH.
+set -eu
+
+packages=""
+for pair in etcd:etcd-server chromium:chromium; do
+    command -v "${pair%:*}" >/dev/null || packages="$packages ${pair#*:}"
+done
+[ -n "$packages" ] || exit 0
+
+if ! command -v apt-get >/dev/null; then
+    echo "The tests need these programs on PATH; install them with your package manager:$packages" >&2
+    exit 1
+fi
+sudo=$([ "$(id -u)" = 0 ] || echo sudo)
+echo "Installing$packages"
+$sudo apt-get update -qq
+$sudo env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends $packages >/dev/null

@@ -1,0 +1,59 @@
+"""Argument types and options that several commands share."""
+
+import argparse
+import math
+from pathlib import Path
+from typing import TYPE_CHECKING, TypeAlias
+
+if TYPE_CHECKING:
+    from swarmpipe.runs import RunLocation
+
+Subparsers: TypeAlias = "argparse._SubParsersAction[argparse.ArgumentParser]"
+
+
+def add_command(subparsers: Subparsers, name: str, summary: str) -> argparse.ArgumentParser:
+    return subparsers.add_parser(name, help=summary, description=summary)
+
+
+def add_command_group(subparsers: Subparsers, name: str, summary: str) -> Subparsers:
+    return add_command(subparsers, name, summary).add_subparsers(metavar="COMMAND", required=True)
+
+
+def add_run_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "location", metavar="RUN", help="the output directory of `local` or `init`, or a coordinator's HOST:PORT"
+    )
+    parser.add_argument(
+        "--admin-directory",
+        metavar="DIR",
+        type=Path,
+        default=Path("lab/admin"),
+        help="the credentials to use with HOST:PORT (default: %(default)s)",
+    )
+
+
+def get_run_location(arguments: argparse.Namespace) -> "RunLocation":
+    from swarmpipe.runs import locate_run
+
+    return locate_run(arguments.location, arguments.admin_directory)
+
+
+def parse_positive_number(text: str) -> float:
+    try:
+        if 0 < (value := float(text)) < math.inf:
+            return value
+    except ValueError:
+        pass
+    raise argparse.ArgumentTypeError(f"{text!r} is not a positive number")
+
+
+def parse_index(text: str) -> int:
+    if not text.isdecimal() or int(text) >= 2**62:
+        raise argparse.ArgumentTypeError(f"{text!r} is not a non-negative integer")
+    return int(text)
+
+
+def parse_count(text: str) -> int:
+    if not text.isdecimal() or not 0 < int(text) < 2**62:
+        raise argparse.ArgumentTypeError(f"{text!r} is not a positive integer")
+    return int(text)

@@ -1,0 +1,77 @@
+"""The `init` command."""
+
+import argparse
+from pathlib import Path
+
+from swarmpipe.cli.arguments import Subparsers, add_command, parse_count
+from swarmpipe.errors import UserError
+from swarmpipe.presets import PRESETS
+
+_TEMPLATE_OPTIONS = ("dataset", "model", "stage_count", "coordinator", "referee", "relay")
+
+
+def add_commands(subparsers: Subparsers) -> None:
+    parser = add_command(subparsers, "init", "write a run's configuration, then create the directories of its lab")
+    parser.add_argument("path", metavar="FILE", type=Path, help="the TOML configuration; written if it is absent")
+    parser.add_argument(
+        "--output-directory", metavar="DIR", type=Path, help="create the keys and directories of the run in FILE"
+    )
+    options = parser.add_argument_group("values for a new FILE")
+    options.add_argument("--dataset", metavar="DIR|URL", help="the output of `swarmpipe data prepare`; required")
+    options.add_argument("--model", choices=list(PRESETS), help="(default: small)")
+    options.add_argument("--stage-count", metavar="N", type=parse_count, help="(default: 4)")
+    options.add_argument(
+        "--coordinator", metavar="HOST:PORT", action="append", help="1, 3 or 5 times (default: 127.0.0.1:7400)"
+    )
+    options.add_argument("--referee", metavar="HOST:PORT", help="(default: 127.0.0.1:7450)")
+    options.add_argument("--relay", metavar="HOST:PORT", action="append", help="any number of times (default: none)")
+    parser.set_defaults(run=run_init)
+
+
+def run_init(arguments: argparse.Namespace) -> None:
+    from swarmpipe.operations.provisioning import create_output_directory, provision_lab
+    from swarmpipe.operations.run_file import check_dataset, load_run_file
+
+    path, output_directory = arguments.path, arguments.output_directory
+    if not path.exists():
+        write_template(arguments)
+        print(f"Wrote {path}.")
+    elif given_options := [name for name in _TEMPLATE_OPTIONS if getattr(arguments, name) is not None]:
+        raise UserError(f"{path} exists, so --{given_options[0].replace('_', '-')} has no effect; edit the file")
+    run_file = load_run_file(path)
+    check_dataset(run_file)
+    if output_directory is None:
+        print(f"{path} is valid. Next: swarmpipe plan {path}; swarmpipe init {path} --output-directory lab")
+        return
+    with create_output_directory(output_directory) as directory:
+        provision_lab(run_file, directory)
+    print(f"Created {output_directory}. Its directories hold private keys; copy each one only to its machine, and run:")
+    for directory in sorted(output_directory.iterdir()):
+        if (directory / "etcd").exists():
+            print(f"  (cd {directory} && etcd --config-file etcd/etcd.yaml)")
+        if directory.name != "admin":
+            print(f"  swarmpipe {directory.name.partition('-')[0]} {directory}")
+    print(f"Then invite volunteers with: swarmpipe invite create {output_directory} --account NAME")
+
+
+def write_template(arguments: argparse.Namespace) -> None:
+    import tomllib
+
+    from swarmpipe.data.dataset import Dataset
+    from swarmpipe.operations.run_file import check_dataset, parse_run_file, resolve_dataset
+    from swarmpipe.operations.run_template import render_run_file
+    from swarmpipe.storage.files import create_directory, write_durably
+
+    if arguments.dataset is None:
+        raise UserError(f"{arguments.path} does not exist; to write it, give --dataset (see `swarmpipe data prepare`)")
+    dataset = resolve_dataset(arguments.dataset, Path.cwd())
+    run_values = {
+        "model": arguments.model or "small",
+        "stage_count": arguments.stage_count or 4,
+        "vocabulary_size": Dataset.open(dataset).vocabulary_size,
+    }
+    coordinators, referee = arguments.coordinator or ["127.0.0.1:7400"], arguments.referee or "127.0.0.1:7450"
+    text = render_run_file(run_values, dataset, coordinators, referee, arguments.relay or [])
+    check_dataset(parse_run_file(tomllib.loads(text), arguments.path))
+    create_directory(arguments.path.parent)
+    write_durably(arguments.path, [text.encode()])

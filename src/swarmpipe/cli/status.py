@@ -1,0 +1,31 @@
+"""The `status` command."""
+
+import argparse
+import time
+
+from swarmpipe.cli.arguments import Subparsers, add_command, add_run_arguments, get_run_location
+
+
+def add_commands(subparsers: Subparsers) -> None:
+    parser = add_command(subparsers, "status", "print the progress and health of a run")
+    add_run_arguments(parser)
+    parser.add_argument("--json", action="store_true", help="print the dashboard's status.json")
+    parser.set_defaults(run=run_status)
+
+
+def run_status(arguments: argparse.Namespace) -> None:
+    import msgspec
+
+    from swarmpipe.dashboard.collector import StatusCollector
+    from swarmpipe.dashboard.status import GetStatus, RunStatus
+    from swarmpipe.dashboard.text import render_status
+    from swarmpipe.ledger.statements import require_state
+
+    location = get_run_location(arguments)
+    if location.live is None:
+        state = require_state(location.open_archive())
+        reasons = [f"{location.name} is a stored run, not a live one"]
+        status = StatusCollector([]).create_status(state, {}, reasons, time.time())
+    else:
+        status = location.live.execute(lambda client: client.query(GetStatus(), RunStatus))
+    print(msgspec.json.encode(status).decode() if arguments.json else render_status(status))

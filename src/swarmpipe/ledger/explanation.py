@@ -1,0 +1,72 @@
+"""The history of a balance: every log entry that changed it, and why its credit is not final."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from swarmpipe.errors import UserError
+from swarmpipe.ledger.book import get_pending_update_count, sum_credit
+from swarmpipe.ledger.reasons import describe_refusals
+from swarmpipe.ledger.statements import iterate_states, require_state
+from swarmpipe.runlog.state import RunState
+from swarmpipe.storage.archive import Archive
+
+
+def explain_balance(archive: Archive, account: str | None, node_id: int | None) -> Iterator[str]:
+    """Yield the lines that explain one node, or every node of one account."""
+    nodes = require_state(archive).nodes.values()
+    node_ids = [node.node_id for node in nodes if node.node_id == node_id or node.account == account]
+    if not node_ids:
+        raise UserError(f"the run has no node with {f'{node_id=}' if account is None else f'{account=}'}")
+    yield f"{'step':>7} {'node':>6} {'final':>10} {'pending':>10} {'void':>8}  change"
+    amounts = {node_id: Counter[str]() for node_id in node_ids}
+    for state in iterate_states(archive):
+        for node_id, previous in amounts.items():
+            current = amounts[node_id] = _get_amounts(state, node_id)
+            if changes := _describe_changes(previous, current):
+                totals = f"{current['final']:>10} {current['pending']:>10} {current['void']:>8}"
+                yield f"{state.step:>7} {node_id:>6} {totals}  {', '.join(changes)}"
+    for node_id in node_ids:
+        yield ""
+        yield from _describe_balance(state, node_id)
+
+
+def _get_amounts(state: RunState, node_id: int) -> Counter[str]:
+    balance, credit = state.ledger.get_balance(node_id), state.ledger.get_credit(node_id)
+    lots = balance.pending_lots + balance.void_lots
+    amounts = Counter({f"refused as {reason}": hop_count for reason, hop_count in credit.refused.items()})
+    amounts["earned for hops"] = balance.final_hop_credit + sum(lot.hop_credit for lot in lots)
+    amounts["earned for audits"] = balance.final_audit_credit + sum(lot.audit_credit for lot in lots)
+    amounts["voided by a flag"] = sum_credit(balance.flagged_lots)
+    amounts["voided by an expired audit"] = sum_credit(balance.expired_lots)
+    amounts.update(final=credit.final, pending=credit.pending, void=credit.void)
+    return amounts
+
+
+def _describe_changes(previous: Counter[str], current: Counter[str]) -> list[str]:
+    labels = {"final": "became final", "pending": "", "void": ""}
+    changes = [f"{amount} {label}" for key, amount in (current - previous).items() if (label := labels.get(key, key))]
+    if current["void"] < previous["void"]:
+        changes.append(f"{previous['void'] - current['void']} restored by an overturn")
+    return changes
+
+
+def _describe_balance(state: RunState, node_id: int) -> Iterator[str]:
+    balance, credit = state.ledger.get_balance(node_id), state.ledger.get_credit(node_id)
+    yield (
+        f"node {node_id} of account {state.nodes[node_id].account!r} at step {state.step}: "
+        f"{credit.final:,} final, {credit.pending:,} pending, {credit.void:,} void"
+    )
+    if rejection := state.get_rejection(node_id):
+        yield f"  {rejection}"
+    if open_audits := state.ledger.get_open_audits(node_id):
+        sequences = ", ".join(str(sequence) for sequence, _ in open_audits)
+        yield f"  audits are open for updates {sequences}; credit from the first of them on is pending until they pass"
+    if credit.pending:
+        yield (
+            f"  the latest {get_pending_update_count(state.config)} updates stay pending while the node works; "
+            f"if it stops now and no audit is open, they become final at step "
+            f"{balance.last_work_step + state.config.holding_steps}"
+        )
+    if balance.expired_lots:
+        yield f"  {sum_credit(balance.expired_lots):,} void: an audit was not answered within audit_deadline_s"
+    yield from (f"  {line}" for line in describe_refusals(credit.refused))

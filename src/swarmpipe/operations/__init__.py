@@ -1,0 +1,1 @@
+"""What the operator does: configure, start, administer, back up and restore a run."""

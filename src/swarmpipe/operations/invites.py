@@ -1,0 +1,60 @@
+"""Creation, listing and revocation of invites. The log holds only the hash of an invite's token."""
+
+import secrets
+
+from swarmpipe.errors import UserError
+from swarmpipe.formatting import escape_text, format_table
+from swarmpipe.lab import LabDirectory
+from swarmpipe.operations.client import AdminClient
+from swarmpipe.operations.messages import GetRoster, InviteUsage, Roster
+from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.invite import Invite, format_invite
+from swarmpipe.runlog.entries import InviteCreated, InviteRecord, InviteRevoked
+from swarmpipe.transport.certificates import compute_fingerprint
+
+TOKEN_BYTES = 16
+MAX_ACCOUNT_LENGTH = 64
+INVITE_ID_DIGITS = 12
+
+
+async def create_invite(
+    client: AdminClient, admin: LabDirectory, account: str, max_node_count: int, is_trusted: bool
+) -> str:
+    if not (0 < len(account) <= MAX_ACCOUNT_LENGTH and account.isprintable() and account == account.strip()):
+        raise UserError(
+            f"account={account!r} must have 1 to {MAX_ACCOUNT_LENGTH} printable characters and no surrounding space"
+        )
+    token = secrets.token_bytes(TOKEN_BYTES)
+    await client.operate(InviteCreated(InviteRecord(hash_bytes(token), account, max_node_count, is_trusted)))
+    fingerprint = compute_fingerprint(admin.credentials.authority_pem)
+    return format_invite(Invite(admin.description.coordinators, fingerprint, token))
+
+
+async def list_invites(client: AdminClient) -> str:
+    rows = [
+        (
+            _format_id(usage),
+            escape_text(usage.invite.account),
+            f"{usage.node_count} of {usage.invite.max_node_count}",
+            "revoked" if usage.is_revoked else "trusted" if usage.invite.is_trusted else "active",
+        )
+        for usage in (await client.query(GetRoster(), Roster)).invites
+    ]
+    return format_table([("id", "account", "nodes", "state"), *rows], "<<><")
+
+
+async def revoke_invites(client: AdminClient, invite_id: str | None, account: str | None) -> list[str]:
+    """Revoke the invite with this id, or every invite of the account. Return their ids."""
+    usages = (await client.query(GetRoster(), Roster)).invites
+    matches = [usage for usage in usages if _format_id(usage) == invite_id or usage.invite.account == account]
+    if not matches:
+        selector = f"id={invite_id!r}" if account is None else f"{account=}"
+        raise UserError(f"no invite has {selector}; `swarmpipe invite list` shows them")
+    for usage in matches:
+        if not usage.is_revoked:
+            await client.operate(InviteRevoked(usage.invite.invite_id))
+    return [_format_id(usage) for usage in matches]
+
+
+def _format_id(usage: InviteUsage) -> str:
+    return usage.invite.invite_id.hex()[:INVITE_ID_DIGITS]

@@ -1,0 +1,41 @@
+"""Requests of the operator's and the volunteer's commands. operations/service.py answers them in every coordinator."""
+
+from typing import Annotated
+
+import msgspec
+
+from swarmpipe.config import RunConfig
+from swarmpipe.protocol.peer_messages import Message
+from swarmpipe.protocol.work import Digest
+from swarmpipe.runlog.entries import Flag, InviteRecord
+
+
+class GetRoster(Message, frozen=True):
+    """From the operator. Reply: Roster."""
+
+
+class InviteUsage(Message, frozen=True):
+    invite: InviteRecord
+    node_count: int  # admitted nodes of its account
+    is_revoked: bool
+
+
+class Roster(Message, frozen=True):
+    invites: list[InviteUsage]
+    flags: list[Flag]
+
+
+class DescribeRun(Message, frozen=True):
+    """Sent anonymously before joining. The coordinator dials probe_port back, unless it is 0. Reply: RunOffer."""
+
+    token: Digest
+    probe_port: Annotated[int, msgspec.Meta(ge=0, le=65535)] = 0
+
+
+class RunOffer(Message, frozen=True):
+    rejection: str = ""
+    config: RunConfig | None = None
+    account: str = ""
+    free_node_count: int = 0
+    has_relay: bool = False
+    is_port_open: bool = False

@@ -1,0 +1,96 @@
+"""Creates the directories of a new run, and the directory of a replacement coordinator."""
+
+import secrets
+import shutil
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from swarmpipe.errors import UserError
+from swarmpipe.lab import (
+    AUTHORITY_DIRECTORY_NAME,
+    DESCRIPTION_FILE_NAME,
+    SECRET_FILE_NAME,
+    LabDirectory,
+    create_lab_directories,
+)
+from swarmpipe.operations.etcd_files import (
+    EtcdAuthority,
+    get_client_tls,
+    get_client_url,
+    get_peer_url,
+    write_etcd_files,
+)
+from swarmpipe.operations.run_file import RunFile
+from swarmpipe.protocol.signing import Signer
+from swarmpipe.storage.etcd_client import EtcdClient
+from swarmpipe.storage.files import create_directory, sync_directory, write_durably
+from swarmpipe.transport.certificates import Credentials
+
+# Long enough that the client's hedged copies, which a membership change must not get, are rare.
+MEMBERSHIP_TIMEOUT_S = 20.0
+
+
+@contextmanager
+def create_output_directory(path: Path) -> Iterator[Path]:
+    """Yield a private directory that becomes path on success, so that a failure leaves no partial output."""
+    if path.exists() and (not path.is_dir() or any(path.iterdir())):
+        raise UserError(f"output_directory={path} exists and is not empty; choose another")
+    path = path.resolve()
+    create_directory(path.parent)
+    temporary_path = Path(tempfile.mkdtemp(prefix=f".{path.name}.", dir=path.parent))
+    try:
+        yield temporary_path
+        temporary_path.replace(path)
+    except BaseException:
+        shutil.rmtree(temporary_path)
+        raise
+    sync_directory(path.parent)
+
+
+def provision_lab(run_file: RunFile, directory: Path) -> None:
+    create_lab_directories(
+        directory, run_file.config, run_file.dataset, run_file.coordinators, run_file.referee, run_file.relays
+    )
+    contacts = LabDirectory.open(directory / "admin").description.coordinators
+    if len(contacts) > 1:
+        authority = EtcdAuthority.create()
+        for index in range(len(contacts)):
+            write_etcd_files(directory / f"coordinator-{index}", authority, contacts, index, "new")
+
+
+async def replace_coordinator(survivor_directory: Path, index: int, output_directory: Path) -> None:
+    """Write an empty coordinator with the address of coordinator index, and give it a new etcd member id.
+
+    The old id is removed first: a member that forgot its votes and entries would break Raft.
+    """
+    survivor = LabDirectory.open(survivor_directory, "coordinator")
+    contacts = survivor.description.coordinators
+    if len(contacts) == 1:
+        raise UserError("the run has one coordinator, so no other holds its log; use `swarmpipe admin restore`")
+    if not 0 <= index < len(contacts) or contacts[index].node_id == survivor.credentials.peer.node_id:
+        raise UserError(f"index={index} must be from 0 to {len(contacts) - 1} and not that of {survivor_directory}")
+    contact = contacts[index]
+    with create_output_directory(output_directory) as directory:
+        authority, seed = survivor.load_authority(), secrets.token_bytes(32)
+        certificate_pem = authority.issue(Signer(contact.node_id, seed).public_key, contact.node_id, "coordinator")
+        Credentials.save(directory, seed, certificate_pem, authority.certificate_pem)
+        authority.save(directory / AUTHORITY_DIRECTORY_NAME)
+        for name in (DESCRIPTION_FILE_NAME, SECRET_FILE_NAME):
+            write_durably(directory / name, [(survivor_directory / name).read_bytes()], private=True)
+        write_etcd_files(directory, EtcdAuthority.load(survivor_directory), contacts, index, "existing")
+        urls = [get_client_url(other) for other in contacts if other != contact]
+        client = EtcdClient(urls, get_client_tls(survivor_directory))
+        try:
+            await _replace_etcd_member(client, get_peer_url(contact))
+        finally:
+            await client.close()
+
+
+async def _replace_etcd_member(client: EtcdClient, peer_url: str) -> None:
+    await client.call("kv/range", {"key": b"quorum"}, MEMBERSHIP_TIMEOUT_S)  # The member list alone may be stale.
+    for member in (await client.call("cluster/member/list", {}, MEMBERSHIP_TIMEOUT_S))["members"]:
+        if peer_url in member["peerURLs"]:
+            await client.call("cluster/member/remove", {"ID": member["ID"]}, MEMBERSHIP_TIMEOUT_S)
+    await client.call("cluster/member/add", {"peerURLs": [peer_url]}, MEMBERSHIP_TIMEOUT_S)

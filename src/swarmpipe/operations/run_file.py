@@ -1,0 +1,160 @@
+"""The operator's TOML file: the dataset, the run configuration and the addresses of the lab."""
+
+import difflib
+import tomllib
+from collections import Counter
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+import msgspec
+
+from swarmpipe.compression.activations import get_encoded_size
+from swarmpipe.config import RunConfig, create_config
+from swarmpipe.data.dataset import Dataset
+from swarmpipe.errors import UserError
+from swarmpipe.lab import Address
+from swarmpipe.model.layout import create_layout
+from swarmpipe.optimization.state import get_state_size
+from swarmpipe.storage.files import check_format_version
+
+RUN_FILE_VERSION = 1
+ETCD_CLIENT_PORT_OFFSET = 1
+ETCD_PEER_PORT_OFFSET = 2
+MAX_PAYLOAD_BYTES = 30 << 20  # a frame holds 32 MiB, receipts included
+
+
+class _LabTable(msgspec.Struct, forbid_unknown_fields=True):
+    dataset: str
+    coordinators: list[str]
+    referee: str
+    relays: list[str] = []
+
+
+class _Document(msgspec.Struct, forbid_unknown_fields=True):
+    lab: _LabTable
+    run: dict[str, Any]
+    format_version: int = RUN_FILE_VERSION
+
+
+@dataclass(frozen=True)
+class RunFile:
+    config: RunConfig
+    dataset: str  # an absolute directory, or a URL
+    coordinators: list[Address]
+    referee: Address
+    relays: list[Address]
+
+
+def parse_address(text: str) -> Address:
+    try:
+        parts = urlsplit(f"//{text.strip()}")
+        if parts.hostname and parts.port and parts.netloc == text.strip() and len(parts.netloc.split()) == 1:
+            return parts.hostname, parts.port
+    except ValueError:
+        pass
+    raise UserError(f"address={text!r} is not HOST:PORT with a port from 1 to 65535")
+
+
+def format_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def read_toml(path: Path) -> dict[str, Any]:
+    try:
+        return tomllib.loads(path.read_text(encoding="utf-8-sig"))
+    except OSError as error:
+        raise UserError(f"cannot read {path}: {error.strerror}") from error
+    except UnicodeDecodeError as error:
+        raise UserError(f"{path} is not UTF-8, which TOML requires; save it as UTF-8 ({error})") from error
+    except tomllib.TOMLDecodeError as error:
+        raise UserError(f"{path} is not valid TOML: {error}") from error
+
+
+def load_run_file(path: Path) -> RunFile:
+    values = read_toml(path)
+    try:
+        return parse_run_file(values, path)
+    except UserError as error:
+        raise UserError(f"{path}: {error}") from error
+
+
+def parse_run_file(values: Mapping[str, Any], path: Path) -> RunFile:
+    """Validate the content of the file at path. A relative dataset directory is relative to that file."""
+    try:
+        document = msgspec.convert(values, _Document)
+    except msgspec.ValidationError as error:
+        raise UserError(str(error)) from error
+    check_format_version("the file", document.format_version, RUN_FILE_VERSION)
+    _check_keys(document.run, RunConfig.__struct_fields__)
+    lab = document.lab
+    run_file = RunFile(
+        config=create_config(document.run),
+        dataset=resolve_dataset(lab.dataset, path.parent),
+        coordinators=[parse_address(text) for text in lab.coordinators],
+        referee=parse_address(lab.referee),
+        relays=[parse_address(text) for text in lab.relays],
+    )
+    _check_config(run_file.config)
+    _check_addresses(run_file)
+    return run_file
+
+
+def resolve_dataset(location: str, base_directory: Path) -> str:
+    return location if "://" in location else str((base_directory / Path(location).expanduser()).resolve())
+
+
+def check_dataset(run_file: RunFile) -> None:
+    dataset, config = Dataset.open(run_file.dataset), run_file.config
+    if dataset.vocabulary_size > config.vocabulary_size:
+        raise UserError(
+            f"vocabulary_size={config.vocabulary_size} is below the {dataset.vocabulary_size} of dataset "
+            f"{run_file.dataset}; set vocabulary_size = {dataset.vocabulary_size}"
+        )
+    dataset.count_batches(config)
+
+
+def _check_keys(keys: Collection[str], known_keys: Collection[str]) -> None:
+    for key in keys:
+        if key not in known_keys:
+            matches = difflib.get_close_matches(key, known_keys, n=1)
+            raise UserError(f"[run] has unknown key {key!r}" + (f"; did you mean {matches[0]!r}?" if matches else ""))
+
+
+def _check_config(config: RunConfig) -> None:
+    if config.probation_audit_rate < config.audit_rate:
+        raise UserError(f"probation_audit_rate={config.probation_audit_rate} is below audit_rate={config.audit_rate}")
+    if 0 < config.total_steps <= config.warmup_steps:
+        raise UserError(f"total_steps={config.total_steps} must exceed warmup_steps={config.warmup_steps}, or be 0")
+    activation_size = get_encoded_size(config.microbatch_tokens, config.width, config.activation_bits)
+    if 2 * activation_size > MAX_PAYLOAD_BYTES:  # A repair carries an activation and its gradient.
+        raise UserError(
+            f"microbatch_size={config.microbatch_size} and sequence_length={config.sequence_length} make an "
+            f"activation of {activation_size:,} bytes; the limit is {MAX_PAYLOAD_BYTES // 2:,}"
+        )
+    state_size = max(map(get_state_size, create_layout(config, 0).tiles))
+    if state_size > MAX_PAYLOAD_BYTES:
+        raise UserError(
+            f"tile_rows={config.tile_rows} makes an optimizer state of {state_size:,} bytes a tile; "
+            f"the limit is {MAX_PAYLOAD_BYTES:,}"
+        )
+
+
+def _check_addresses(run_file: RunFile) -> None:
+    coordinator_count = len(run_file.coordinators)
+    if coordinator_count not in (1, 3, 5):
+        raise UserError(f"coordinators has {coordinator_count} addresses; a majority needs 1, 3 or 5")
+    addresses = [*run_file.coordinators, run_file.referee, *run_file.relays]
+    if coordinator_count > 1:
+        offsets = (ETCD_CLIENT_PORT_OFFSET, ETCD_PEER_PORT_OFFSET)
+        addresses += [(host, port + offset) for host, port in run_file.coordinators for offset in offsets]
+    for (host, port), use_count in Counter(addresses).items():
+        if host in ("0.0.0.0", "::"):
+            raise UserError(f"host={host!r} cannot be dialled; give the name or address that volunteers reach")
+        if use_count > 1 or port > 65535:
+            raise UserError(
+                f"address {format_address(host, port)} is {'used twice' if use_count > 1 else 'out of range'}; "
+                "with several coordinators, etcd takes the two ports after each coordinator's"
+            )

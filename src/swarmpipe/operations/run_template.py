@@ -1,0 +1,99 @@
+"""The commented TOML file that `swarmpipe init` writes."""
+
+import json
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from swarmpipe.config import create_config
+from swarmpipe.operations.run_file import RUN_FILE_VERSION
+
+KEY_DESCRIPTIONS = {
+    "Model": {
+        "model": "The preset that supplies the defaults below: tiny, small, medium or 20b.",
+        "stage_count": "Pipeline stages, 2 to 256. Each needs workers on at least 3 hosts.",
+        "seed": "Fixes the initial weights and the order of the data.",
+        "vocabulary_size": "At least the dataset's.",
+        "width": "Hidden size; a multiple of 16 and of head_width.",
+        "feed_forward_width": "SwiGLU hidden size; a multiple of 16.",
+        "head_width": "Size of one attention head; even.",
+        "blocks_per_stage": "Transformer blocks in each stage.",
+        "sequence_length": "Tokens a sequence; a multiple of 32.",
+        "tile_rows": "Matrix rows in a tile, the unit of averaging, storage and optimizer state.",
+    },
+    "Pipeline": {
+        "microbatch_size": "Sequences a microbatch. One hop is one stage's work on one microbatch.",
+        "activation_bits": "Bits a value of activations and their gradients, 3 to 8.",
+        "max_staleness": "K: a gradient may enter step v + 1 only if v - its version <= K.",
+        "successor_count": "Replicas of the next stage that each replica is wired to.",
+        "queue_factor": "Target ratio of a microbatch's queueing time to its service time.",
+    },
+    "Optimizer": {
+        "step_interval_s": "Minimum seconds between steps. The leader lengthens it to follow the round trip.",
+        "local_steps": "Local updates a step; 1 averages synchronously.",
+        "local_learning_rate": "Learning rate of the local updates between steps.",
+        "outer_optimizer": "muon, nesterov or average.",
+        "learning_rate": "Outer learning rate. `swarmpipe admin learning-rate` changes it during the run.",
+        "embedding_rate_ratio": "Multiplies both learning rates of the embedding.",
+        "head_rate_ratio": "Multiplies both learning rates of the head.",
+        "momentum": "Outer momentum, from 0 to below 1.",
+        "lookahead": "Steps by which the saved weights lead the optimizer's iterate.",
+        "weight_decay": "Decoupled weight decay.",
+        "warmup_steps": "Steps of learning-rate warm-up.",
+        "total_steps": "The learning rate decays until this step; 0 keeps it constant.",
+        "decay_fraction": "The final share of total_steps with a linear decay.",
+        "update_bits": "Bits a parameter of a local update: 1, 2, 4 or 8, like the next three.",
+        "offset_bits": "Bits a parameter of the local weight offset, which an auditor downloads.",
+        "contribution_bits": "Bits a parameter that a replica sends to aggregators.",
+        "published_bits": "Bits a parameter that aggregators send to replicas.",
+    },
+    "Storage and membership": {
+        "snapshot_steps": "Steps between full snapshots on each replica's disk.",
+        "state_backup_steps": "Steps between backups of each tile's optimizer state to a second replica.",
+        "heartbeat_timeout_s": "Seconds of silence after which a worker is unwired.",
+        "rebalance_after_s": "Seconds that an imbalance lasts before replicas move between stages.",
+        "start_worker_count": "Step 0 waits for this many workers.",
+    },
+    "Verification and credit": {
+        "audit_rate": "Minimum share of local updates that are replayed. A node's latest 2 / audit_rate are pending.",
+        "probation_audit_rate": "Audit rate of a new node.",
+        "screening": "Replay one hop of every replica before each step is saved.",
+        "probe_rate": "Share of microbatches that carry held-out data to score paths.",
+        "audit_deadline_s": "Seconds until an unanswered audit voids the node's pending credit.",
+        "holding_steps": "Steps after a node's last work until its pending credit becomes final.",
+    },
+}
+
+
+def render_run_file(
+    run_values: Mapping[str, Any], dataset: str, coordinators: Sequence[str], referee: str, relays: Sequence[str]
+) -> str:
+    """Return a file that sets run_values and shows every other key, commented out, with its default."""
+    config = create_config(run_values)
+    lines = [
+        "# A swarmpipe run. Keys that are commented out show their defaults.",
+        "# Estimate it with `swarmpipe plan FILE`; create it with `swarmpipe init FILE --output-directory lab`.",
+        f"format_version = {RUN_FILE_VERSION}",
+        "",
+        "[lab]",
+        "# The output of `swarmpipe data prepare`: a directory, relative to this file, or an http(s) URL.",
+        f"dataset = {_format_value(dataset)}",
+        "# Addresses as volunteers reach them. Prefer DNS names: a replacement machine must keep the address.",
+        "# 1 coordinator uses SQLite. 3 or 5 use etcd, on the two ports after each coordinator's.",
+        f"coordinators = {_format_value(coordinators)}",
+        f"referee = {_format_value(referee)}",
+        "# Without a relay, every worker needs an open inbound port.",
+        f"relays = {_format_value(relays)}",
+        "",
+        "[run]",
+    ]
+    for group, descriptions in KEY_DESCRIPTIONS.items():
+        lines += [f"## {group}", ""]
+        for key, description in descriptions.items():
+            prefix = "" if key in run_values else "# "
+            lines += [f"# {description}", f"{prefix}{key} = {_format_value(getattr(config, key))}", ""]
+    return "\n".join(lines)
+
+
+def _format_value(value: object) -> str:
+    """JSON's strings, numbers, booleans and arrays are valid TOML."""
+    return json.dumps(value, ensure_ascii=False)

@@ -1,0 +1,1 @@
+"""Estimates of memory, traffic and time for a run that has not started."""

@@ -1,0 +1,65 @@
+"""Writes the log of a made-up run to an archive, without any process."""
+
+from swarmpipe.config import create_config
+from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.encoding import encode
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.replica import apply_entry
+from swarmpipe.storage.archive import Archive
+
+START_TIME = 1_800_000_000  # 2027-01-15T08:00Z
+BATCHES_PER_EPOCH = 10
+
+
+class RunLog:
+    """Node 100 + i belongs to accounts[i] and to stage i % stage_count. One step is saved a day."""
+
+    def __init__(self, directory, accounts, **config_values):
+        self.directory = directory
+        self.archive = Archive(directory / "coordinator-0" / "archive.sqlite")
+        self.config = create_config({"model": "tiny", "stage_count": 2, **config_values})
+        self.state = None
+        self.sequences = {}
+        self.append_entry(entries.RunCreated(entries.LOG_FORMAT_VERSION, self.config, BATCHES_PER_EPOCH, b""))
+        nodes = [
+            entries.NodeRecord(100 + index, b"", account, b"", "", index % self.config.stage_count)
+            for index, account in enumerate(accounts)
+        ]
+        self.append_entry(entries.NodesAdmitted(nodes))
+        self.save_step()
+
+    def append_entry(self, entry, records=()):
+        self.archive.append_entries(self.archive.count_entries(), [encode(entry)])
+        self.state = apply_entry(self.state, entry, records)
+
+    def flag_node(self, node_id, reason="forward mismatch"):
+        self.append_entry(entries.NodesFlagged([entries.Flag(node_id, reason, bytes(32))]))
+
+    def create_work(self, node_id, hop_counts, drawn_sequences=(), delivered_share=1.0, refused_hops=None):
+        """Return one update a hop count, on new batches. A node's sequences count from 1."""
+        updates = []
+        for hop_count in hop_counts:
+            sequence = self.sequences[node_id] = self.sequences.get(node_id, 0) + 1
+            batch_ids = self.state.batches.select_batches(hop_count)
+            self.append_entry(entries.BatchesLeased(batch_ids, b""))
+            update_id = b"update %d" % sequence
+            updates.append(entries.SavedUpdate(sequence, update_id, 0, batch_ids, sequence in drawn_sequences))
+        return entries.NodeWork(node_id, self.sequences.get(node_id, 0), updates, delivered_share, refused_hops or {})
+
+    def save_step(self, *work, passes=(), expired_ids=(), unix_time=None):
+        step = self.state.step + 1
+        records = []
+        for index in range(self.config.stage_count):
+            stage_work = [item for item in work if self.state.nodes[item.node_id].stage_index == index]
+            audits = entries.AuditOutcomes(*([list(passes), list(expired_ids)] if index == 0 else []))
+            holders = [entries.Holder(100 + index + i * self.config.stage_count, f"host-{i}") for i in range(3)]
+            records.append(entries.StageRecord(index, step, b"", b"", b"", holders, stage_work, b"", [], audits))
+        blobs = [encode(record) for record in records]
+        self.archive.put_blobs(blobs)
+        unix_time = unix_time or START_TIME + step * 86400
+        digests = [hash_bytes(blob) for blob in blobs]
+        self.append_entry(entries.StepSaved(step, digests, unix_time, self.config.step_interval_s, 1.0, 0.01), records)
+
+    def get_amounts(self, node_id):
+        credit = self.state.ledger.get_credit(node_id)
+        return credit.final, credit.pending, credit.void

@@ -1,0 +1,101 @@
+import csv
+import io
+import json
+
+import pytest
+
+from swarmpipe.runlog.entries import AuditPass, FlagOverturned
+from tests.cli.commands import get_error, run_command
+from tests.ledger.run_log import START_TIME, RunLog
+
+
+@pytest.fixture
+def log(tmp_path):
+    log = RunLog(tmp_path, ["ada", "bob", "ada"], audit_rate=1.0, holding_steps=3)
+    for step in range(1, 7):
+        log.save_step(*(log.create_work(node_id, [step, 1]) for node_id in (100, 101, 102)))
+    return log
+
+
+def export_rows(log, *options):
+    output = run_command("ledger", "export", log.directory, "--format", "jsonl", *options)
+    return [json.loads(line) for line in output.splitlines()]
+
+
+def test_rows_by_node_and_account(log):
+    assert [(row["account"], row["node_id"], row["final"], row["pending"]) for row in export_rows(log)] == [
+        ("ada", 100, 20, 7),
+        ("ada", 102, 20, 7),
+        ("bob", 101, 20, 7),
+    ]
+    assert run_command("ledger", "export", log.directory, "--accounts").splitlines() == [
+        "account,node_count,payable,final,pending,void,refused",
+        "ada,2,40,40,14,0,0",
+        "bob,1,20,20,7,0,0",
+    ]
+
+
+def test_hop_rows_name_each_batch_once(log):
+    rows = export_rows(log, "--hops")
+    assert [row["epoch"] * 10 + row["batch_index"] for row in rows if row["node_id"] == 101][:4] == [2, 3, 9, 10]
+    assert len({(row["epoch"], row["batch_index"], row["stage_index"]) for row in rows}) == len(rows) == 81
+    period_rows = export_rows(log, "--hops", "--from-step", 2, "--to-step", 3)
+    assert {(row["step"], row["state"]) for row in period_rows} == {(2, "final"), (3, "pending")}
+
+
+def test_periods_sum_to_the_total_and_later_entries_do_not_change_them(log):
+    periods = [("--to-step", 2), ("--from-step", 3, "--to-step", 4), ("--from-step", 5, "--to-step", 6)]
+    expected = [export_rows(log, *period) for period in periods]
+    assert [rows[0]["payable"] for rows in expected] == [2, 7, 11]
+    log.flag_node(100)
+    log.save_step(log.create_work(101, [4, 4]))
+    assert [export_rows(log, *period) for period in periods] == expected
+
+
+def test_dates_select_steps_even_after_a_clock_goes_backward(log):
+    dates = ("--since", "2027-01-18", "--before", "2027-01-20")
+    expected = export_rows(log, "--from-step", 3, "--to-step", 4)
+    assert export_rows(log, *dates) == expected
+    log.save_step(log.create_work(100, [1, 1]), unix_time=START_TIME + 3 * 86400)
+    assert export_rows(log, *dates) == expected
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        (["--before", "2027-02-01"], "not closed"),
+        (["--to-step", 7], "latest saved step is 6"),
+        (["--hops", "--to-step", 7], "latest saved step is 6"),
+        (["--from-step", 4, "--to-step", 3], "period is empty"),
+        (["--since", "01/02/2027"], "not a date"),
+    ],
+)
+def test_invalid_period_is_refused(log, options, message):
+    assert message in get_error("ledger", "export", log.directory, *options)
+
+
+def test_names_stay_text_in_csv_and_exact_in_jsonl(tmp_path):
+    names = ["=1+1", "+1", "-1", "@SUM(A1)", " =1", "'quoted", 'a,"b"\nc', "Zoë"]
+    log = RunLog(tmp_path, names)
+    rows = csv.DictReader(io.StringIO(run_command("ledger", "export", tmp_path)))
+    cells = {int(row["node_id"]) - 100: row["account"] for row in rows}
+    assert [cells[index] for index in range(8)] == ["'" + name for name in names[:6]] + names[6:]
+    assert {row["account"] for row in export_rows(log)} == set(names)
+
+
+def test_explanation_accounts_for_every_change(log):
+    log.save_step(log.create_work(101, [2], [13], refused_hops={"stale": 5}), passes=[AuditPass(100, 12, 101, 3)])
+    log.flag_node(101)
+    log.append_entry(FlagOverturned(101))
+    output = run_command("ledger", "explain", log.directory, "--account", "bob")
+    for expected in [
+        "5 refused as stale, 2 earned for hops, 3 earned for audits, 6 became final",
+        "6 voided by a flag",
+        "6 restored by an overturn",
+        "26 final, 6 pending, 0 void",
+        "audits are open for updates 13",
+        "final at step 10",
+        "5 hops refused (stale): it was older than max_staleness",
+    ]:
+        assert expected in output
+    assert "node_id=7" in get_error("ledger", "explain", log.directory, "--node", 7)

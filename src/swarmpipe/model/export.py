@@ -8,14 +8,13 @@ from typing import Any
 import numpy as np
 from safetensors import SafetensorError
 from safetensors.numpy import save_file
-from tokenizers import Tokenizer, decoders, models
+from tokenizers import Tokenizer, decoders, models, pre_tokenizers
 
 from swarmpipe.arrays import Floats
 from swarmpipe.config import RunConfig
+from swarmpipe.data.tokenization import END_OF_TEXT_TOKENS
 from swarmpipe.errors import UserError
 from swarmpipe.model.layout import NORM_EPSILON, ROTARY_BASE, StageLayout, create_layout, get_block_indices
-
-_END_OF_TEXT_TOKENS = ("<|endoftext|>", "<|end_of_text|>", "</s>", "<eos>")
 
 
 def export_model(
@@ -27,7 +26,7 @@ def export_model(
     export does not load.
     """
     tokenizer = _create_byte_tokenizer() if tokenizer_json is None else Tokenizer.from_str(tokenizer_json)
-    end_token = next((token for token in _END_OF_TEXT_TOKENS if tokenizer.token_to_id(token) is not None), None)
+    end_token = next((token for token in END_OF_TEXT_TOKENS if tokenizer.token_to_id(token) is not None), None)
     end_token_id = None if end_token is None else tokenizer.token_to_id(end_token)
     weight_map: dict[str, str] = {}
     total_size = 0
@@ -96,7 +95,11 @@ def _create_model_config(config: RunConfig, end_token_id: int | None) -> dict[st
 
 def _create_byte_tokenizer() -> Any:
     """Return a tokenizer whose token ids are the UTF-8 bytes of the text."""
-    vocabulary = {f"<0x{value:02X}>": value for value in range(256)}
-    tokenizer = Tokenizer(models.BPE(vocabulary, [], byte_fallback=True))
-    tokenizer.decoder = decoders.Sequence([decoders.ByteFallback(), decoders.Fuse()])
+    # ByteLevel represents a printable byte by its own code point, and the others in order from U+0100.
+    characters = sorted(pre_tokenizers.ByteLevel.alphabet())
+    substitutes = (character for character in characters if ord(character) >= 256)
+    vocabulary = {chr(value) if chr(value) in characters else next(substitutes): value for value in range(256)}
+    tokenizer = Tokenizer(models.BPE(vocabulary, []))
+    tokenizer.pre_tokenizer = pre_tokenizers.ByteLevel(add_prefix_space=False, use_regex=False)
+    tokenizer.decoder = decoders.ByteLevel()
     return tokenizer

@@ -1,0 +1,169 @@
+import numpy as np
+import pytest
+from blake3 import blake3
+
+from swarmpipe.compression.activations import (
+    decode_activations,
+    encode_activations,
+    get_encoded_size,
+    measure_activation_excess,
+    normalize_gradient,
+)
+from swarmpipe.errors import ProtocolError
+
+ALL_BITS = pytest.mark.parametrize("bits", range(3, 9))
+SCALE_COUNT = 33  # a chunk starts with the bfloat16 scales of its center and its 32 rows
+
+
+def create_gaussian(width=256, seed=0):
+    return np.random.default_rng(seed).standard_normal((64, width), np.float32)
+
+
+def create_irregular(seed):
+    """Return heavy-tailed values of a random width, with uneven rows, outlier channels, a mean and some zero rows."""
+    generator = np.random.default_rng(seed)
+    width = 16 * generator.integers(1, 40)
+    values = generator.standard_t(2, (64, width)) + generator.normal(0, 3, width) * generator.integers(2)
+    values *= generator.lognormal(0, generator.uniform(0, 3), (64, 1)) * generator.lognormal(0, 1, width)
+    values[generator.integers(64, size=seed % 3)] = 0
+    return (values * 10 ** generator.uniform(-15, 3)).astype(np.float32)
+
+
+def transmit(values, bits):
+    return decode_activations(encode_activations(values, bits), values.shape[-1], bits)
+
+
+def measure_snr(exact, decoded):
+    return 20 * np.log10(np.linalg.norm(exact.astype(float)) / np.linalg.norm(decoded.astype(float) - exact))
+
+
+def replace_scales(chunk, change):
+    scales = np.frombuffer(chunk, "<u2", SCALE_COUNT).copy()
+    return change(scales).astype("<u2").tobytes() + chunk[2 * SCALE_COUNT :]
+
+
+@ALL_BITS
+def test_irregular_values_have_a_fixed_size_bounded_error_and_no_excess(bits):
+    for seed in range(30):
+        values = create_irregular(seed)
+        chunks = encode_activations(values, bits)
+        assert [len(chunk) for chunk in chunks] == [get_encoded_size(32, values.shape[1], bits)] * 2
+        assert sum(map(len, chunks)) == get_encoded_size(*values.shape, bits)
+        assert measure_snr(values, transmit(values, bits)) > 6 * bits - 6.5, f"{seed=}"
+        assert not measure_activation_excess(chunks, values, bits).any(), f"{seed=}"
+
+
+@ALL_BITS
+@pytest.mark.parametrize("width", [64, 256, 576, 5888])
+def test_outlier_channel_and_massive_row_leave_the_other_rows_accurate(bits, width):
+    values = create_gaussian(width)
+    values[:, 5] *= 100
+    values[0] *= 1000
+    assert measure_snr(values[1:], transmit(values, bits)[1:]) > 6 * bits - 7
+
+
+@ALL_BITS
+def test_shared_mean_and_uneven_rows_lower_the_error(bits):
+    values = create_gaussian()
+    baseline = measure_snr(values, transmit(values, bits))
+    for structured in (values + 3 * create_gaussian(seed=1)[0], values * np.tile([[1], [0.1]], (32, 1))):
+        assert measure_snr(structured, transmit(structured, bits)) > baseline + 5
+
+
+@ALL_BITS
+def test_chunks_are_independent(bits):
+    values = create_irregular(0)
+    chunks = encode_activations(values.reshape(2, 32, -1), bits)
+    assert encode_activations(values[32:], bits) == chunks[1:]
+    decoded = decode_activations([memoryview(chunks[1])], values.shape[1], bits)
+    np.testing.assert_array_equal(decoded, transmit(values, bits)[32:])
+
+
+@pytest.mark.parametrize(("width", "expected"), [(256, "8699c2cbc28bfdb5"), (48, "dfd9fbd4f1d652e0")])
+def test_encoding_and_decoding_are_identical_on_every_machine(width, expected):
+    integers = np.frombuffer(blake3(b"activations").digest(2 * 32 * width), "<i2").reshape(32, width)
+    values = integers / np.arange(100, 900, 25, dtype=np.float32)[:, None]
+    assert blake3(encode_activations(values, 5)[0] + transmit(values, 5).tobytes()).hexdigest(8) == expected
+
+
+@pytest.mark.parametrize("value", [0, 1e-42])
+def test_zero_and_subnormal_values_decode_to_zero(value):
+    assert not transmit(np.full((32, 64), value, np.float32), 4).any()
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf, 1e20, 3e38])
+def test_unrepresentable_value_is_rejected(value):
+    values = create_gaussian()
+    values[40, 3] = value
+    with pytest.raises(FloatingPointError):
+        encode_activations(values, 4)
+
+
+@ALL_BITS
+def test_excess_never_exceeds_a_small_multiple_of_the_true_error(bits):
+    for seed in range(20):
+        exact = create_gaussian(64, seed) + create_gaussian(64)[0]
+        noise = 0.01 * create_gaussian(64, seed + 100)
+        excess = measure_activation_excess(encode_activations(exact + noise, bits), exact, bits)
+        assert (excess < 1.5 * np.linalg.norm(noise, axis=1)).all(), f"{seed=}"
+
+
+@ALL_BITS
+def test_excess_exposes_scaling_and_one_corrupted_row(bits):
+    exact = create_gaussian()
+    norms = np.linalg.norm(exact, axis=1)
+    assert np.mean(measure_activation_excess(encode_activations(1.05 * exact, bits), exact, bits) / norms) > 0.01
+    corrupted = exact.copy()
+    corrupted[7] = exact[8]
+    excess = measure_activation_excess(encode_activations(corrupted, bits), exact, bits) / norms
+    assert excess[7] > 1 and np.delete(excess, 7).max() < 0.1
+
+
+@ALL_BITS
+def test_inflated_scales_do_not_hide_error(bits):
+    exact = create_gaussian()
+    for octave_count in (1, 4, 20):
+        chunks = [
+            replace_scales(chunk, lambda scales, shift=128 * octave_count: scales + shift)
+            for chunk in encode_activations(exact, bits)
+        ]
+        error = np.linalg.norm(decode_activations(chunks, 256, bits) - exact, axis=1)
+        assert (measure_activation_excess(chunks, exact, bits) > 0.5 * error).all()
+
+
+def test_excess_of_a_non_finite_replay_is_infinite():
+    exact = create_gaussian()
+    chunks = encode_activations(exact, 4)
+    exact[3, 3] = np.nan
+    assert measure_activation_excess(chunks, exact, 4)[3] == np.inf
+
+
+@ALL_BITS
+def test_arbitrary_bytes_are_rejected_or_decode_to_finite_values(bits):
+    generator, exact = np.random.default_rng(bits), create_gaussian(48)[:32]
+    for _ in range(200):
+        chunk = generator.bytes(get_encoded_size(32, 48, bits))
+        with pytest.raises(ProtocolError, match="scale"):
+            decode_activations([chunk], 48, bits)
+        modulus = generator.choice([1, 2, 300, 0x5381])  # 0x5380 is the largest valid scale
+        valid = replace_scales(chunk, lambda scales, modulus=modulus: scales % modulus)
+        assert np.isfinite(decode_activations([valid], 48, bits)).all()
+        assert (measure_activation_excess([valid], exact, bits) > 1).all()
+
+
+def test_wrong_sizes_are_rejected():
+    exact = create_gaussian()
+    first, second = encode_activations(exact, 4)
+    for chunks in ([], [b""], [first + second], [first[:-1], first[-1:] + second]):
+        with pytest.raises(ProtocolError, match="sizes="):
+            decode_activations(chunks, 256, 4)
+    with pytest.raises(ProtocolError, match="chunk_count=1"):
+        measure_activation_excess([first], exact, 4)
+
+
+@pytest.mark.parametrize("scale", [0, 1e-30, 1, 1e30])
+def test_normalize_gradient_gives_unit_rms_in_the_same_direction(scale):
+    values = create_gaussian().reshape(2, 32, 256)
+    gradient = values * np.float32(scale)
+    normalize_gradient(gradient)
+    np.testing.assert_allclose(gradient, values / np.sqrt(np.mean(values**2)) * (scale > 0), rtol=1e-5)

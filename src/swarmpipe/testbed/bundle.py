@@ -1,0 +1,134 @@
+"""One compact archive a machine, and the run directory that the archives of all machines merge into."""
+
+import contextlib
+import io
+import lzma
+import sqlite3
+import tarfile
+from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+
+from swarmpipe.errors import UserError
+from swarmpipe.events import EVENTS_FILE_NAME
+from swarmpipe.lab import ARCHIVE_FILE_NAME, DESCRIPTION_FILE_NAME
+from swarmpipe.testbed import layout
+from swarmpipe.testbed.history import Record, iterate_records, read_history
+from swarmpipe.testbed.layout import Manifest
+from swarmpipe.testbed.report.activity import Activity, merge_activities
+
+BUNDLE_SUFFIX = ".bundle.tar.xz"
+ACTIVITY_FILE_NAME = "activity.msgpack"
+MAX_LOG_BYTES = 4096
+MAX_SAMPLING_STRIDE = 1 << 20
+HOP_STRIDE_FACTOR = 16
+SUMMARIZED_EVENTS = ("routed", "usage", "hop_dropped")
+SAMPLING_KEYS = {
+    "forward": "batch_id",
+    "backward": "batch_id",
+    "update_lodged": "sequence",
+    "contributed": "step",
+    "step_applied": "step",
+    "step_stored": "step",
+}
+
+
+def is_sampled(record: Record, stride: int) -> bool:
+    """Strides are powers of two, so a sample with a larger stride is a subset, and the same on every machine."""
+    if (key := SAMPLING_KEYS.get(record["event"])) is None:
+        return record["event"] not in SUMMARIZED_EVENTS
+    return stride == 1 or bool(record[key] % (stride * HOP_STRIDE_FACTOR if key == "batch_id" else stride) == 0)
+
+
+def write_bundle(directory: Path, activity: Activity, path: Path, limit_bytes: int) -> None:
+    """Sample the workers' events with the smallest stride that fits limit_bytes. Lab files are never sampled."""
+    manifest = layout.load_manifest(directory)
+    files = {
+        layout.HISTORY_FILE_NAME: (directory / layout.HISTORY_FILE_NAME).read_bytes(),
+        ACTIVITY_FILE_NAME: msgspec.msgpack.encode(activity),
+    }
+    for disk_path in directory.glob(f"workers/*/{layout.DISK_FILE_NAME}"):
+        files[str(disk_path.relative_to(directory))] = disk_path.read_bytes()
+    for log_path in directory.glob("logs/*.log"):
+        if log_path.stem != "forkserver" and (content := log_path.read_bytes()[-MAX_LOG_BYTES:]):
+            files[str(log_path.relative_to(directory))] = content
+    stride = 1
+    while True:
+        for events_path in directory.glob(f"workers/*/{EVENTS_FILE_NAME}"):
+            files[str(events_path.relative_to(directory))] = _sample_events(events_path, stride)
+        byte_count = len(lzma.compress(b"".join(files.values()), preset=1))
+        if byte_count <= limit_bytes or stride >= MAX_SAMPLING_STRIDE:
+            break
+        stride <<= (byte_count // limit_bytes).bit_length()
+    files[layout.MANIFEST_FILE_NAME] = msgspec.json.encode(msgspec.structs.replace(manifest, sampling_stride=stride))
+    with tarfile.open(path, "w:xz", preset=1, dereference=True) as bundle:
+        for name, content in files.items():
+            member = tarfile.TarInfo(name)
+            member.size = len(content)
+            bundle.addfile(member, io.BytesIO(content))
+        for lab_path in _iterate_lab_files(directory):
+            bundle.add(lab_path, str(lab_path.relative_to(directory)))
+
+
+def _sample_events(path: Path, stride: int) -> bytes:
+    return _encode_records(record for record in iterate_records(path) if is_sampled(record, stride))
+
+
+def _encode_records(records: Iterable[Record]) -> bytes:
+    return msgspec.json.Encoder().encode_lines(records)
+
+
+def _iterate_lab_files(directory: Path) -> Iterator[Path]:
+    """Yield the lab's files that hold no secret, after moving each archive's write-ahead log into the archive."""
+    for archive_path in directory.glob(f"{layout.LAB_DIRECTORY_NAME}/*/{ARCHIVE_FILE_NAME}"):
+        with contextlib.closing(sqlite3.connect(archive_path)) as connection:
+            connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    for file_name in (ARCHIVE_FILE_NAME, EVENTS_FILE_NAME, DESCRIPTION_FILE_NAME):
+        yield from directory.glob(f"{layout.LAB_DIRECTORY_NAME}/*/{file_name}")
+
+
+def find_bundles(paths: Sequence[Path]) -> list[Path]:
+    """Replace each directory by the bundles below it."""
+    bundles = [found for path in paths for found in (path.rglob(f"*{BUNDLE_SUFFIX}") if path.is_dir() else [path])]
+    if not bundles:
+        raise UserError(f"no file named *{BUNDLE_SUFFIX} is in {', '.join(map(str, paths))}")
+    return sorted(set(bundles))
+
+
+def merge_bundles(paths: Sequence[Path], directory: Path) -> Activity:
+    """Unpack the bundles into the empty directory and return the activity of all machines."""
+    manifests: dict[int, Manifest] = {}
+    history: list[Record] = []
+    activities = []
+    for path in paths:
+        manifest = _extract_bundle(path, directory)
+        if manifest.run_id != next(iter(manifests.values()), manifest).run_id:
+            raise UserError(f"{path} and {paths[0]} belong to different runs")
+        if manifest.machine_index in manifests:
+            raise UserError(f"{path} is a second bundle of machine_index={manifest.machine_index}")
+        manifests[manifest.machine_index] = manifest
+        history += [record | {"machine_index": manifest.machine_index} for record in read_history(directory)]
+        activities.append(msgspec.msgpack.decode((directory / ACTIVITY_FILE_NAME).read_bytes(), type=Activity))
+    (directory / ACTIVITY_FILE_NAME).unlink()
+    stride = max(manifest.sampling_stride for manifest in manifests.values())
+    for events_path in directory.glob(f"workers/*/{EVENTS_FILE_NAME}") if stride > 1 else ():
+        events_path.write_bytes(_sample_events(events_path, stride))
+    history.sort(key=lambda record: record["time"])
+    (directory / layout.HISTORY_FILE_NAME).write_bytes(_encode_records(history))
+    missing_indices = sorted(set(range(len(manifest.addresses))) - manifests.keys())
+    merged = msgspec.structs.replace(
+        manifest, machine_index=0, is_merged=True, sampling_stride=stride, missing_machine_indices=missing_indices
+    )
+    layout.save_manifest(directory, merged)
+    return merge_activities(activities)
+
+
+def _extract_bundle(path: Path, directory: Path) -> Manifest:
+    try:
+        with tarfile.open(path, "r:xz") as bundle:
+            bundle.getmember(ACTIVITY_FILE_NAME)
+            bundle.extractall(directory, filter="data")
+    except (OSError, EOFError, KeyError, lzma.LZMAError, tarfile.TarError) as error:
+        raise UserError(f"cannot unpack bundle {path}: {error}") from error
+    return layout.load_manifest(directory)

@@ -1,0 +1,49 @@
+"""What follows a stopped run: the report of a single machine, or the bundles of several and their report."""
+
+from collections.abc import Sequence
+from contextlib import closing
+from pathlib import Path
+
+from swarmpipe.lab import LabDirectory
+from swarmpipe.ledger.statements import require_state
+from swarmpipe.runs import locate_run
+from swarmpipe.testbed.bundle import BUNDLE_SUFFIX, find_bundles, merge_bundles, write_bundle
+from swarmpipe.testbed.history import Record, read_history
+from swarmpipe.testbed.layout import ADMIN_NAME, create_empty_directory, get_node_directory, load_manifest
+from swarmpipe.testbed.plan import REFEREE_NAME
+from swarmpipe.testbed.report.activity import summarize_machine
+from swarmpipe.testbed.report.output import write_report
+from swarmpipe.testbed.weights import Histories, record_disks, record_final_loss
+
+TOTAL_BUNDLE_KIB = 48 << 10
+
+
+def report_run(directory: Path) -> Record:
+    with closing(locate_run(str(directory)).open_stored_archive()) as archive:
+        state = require_state(archive)
+    record_final_loss(directory, state.config, [stage.history for stage in state.stages])
+    return write_report(directory, summarize_machine(directory, read_history(directory)))
+
+
+def bundle_machine(directory: Path, histories: Histories, bundle_directory: Path, limit_kib: int | None) -> None:
+    manifest = load_manifest(directory)
+    config = LabDirectory.open(get_node_directory(directory, ADMIN_NAME)).description.config
+    if not histories:
+        print("Warning: no coordinator answered at the end, so this machine's disks cannot be verified.")
+    elif get_node_directory(directory, REFEREE_NAME).is_dir():
+        record_final_loss(directory, config, histories)
+    record_disks(directory, config, histories)
+    bundle_directory.mkdir(parents=True, exist_ok=True)
+    path = bundle_directory / f"machine-{manifest.machine_index:04d}{BUNDLE_SUFFIX}"
+    limit_bytes = max(limit_kib or TOTAL_BUNDLE_KIB // len(manifest.addresses), 1) << 10
+    write_bundle(directory, summarize_machine(directory, read_history(directory)), path, limit_bytes)
+    print(f"Wrote {path}. Pass the bundles of all machines to `swarmpipe merge`.")
+
+
+def report_bundles(paths: Sequence[Path], directory: Path) -> Record:
+    bundles = find_bundles(paths)
+    create_empty_directory(directory)
+    activity = merge_bundles(bundles, directory)
+    if missing_indices := load_manifest(directory).missing_machine_indices:
+        print(f"Warning: the report lacks the bundles of machines {missing_indices}.")
+    return write_report(directory, activity)

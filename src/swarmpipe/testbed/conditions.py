@@ -1,0 +1,50 @@
+"""The faults in force on a machine. The launcher writes one file and signals the nodes, which apply their part."""
+
+import signal
+from collections.abc import Collection
+from pathlib import Path
+
+import msgspec
+
+from swarmpipe.storage.files import write_atomically
+from swarmpipe.testbed.layout import CONDITIONS_FILE_NAME
+from swarmpipe.testbed.scenario import Event, Phase
+
+RELOAD_SIGNAL = signal.SIGUSR1
+
+
+class Fault(msgspec.Struct):
+    event: Event
+    names: set[str]
+
+
+class Conditions(msgspec.Struct):
+    origin_time: float | None = None  # the Unix time of scenario second 0
+    faults: dict[int, Fault] = {}  # by event index
+    armed_phase: Phase | None = None
+    coalition_ids: dict[str, int] = {}  # node ids by name
+
+    def find_events(self, action: str, name: str) -> list[Event]:
+        return [fault.event for fault in self.faults.values() if fault.event.action == action and name in fault.names]
+
+    def find_blocked_names(self, name: str, all_names: Collection[str]) -> tuple[set[str], set[str]]:
+        """Return the names that this node cannot receive from, and those that it cannot send to."""
+        inbound: set[str] = set()
+        outbound: set[str] = set()
+        for fault in self.faults.values():
+            if fault.event.action == "partition":
+                is_target = name in fault.names
+                other_side = set(all_names) - fault.names if is_target else fault.names
+                if fault.event.direction != ("outbound" if is_target else "inbound"):
+                    inbound |= other_side
+                if fault.event.direction != ("inbound" if is_target else "outbound"):
+                    outbound |= other_side
+        return inbound, outbound
+
+
+def save_conditions(directory: Path, conditions: Conditions) -> None:
+    write_atomically(directory / CONDITIONS_FILE_NAME, [msgspec.json.encode(conditions)])
+
+
+def load_conditions(directory: Path) -> Conditions:
+    return msgspec.json.decode((directory / CONDITIONS_FILE_NAME).read_bytes(), type=Conditions)

@@ -1,0 +1,134 @@
+"""Disk faults, clock skew and phase triggers inside a node process. Production code has no switch for them."""
+
+import contextlib
+import errno
+import os
+import shutil
+import signal
+import stat
+import time
+import types
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import Any
+from unittest import mock
+
+from swarmpipe import events, lab
+from swarmpipe.protocol.blobs import Chunk
+from swarmpipe.runlog.entries import StepSaved, decode_entry
+from swarmpipe.storage import files
+from swarmpipe.storage.archive import Archive
+from swarmpipe.storage.database import Database
+from swarmpipe.testbed.conditions import Conditions
+from swarmpipe.testbed.history import append_history, get_true_time
+from swarmpipe.testbed.layout import ADMIN_NAME, get_node_directory
+from swarmpipe.testbed.plan import NodePlan
+from swarmpipe.transport.endpoint import Endpoint
+
+# The sticky bit has no effect on a regular file, and a later durable write replaces it together with the file.
+UNSYNCED_MODE_BIT = stat.S_ISVTX
+PHASES_BY_MESSAGE = {"TilesAggregated": "aggregated", "StorageProof": "storage_proven"}
+
+
+class Injector:
+    """Replaces the process's storage, clock and event functions with ones that obey conditions."""
+
+    def __init__(self, directory: Path, name: str) -> None:
+        self.conditions = Conditions()
+        self._directory = directory
+        self._name = name
+        self._node_id = 0
+        self._is_disk_full = False
+        self._clock_offset_s = 0.0
+        self._armed_phase: str | None = None
+
+    def apply_conditions(self, conditions: Conditions) -> None:
+        self.conditions = conditions
+        self._is_disk_full = bool(conditions.find_events("fill_disk", self._name))
+        self._clock_offset_s = sum(event.offset_s or 0 for event in conditions.find_events("clock_skew", self._name))
+        self._armed_phase = conditions.armed_phase
+
+    def install_hooks(self) -> contextlib.ExitStack:
+        """The hooks stay in place until the returned stack is closed."""
+        write_file, begin_write, emit = files.write_file, Database.begin_write, events.EventLog.emit
+        register, put_blobs, append_entries = Endpoint.register, Archive.put_blobs, Archive.append_entries
+
+        def write_marked_file(path: Path, chunks: Iterable[Chunk], *, durable: bool, private: bool) -> None:
+            self._check_disk_space(path)
+            write_file(path, chunks, durable=durable, private=private)
+            if not durable:
+                with contextlib.suppress(FileNotFoundError):
+                    path.chmod(path.stat().st_mode | UNSYNCED_MODE_BIT)
+
+        def begin_checked_write(database: Database, *, durable: bool = True) -> object:
+            self._check_disk_space(get_node_directory(self._directory, self._name))
+            return begin_write(database, durable=durable)
+
+        def emit_observed(log: events.EventLog, event: str, **fields: object) -> None:
+            emit(log, event, **fields)
+            if log.node_id != self._node_id:
+                self._node_id = log.node_id
+                append_history(self._directory, "identity", name=self._name, node_id=log.node_id)
+            self._hold_at_phase(event)
+
+        def register_observed(endpoint: Endpoint, message_type: Any, handler: Any, *args: Any, **kwargs: Any) -> None:
+            def handle_observed(*handler_args: object) -> Any:
+                self._hold_at_phase(PHASES_BY_MESSAGE[message_type.__name__])
+                return handler(*handler_args)
+
+            is_observed = message_type.__name__ in PHASES_BY_MESSAGE
+            register(endpoint, message_type, handle_observed if is_observed else handler, *args, **kwargs)
+
+        def put_observed_blobs(archive: Archive, blobs: Sequence[bytes]) -> None:
+            put_blobs(archive, blobs)
+            self._hold_at_phase("records_stored")
+
+        def append_observed_entries(archive: Archive, start: int, entries: Sequence[bytes]) -> None:
+            if self._armed_phase and any(isinstance(decode_entry(entry), StepSaved) for entry in entries):
+                self._hold_at_phase("committed")
+            append_entries(archive, start, entries)
+
+        replacements: list[tuple[object, str, object]] = [
+            (files, "write_file", write_marked_file),
+            (Database, "begin_write", begin_checked_write),
+            (events.EventLog, "emit", emit_observed),
+            (Endpoint, "register", register_observed),
+            (Archive, "put_blobs", put_observed_blobs),
+            (Archive, "append_entries", append_observed_entries),
+            (time, "time", lambda: get_true_time() + self._clock_offset_s),
+            (events, "time", types.SimpleNamespace(time=get_true_time)),
+        ]
+        stack = contextlib.ExitStack()
+        for owner, attribute, replacement in replacements:
+            stack.enter_context(mock.patch.object(owner, attribute, replacement))
+        return stack
+
+    def _check_disk_space(self, path: Path) -> None:
+        if self._is_disk_full:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(path))
+
+    def _hold_at_phase(self, phase: str) -> None:
+        """Stop the process. The launcher sees the stop, performs the armed event and then continues the process."""
+        if phase == self._armed_phase:
+            self._armed_phase = None
+            append_history(self._directory, "phase_reached", name=self._name, phase=phase)
+            signal.raise_signal(signal.SIGSTOP)
+
+
+def drop_unsynced_writes(node_directory: Path) -> int:
+    """Truncate each file that was written without fsync, as a power cut can. Return the number of files."""
+    paths = [path for path in node_directory.rglob("*") if path.is_file() and path.stat().st_mode & UNSYNCED_MODE_BIT]
+    for path in paths:
+        os.truncate(path, 0)
+    return len(paths)
+
+
+def wipe_disk(directory: Path, node: NodePlan) -> None:
+    """Delete the node's files, except its events and, on a lab node, those that an operator would install again."""
+    kept_names = {events.EVENTS_FILE_NAME}
+    if node.role != "worker":
+        kept_names |= {lab.SECRET_FILE_NAME, lab.AUTHORITY_DIRECTORY_NAME}
+        kept_names |= {path.name for path in get_node_directory(directory, ADMIN_NAME).iterdir()}
+    for path in get_node_directory(directory, node.name).iterdir():
+        if path.name not in kept_names:
+            shutil.rmtree(path) if path.is_dir() else path.unlink()

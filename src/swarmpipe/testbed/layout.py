@@ -1,0 +1,86 @@
+"""The files of a run directory."""
+
+import shutil
+from pathlib import Path
+
+import msgspec
+
+from swarmpipe.errors import UserError
+from swarmpipe.storage.files import check_format_version, write_durably
+from swarmpipe.testbed.plan import REFEREE_NAME
+from swarmpipe.testbed.scenario import Scenario
+
+FORMAT_VERSION = 1
+MANIFEST_FILE_NAME = "testbed.json"
+HISTORY_FILE_NAME = "history.jsonl"
+CONDITIONS_FILE_NAME = "conditions.json"
+REPORT_FILE_NAME = "report.json"
+DISK_FILE_NAME = "disk.json"
+INVITE_FILE_NAME = "invite.txt"
+LAB_DIRECTORY_NAME = "lab"
+ADMIN_NAME = "admin"
+MIN_FREE_BYTES = 128 << 20
+
+
+class Manifest(msgspec.Struct, frozen=True, kw_only=True):
+    """What the launcher fixes before the first process starts."""
+
+    format_version: int = FORMAT_VERSION
+    run_id: str
+    scenario: Scenario
+    addresses: list[str]  # one a machine
+    etcd_ports: list[tuple[int, int]]  # client and peer port of each member; empty with one coordinator
+    first_worker_port: int = 0  # 0 uses ephemeral ports
+    machine_index: int = 0
+    is_merged: bool = False  # assembled from bundles: workers have sampled events and DISK_FILE_NAME only
+    sampling_stride: int = 1  # of a merged directory; see bundle.is_sampled
+    missing_machine_indices: list[int] = []  # of a merged directory: machines without a bundle
+
+
+def load_manifest(directory: Path) -> Manifest:
+    path = directory / MANIFEST_FILE_NAME
+    try:
+        manifest = msgspec.json.decode(path.read_bytes(), type=Manifest)
+    except (OSError, msgspec.DecodeError) as error:
+        raise UserError(f"{directory} is not a directory that the testbed wrote: {error}") from error
+    check_format_version(path, manifest.format_version, FORMAT_VERSION)
+    return manifest
+
+
+def save_manifest(directory: Path, manifest: Manifest) -> None:
+    write_durably(directory / MANIFEST_FILE_NAME, [msgspec.json.format(msgspec.json.encode(manifest))])
+
+
+def get_node_directory(directory: Path, name: str) -> Path:
+    is_lab = name in (REFEREE_NAME, ADMIN_NAME) or name.startswith("coordinator-")
+    return directory / (LAB_DIRECTORY_NAME if is_lab else "workers") / name
+
+
+def get_log_path(directory: Path, name: str) -> Path:
+    """Return the file that receives the node's standard output and tracebacks."""
+    return directory / "logs" / f"{name}.log"
+
+
+def get_dataset_location(directory: Path, scenario: Scenario) -> str:
+    return scenario.dataset or str(directory / "dataset")
+
+
+def create_empty_directory(path: Path) -> None:
+    if path.is_dir() and any(path.iterdir()):
+        is_run = (path / HISTORY_FILE_NAME).exists()
+        advice = "choose another one" + (", or continue its run with `swarmpipe local --resume`" if is_run else "")
+        raise UserError(f"output directory {path} is not empty; {advice}")
+    try:
+        path.mkdir(parents=True, exist_ok=True)
+    except OSError as error:
+        raise UserError(f"cannot create output directory {path}: {error.strerror}") from error
+    check_free_space(path)
+
+
+def check_free_space(directory: Path) -> None:
+    """A real full disk would also drop events, which are the run's evidence."""
+    if (free_bytes := shutil.disk_usage(directory).free) < MIN_FREE_BYTES:
+        raise UserError(
+            f"the disk of {directory} is full: {free_bytes >> 20} MiB are free, and {MIN_FREE_BYTES >> 20} MiB "
+            "are required"
+        )

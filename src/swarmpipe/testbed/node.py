@@ -1,0 +1,163 @@
+"""The body of a forked node: a production process behind a shaped link and the testbed's fault hooks."""
+
+import asyncio
+import signal
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings
+from swarmpipe.protocol.invite import parse_invite
+from swarmpipe.runlog.entries import StepSaved, decode_entry
+from swarmpipe.testbed.conditions import RELOAD_SIGNAL, load_conditions
+from swarmpipe.testbed.history import get_true_time
+from swarmpipe.testbed.injection import Injector
+from swarmpipe.testbed.layout import get_node_directory
+from swarmpipe.testbed.plan import Plan
+from swarmpipe.testbed.processes import NodeLaunch
+from swarmpipe.testbed.run_view import GetRunView, RunView
+from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
+from swarmpipe.worker.compute import ComputeThread
+from swarmpipe.worker.process import Worker
+from swarmpipe.worker.replica import Replica
+from swarmpipe.worker.settings import WorkerSettings
+
+try:  # TEMPORARY
+    from swarmpipe.referee.process import Referee, RefereeSettings
+except ImportError:
+    Referee = None
+try:  # TEMPORARY
+    from swarmpipe.testbed.cheaters.factory import CheatPlan, create_cheater_class
+except ImportError:
+    CheatPlan = None
+
+
+async def run_node(directory: Path, plan: Plan, launch: NodeLaunch) -> None:
+    """The forkserver blocks RELOAD_SIGNAL and SIGTERM, so that one sent during start-up waits for its handler."""
+    node, loop = plan.nodes[launch.name], asyncio.get_running_loop()
+    node_directory = get_node_directory(directory, node.name)
+    link = ShapedLink(LinkSettings(node.name, node.upload_mbps, node.download_mbps, node.rtt_ms, node.role != "worker"))
+    injector = Injector(directory, node.name)
+
+    def reload_conditions() -> None:
+        conditions = load_conditions(directory)
+        injector.apply_conditions(conditions)
+        link.set_blocked(*conditions.find_blocked_names(node.name, plan.nodes))
+        rates = [event.upload_mbps for event in conditions.find_events("throttle", node.name)]
+        link.set_upload_mbps(min(filter(None, rates), default=node.upload_mbps))
+
+    reload_conditions()
+    loop.add_signal_handler(RELOAD_SIGNAL, reload_conditions)
+    with injector.install_hooks():
+        process: Coordinator | Referee | Worker
+        if node.role == "coordinator":
+            process = Coordinator(
+                CoordinatorSettings(
+                    directory=node_directory,
+                    listen_host=launch.listen_host,
+                    etcd_endpoints=launch.etcd_endpoints,
+                    dataset=launch.dataset,
+                    is_verbose=True,
+                ),
+                link,
+            )
+            process.on_start.append(serve_run_view)
+        elif node.role == "referee":
+            if Referee is None:  # TEMPORARY
+                return
+            process = Referee(
+                RefereeSettings(
+                    directory=node_directory, listen_host=launch.listen_host, dataset=launch.dataset, is_verbose=True
+                ),
+                link,
+            )
+        else:
+            settings = WorkerSettings(
+                directory=node_directory,
+                invite=parse_invite(launch.invite),
+                listen_host=launch.listen_host,
+                listen_port=launch.listen_port,
+                advertised_host=launch.advertised_host,
+                account=node.name,
+                host_id=node.host_id,
+                stage_index=node.stage_index,
+                is_verbose=True,
+            )
+            process = create_worker_class(plan, node.name, injector)(settings, link)
+            loop.add_signal_handler(signal.SIGTERM, process.leave, True)
+        signal.pthread_sigmask(signal.SIG_SETMASK, ())
+        await process.run()
+
+
+def create_worker_class(plan: Plan, name: str, injector: Injector) -> type[Worker]:
+    node = plan.nodes[name]
+    worker_class = Worker if node.slowdown == 1 else create_slow_worker_class(node.slowdown)
+    if (cheat := node.cheat) is None or CheatPlan is None:  # TEMPORARY
+        return worker_class
+
+    def is_active() -> bool:
+        origin_time = injector.conditions.origin_time
+        return origin_time is not None and get_true_time() >= origin_time + cheat.start_s
+
+    def get_partner_ids() -> set[int]:
+        node_ids = injector.conditions.coalition_ids
+        return {node_ids[partner] for partner in node.partner_names if partner in node_ids}
+
+    seed = plan.scenario.seed * len(plan.nodes) + node.index
+    return create_cheater_class(
+        worker_class, CheatPlan(cheat.strategy, cheat.probability, is_active, get_partner_ids, seed)
+    )
+
+
+def create_slow_worker_class(slowdown: float) -> type[Worker]:
+    """Return a worker that sleeps after each job, in proportion to the job's CPU time."""
+
+    class SlowComputeThread(ComputeThread):
+        def execute(self, job: Callable[[], Any]) -> Any:
+            start_s = time.thread_time()
+            result = super().execute(job)
+            time.sleep((slowdown - 1) * (time.thread_time() - start_s))
+            return result
+
+    class SlowReplica(Replica):
+        compute_class = SlowComputeThread
+
+    class SlowWorker(Worker):
+        replica_class = SlowReplica
+
+    return SlowWorker
+
+
+async def serve_run_view(coordinator: Coordinator) -> None:
+    step_zero_time: float | None = None
+    searched_count = 0
+
+    def get_run_view(_: object, request: GetRunView) -> RunView:
+        nonlocal step_zero_time, searched_count
+        state, statuses = coordinator.state, coordinator.stage_statuses
+        while step_zero_time is None and state.step >= 0:
+            entry = decode_entry(coordinator.replica.archive.read_entries(searched_count, 1)[0])
+            step_zero_time = entry.unix_time if isinstance(entry, StepSaved) else None
+            searched_count += 1
+        nodes = state.nodes.values() if request.with_details else []
+        holders = [holder for stage in state.stages for holder in stage.holders] if request.with_details else []
+        last_status = statuses.get(state.config.stage_count - 1)
+        return RunView(
+            entry_count=state.entry_count,
+            has_invite=bool(state.invites),
+            leader_index=state.leader_index,
+            step=state.step,
+            step_zero_age_s=None if step_zero_time is None else get_true_time() - step_zero_time,
+            token_count=state.token_count,
+            working_count=sum(r.condition == "working" for status in statuses.values() for r in status.replicas),
+            training_loss=last_status.training_loss if last_status else 0.0,
+            pause_reasons=coordinator.get_pause_reasons(),
+            flags={state.nodes[node_id].account: flag.reason for node_id, flag in state.flags.items()},
+            node_ids={node.account: node.node_id for node in nodes},
+            stage_indices={node.account: node.stage_index for node in nodes},
+            holder_names={state.nodes[holder.node_id].account for holder in holders},
+            histories=[stage.history for stage in state.stages] if request.with_details else [],
+        )
+
+    coordinator.endpoint.register(GetRunView, get_run_view, ["admin"])

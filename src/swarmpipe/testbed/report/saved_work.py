@@ -1,0 +1,68 @@
+"""What the log says was saved, refused and paid, from one pass over a coordinator's archive."""
+
+import contextlib
+from collections import Counter
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from swarmpipe.ledger.book import is_delivered
+from swarmpipe.runlog.entries import NodesFlagged, StageRecord, StepSaved
+from swarmpipe.runlog.replica import apply_entry, iterate_entries
+from swarmpipe.runlog.state import RunState
+from swarmpipe.runs import locate_run
+from swarmpipe.testbed.report.activity import Cheating
+
+
+@dataclass
+class SavedStep:
+    step: int
+    unix_time: float  # by the leader's clock
+    stage_token_counts: list[float]  # cumulative
+    replica_counts: list[int]  # by stage: replicas with an update in this step
+
+
+@dataclass
+class SavedWork:
+    state: RunState
+    steps: list[SavedStep] = field(default_factory=list)
+    flag_times: dict[int, float] = field(default_factory=dict)  # the time of the preceding step, by node id
+    refused_hops: Counter[str] = field(default_factory=Counter)
+    dishonest_hops: Counter[tuple[int, int]] = field(default_factory=Counter)  # credited, by (node id, sequence)
+    open_hops: Counter[int] = field(default_factory=Counter)  # credited hops of the still open leases, by node id
+
+
+def read_saved_work(directory: Path, cheating: dict[int, Cheating]) -> SavedWork:
+    with contextlib.closing(locate_run(str(directory)).open_stored_archive()) as archive:
+        entries = iterate_entries(archive)
+        saved = SavedWork(state := apply_entry(None, *next(entries)))
+        recent_records: list[StageRecord] = []
+        for entry, records in entries:
+            state.apply_entry(entry, records)
+            if isinstance(entry, StepSaved):
+                replica_counts = [sum(bool(work.updates) for work in record.work) for record in records]
+                token_counts = [stage.token_count for stage in state.stages]
+                saved.steps.append(SavedStep(entry.step, entry.unix_time, token_counts, replica_counts))
+                recent_records = [r for r in recent_records if r.step > entry.step - state.config.max_staleness]
+                recent_records += records
+                for record in records:
+                    _count_hops(saved, record, cheating)
+            elif isinstance(entry, NodesFlagged):
+                for flag in entry.flags:
+                    saved.flag_times.setdefault(flag.node_id, state.last_saved.unix_time if state.last_saved else 0.0)
+    for record in recent_records:
+        for work in filter(is_delivered, record.work):
+            batch_ids = [batch_id for update in work.updates for batch_id in update.batch_ids]
+            saved.open_hops[work.node_id] += len(state.batches.stage_masks.keys() & batch_ids)
+    return saved
+
+
+def _count_hops(saved: SavedWork, record: StageRecord, cheating: dict[int, Cheating]) -> None:
+    for work in record.work:
+        saved.refused_hops.update(work.refused_hops)
+        if not is_delivered(work):
+            saved.refused_hops["undelivered"] += sum(len(update.batch_ids) for update in work.updates)
+        elif cheats := cheating.get(work.node_id):
+            for update in work.updates:
+                is_forged = update.sequence in cheats.sequences
+                hop_count = len(update.batch_ids if is_forged else cheats.batch_ids.intersection(update.batch_ids))
+                saved.dishonest_hops[work.node_id, update.sequence] += hop_count

@@ -1,0 +1,62 @@
+"""A read-only summary of the run, which the testbed adds to its coordinators and launchers request as clients."""
+
+import asyncio
+import contextlib
+from collections.abc import Sequence
+
+import msgspec
+
+from swarmpipe.errors import UnavailableError
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.session_messages import StepSummary
+from swarmpipe.transport.endpoint import Endpoint
+
+REQUEST_TIMEOUT_S = 3.0
+# After the first reply, how long to wait for a coordinator with a longer log. A frozen one never answers.
+STRAGGLER_TIMEOUT_S = 0.25
+
+
+class GetRunView(msgspec.Struct, frozen=True):
+    """Reply: RunView."""
+
+    with_details: bool
+
+
+class RunView(msgspec.Struct, frozen=True):
+    entry_count: int = 0
+    has_invite: bool = False
+    leader_index: int = -1
+    step: int = -1
+    step_zero_age_s: float | None = None
+    token_count: float = 0.0
+    working_count: int = 0
+    training_loss: float = 0.0
+    pause_reasons: list[str] = []
+    flags: dict[str, str] = {}  # reasons by name
+    # Only with_details:
+    node_ids: dict[str, int] = {}
+    stage_indices: dict[str, int] = {}
+    holder_names: set[str] = set()
+    histories: list[list[StepSummary]] = []  # the latest saved steps of each stage
+
+
+class RunObserver:
+    def __init__(self, endpoint: Endpoint, coordinators: Sequence[Contact]) -> None:
+        self.endpoint = endpoint
+        self.coordinators = coordinators
+        self._views = {False: RunView(), True: RunView()}
+
+    async def fetch_view(self, with_details: bool = False) -> RunView:
+        """Return the view with the longest log, which is an earlier one while no coordinator answers."""
+
+        async def request_view(contact: Contact) -> None:
+            with contextlib.suppress(UnavailableError):
+                view = await self.endpoint.call(contact, GetRunView(with_details), RunView, REQUEST_TIMEOUT_S)
+                if view.entry_count >= self._views[with_details].entry_count:
+                    self._views[with_details] = view
+                timeout.reschedule(asyncio.get_running_loop().time() + STRAGGLER_TIMEOUT_S)
+
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(None) as timeout:
+                await asyncio.gather(*map(request_view, self.coordinators))
+        return self._views[with_details]

@@ -1,0 +1,190 @@
+"""The scenario file: its schema, defaults and validation."""
+
+import math
+import tomllib
+from pathlib import Path
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta
+
+from swarmpipe.config import MIN_HOLDER_COUNT, Count, Fraction, Index, Positive, RunConfig, create_config
+from swarmpipe.errors import UserError
+
+try:  # TEMPORARY
+    from swarmpipe.testbed.cheaters.names import STRATEGIES
+except ImportError:
+    STRATEGIES = ("noise_activation", "skip_layers", "flip_gradient", "random_update", "collude_adjacent")
+
+DEMO_PATH = Path(__file__).with_name("demo.toml")
+MAX_WORKER_COUNT = 100_000
+
+NonNegative = Annotated[float, Meta(ge=0, le=1e12)]
+Action = Literal[
+    "kill",
+    "leave",
+    "pause",
+    "restart",
+    "restart_empty",
+    "join",
+    "partition",
+    "throttle",
+    "fill_disk",
+    "power_cut",
+    "clock_skew",
+]
+Target = Literal["workers", "hosts", "leader", "coordinators", "checkpoint_holders", "all"]
+Direction = Literal["both", "inbound", "outbound"]
+Phase = Literal[
+    "update_lodged",
+    "round_started",
+    "contributed",
+    "aggregated",
+    "step_stored",
+    "storage_proven",
+    "records_stored",
+    "committed",
+    "step_saved",
+    "step_applied",
+]
+
+
+class Table(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    pass
+
+
+class SwarmTable(Table, frozen=True, kw_only=True):
+    replicas_per_stage: Count | list[Count]
+    host_count: Annotated[int, Meta(ge=MIN_HOLDER_COUNT, le=MAX_WORKER_COUNT)] | None = None
+    host_skew: Annotated[float, Meta(ge=0, le=16)] = 0.0
+    coordinator_count: Literal[1, 3, 5] = 1
+    churn_per_hour: NonNegative = 0.0
+    pin_cores: bool | None = None  # None pins if every initial worker can have a core
+
+
+class Profile(Table, frozen=True, kw_only=True):
+    fraction: Fraction = 1.0
+    upload_mbps: Positive = 40.0
+    download_mbps: Positive = 200.0
+    rtt_ms: tuple[NonNegative, NonNegative] = (50.0, 200.0)
+    slowdown: Annotated[float, Meta(ge=1, le=1000)] = 1.0
+
+    def __post_init__(self) -> None:
+        if self.rtt_ms[0] > self.rtt_ms[1]:
+            raise ValueError(f"rtt_ms={list(self.rtt_ms)} must be [minimum, maximum]")
+
+
+class CheaterGroup(Table, frozen=True, kw_only=True):
+    strategy: str
+    count: Index = 1
+    stage: Index | None = None
+    start_s: NonNegative = 0.0
+    probability: Fraction = 1.0
+
+    def __post_init__(self) -> None:
+        if self.strategy not in STRATEGIES:
+            raise ValueError(f"strategy={self.strategy!r} is unknown; expected one of {', '.join(STRATEGIES)}")
+
+
+class Event(Table, frozen=True, kw_only=True):
+    """Keys that the action does not use are ignored. Without count or fraction, every matching target is selected."""
+
+    at_s: NonNegative = 0.0
+    at_step: Index | None = None  # also waits until this step is saved
+    phase: Phase | None = None  # then waits until a node reaches this phase, and holds the node there
+    action: Action
+    target: Target = "workers"
+    stage: Index | None = None
+    count: Annotated[int, Meta(ge=0, le=MAX_WORKER_COUNT)] | None = None
+    fraction: Fraction | None = None
+    over_s: NonNegative = 0.0
+    duration_s: NonNegative | None = None  # None: restarts have no downtime, and other faults last until the end
+    upload_mbps: Positive | None = None
+    coordinator_count: Index = 0
+    direction: Direction = "both"  # the partition's dropped traffic, as seen from the targets
+    offset_s: Annotated[float, Meta(ge=-1e9, le=1e9)] | None = None
+
+    def __post_init__(self) -> None:
+        if self.count is not None and self.fraction is not None:
+            raise ValueError(f"count={self.count} and fraction={self.fraction} exclude each other")
+        if self.action == "throttle" and self.upload_mbps is None:
+            raise ValueError("action='throttle' needs upload_mbps")
+        if self.action == "clock_skew" and self.offset_s is None:
+            raise ValueError("action='clock_skew' needs offset_s")
+        if self.action == "join" and self.target != "workers":
+            raise ValueError(f"action='join' needs target='workers', got target={self.target!r}")
+        if self.stage is not None and self.target in ("leader", "coordinators", "all"):
+            raise ValueError(f"stage={self.stage} cannot filter target={self.target!r}")
+
+
+class Scenario(Table, frozen=True, kw_only=True):
+    seed: Index = 0
+    duration_s: Positive
+    dataset: str | None = None  # a URL, or a directory relative to the scenario file
+    run: dict[str, Any]
+    swarm: SwarmTable
+    profiles: Annotated[list[Profile], Meta(min_length=1)] = msgspec.field(default_factory=lambda: [Profile()])
+    cheaters: list[CheaterGroup] = []
+    events: list[Event] = []
+
+    def get_replica_counts(self) -> list[int]:
+        counts = self.swarm.replicas_per_stage
+        return [counts] * create_config(self.run).stage_count if isinstance(counts, int) else counts
+
+    def create_run_config(self, vocabulary_size: int = 256) -> RunConfig:
+        """Return [run] over the values that follow from the rest of the scenario and from the dataset."""
+        derived = {
+            "seed": self.seed,
+            "vocabulary_size": vocabulary_size,
+            "start_worker_count": sum(self.get_replica_counts()),
+            "total_steps": math.ceil(self.duration_s / create_config(self.run).step_interval_s),
+        }
+        return create_config(derived | self.run)
+
+
+def read_scenario(path: Path) -> Scenario:
+    try:
+        scenario = msgspec.convert(tomllib.loads(path.read_text("utf-8-sig")), Scenario)
+        _validate_relations(scenario)
+    except OSError as error:
+        raise UserError(f"cannot read scenario {path}: {error.strerror}") from error
+    except (ValueError, UserError) as error:
+        raise UserError(f"invalid scenario {path}: {error}") from error
+    if scenario.dataset is None or "://" in scenario.dataset:
+        return scenario
+    return msgspec.structs.replace(scenario, dataset=str((path.parent / scenario.dataset).resolve()))
+
+
+def _validate_relations(scenario: Scenario) -> None:
+    stage_count, swarm = create_config(scenario.run).stage_count, scenario.swarm
+    counts = scenario.get_replica_counts()
+    if len(counts) != stage_count:
+        raise ValueError(f"swarm.replicas_per_stage has {len(counts)} values, but run.stage_count={stage_count}")
+    if min(counts) < MIN_HOLDER_COUNT:
+        raise ValueError(
+            f"swarm.replicas_per_stage={min(counts)} is below the {MIN_HOLDER_COUNT} copies that a saved step needs"
+        )
+    arrival_count = sum(counts) * swarm.churn_per_hour * scenario.duration_s / 7200
+    if sum(counts) + arrival_count > MAX_WORKER_COUNT:
+        raise ValueError(f"swarm.replicas_per_stage and swarm.churn_per_hour give more than {MAX_WORKER_COUNT} workers")
+    if (start_count := scenario.create_run_config().start_worker_count) > sum(counts):
+        raise ValueError(f"run.start_worker_count={start_count} exceeds the {sum(counts)} initial workers")
+    if abs((total := sum(profile.fraction for profile in scenario.profiles)) - 1) > 0.011:
+        raise ValueError(f"the values of profiles.fraction sum to {total:g}; expected 1")
+    for index, group in enumerate(scenario.cheaters):
+        limit = stage_count - 1 if group.strategy == "collude_adjacent" else stage_count
+        if group.stage is not None and group.stage >= limit:
+            raise ValueError(f"cheaters[{index}].stage={group.stage} must be below {limit}; stages count from 0")
+    for index, event in enumerate(scenario.events):
+        if event.stage is not None and event.stage >= stage_count:
+            raise ValueError(f"events[{index}].stage={event.stage} must be below {stage_count}; stages count from 0")
+        if event.at_s > scenario.duration_s:
+            raise ValueError(f"events[{index}].at_s={event.at_s:g} is after duration_s={scenario.duration_s:g}")
+        if event.action == "partition" and event.coordinator_count > swarm.coordinator_count:
+            raise ValueError(
+                f"events[{index}].coordinator_count={event.coordinator_count} exceeds "
+                f"swarm.coordinator_count={swarm.coordinator_count}"
+            )
+        has_coordinators = event.target in ("leader", "coordinators", "all")
+        if event.action == "restart_empty" and has_coordinators and swarm.coordinator_count == 1:
+            raise ValueError(f"events[{index}] would erase the only copy of the log; set swarm.coordinator_count=3")

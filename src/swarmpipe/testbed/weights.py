@@ -1,0 +1,69 @@
+"""Rebuilds saved steps from the disks of stopped nodes: for the final held-out loss, and as evidence in a bundle."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+from swarmpipe.arrays import Floats
+from swarmpipe.config import RunConfig
+from swarmpipe.data.dataset import Dataset
+from swarmpipe.model.evaluation import compute_heldout_loss
+from swarmpipe.model.layout import create_layout
+from swarmpipe.model.stage import configure_process
+from swarmpipe.protocol.session_messages import StepSummary
+from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
+from swarmpipe.testbed.history import append_history
+from swarmpipe.testbed.layout import DISK_FILE_NAME, get_dataset_location, get_node_directory, load_manifest
+from swarmpipe.testbed.plan import REFEREE_NAME
+
+REPORT_SEQUENCE_COUNT = 256
+RECENT_STEP_COUNT = 4
+
+Histories = Sequence[Sequence[StepSummary]]  # the latest saved steps of each stage
+
+
+class MissingWeightsError(Exception):
+    pass
+
+
+def restore_weights(
+    node_directory: Path, config: RunConfig, stage_index: int, history: Sequence[StepSummary]
+) -> Floats | None:
+    """Return the last step of history if the node's files rebuild its weights root."""
+    directory = get_checkpoint_directory(node_directory, stage_index)
+    return Checkpoints(directory, create_layout(config, stage_index)).restore(history) if directory.is_dir() else None
+
+
+def record_final_loss(directory: Path, config: RunConfig, histories: Histories) -> None:
+    """Append to the history the held-out loss of the latest step that this machine's disks rebuild, if any."""
+    node_directories = [get_node_directory(directory, REFEREE_NAME), *directory.glob("workers/*")]
+    dataset = Dataset.open(get_dataset_location(directory, load_manifest(directory).scenario))
+    tokens = dataset.read_heldout(config, "report", REPORT_SEQUENCE_COUNT)
+    configure_process(thread_count=1)
+
+    def get_weights(stage_index: int) -> Floats:
+        for node_directory in node_directories:
+            weights = restore_weights(node_directory, config, stage_index, histories[stage_index][:step_count])
+            if weights is not None:
+                return weights
+        raise MissingWeightsError
+
+    for step_count in range(len(histories[0]), 0, -1)[:RECENT_STEP_COUNT]:
+        try:
+            loss = compute_heldout_loss(config, get_weights, tokens, "fp32")
+        except MissingWeightsError:
+            continue
+        append_history(directory, "heldout_loss", step=histories[0][step_count - 1].step, loss=loss)
+        return
+
+
+def record_disks(directory: Path, config: RunConfig, histories: Histories) -> None:
+    """Write, for each worker, {stage: {step: weights root}} of the recent steps that its files rebuild."""
+    for node_directory in directory.glob("workers/*"):
+        roots: dict[int, dict[int, str]] = {}
+        for stage_index, history in enumerate(histories):
+            for index, summary in list(enumerate(history))[-RECENT_STEP_COUNT:]:
+                if restore_weights(node_directory, config, stage_index, history[: index + 1]) is not None:
+                    roots.setdefault(stage_index, {})[summary.step] = summary.weights_root.hex()
+        (node_directory / DISK_FILE_NAME).write_bytes(msgspec.json.encode(roots))

@@ -45,18 +45,18 @@ class RunConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
 
     # Local and outer optimizer
     step_interval_s: Positive  # the minimum; the leader lengthens it to follow the microbatch round trip
-    local_steps: Annotated[int, Meta(ge=1, le=64)] = 8
-    local_learning_rate: Fraction = 1e-3
+    local_steps: Annotated[int, Meta(ge=1, le=64)] = 4
+    local_learning_rate: Fraction
     outer_optimizer: Literal["muon", "nesterov", "average"] = "muon"
-    learning_rate: Positive = 0.01
-    embedding_rate_ratio: Positive = 1.0  # multiplies both learning rates
-    head_rate_ratio: Positive = 1.0
-    momentum: Annotated[float, Meta(ge=0, lt=1)] = 0.75
+    learning_rate: Positive
+    embedding_rate_ratio: Positive = 4.0  # multiplies both learning rates
+    head_rate_ratio: Positive = 2.0
+    momentum: Annotated[float, Meta(ge=0, lt=1)] = 0.6
     lookahead: Annotated[float, Meta(ge=0, le=2)] = 0.0  # steps by which saved weights lead the optimizer's iterate
     weight_decay: Fraction = 0.0
     warmup_steps: Index = 3
     total_steps: Index = 0  # the learning rate decays until this step; 0 keeps it constant
-    decay_fraction: Annotated[float, Meta(gt=0, le=1)] = 0.7  # the final share of total_steps with a linear decay
+    decay_fraction: Annotated[float, Meta(gt=0, le=1)] = 0.9  # the final share of total_steps with a linear decay
     update_bits: TileBits = 4
     offset_bits: TileBits = 2
     contribution_bits: TileBits = 2

@@ -12,6 +12,8 @@ PRESETS: dict[str, dict[str, Any]] = {
         "tile_rows": 256,
         "microbatch_size": 8,
         "step_interval_s": 2.0,
+        "learning_rate": 0.01,
+        "local_learning_rate": 2e-4,
     },
     "small": {
         "width": 256,
@@ -21,7 +23,9 @@ PRESETS: dict[str, dict[str, Any]] = {
         "sequence_length": 256,
         "tile_rows": 688,
         "microbatch_size": 2,
-        "step_interval_s": 1.5,
+        "step_interval_s": 1.0,
+        "learning_rate": 0.004,
+        "local_learning_rate": 5e-5,
     },
     "medium": {
         "width": 1024,
@@ -32,6 +36,8 @@ PRESETS: dict[str, dict[str, Any]] = {
         "tile_rows": 512,
         "microbatch_size": 2,
         "step_interval_s": 15.0,
+        "learning_rate": 0.0015,
+        "local_learning_rate": 1.2e-5,
     },
     "20b": {
         "width": 5888,
@@ -42,6 +48,8 @@ PRESETS: dict[str, dict[str, Any]] = {
         "tile_rows": 128,
         "microbatch_size": 1,
         "step_interval_s": 600.0,
+        "learning_rate": 4e-4,
+        "local_learning_rate": 2e-6,
         "state_backup_steps": 1,
     },
 }

@@ -4,12 +4,12 @@ import math
 from collections.abc import Sequence
 
 import numpy as np
-import torch
 
 from swarmpipe.arrays import Floats, Payload
 from swarmpipe.compression.tiles import decode_tile, encode_tile
 from swarmpipe.config import RunConfig
 from swarmpipe.errors import ProtocolError
+from swarmpipe.model.hardware import create_operations
 from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.local import get_update_weight
 from swarmpipe.optimization.published import MAX_PUBLISHED_RMS, measure_published_rms
@@ -67,13 +67,16 @@ def sum_contributions(config: RunConfig, tile: Tile, contributions: Sequence[Con
 
 def orthogonalize_matrix(values: Floats) -> Floats:
     """Equalize the singular values by Newton-Schulz iteration, and scale the result to unit RMS."""
+    operations = create_operations("fp32", "cpu")
     is_tall = values.shape[0] > values.shape[1]
-    matrix = torch.from_numpy(_scale_to_rms(values, 1 / math.sqrt(values.size)))
-    matrix = matrix.T if is_tall else matrix
+    matrix = operations.import_array(_scale_to_rms(values.T if is_tall else values, 1 / math.sqrt(values.size)))
+    identity = operations.import_array(np.eye(len(matrix), dtype=np.float32))
     for linear, cubic, quintic in NEWTON_SCHULZ_COEFFICIENTS:
-        gram = matrix @ matrix.T
-        matrix = torch.addmm(matrix, torch.addmm(gram, gram, gram, beta=cubic, alpha=quintic), matrix, beta=linear)
-    return _scale_to_rms((matrix.T if is_tall else matrix).contiguous().numpy(), 1.0)
+        gram = operations.multiply(matrix, matrix.T)
+        polynomial = operations.multiply(gram, quintic * gram + cubic * identity) + linear * identity
+        matrix = operations.multiply(polynomial, matrix)
+    result = operations.export_array(matrix)
+    return _scale_to_rms(np.ascontiguousarray(result.T if is_tall else result), 1.0)
 
 
 def _update_momentum(config: RunConfig, gradient: Floats, state: TileState) -> Floats:

@@ -1,0 +1,1 @@
+"""Emulated training runs for choosing optimizer and compression settings."""

@@ -1,0 +1,48 @@
+"""What a stage receives when its neighbour sends activations or their gradients."""
+
+import numpy as np
+
+from benchmarks.convergence.experiment import Experiment
+from swarmpipe.arrays import Floats, Tokens
+from swarmpipe.compression.activations import decode_activations, encode_activations
+from swarmpipe.config import RunConfig
+
+
+class Link:
+    """The production quantizer, or one of the alternatives in journal/activation-compression.md.
+
+    "bottleneck" sends only the first bottleneck_width channels, so the stages learn a low-rank interface. The
+    receiver fills the other channels from a fixed random embedding of the token. The result is not a plain Llama.
+    """
+
+    def __init__(self, experiment: Experiment, config: RunConfig) -> None:
+        self._kind, self._bottleneck_width = experiment.link, experiment.bottleneck_width
+        self._bits = config.activation_bits
+        self._generator = np.random.default_rng(config.seed)
+        self._fixed_embedding = self._generator.standard_normal((config.vocabulary_size, config.width), np.float32)
+
+    def transmit_activations(self, values: Floats, tokens: Tokens) -> Floats:
+        if self._kind != "bottleneck":
+            return self._quantize_values(values)
+        return self._transmit_channels(values, self._fixed_embedding[tokens])
+
+    def transmit_gradient(self, values: Floats) -> Floats:
+        if self._kind != "bottleneck":
+            return self._quantize_values(values)
+        return self._transmit_channels(values, np.zeros_like(values))
+
+    def _transmit_channels(self, values: Floats, received: Floats) -> Floats:
+        channels = np.s_[..., : self._bottleneck_width]
+        received[channels] = self._quantize_values(np.ascontiguousarray(values[channels]))
+        return received
+
+    def _quantize_values(self, values: Floats) -> Floats:
+        if self._kind == "exact":
+            return values.copy()
+        if self._kind == "stochastic":
+            half_range = np.float32((2**self._bits - 1) / 2)
+            step = np.abs(values).max(-1, keepdims=True) / half_range + np.float32(1e-30)
+            codes = np.floor(values / step + half_range + self._generator.random(values.shape, np.float32))
+            return np.asarray((codes - half_range) * step, np.float32)
+        chunks = encode_activations(values, self._bits)
+        return decode_activations(chunks, values.shape[-1], self._bits).reshape(values.shape)

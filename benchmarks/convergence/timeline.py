@@ -1,0 +1,61 @@
+"""The order of events in an emulated swarm. It depends on the seed and the delays, never on tensor values."""
+
+from typing import Literal, NamedTuple
+
+import numpy as np
+
+from benchmarks.convergence.experiment import Experiment
+from swarmpipe.config import RunConfig
+
+
+class Event(NamedTuple):
+    time_s: float
+    kind: Literal["forward", "backward", "update", "cut", "save"]
+    index: int  # the batch id of a hop, or the step that the event contributes to
+    stage_index: int = 0
+    path: tuple[int, ...] = ()  # the replica index in each stage
+    is_final: bool = False  # forward: this stage runs no backward hop; backward: no earlier stage does
+
+
+def create_timeline(experiment: Experiment, config: RunConfig) -> list[Event]:
+    """Return all events by time. Backward hops that exceed max_staleness or follow the last cut are omitted."""
+    events = []
+    for step in range(1, config.total_steps + 1):
+        cut_s = step * config.step_interval_s
+        for remaining_count in reversed(range(config.local_steps)):
+            events.append(Event(cut_s - remaining_count * config.step_interval_s / config.local_steps, "update", step))
+        events += [Event(cut_s, "cut", step), Event(cut_s + experiment.averaging_delay_s, "save", step)]
+
+    generator = np.random.default_rng(config.seed)
+    capacities = np.ones(experiment.replica_count)
+    capacities[: round(experiment.slow_fraction * experiment.replica_count)] = 0.25
+    batch_interval_s = config.microbatch_tokens / experiment.tokens_per_s
+    for batch_id in range(int(config.total_steps * config.step_interval_s / batch_interval_s)):
+        path = generator.choice(experiment.replica_count, config.stage_count, p=capacities / capacities.sum())
+        link_count = 2 * (config.stage_count - 1)
+        delays_s = generator.uniform(0.5, 1.5, link_count) * experiment.round_trip_s / link_count
+        times_s = batch_id * batch_interval_s + np.concatenate([[0], np.cumsum(delays_s)])
+        events += _create_hops(experiment, config, batch_id, tuple(path.tolist()), times_s.tolist())
+    return sorted(events, key=lambda event: event.time_s)
+
+
+def _create_hops(
+    experiment: Experiment, config: RunConfig, batch_id: int, path: tuple[int, ...], times_s: list[float]
+) -> list[Event]:
+    last_index = config.stage_count - 1
+    version = max(0, int((times_s[0] - experiment.averaging_delay_s) / config.step_interval_s))
+    deadline_s = min(version + config.max_staleness + 1, config.total_steps) * config.step_interval_s
+    backward_hops = [
+        Event(time_s, "backward", batch_id, last_index - distance, path)
+        for distance, time_s in enumerate(times_s[last_index:])
+        if time_s < deadline_s
+    ]
+    if not backward_hops:
+        return []
+    backward_hops[-1] = backward_hops[-1]._replace(is_final=True)
+    final_stage_index = backward_hops[-1].stage_index
+    forward_hops = [
+        Event(times_s[stage_index], "forward", batch_id, stage_index, path, stage_index < final_stage_index)
+        for stage_index in range(last_index)
+    ]
+    return forward_hops + backward_hops

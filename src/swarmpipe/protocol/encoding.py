@@ -2,10 +2,11 @@
 
 import functools
 import struct
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from typing import Any, TypeVar
 
 import msgspec
+import numpy as np
 
 from swarmpipe.errors import ProtocolError
 from swarmpipe.protocol.blobs import Blob, Chunk
@@ -43,3 +44,8 @@ def unpack_ids(packed: bytes) -> tuple[int, ...]:
     if len(packed) % 4:
         raise ProtocolError(f"a packed id list has length={len(packed)}, which is not a multiple of 4")
     return struct.unpack(f"<{len(packed) // 4}I", packed)
+
+
+def merge_ids(packed_lists: Sequence[bytes]) -> bytes:
+    """Return the sorted union of packed id lists."""
+    return np.unique(np.frombuffer(b"".join(packed_lists), "<u4")).tobytes()

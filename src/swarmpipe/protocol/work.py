@@ -1,6 +1,5 @@
 """Statements that commit a worker to its work, and the rules that link one receipt to the next."""
 
-from collections.abc import Sequence
 from typing import Annotated
 
 import msgspec
@@ -144,10 +143,6 @@ def decode_tokens(config: RunConfig, data: bytes) -> NDArray[np.int64]:
 def extend_path(path: bytes, node_id: int) -> bytes:
     """Return the path of a hop of node_id whose input had this path."""
     return path if node_id in unpack_ids(path) else path + pack_ids([node_id])
-
-
-def merge_paths(paths: Sequence[bytes]) -> bytes:
-    return pack_ids(sorted(set(unpack_ids(b"".join(paths)))))
 
 
 def validate_forward_receipt(receipt: Receipt, signer_id: int, stage_index: int, token_digest: bytes) -> None:

@@ -12,7 +12,7 @@ from swarmpipe.model.stage import StageExecutor
 from swarmpipe.optimization.local import combine_updates, compute_local_tile, encode_local_update
 from swarmpipe.optimization.schedule import get_rate_factor
 from swarmpipe.protocol.blobs import Blob
-from swarmpipe.protocol.encoding import encode, encode_blob
+from swarmpipe.protocol.encoding import encode, encode_blob, merge_ids
 from swarmpipe.protocol.work import (
     MAX_UPDATE_HOPS,
     Receipt,
@@ -20,7 +20,6 @@ from swarmpipe.protocol.work import (
     WeightsManifest,
     decode_tokens,
     is_fresh,
-    merge_paths,
 )
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.storage.spill import collect_blob
@@ -110,7 +109,7 @@ class Trainer:
             next(self._sequences),
             min(hop.version for hop in hops),
             [hop.batch_id for hop in hops],
-            merge_paths([hop.path for hop in hops]),
+            merge_ids([hop.path for hop in hops]),
             tiles.root,
             hop_records.root,
         )

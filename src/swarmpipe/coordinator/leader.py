@@ -1,0 +1,173 @@
+"""The leader's decisions. Each is a proposed entry, valid only as the successor of the state that it was built from."""
+
+from collections import Counter
+from collections.abc import Mapping, Sequence
+
+from swarmpipe.config import MIN_HOLDER_COUNT
+from swarmpipe.coordinator.placement import StageLoad, measure_stages, place_joiner, plan_moves
+from swarmpipe.optimization.schedule import get_rate_factor
+from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.encoding import encode
+from swarmpipe.protocol.session_messages import JoinRequest
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.entries import Flag, NodeRecord, StageRecord
+from swarmpipe.runlog.messages import StagePrepared, StageStatus
+from swarmpipe.runlog.state import RunState
+
+ROUND_TRIP_MARGIN = 1.6  # covers slow paths; the supervisors report the median
+MAX_INTERVAL_GROWTH = 1.5
+ARRIVAL_TIMEOUT_S = 15.0
+MIN_IMBALANCE_S = 10.0
+MAX_FLAG_ENTRIES_PER_STEP = 3
+FLAG_DEFERRAL_STEPS = 3
+
+Proposal = tuple[entries.Entry, list[bytes]]  # with the blobs that must be durable on a majority first
+
+
+class Leader:
+    def __init__(self, state: RunState, statuses: Mapping[int, StageStatus], now: float) -> None:
+        self.state = state
+        self.pending_flags: dict[int, Flag] = {}
+        self._statuses = statuses
+        self._prepared: dict[int, StageRecord] = {}
+        self._node_ids = {node.public_key: node.node_id for node in state.nodes.values()}
+        self._account_sizes = Counter(node.account for node in state.nodes.values())
+        self._arrivals: dict[int, tuple[int, float]] = {}  # node id -> its new stage and the time of assignment
+        self._cut_time = now
+        self._save_s = 0.0
+        self._flag_entry_count = 0
+        self._flag_time = now
+        self._balanced_time = now
+        self._placement_time = now
+
+    def handle_prepared(self, message: StagePrepared) -> None:
+        if message.record is None:
+            self._prepared.pop(message.stage_index, None)
+        elif message.record.step > self.state.step:
+            self._prepared[message.record.stage_index] = message.record
+
+    def handle_entry(self, entry: entries.Entry, now: float) -> None:
+        if isinstance(entry, entries.StepSaved):
+            self._prepared, self._flag_entry_count = {}, 0
+            self._save_s += 0.3 * (min(now - self._cut_time, entry.step_interval_s) - self._save_s)
+            self._cut_time = now + entry.cut_delay_s
+        elif isinstance(entry, entries.NodesFlagged):
+            self._flag_entry_count, self._flag_time = self._flag_entry_count + 1, now
+        elif isinstance(entry, entries.NodesAdmitted):
+            for node in entry.nodes:
+                self._node_ids[node.public_key] = node.node_id
+                self._account_sizes[node.account] += 1
+                self._arrivals[node.node_id] = node.stage_index, now
+        elif isinstance(entry, entries.NodesMoved):
+            self._arrivals.update({node_id: (index, now) for node_id, index in entry.stage_indices.items()})
+            self._balanced_time = now
+
+    def propose_entry(self, now: float, unix_time: float) -> Proposal | None:
+        if flags := self._propose_flags(now):
+            return flags, []
+        if proposal := self._propose_step(now, unix_time):
+            return proposal
+        if now < self._placement_time:
+            return None
+        self._placement_time = now + (1.0 if self.state.is_started else 0.1)
+        entry = self._propose_moves(now, unix_time) if self.state.is_started else self._propose_start()
+        return (entry, []) if entry else None
+
+    def find_node(self, public_key: bytes) -> NodeRecord | None:
+        return self.state.nodes.get(self._node_ids.get(public_key, -1))
+
+    def find_join_rejection(self, request: JoinRequest, pending_count: int = 0) -> str:
+        invite = self.state.invites.get(hash_bytes(request.token))
+        if invite is None or invite.invite_id in self.state.revoked_invite_ids:
+            return "the invite is unknown or was revoked; ask the operator for a new one"
+        if not invite.is_trusted and (request.account or request.host_id or request.stage_index is not None):
+            return "only a trusted invite may choose an account, a host or a stage"
+        if (request.stage_index or 0) >= self.state.config.stage_count:
+            return f"stage_index={request.stage_index} is outside stage_count={self.state.config.stage_count}"
+        if self._account_sizes[request.account or invite.account] + pending_count >= invite.max_node_count:
+            return f"account {request.account or invite.account!r} has reached its limit of {invite.max_node_count} machines"
+        return ""
+
+    def propose_admissions(self, requests: Sequence[JoinRequest], now: float) -> entries.NodesAdmitted | None:
+        loads = self._measure_stages(now)
+        nodes: dict[bytes, NodeRecord] = {}
+        pending_counts: Counter[str] = Counter()
+        for request in requests:
+            invite = self.state.invites.get(hash_bytes(request.token))
+            if invite is None or request.public_key in nodes or self.find_node(request.public_key):
+                continue
+            account = request.account or invite.account
+            if not self.find_join_rejection(request, pending_counts[account]):
+                pending_counts[account] += 1
+                stage_index = place_joiner(loads) if request.stage_index is None else request.stage_index
+                node_id = self.state.next_node_id + len(nodes)
+                nodes[request.public_key] = NodeRecord(
+                    node_id, request.public_key, account, invite.invite_id, request.host_id, stage_index
+                )
+        return entries.NodesAdmitted(list(nodes.values())) if nodes else None
+
+    def find_operator_rejection(self, entry: entries.OperatorEntry) -> str:
+        if isinstance(entry, entries.FlagOverturned) and entry.node_id not in self.state.flags:
+            return f"node {entry.node_id} is not flagged"
+        if isinstance(entry, entries.InviteRevoked) and entry.invite_id not in self.state.invites:
+            return f"no invite has id {entry.invite_id.hex()}"
+        if isinstance(entry, entries.LearningRateChanged) and not 0 < entry.learning_rate <= 1:
+            return f"learning_rate={entry.learning_rate} must be above 0 and at most 1"
+        return ""
+
+    def _propose_flags(self, now: float) -> entries.NodesFlagged | None:
+        """Each flag can force a redo. After a few in one step, the rest wait, so that timed cheating cannot stop saves."""
+        self.pending_flags = {n: flag for n, flag in self.pending_flags.items() if n not in self.state.flags}
+        is_deferred = (
+            self._flag_entry_count >= MAX_FLAG_ENTRIES_PER_STEP
+            and now < self._flag_time + FLAG_DEFERRAL_STEPS * self.state.step_interval_s
+        )
+        return (
+            entries.NodesFlagged(list(self.pending_flags.values())) if self.pending_flags and not is_deferred else None
+        )
+
+    def _propose_step(self, now: float, unix_time: float) -> Proposal | None:
+        state, config = self.state, self.state.config
+        if len(self._prepared) < config.stage_count:
+            return None
+        self._prepared = {
+            index: record for index, record in self._prepared.items() if not state.find_record_fault(record)
+        }
+        if len(self._prepared) < config.stage_count:
+            return None
+        blobs = [encode(self._prepared[index]) for index in range(config.stage_count)]
+        interval_s = self._choose_interval()
+        # Cuts are an interval apart, but a late save still leaves time for the replicas to rebase.
+        cut_delay_s = max(0.1 * interval_s, self._cut_time + interval_s - now) if state.step >= 0 else interval_s
+        learning_rate = state.base_learning_rate * get_rate_factor(config, state.step + 2)
+        digests = list(map(hash_bytes, blobs))
+        return entries.StepSaved(state.step + 1, digests, unix_time, interval_s, cut_delay_s, learning_rate), blobs
+
+    def _choose_interval(self) -> float:
+        """A microbatch that starts just before a commit has K intervals, less one save, to return and be admitted."""
+        config, status = self.state.config, self._statuses.get(0)
+        round_trip_s = status.round_trip_s if status else 0.0
+        needed_s = (ROUND_TRIP_MARGIN * round_trip_s + self._save_s) / config.max_staleness
+        current_s = self.state.step_interval_s
+        return max(config.step_interval_s, min(max(needed_s, 0.9 * current_s), MAX_INTERVAL_GROWTH * current_s))
+
+    def _propose_start(self) -> entries.RunStarted | None:
+        config = self.state.config
+        rosters = [status.replicas for status in self._statuses.values()]
+        host_counts = [len({replica.host_id for replica in roster}) for roster in rosters]
+        is_ready = len(rosters) == config.stage_count and min(host_counts) >= MIN_HOLDER_COUNT
+        return entries.RunStarted() if is_ready and sum(map(len, rosters)) >= config.start_worker_count else None
+
+    def _propose_moves(self, now: float, unix_time: float) -> entries.NodesMoved | None:
+        state = self.state
+        is_allowed = state.step > 0 and unix_time - state.start_unix_time >= state.config.rebalance_after_s
+        moves = plan_moves(self._measure_stages(now)) if is_allowed and not state.is_paused else {}
+        if not moves:
+            self._balanced_time = now
+        is_persistent = now - self._balanced_time >= max(MIN_IMBALANCE_S, 2 * state.step_interval_s)
+        return entries.NodesMoved(moves) if is_persistent else None
+
+    def _measure_stages(self, now: float) -> list[StageLoad]:
+        self._arrivals = {n: arrival for n, arrival in self._arrivals.items() if now < arrival[1] + ARRIVAL_TIMEOUT_S}
+        arrivals = {node_id: stage_index for node_id, (stage_index, _) in self._arrivals.items()}
+        return measure_stages(self.state.config.stage_count, self._statuses, arrivals)

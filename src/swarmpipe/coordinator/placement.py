@@ -1,0 +1,99 @@
+"""Which stage a joiner gets, and which replicas move toward the slowest stage."""
+
+import statistics
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from swarmpipe.config import MIN_HOLDER_COUNT
+from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
+
+IMBALANCE_TOLERANCE = 1.06
+MAX_MOVE_COUNT = 64
+
+
+@dataclass
+class StageLoad:
+    """A stage's replicas, counting those that are assigned to it but not yet registered."""
+
+    stage_index: int
+    replicas: list[ReplicaStatus]
+    arriving_count: int
+    replica_capacity: float  # of a typical replica
+
+    @property
+    def host_count(self) -> int:
+        return len({replica.host_id for replica in self.replicas}) + self.arriving_count
+
+    @property
+    def capacity(self) -> float:
+        measured = sum(replica.capacity or self.replica_capacity for replica in self.replicas)
+        return measured + self.arriving_count * self.replica_capacity
+
+    @property
+    def rank(self) -> tuple[int, float]:
+        """Stages that lack the hosts for a save come first, then those with the least capacity."""
+        return min(self.host_count, MIN_HOLDER_COUNT), self.capacity
+
+
+def measure_stages(
+    stage_count: int, statuses: Mapping[int, StageStatus], arrivals: Mapping[int, int]
+) -> list[StageLoad]:
+    """arrivals maps recently assigned node ids to their stages."""
+    rosters = [statuses[index].replicas if index in statuses else [] for index in range(stage_count)]
+    overall = [replica.capacity for roster in rosters for replica in roster if replica.capacity] or [1.0]
+    loads = []
+    for index, roster in enumerate(rosters):
+        replicas = [replica for replica in roster if arrivals.get(replica.contact.node_id, index) == index]
+        registered_ids = {replica.contact.node_id for replica in replicas}
+        arriving_count = sum(stage == index and node_id not in registered_ids for node_id, stage in arrivals.items())
+        replicas = [replica for replica in replicas if replica.condition != "suspended"]
+        capacities = [replica.capacity for replica in replicas if replica.capacity] or overall
+        loads.append(StageLoad(index, replicas, arriving_count, statistics.fmean(capacities)))
+    return loads
+
+
+def place_joiner(loads: list[StageLoad]) -> int:
+    load = min(loads, key=lambda load: load.rank)
+    load.arriving_count += 1
+    return load.stage_index
+
+
+def plan_moves(loads: list[StageLoad]) -> dict[int, int]:
+    """Return {node id: new stage}. A move leaves its donor no slower than it makes its receiver, and with enough copies."""
+    moves: dict[int, int] = {}
+    while len(moves) < MAX_MOVE_COUNT:
+        receiver = min(loads, key=lambda load: load.rank)
+        if not any(replica.condition == "working" for replica in receiver.replicas):
+            break  # a mover would have nobody to download from
+        donors = [(load, mover) for load in loads if load is not receiver and (mover := _select_mover(load, receiver))]
+        if not donors:
+            break
+        donor, mover = max(donors, key=lambda pair: pair[0].capacity)
+        is_worthwhile = (
+            donor.capacity > IMBALANCE_TOLERANCE * receiver.capacity
+            and donor.capacity - (mover.capacity or donor.replica_capacity)
+            >= receiver.capacity + 0.8 * receiver.replica_capacity
+        )
+        if not is_worthwhile and receiver.host_count >= MIN_HOLDER_COUNT:
+            break
+        donor.replicas.remove(mover)
+        receiver.arriving_count += 1
+        moves[mover.contact.node_id] = receiver.stage_index
+    return moves
+
+
+def _select_mover(donor: StageLoad, receiver: StageLoad) -> ReplicaStatus | None:
+    """Prefer a typical replica on a host that the receiver lacks."""
+    working = [replica for replica in donor.replicas if replica.condition == "working"]
+    host_ids = [replica.host_id for replica in working]
+    host_count = len(set(host_ids))
+    receiver_host_ids = {replica.host_id for replica in receiver.replicas}
+    return min(
+        (
+            r
+            for r in working
+            if host_count > MIN_HOLDER_COUNT or (host_count == MIN_HOLDER_COUNT and host_ids.count(r.host_id) > 1)
+        ),
+        key=lambda replica: (replica.host_id in receiver_host_ids, abs(replica.capacity - donor.replica_capacity)),
+        default=None,
+    )

@@ -1,0 +1,201 @@
+"""The coordinator process: follows the log, stands for election, and hosts the leader and supervisors."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from swarmpipe.coordinator.election import propose_roles
+from swarmpipe.coordinator.leader import Proposal
+from swarmpipe.coordinator.leader_service import LeaderService
+from swarmpipe.coordinator.replicated_log import ReplicatedLog
+from swarmpipe.coordinator.supervisor_service import SupervisorService
+from swarmpipe.data.dataset import Dataset
+from swarmpipe.errors import UnavailableError, UserError
+from swarmpipe.events import EventLog
+from swarmpipe.lab import ARCHIVE_FILE_NAME, LabDirectory
+from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.client import CoordinatorClient
+from swarmpipe.runlog.messages import StageStatus
+from swarmpipe.runlog.replica import LogReplica
+from swarmpipe.runlog.state import RunState
+from swarmpipe.storage.archive import Archive
+from swarmpipe.storage.etcd_log import EtcdLog, EtcdTls
+from swarmpipe.storage.files import lock_directory
+from swarmpipe.storage.log import OrderedLog
+from swarmpipe.storage.sqlite_log import SqliteLog
+from swarmpipe.tasks import TaskSet
+from swarmpipe.transport.endpoint import Endpoint
+from swarmpipe.transport.link import Link
+
+LOG_FILE_NAME = "log.sqlite"
+ANNOUNCE_INTERVAL_S = 0.4
+QUORUM_TIMEOUT_S = 6.0  # longer than an election in etcd
+FIRST_ELECTION_WAIT_S = 5.0
+LEVELLING_INTERVAL_S = 30.0
+MAX_CONNECTIONS = 50_000
+
+
+@dataclass(frozen=True, kw_only=True)
+class CoordinatorSettings:
+    directory: Path
+    listen_host: str = "0.0.0.0"
+    etcd_endpoints: Sequence[str] = ()
+    etcd_tls: EtcdTls | None = None
+    dataset: str | None = None  # overrides the location in run.json
+    is_verbose: bool = False
+
+
+def get_etcd_prefix(lab: LabDirectory) -> str:
+    return f"swarmpipe/{lab.load_authority().fingerprint.hex()[:16]}"
+
+
+def open_log(settings: CoordinatorSettings, lab: LabDirectory) -> OrderedLog:
+    if settings.etcd_endpoints:
+        return EtcdLog(settings.etcd_endpoints, get_etcd_prefix(lab), settings.etcd_tls)
+    if (count := len(lab.description.coordinators)) > 1:
+        raise UserError(f"a run with {count} coordinators keeps its log in etcd, but no etcd endpoint is configured")
+    return SqliteLog(settings.directory / LOG_FILE_NAME)
+
+
+class Coordinator:
+    endpoint: Endpoint
+    replica: LogReplica
+    state: RunState
+
+    def __init__(self, settings: CoordinatorSettings, link: Link | None = None) -> None:
+        self.settings = settings
+        self.lab = LabDirectory.open(settings.directory, "coordinator")
+        self.index = self.lab.credentials.peer.node_id - FIRST_COORDINATOR_ID
+        self.stage_statuses: dict[int, StageStatus] = {}
+        self.live_indices: list[int] = []
+        self.on_start: list[Callable[[Coordinator], Awaitable[None]]] = []
+        self._link = link
+        self._quorum_error = ""
+
+    @property
+    def is_leader(self) -> bool:
+        return self.state.leader_index == self.index and not self._quorum_error
+
+    def get_pause_reasons(self) -> list[str]:
+        if self._quorum_error:
+            return [f"this coordinator cannot reach the log: {self._quorum_error}"]
+        statuses = sorted(self.stage_statuses.items())
+        return [f"stage {index}: {status.pause_reason}" for index, status in statuses if status.pause_reason]
+
+    async def run(self) -> None:
+        settings, description = self.settings, self.lab.description
+        async with contextlib.AsyncExitStack() as stack:
+            stack.enter_context(lock_directory(settings.directory))
+            self.events = EventLog(settings.directory, settings.is_verbose)
+            self.events.node_id = self.lab.credentials.peer.node_id
+            self.events.emit("started")
+            dataset = Dataset.open(settings.dataset or description.dataset, settings.directory / "shards")
+            log = open_log(settings, self.lab)
+            stack.push_async_callback(log.close)
+            archive = stack.enter_context(contextlib.closing(Archive(settings.directory / ARCHIVE_FILE_NAME)))
+            self.endpoint = Endpoint(self.lab.credentials, link=self._link, max_connections=MAX_CONNECTIONS)
+            stack.push_async_callback(self.endpoint.close)
+            peers = [contact for index, contact in enumerate(description.coordinators) if index != self.index]
+            self.replica = LogReplica(archive, CoordinatorClient(self.endpoint, peers))
+            self.log = ReplicatedLog(log, self.replica, self.endpoint, peers)
+            await self.endpoint.listen(settings.listen_host, description.coordinators[self.index].port)
+            await self._join_log(dataset)
+            await self._serve(dataset)
+
+    async def _join_log(self, dataset: Dataset) -> None:
+        """Catch up before announcing or answering anything. The first coordinator to find an empty log creates the run."""
+        config = self.lab.description.config
+        if dataset.vocabulary_size > config.vocabulary_size:
+            raise UserError(
+                f"the dataset has vocabulary_size={dataset.vocabulary_size}; the run has {config.vocabulary_size}"
+            )
+        created = entries.RunCreated(entries.LOG_FORMAT_VERSION, config, dataset.count_batches(config), dataset.digest)
+        reason = ""
+        while True:
+            try:
+                await self.log.check_consistency()
+                await self.log.catch_up()
+                await self.log.append(lambda: None if self.replica.state else (created, []))
+                break
+            except (UnavailableError, OSError) as error:
+                if reason != str(error):
+                    self.events.emit("log_unavailable", reason=(reason := str(error)))
+                await asyncio.sleep(ANNOUNCE_INTERVAL_S)
+        assert self.replica.state is not None
+        self.state = self.replica.state
+        if self.state.dataset_digest != dataset.digest:
+            raise UserError("the dataset differs from the one that this run was created with")
+        self.events.emit("caught_up", step=self.state.step)
+
+    async def _serve(self, dataset: Dataset) -> None:
+        statuses = self.stage_statuses
+        leader = LeaderService(self.lab, self.state, self.log, self.endpoint, statuses, self.events)
+        supervisors = SupervisorService(self.lab, self.state, self.endpoint, dataset, statuses, leader, self.events)
+        self.replica.listeners += [self._record_entry, leader.handle_entry, supervisors.handle_entry]
+        tasks = TaskSet()
+        for coroutine in (leader.run(), supervisors.run(), supervisors.refill_leases(), self._follow_log(supervisors)):
+            tasks.spawn(coroutine)
+        tasks.spawn(self._announce_presence(tasks))
+        for start_service in self.on_start:
+            tasks.spawn(_await(start_service(self)))
+        await tasks.run()
+
+    def _record_entry(self, entry: entries.Entry, records: Sequence[entries.StageRecord]) -> None:
+        if isinstance(entry, entries.StepSaved):
+            self.events.emit("step_saved", step=entry.step, token_count=self.state.token_count)
+        elif isinstance(entry, entries.NodesFlagged):
+            for flag in entry.flags:
+                self.events.emit("flagged", flagged_id=flag.node_id, reason=flag.reason)
+
+    async def _follow_log(self, supervisors: SupervisorService) -> None:
+        """Serve only while linearizable reads succeed, so that no answer comes from a stale state."""
+        read_time = time.monotonic()
+        while True:
+            try:
+                await self.log.catch_up()
+                read_time, self._quorum_error = time.monotonic(), ""
+            except (UnavailableError, OSError) as error:
+                if time.monotonic() - read_time > QUORUM_TIMEOUT_S:
+                    self._quorum_error = str(error)
+            supervisors.set_serving(not self._quorum_error)
+            await asyncio.sleep(ANNOUNCE_INTERVAL_S)
+
+    async def _announce_presence(self, tasks: TaskSet) -> None:
+        """A coordinator that cannot follow the log, as with a full disk, stays silent and so loses its roles."""
+        start_time = time.monotonic()
+        self._levelling_time = start_time
+        election: asyncio.Task[None] | None = None
+        while True:
+            with contextlib.suppress(UnavailableError):
+                if not self._quorum_error:
+                    archived_counts = await self.log.log.announce(self.index, self.replica.entry_count)
+                    self.live_indices = sorted(archived_counts)
+                    is_complete = len(archived_counts) == len(self.lab.description.coordinators)
+                    may_elect = (
+                        is_complete
+                        or self.state.leader_index >= 0
+                        or time.monotonic() > start_time + FIRST_ELECTION_WAIT_S
+                    )
+                    if may_elect and (election is None or election.done()):
+                        election = tasks.spawn(self._maintain_roles(list(archived_counts.values())))
+            await asyncio.sleep(ANNOUNCE_INTERVAL_S)
+
+    async def _maintain_roles(self, archived_counts: list[int]) -> None:
+        def propose() -> Proposal | None:
+            may_level = time.monotonic() > self._levelling_time + LEVELLING_INTERVAL_S
+            entry = propose_roles(self.state, self.index, self.live_indices, may_level)
+            return (entry, []) if entry else None
+
+        with contextlib.suppress(OSError):
+            if propose() and await self.log.append(propose):
+                self._levelling_time = time.monotonic()
+            if self.is_leader:
+                await self.log.compact(archived_counts)
+
+
+async def _await(awaitable: Awaitable[None]) -> None:
+    await awaitable

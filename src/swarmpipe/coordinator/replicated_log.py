@@ -1,0 +1,135 @@
+"""A coordinator's access to the ordered log: following it, appending to it, and serving its archive."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Sequence
+
+from swarmpipe.coordinator.leader import Proposal
+from swarmpipe.errors import UnavailableError, UserError
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.encoding import encode
+from swarmpipe.runlog.entries import Entry
+from swarmpipe.runlog.messages import Blobs, GetBlobs, LogAdvanced, PutBlobs, ReadLog
+from swarmpipe.runlog.replica import READ_LIMIT, LogReplica
+from swarmpipe.storage.log import CompactedError, OrderedLog
+from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
+
+MAX_MESSAGE_BYTES = 8 << 20
+PUT_TIMEOUT_S = 5.0
+RETAINED_ENTRY_COUNT = 1000
+LAB_ROLES = ("coordinator", "referee", "admin")
+
+
+class ReplicatedLog:
+    def __init__(self, log: OrderedLog, replica: LogReplica, endpoint: Endpoint, peers: Sequence[Contact]) -> None:
+        self.log = log
+        self.replica = replica
+        self._endpoint = endpoint
+        self._peers = peers
+        self._majority = (len(peers) + 1) // 2 + 1
+        self._append_lock = asyncio.Lock()
+        self._compacted_index = 0
+        self._put_tasks: set[asyncio.Task[bool]] = set()
+        endpoint.register(ReadLog, self._handle_read, LAB_ROLES, Priority.BULK)
+        endpoint.register(GetBlobs, self._handle_get, LAB_ROLES, Priority.BULK)
+        endpoint.register(PutBlobs, self._handle_put, ("coordinator",))
+        endpoint.register(LogAdvanced, lambda connection, message: self.catch_up(), ("coordinator",))
+
+    async def check_consistency(self) -> None:
+        """Refuse a log that is shorter than the archive: continuing would give one step number two contents."""
+        count = self.replica.entry_count
+        with contextlib.suppress(CompactedError):
+            if count and await self.log.read(count - 1, 1) != self.replica.archive.read_entries(count - 1, 1):
+                raise UserError(
+                    f"the log lacks entry {count - 1} of this coordinator's archive; "
+                    "check the etcd endpoints, or use `swarmpipe admin restore`"
+                )
+
+    async def catch_up(self) -> None:
+        """Apply every entry that was committed before this call."""
+        while True:
+            start = self.replica.entry_count
+            try:
+                encoded_entries = await self.log.read(start, READ_LIMIT)
+            except CompactedError as error:
+                if not await self.replica.pull_entries() and self.replica.entry_count == start:
+                    raise UnavailableError(f"no reachable coordinator has archived entry {start}") from error
+                continue
+            await self.replica.extend(start, encoded_entries)
+            if len(encoded_entries) < READ_LIMIT:
+                return
+
+    async def append(self, propose: Callable[[], Proposal | None]) -> Entry | None:
+        """Append what propose builds from the current state, unless the log has moved on.
+
+        Return None if nothing was proposed. After UnavailableError, the entry may or may not be committed.
+        """
+        async with self._append_lock:
+            if (proposal := propose()) is None:
+                return None
+            index, (entry, blobs) = self.replica.entry_count, proposal
+            if blobs:
+                await self._replicate_blobs(blobs)
+            data = encode(entry)
+            if not await self.log.append(index, data):
+                await self.catch_up()
+                raise UnavailableError(f"another coordinator appended entry {index} first")
+            for peer in self._peers:
+                self._endpoint.send(peer, LogAdvanced())
+            await self.replica.extend(index, [data])
+            return entry
+
+    async def compact(self, archived_counts: Sequence[int]) -> None:
+        """Drop the entries that a majority of coordinators has archived."""
+        if len(archived_counts) >= self._majority:
+            index = sorted(archived_counts)[-self._majority] - RETAINED_ENTRY_COUNT
+            if index >= self._compacted_index + RETAINED_ENTRY_COUNT:
+                await self.log.compact(index)
+                self._compacted_index = index
+
+    async def _replicate_blobs(self, blobs: list[bytes]) -> None:
+        async def put_remotely(peer: Contact) -> bool:
+            try:
+                remaining = blobs
+                while remaining:
+                    batch = _take_prefix(remaining)
+                    await self._endpoint.call(peer, PutBlobs(batch), type(None), PUT_TIMEOUT_S, Priority.AVERAGING)
+                    remaining = remaining[len(batch) :]
+            except UnavailableError:
+                return False
+            return True
+
+        tasks = [asyncio.create_task(put_remotely(peer)) for peer in self._peers]
+        self._put_tasks.update(tasks)
+        for task in tasks:
+            task.add_done_callback(self._put_tasks.discard)
+        await asyncio.to_thread(self.replica.archive.put_blobs, blobs)
+        copy_count = 1
+        for result in asyncio.as_completed(tasks):
+            copy_count += await result
+            if copy_count >= self._majority:
+                break
+        if copy_count < self._majority:
+            raise UnavailableError(
+                f"the stage records reached {copy_count} coordinators; {self._majority} are required"
+            )
+
+    async def _handle_read(self, connection: Connection, message: ReadLog) -> Blobs:
+        return Blobs(await asyncio.to_thread(self.replica.archive.read_entries, message.start, READ_LIMIT))
+
+    async def _handle_get(self, connection: Connection, message: GetBlobs) -> Blobs:
+        blobs = await asyncio.to_thread(list, filter(None, map(self.replica.archive.get_blob, message.digests)))
+        return Blobs(_take_prefix(blobs))
+
+    async def _handle_put(self, connection: Connection, message: PutBlobs) -> None:
+        await asyncio.to_thread(self.replica.archive.put_blobs, message.blobs)
+
+
+def _take_prefix(blobs: list[bytes]) -> list[bytes]:
+    """Return as many leading blobs as fit one message, and at least one."""
+    byte_count = 0
+    for index, blob in enumerate(blobs):
+        byte_count += len(blob)
+        if index and byte_count > MAX_MESSAGE_BYTES:
+            return blobs[:index]
+    return blobs

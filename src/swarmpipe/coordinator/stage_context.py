@@ -1,0 +1,73 @@
+"""What the parts of one stage's supervisor share. They perform no I/O and read no clock: the driver sets `now`."""
+
+import random
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Protocol
+
+import msgspec
+
+from swarmpipe.config import RunConfig
+from swarmpipe.model.layout import StageLayout
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.secret import RunSecret
+from swarmpipe.protocol.work import UpdateHeader
+from swarmpipe.runlog.state import RunState
+
+
+class Emit(Protocol):
+    def __call__(self, event: str, **fields: object) -> None: ...
+
+
+@dataclass(eq=False, slots=True)
+class LodgedUpdate:
+    node_id: int
+    update_id: bytes
+    header: UpdateHeader
+    is_drawn: bool = False
+
+
+@dataclass(eq=False, slots=True)
+class Member:
+    """A worker with a session."""
+
+    contact: Contact
+    host_id: str
+    account: str
+    incarnation: int
+    heard_time: float
+    step: int = -1  # the saved step that it holds
+    is_accepting: bool = False
+    service_s: float = 0.0
+    round_trip_s: float = 0.0
+    lodged: dict[int, LodgedUpdate] = field(default_factory=dict)  # unresolved, by sequence
+    suspended_until: float = 0.0  # after a false storage proof: no traffic
+    no_duty_until: float = 0.0  # after failing as an aggregator
+
+    @property
+    def node_id(self) -> int:
+        return self.contact.node_id
+
+
+@dataclass(kw_only=True)
+class StageContext:
+    state: RunState
+    layout: StageLayout
+    secret: RunSecret
+    random: random.Random
+    send: Callable[[int, msgspec.Struct], None]  # to a member, a coordinator or the referee, by node id
+    emit: Emit
+    now: float
+    members: dict[int, Member] = field(default_factory=dict)
+
+    @property
+    def config(self) -> RunConfig:
+        return self.state.config
+
+    @property
+    def stage_index(self) -> int:
+        return self.layout.stage_index
+
+    def is_synced(self, member: Member) -> bool:
+        """Return whether member can store the next step. Heartbeats may lag the latest commit by one step."""
+        return member.step >= max(0, self.state.step - 1) or self.state.step < 0

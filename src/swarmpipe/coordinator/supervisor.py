@@ -1,0 +1,307 @@
+"""The supervisor of one stage: sessions, wiring, lodged updates and rounds. All of its state is soft."""
+
+import statistics
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any
+
+from swarmpipe.config import MIN_HOLDER_COUNT
+from swarmpipe.coordinator.audits import AuditScheduler
+from swarmpipe.coordinator.leases import ClaimBook
+from swarmpipe.coordinator.round import Round
+from swarmpipe.coordinator.stage_context import LodgedUpdate, Member, StageContext
+from swarmpipe.coordinator.wiring import draw_wiring
+from swarmpipe.errors import ProtocolError, UnavailableError
+from swarmpipe.protocol import session_messages as messages
+from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Contact
+from swarmpipe.protocol.encoding import encode_blob, pack_ids, unpack_ids
+from swarmpipe.protocol.work import UpdateHeader
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.entries import StageRecord
+from swarmpipe.runlog.messages import ReplicaStatus, StagePrepared, StageStatus
+
+STATUS_INTERVAL_S = 1.0
+MIN_STATUS_INTERVAL_S = 0.1
+RESEND_INTERVAL_S = 1.0
+REDO_DELAY_S = 0.2
+SETTLE_TIMEOUT_S = 4.0
+WIRING_LIFETIME_STEPS = 10  # on average, a replica has one successor redrawn in this many steps
+RECENT_STEP_COUNT = 2
+
+ROUND_MESSAGE_TYPES = (messages.TilesAggregated, messages.TilesMissing, messages.StepStored, messages.StorageProof)
+MEMBER_MESSAGE_TYPES = (messages.Heartbeat, messages.Leave, messages.Lodge, messages.Claim, *ROUND_MESSAGE_TYPES)
+
+
+class Supervisor:
+    """statuses holds the latest StageStatus of every stage, which publish_status sends to all coordinators."""
+
+    audits_class = AuditScheduler
+
+    def __init__(
+        self, stage: StageContext, statuses: Mapping[int, StageStatus], publish_status: Callable[[StageStatus], None]
+    ) -> None:
+        self.stage = stage
+        self.audits = self.audits_class(stage)
+        self.claims = ClaimBook(stage)
+        self.round: Round | None = None
+        self._statuses = statuses
+        self._publish_status = publish_status
+        self._record: StageRecord | None = None
+        self._record_send_time = 0.0
+        self._cut_time = stage.now
+        self._status_time = 0.0
+        self._is_roster_changed = False
+        self._wiring: dict[int, list[Contact]] = {}
+        self._wiring_time = stage.now
+        self._wired_status: StageStatus | None = None
+        self._failure = ""
+        self._training_loss = 0.0
+        # After a failover, an empty roster must not unwire the stage or produce an empty step.
+        inherited = statuses.get(stage.stage_index)
+        self._expected_count = 0.9 * len(inherited.replicas) if inherited else float("inf")
+        self._settle_time = stage.now + (SETTLE_TIMEOUT_S if stage.state.step >= 0 else 0.0)
+
+    def register(self, contact: Contact, host_id: str, incarnation: int) -> messages.StageView:
+        stage, node_id = self.stage, contact.node_id
+        member = stage.members.get(node_id)
+        if member and (member.incarnation, member.contact, member.host_id) != (incarnation, contact, host_id):
+            self.remove_member(node_id, "restarted")
+        if node_id not in stage.members:
+            account = stage.state.nodes[node_id].account
+            stage.members[node_id] = Member(contact, host_id, account, incarnation, stage.now)
+        stage.members[node_id].heard_time = stage.now
+        self._wiring.pop(node_id, None)  # pushes were ignored while it had no session
+        self._is_roster_changed = True
+        return self._create_view(node_id, pack_ids(stage.state.flags))
+
+    def remove_member(self, node_id: int, reason: str) -> None:
+        if self.stage.members.pop(node_id, None):
+            self.stage.emit("member_lost", member_id=node_id, reason=reason)
+            self._is_roster_changed = True
+            if self.round:
+                self.round.remove_replica(node_id)
+
+    def handle(self, node_id: int, message: Any) -> messages.ClaimReply | None:
+        """Handle one of MEMBER_MESSAGE_TYPES."""
+        if (member := self.stage.members.get(node_id)) is None:
+            raise UnavailableError(f"node {node_id} has no session with this supervisor")
+        if isinstance(message, messages.Claim):
+            return self.claims.handle_claim(node_id, message)
+        if isinstance(message, messages.Heartbeat):
+            self._handle_heartbeat(member, message)
+        elif isinstance(message, messages.Lodge):
+            self._handle_lodge(member, message)
+        elif isinstance(message, messages.Leave):
+            self.remove_member(node_id, "left")
+        elif self.round and message.round_id == self.round.round_id and node_id in self.round.replicas:
+            self._handle_round_message(self.round, node_id, message)
+        return None
+
+    def handle_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
+        """React to an entry that stage.state already includes."""
+        stage, state = self.stage, self.stage.state
+        if isinstance(entry, entries.StepSaved):
+            record = records[stage.stage_index]
+            for work in record.work:
+                if member := stage.members.get(work.node_id):
+                    member.lodged = {s: update for s, update in member.lodged.items() if s > work.resolved_sequence}
+            self.round, self._record, self._failure = None, None, ""
+            self._cut_time = stage.now + entry.cut_delay_s
+            self.claims.expire_claims()
+            self.audits.on_step_saved(record)
+        if isinstance(entry, entries.NodesFlagged | entries.NodesMoved | entries.InviteRevoked):
+            for node_id in list(stage.members):
+                if state.get_rejection(node_id) or state.nodes[node_id].stage_index != stage.stage_index:
+                    self.remove_member(node_id, "dismissed")
+        if isinstance(entry, entries.NodesFlagged) and self.round:
+            if state.depends_on_flagged(self.round.list_dependencies()):
+                self._redo_round("the round depends on a flagged node")
+            self._withdraw_record()  # it may name a flagged holder
+        if isinstance(entry, entries.RolesAssigned):
+            self._record_send_time = 0.0
+        if isinstance(entry, entries.StepSaved | entries.NodesFlagged | entries.FlagOverturned | entries.PauseChanged):
+            flagged_ids = pack_ids(state.flags)
+            for node_id in stage.members:
+                stage.send(node_id, self._create_view(node_id, flagged_ids))
+
+    def tick(self) -> None:
+        stage = self.stage
+        self.audits.tick()
+        if stage.now < self._settle_time:
+            if sum(map(stage.is_synced, stage.members.values())) < self._expected_count:
+                return
+            self._settle_time = stage.now
+        interval_s = MIN_STATUS_INTERVAL_S if self._is_roster_changed else STATUS_INTERVAL_S
+        if stage.now >= self._status_time + interval_s:
+            for member in list(stage.members.values()):
+                if stage.now > member.heard_time + stage.config.heartbeat_timeout_s:
+                    self.remove_member(member.node_id, "silent")
+            self._status_time, self._is_roster_changed = stage.now, False
+            self._publish_status(self._create_status())
+            self._wired_status = None
+        if self._wired_status is not self._statuses.get(stage.stage_index + 1):
+            self._refresh_wiring()
+        if self.round is None and stage.now >= self._cut_time and not self._find_obstacle():
+            self._start_round()
+        if self.round:
+            self.round.tick()
+            self._advance_round(self.round)
+
+    def _handle_heartbeat(self, member: Member, message: messages.Heartbeat) -> None:
+        was_working, was_synced = self._is_working(member), member.step >= 0
+        member.heard_time, member.is_accepting = self.stage.now, message.is_accepting
+        member.step = min(message.step, self.stage.state.step)
+        member.service_s, member.round_trip_s = message.service_s, message.round_trip_s
+        self._is_roster_changed |= was_working != self._is_working(member)
+        if member.step >= 0 and not was_synced:
+            self.audits.on_member_joined(member.node_id)
+        for batch_id, loss in message.losses:
+            if (claim := self.claims.find_claim(member.node_id, batch_id)) and 0 <= loss < 100:
+                self._training_loss += (loss - self._training_loss) * (0.02 if self._training_loss else 1.0)
+                self.audits.on_loss(*claim, loss, self.claims.get_probe_index(claim[0]))
+
+    def _handle_lodge(self, member: Member, message: messages.Lodge) -> None:
+        stage, node_id = self.stage, member.node_id
+        header = message.header.verify(UpdateHeader, stage.state.nodes[node_id].public_key)
+        if header.sequence in member.lodged or header.sequence <= stage.state.resolved_sequences.get(node_id, -1):
+            return
+        if (message.header.signer_id, header.stage_index) != (node_id, stage.stage_index):
+            raise ProtocolError(f"node {node_id} lodged an update of another node or stage")
+        if node_id not in unpack_ids(header.dependencies):
+            raise ProtocolError(f"update {header.sequence} of node {node_id} does not depend on that node")
+        if len(member.lodged) >= 2 * stage.config.max_unsaved_updates:
+            del member.lodged[min(member.lodged)]  # an honest replica has dropped it as stale
+        update = member.lodged[header.sequence] = LodgedUpdate(node_id, encode_blob(message.header).root, header)
+        update.is_drawn = self.audits.on_lodged(update)
+
+    def _handle_round_message(self, current: Round, node_id: int, message: Any) -> None:
+        if isinstance(message, messages.TilesAggregated):
+            if statements := current.handle_aggregates(node_id, message):
+                self.audits.on_aggregates(current.round_id, statements)
+        elif isinstance(message, messages.TilesMissing):
+            current.handle_missing(node_id, message)
+        elif current.holders:
+            if isinstance(message, messages.StepStored):
+                current.holders.handle_stored(node_id, message.weights_root)
+                self.audits.on_agreements(current.round_id, node_id, message.agreements)
+            else:
+                current.holders.handle_proof(node_id, message)
+            current.holders.advance()
+        self._advance_round(current)
+
+    def _list_replicas(self) -> list[Member]:
+        stage = self.stage
+        return [m for m in stage.members.values() if stage.is_synced(m) and stage.now >= m.suspended_until]
+
+    def _is_working(self, member: Member) -> bool:
+        return self._get_condition(member) == "working"
+
+    def _get_condition(self, member: Member) -> str:
+        if member.node_id in self.audits.excluded_ids or self.stage.now < member.suspended_until:
+            return "suspended"
+        if member.step < max(0, self.stage.state.step - 2):
+            return "syncing"
+        return "working" if member.is_accepting else "idle"
+
+    def _find_obstacle(self) -> str:
+        """Return why no round can start, or ""."""
+        state = self.stage.state
+        host_count = len({member.host_id for member in self._list_replicas()})
+        if state.is_paused:
+            return "the operator paused the run"
+        if state.step >= 0 and host_count == 0:
+            return f"no holder of step {state.step} is online; the run resumes when one returns"
+        if host_count < MIN_HOLDER_COUNT:
+            return f"replicas are ready on {host_count} hosts, and a save needs {MIN_HOLDER_COUNT}"
+        return "" if state.is_started else f"waiting for {state.config.start_worker_count} workers and for every stage"
+
+    def _start_round(self) -> None:
+        stage = self.stage
+        self.round = Round(stage, self._list_replicas(), self.audits.excluded_ids)
+        stage.emit("round_started", step=self.round.step, round_id=self.round.round_id)
+        self.audits.on_round_started(self.round.round_id, self.round.admitted)
+
+    def _advance_round(self, current: Round) -> None:
+        stage = self.stage
+        if current.failure:
+            return self._redo_round(current.failure)
+        if self._record is None:
+            if not (current.holders and current.holders.is_proven) or self.audits.is_blocking():
+                return None
+            if not current.participant_ids.isdisjoint(self.audits.excluded_ids):
+                return self._redo_round("the round contains a suspect")
+            self._record, self._record_send_time = current.create_record(self.audits.get_outcomes()), 0.0
+            stage.emit("round_prepared", step=current.step)
+        if not self._record_send_time or stage.now >= self._record_send_time + RESEND_INTERVAL_S:
+            self._record_send_time = stage.now
+            self._send_prepared()
+        return None
+
+    def _redo_round(self, reason: str) -> None:
+        self.stage.emit("round_restarted", reason=reason)
+        self.round, self._failure = None, reason
+        self._cut_time = self.stage.now + REDO_DELAY_S
+        self._withdraw_record()
+
+    def _withdraw_record(self) -> None:
+        if self._record:
+            self._record = None
+            self._send_prepared()
+
+    def _send_prepared(self) -> None:
+        leader_id = FIRST_COORDINATOR_ID + self.stage.state.leader_index
+        self.stage.send(leader_id, StagePrepared(self.stage.stage_index, self._record))
+
+    def _create_view(self, node_id: int, flagged_ids: bytes) -> messages.StageView:
+        stage, state = self.stage, self.stage.state
+        return messages.StageView(
+            state.stages[stage.stage_index].history[-RECENT_STEP_COUNT:],
+            state.resolved_sequences.get(node_id, -1),
+            flagged_ids,
+            state.is_paused,
+            state.step_interval_s,
+            self._cut_time - stage.now,
+        )
+
+    def _create_status(self) -> StageStatus:
+        members = self.stage.members.values()
+        reported = [member.service_s for member in members if member.service_s]
+        typical_service_s = statistics.median(reported) if reported else 0.0
+
+        def estimate_capacity(member: Member) -> float:
+            """A member's own report can raise its capacity to at most four times the median."""
+            return 1 / max(member.service_s or typical_service_s, typical_service_s / 4) if reported else 0.0
+
+        replicas = [
+            ReplicaStatus(
+                member.contact, member.host_id, member.step, estimate_capacity(member), self._get_condition(member)
+            )
+            for member in members
+        ]
+        round_trips = [member.round_trip_s for member in members if member.round_trip_s]
+        pause_reason = self._failure if self.round else self._find_obstacle() or self._failure
+        previous = self._statuses.get(self.stage.stage_index)
+        if pause_reason and (previous is None or previous.pause_reason != pause_reason):
+            self.stage.emit("paused", reason=pause_reason)
+        round_trip_s = statistics.median(round_trips) if round_trips else 0.0
+        return StageStatus(self.stage.stage_index, replicas, pause_reason, round_trip_s, self._training_loss)
+
+    def _refresh_wiring(self) -> None:
+        stage = self.stage
+        self._wired_status = status = self._statuses.get(stage.stage_index + 1)
+        if status is None:
+            return
+        receivers = {replica.contact.node_id: replica for replica in status.replicas if replica.condition == "working"}
+        lifetime_s = WIRING_LIFETIME_STEPS * stage.state.step_interval_s
+        wiring = draw_wiring(
+            {node_id: [contact.node_id for contact in contacts] for node_id, contacts in self._wiring.items()},
+            [member.node_id for member in stage.members.values() if member.step >= 0],
+            {node_id: replica.capacity or 1.0 for node_id, replica in receivers.items()},
+            stage.config.successor_count,
+            (stage.now - self._wiring_time) / lifetime_s,
+            stage.random,
+        )
+        previous, self._wiring_time = self._wiring, stage.now
+        self._wiring = {node_id: [receivers[r].contact for r in successors] for node_id, successors in wiring.items()}
+        for node_id, contacts in self._wiring.items():
+            if contacts != previous.get(node_id):
+                stage.send(node_id, messages.Wiring(contacts))

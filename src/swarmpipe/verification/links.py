@@ -1,0 +1,82 @@
+"""The rules that tie a hop's receipts to those of its neighbours, and an update's header to its hops."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from swarmpipe.errors import ProtocolError
+from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.encoding import merge_ids, unpack_ids
+from swarmpipe.protocol.signing import Signed
+from swarmpipe.protocol.work import (
+    Grant,
+    HopRecord,
+    Receipt,
+    UpdateHeader,
+    extend_path,
+    validate_backward_receipt,
+    validate_forward_receipt,
+)
+from swarmpipe.verification.inquiry import Inquiry
+
+
+@dataclass(frozen=True)
+class LinkedHop:
+    """The subject's own receipts of a valid HopRecord."""
+
+    tokens: bytes
+    forward: Receipt | None
+    backward: Receipt
+
+
+def validate_hop(inquiry: Inquiry, node_id: int, batch_id: int, record: HopRecord) -> LinkedHop:
+    """Raise ProtocolError unless the hop used what its neighbours signed, and passed on their versions and paths."""
+    layout, token_digest = inquiry.layout, hash_bytes(record.tokens)
+
+    def require(condition: bool, fault: str) -> None:
+        if not condition:
+            raise ProtocolError(f"the hop of batch {batch_id} {fault}")
+
+    def verify_own_receipt(signed: Signed, is_backward: bool) -> Receipt:
+        require(signed.signer_id == node_id, f"has a receipt of node {signed.signer_id} in place of its own")
+        receipt = inquiry.verify_statement(signed, Receipt)
+        names = (receipt.batch_id, receipt.token_digest, receipt.is_backward)
+        require(names == (batch_id, token_digest, is_backward), "has a receipt of another batch or direction")
+        require(receipt.version <= receipt.weights_step, "has a version newer than its weights")
+        return receipt
+
+    if record.grant is None or record.backward is None:
+        raise ProtocolError(f"the hop of batch {batch_id} lacks its grant or its backward receipt")
+    require((record.upstream is None) == layout.is_first, "has the wrong upstream receipt for its stage")
+    require((record.downstream is None) == layout.is_last, "has the wrong downstream receipt for its stage")
+    grant = record.grant.verify(Grant, inquiry.materials.grant_public_key)
+    backward = verify_own_receipt(record.backward, is_backward=True)
+    forward = verify_own_receipt(record.forward, is_backward=False) if record.forward else None
+    upstream = None
+    if record.upstream is not None:
+        upstream = inquiry.verify_statement(record.upstream, Receipt)
+        validate_forward_receipt(upstream, record.upstream.signer_id, layout.stage_index, token_digest)
+        require(upstream.batch_id == batch_id, f"used the activation of batch {upstream.batch_id}")
+        require(backward.input_root == upstream.output_root, "recomputed from another input than it received")
+        if forward is not None:
+            require(forward.input_root == upstream.output_root, "used another input than it received")
+            require(forward.version <= upstream.version, "relabelled the version of its input")
+            require(forward.path == extend_path(upstream.path, node_id), "altered the path of its input")
+    validate_backward_receipt(backward, node_id, grant, forward or upstream)
+    if record.downstream is not None:
+        downstream = inquiry.verify_statement(record.downstream, Receipt)
+        validate_backward_receipt(downstream, record.downstream.signer_id, grant, forward or upstream)
+        require(downstream.stage_index == layout.stage_index + 1, f"used a gradient of stage {downstream.stage_index}")
+        require(backward.gradient_root == downstream.output_root, "used another gradient than it received")
+        require(backward.version <= downstream.version, "relabelled the version of its gradient")
+        require(set(unpack_ids(downstream.path)) <= set(unpack_ids(backward.path)), "omits nodes of its gradient")
+    return LinkedHop(record.tokens, forward, backward)
+
+
+def validate_header(header: UpdateHeader, hops: Sequence[LinkedHop]) -> None:
+    """Raise ProtocolError if header claims a newer version or fewer dependencies than hops have."""
+    version = min(hop.backward.version for hop in hops)
+    if header.version > version:
+        raise ProtocolError(f"update {header.sequence} has version={header.version}, but a hop has version={version}")
+    omitted_ids = set(unpack_ids(merge_ids([hop.backward.path for hop in hops]))) - set(unpack_ids(header.dependencies))
+    if omitted_ids:
+        raise ProtocolError(f"update {header.sequence} omits its dependency on node {min(omitted_ids)}")

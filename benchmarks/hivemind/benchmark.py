@@ -17,7 +17,7 @@ import psutil
 from evaluation import evaluate_snapshots
 from node import NodeSpecification
 from process_group import ProcessGroup
-from settings import MODEL_CONFIG, WORKER_COUNT, Settings
+from settings import MODEL_CONFIG, WORKER_COUNT, Settings, parse_settings
 
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
@@ -107,13 +107,7 @@ def main() -> None:
     parser.add_argument("--namespace-prefix", required=True, help="set by run.sh")
     parser.add_argument("--subnet", required=True, help="set by run.sh")
     parser.add_argument("--output-directory", type=Path, help="an empty directory that keeps logs and snapshots")
-    for field in msgspec.structs.fields(Settings):
-        option_name = "--" + field.name.replace("_", "-")
-        parser.add_argument(option_name, type=field.type, default=field.default, help=f"default: {field.default}")
-    options = parser.parse_args()
-    settings = Settings(**{name: getattr(options, name) for name in Settings.__struct_fields__})
-    if settings.duration_s <= settings.warmup_s:
-        parser.error(f"--duration-s={settings.duration_s} must exceed --warmup-s={settings.warmup_s}")
+    options, settings = parse_settings(parser)
     if len(os.sched_getaffinity(0)) < CORE_COUNT:
         parser.error(f"{len(os.sched_getaffinity(0))} cores are available; expected at least {CORE_COUNT}")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))

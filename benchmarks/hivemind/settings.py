@@ -1,5 +1,7 @@
 """The swarm's shape and the benchmark's settings."""
 
+import argparse
+
 import msgspec
 
 from swarmpipe.config import create_config
@@ -16,6 +18,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     warmup_s: float = 15.0
     snapshot_count: int = 20
     learning_rate: float = 2e-3
+    momentum: float = 0.9  # AdamW beta1
     microbatch_size: int = 4  # sequences
     in_flight_count: int = 96  # microbatches, over all trainers
     step_size: int = 32  # sequences for each AdamW step of a replica
@@ -31,3 +34,15 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
 
     def list_snapshot_times(self) -> list[float]:
         return [self.duration_s * (index + 1) / self.snapshot_count for index in range(self.snapshot_count)]
+
+
+def parse_settings(parser: argparse.ArgumentParser) -> tuple[argparse.Namespace, Settings]:
+    """Add an option for each field of Settings, and parse the command line."""
+    for field in msgspec.structs.fields(Settings):
+        option_name = "--" + field.name.replace("_", "-")
+        parser.add_argument(option_name, type=field.type, default=field.default, help=f"default: {field.default}")
+    options = parser.parse_args()
+    settings = Settings(**{name: getattr(options, name) for name in Settings.__struct_fields__})
+    if settings.duration_s <= settings.warmup_s:
+        parser.error(f"--duration-s={settings.duration_s} must exceed --warmup-s={settings.warmup_s}")
+    return options, settings

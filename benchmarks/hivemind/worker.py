@@ -48,7 +48,7 @@ def create_backend(specification: NodeSpecification) -> AccumulatingBackend:
     return AccumulatingBackend(
         f"stage.{stage_index}.{replica_index}",
         module,
-        optimizer=torch.optim.AdamW(module.parameters(), betas=(0.9, 0.95), fused=True),
+        optimizer=torch.optim.AdamW(module.parameters(), betas=(specification.settings.momentum, 0.95), fused=True),
         args_schema=(tokens,) if stage_index == 0 else (hidden, tokens) if is_last_stage else (hidden,),
         outputs_schema=BatchTensorDescriptor() if is_last_stage else hidden,
         max_batch_size=specification.settings.microbatch_size,

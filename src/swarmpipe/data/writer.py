@@ -24,7 +24,7 @@ from swarmpipe.data.manifest import (
     get_token_dtype,
 )
 from swarmpipe.errors import UserError
-from swarmpipe.storage.files import write_durably
+from swarmpipe.storage.files import create_directory, write_durably
 
 
 def select_split(document: bytes, heldout_fraction: float) -> Split:
@@ -79,14 +79,16 @@ def write_dataset(
         "scoring": _SplitWriter(heldout_directory, token_size, shard_token_count, private=True),
     }
     with _create_output_directory(output_directory):
+        document_count = 0
         for document in documents:
+            document_count += 1
             writers[select_split(document, heldout_fraction)].append_tokens(document)
         for split, writer in writers.items():
             writer.flush_shard()
             if not writer.shards:
                 raise UserError(
-                    f"the {split} split is empty with heldout_fraction={heldout_fraction}; "
-                    "supply more distinct documents or change --heldout-fraction"
+                    f"the {split} split is empty with {document_count} documents and --heldout-fraction="
+                    f"{heldout_fraction}; add documents or change the fraction, so that each split expects about 10"
                 )
         heldout_shards = {split: writers[split].shards for split in get_args(HeldoutSplit)}
         heldout_content = msgspec.json.encode(HeldoutManifest(FORMAT_VERSION, heldout_shards))
@@ -110,7 +112,7 @@ def write_dataset(
 def _create_output_directory(output_directory: Path) -> Iterator[None]:
     """Create the directories, and empty output_directory again if the body raises an exception."""
     try:
-        output_directory.mkdir(parents=True, exist_ok=True)
+        create_directory(output_directory)
         if any(output_directory.iterdir()):
             raise UserError(f"output directory {output_directory} is not empty; delete it or choose another")
         # This mkdir fails in the second of two concurrent writers, before it can remove the first one's files.

@@ -39,7 +39,7 @@ def assign_tiles(
     generator: random.Random,
     now: float,
 ) -> list[Member]:
-    """Return each tile's aggregator. A tile stays with the holder of its optimizer state unless that one is overloaded."""
+    """Return each tile's aggregator. A tile stays with the holder of its optimizer state unless overloaded."""
     candidates = select_aggregators(members, {record.state_holder_id for record in previous}, now)
     generator.shuffle(candidates)
     by_id = {member.node_id: member for member in candidates}

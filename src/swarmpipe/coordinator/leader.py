@@ -84,8 +84,9 @@ class Leader:
             return "only a trusted invite may choose an account, a host or a stage"
         if (request.stage_index or 0) >= self.state.config.stage_count:
             return f"stage_index={request.stage_index} is outside stage_count={self.state.config.stage_count}"
-        if self._account_sizes[request.account or invite.account] + pending_count >= invite.max_node_count:
-            return f"account {request.account or invite.account!r} has reached its limit of {invite.max_node_count} machines"
+        account = request.account or invite.account
+        if self._account_sizes[account] + pending_count >= invite.max_node_count:
+            return f"account {account!r} has reached its limit of {invite.max_node_count} machines"
         return ""
 
     def propose_admissions(self, requests: Sequence[JoinRequest], now: float) -> entries.NodesAdmitted | None:
@@ -116,7 +117,7 @@ class Leader:
         return ""
 
     def _propose_flags(self, now: float) -> entries.NodesFlagged | None:
-        """Each flag can force a redo. After a few in one step, the rest wait, so that timed cheating cannot stop saves."""
+        """Each flag can force a redo. After a few in one step the rest wait, so that flags cannot stop saves."""
         self.pending_flags = {n: flag for n, flag in self.pending_flags.items() if n not in self.state.flags}
         is_deferred = (
             self._flag_entry_count >= MAX_FLAG_ENTRIES_PER_STEP

@@ -57,11 +57,11 @@ class LeaderService:
         self._pending_joins: dict[bytes, JoinRequest] = {}
         self._wakeup = asyncio.Event()
         self._changes = Notifier()
-        endpoint.register(StagePrepared, lambda _, message: self.handle_prepared(message), ("coordinator",))
-        endpoint.register(LeaseBatches, lambda _, message: self.lease_batches(message), ("coordinator",))
-        endpoint.register(JoinRequest, self._handle_join, ("anonymous", "coordinator"))
-        endpoint.register(Convict, self._handle_conviction, ("referee",))
-        endpoint.register(Operate, self._handle_operation, ("admin",))
+        endpoint.register(StagePrepared, lambda _, message: self.handle_prepared(message), ["coordinator"])
+        endpoint.register(LeaseBatches, lambda _, message: self.lease_batches(message), ["coordinator"])
+        endpoint.register(JoinRequest, self._handle_join, ["anonymous", "coordinator"])
+        endpoint.register(Convict, self._handle_conviction, ["referee"])
+        endpoint.register(Operate, self._handle_operation, ["admin"])
         self._refresh_role()
 
     async def run(self) -> None:

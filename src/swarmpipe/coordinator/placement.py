@@ -59,7 +59,7 @@ def place_joiner(loads: list[StageLoad]) -> int:
 
 
 def plan_moves(loads: list[StageLoad]) -> dict[int, int]:
-    """Return {node id: new stage}. A move leaves its donor no slower than it makes its receiver, and with enough copies."""
+    """Return {node id: new stage}. A donor keeps enough copies, and stays as fast as the receiver becomes."""
     moves: dict[int, int] = {}
     while len(moves) < MAX_MOVE_COUNT:
         receiver = min(loads, key=lambda load: load.rank)

@@ -107,7 +107,7 @@ class Coordinator:
             await self._serve(dataset)
 
     async def _join_log(self, dataset: Dataset) -> None:
-        """Catch up before announcing or answering anything. The first coordinator to find an empty log creates the run."""
+        """Catch up before announcing or answering anything. The first to find an empty log creates the run."""
         config = self.lab.description.config
         if dataset.vocabulary_size > config.vocabulary_size:
             raise UserError(

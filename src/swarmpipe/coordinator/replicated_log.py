@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 
 from swarmpipe.coordinator.leader import Proposal
 from swarmpipe.errors import UnavailableError, UserError
-from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.contact import Contact, Role
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.runlog.entries import Entry
 from swarmpipe.runlog.messages import Blobs, GetBlobs, LogAdvanced, PutBlobs, ReadLog
@@ -17,7 +17,7 @@ from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
 MAX_MESSAGE_BYTES = 8 << 20
 PUT_TIMEOUT_S = 5.0
 RETAINED_ENTRY_COUNT = 1000
-LAB_ROLES = ("coordinator", "referee", "admin")
+LAB_ROLES: tuple[Role, ...] = ("coordinator", "referee", "admin")
 
 
 class ReplicatedLog:
@@ -32,8 +32,8 @@ class ReplicatedLog:
         self._put_tasks: set[asyncio.Task[bool]] = set()
         endpoint.register(ReadLog, self._handle_read, LAB_ROLES, Priority.BULK)
         endpoint.register(GetBlobs, self._handle_get, LAB_ROLES, Priority.BULK)
-        endpoint.register(PutBlobs, self._handle_put, ("coordinator",))
-        endpoint.register(LogAdvanced, lambda connection, message: self.catch_up(), ("coordinator",))
+        endpoint.register(PutBlobs, self._handle_put, ["coordinator"])
+        endpoint.register(LogAdvanced, lambda connection, message: self.catch_up(), ["coordinator"])
 
     async def check_consistency(self) -> None:
         """Refuse a log that is shorter than the archive: continuing would give one step number two contents."""

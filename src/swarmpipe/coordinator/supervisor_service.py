@@ -22,7 +22,7 @@ from swarmpipe.lab import LabDirectory
 from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.blobs import hash_bytes
-from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, REFEREE_ID
+from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, REFEREE_ID, WORKERS
 from swarmpipe.protocol.work import Ticket, encode_tokens
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.messages import BatchLease, LeaseBatches, StagePrepared, StageStatus
@@ -60,15 +60,14 @@ class SupervisorService:
         self._is_serving = False
         self._pool = LeasePool()
         self._pool_changes = Notifier()
-        workers = ("worker",)
         endpoint.on_close = self._handle_close
-        endpoint.register(messages.Register, self._handle_register, workers)
-        endpoint.register(messages.RequestLeases, self._handle_lease_request, workers)
-        endpoint.register(messages.GetCredit, lambda c, _: state.ledger.get_credit(c.peer.node_id), workers)
-        endpoint.register(messages.GetSources, self._handle_sources, ("worker", "referee", "admin"))
-        endpoint.register(StageStatus, lambda _, status: self._store_status(status), ("coordinator",))
+        endpoint.register(messages.Register, self._handle_register, WORKERS)
+        endpoint.register(messages.RequestLeases, self._handle_lease_request, WORKERS)
+        endpoint.register(messages.GetCredit, lambda c, _: state.ledger.get_credit(c.peer.node_id), WORKERS)
+        endpoint.register(messages.GetSources, self._handle_sources, ["worker", "referee", "admin"])
+        endpoint.register(StageStatus, lambda _, status: self._store_status(status), ["coordinator"])
         for message_type in MEMBER_MESSAGE_TYPES:
-            endpoint.register(message_type, self._handle_member_message, workers)
+            endpoint.register(message_type, self._handle_member_message, WORKERS)
         for audit_type, roles in audits.MESSAGE_TYPES.items():
             endpoint.register(audit_type, self._handle_audit_message, roles)
 

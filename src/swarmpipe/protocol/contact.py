@@ -5,6 +5,8 @@ from typing import Literal
 import msgspec
 
 Role = Literal["worker", "coordinator", "referee", "relay", "admin", "anonymous"]
+WORKERS: tuple[Role, ...] = ("worker",)
+COORDINATORS: tuple[Role, ...] = ("coordinator",)
 
 # Coordinator i has node id FIRST_COORDINATOR_ID + i; relay i has FIRST_RELAY_ID + i.
 ANONYMOUS_ID = 0

@@ -14,7 +14,7 @@ from swarmpipe.optimization.local import combine_updates
 from swarmpipe.optimization.outer import aggregate_tile
 from swarmpipe.optimization.state import get_state_size
 from swarmpipe.protocol.blobs import Blob, hash_bytes
-from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.contact import COORDINATORS, WORKERS, Contact
 from swarmpipe.protocol.encoding import encode, pack_ids
 from swarmpipe.protocol.peer_messages import BackUpState, Chunks, Contribute, FetchPublished, Message, Publish
 from swarmpipe.protocol.session_messages import AggregatorDuty, ContributorLost, RoundPlan, TilesAggregated, TileState
@@ -23,7 +23,7 @@ from swarmpipe.protocol.work import AggregateInput, AggregateStatement, Contribu
 from swarmpipe.storage.spill import collect_blob
 from swarmpipe.tasks import Notifier
 from swarmpipe.transport.endpoint import Connection, Priority
-from swarmpipe.worker.context import COORDINATORS, WORKERS, Handlers, ReplicaContext
+from swarmpipe.worker.context import Handlers, ReplicaContext
 from swarmpipe.worker.tile_states import TileStates
 from swarmpipe.worker.work_items import LocalUpdate
 

@@ -21,8 +21,6 @@ from swarmpipe.worker.evidence import EvidenceStore
 from swarmpipe.worker.session import Session
 
 Handlers = dict[type, tuple[Callable[[Connection, Any], Any], Collection[Role]]]
-WORKERS: tuple[Role, ...] = ("worker",)
-COORDINATORS: tuple[Role, ...] = ("coordinator",)
 
 
 @dataclass(kw_only=True)

@@ -7,14 +7,14 @@ from collections.abc import Collection
 from dataclasses import dataclass, field
 
 from swarmpipe.errors import ProtocolError, UnavailableError
-from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.contact import COORDINATORS, WORKERS, Contact
 from swarmpipe.protocol.peer_messages import Abort, Backward, CheckHop, Forward, ForwardAck, Repair
 from swarmpipe.protocol.session_messages import Claim, ClaimReply, Wiring
 from swarmpipe.protocol.work import Grant, Receipt, Ticket
 from swarmpipe.tasks import Notifier
 from swarmpipe.transport.endpoint import Connection, Priority
 from swarmpipe.worker.compute import Urgency
-from swarmpipe.worker.context import COORDINATORS, WORKERS, Handlers, ReplicaContext
+from swarmpipe.worker.context import Handlers, ReplicaContext
 from swarmpipe.worker.hop_inputs import attach_gradient, get_tensor_size, read_forward, verify_gradient
 from swarmpipe.worker.routing import MIN_TIMEOUT_S, MovingAverage, Router, Successor
 from swarmpipe.worker.trainer import Trainer

@@ -1,11 +1,13 @@
 """One replica of one stage: its components, and the schedule of its local updates."""
 
 import asyncio
+import math
 import shutil
 import time
 from collections.abc import Iterator
 
 from swarmpipe.errors import UnavailableError
+from swarmpipe.protocol.contact import COORDINATORS
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.protocol.session_messages import Heartbeat, Lodge, StageView
@@ -15,12 +17,15 @@ from swarmpipe.transport.endpoint import Connection
 from swarmpipe.worker.auditor import Auditor
 from swarmpipe.worker.averager import Averager
 from swarmpipe.worker.compute import ComputeThread, Urgency
-from swarmpipe.worker.context import COORDINATORS, Handlers, ReplicaContext
+from swarmpipe.worker.context import Handlers, ReplicaContext
 from swarmpipe.worker.feeder import Feeder
 from swarmpipe.worker.pipeline import Pipeline
 from swarmpipe.worker.saver import Saver
 from swarmpipe.worker.trainer import Trainer
 from swarmpipe.worker.work_items import LocalUpdate
+
+RETRY_DELAY_S = 0.5
+TIMER_RESOLUTION_S = 0.005
 
 
 class Replica:
@@ -43,7 +48,8 @@ class Replica:
         self.auditor = self.auditor_class(context, self.saved)
         self.is_enabled = True  # False while the volunteer pauses or drains
         self.base_step = -1  # of the local weights
-        self._first_step = context.saved_step
+        self._applied_view: StageView | None = None
+        self._cleanup_step: float = context.saved_step + 2
         self.handlers: Handlers = {
             StageView: (self.handle_view, COORDINATORS),
             FetchChunks: (self.handle_fetch, ("worker", "referee", "admin")),
@@ -129,35 +135,36 @@ class Replica:
         return self.is_enabled and self.base_step >= max(0, self.context.saved_step - 1)
 
     async def _follow_view(self) -> None:
-        """Rebase whenever this replica holds the viewed step and the view or the weights have changed."""
+        """Rebase whenever this replica holds the viewed step and the view has changed."""
         context = self.context
-        applied_view = None
         while True:
             await context.changes.wait_until(
-                lambda applied_view=applied_view: (  # type: ignore[misc]
-                    (context.view is not applied_view or self.base_step < 0)
+                lambda: (
+                    (context.view is not self._applied_view or self.base_step < 0)
                     and self.saved.step >= context.saved_step >= 0
                 )
             )
-            applied_view, step, was_able = context.view, context.saved_step, self._is_able()
             try:
-                await self.compute.run(
-                    Urgency.UPDATE, "update", self.trainer.rebase, step, applied_view.resolved_sequence
-                )
+                await self._rebase(context.view, context.saved_step)
             except (UnavailableError, OSError):
                 self.base_step = -1
-                await asyncio.sleep(0.5)
-                continue
-            if self.base_step < 0:
-                context.events.emit("synced", step=step, stage_index=context.stage_index)
-            self.base_step = step
-            self.evidence.advance(step, applied_view.resolved_sequence)
-            self.refresh_acceptance()
-            if not was_able:
-                await context.changes.wait_until(lambda step=step: self.saver.follower.durable_step >= step, 1.0)  # type: ignore[misc]
-                context.session.request_heartbeat()
-            if step == self._first_step + 2:
-                self._remove_other_stages()
+                await asyncio.sleep(RETRY_DELAY_S)
+
+    async def _rebase(self, view: StageView, step: int) -> None:
+        context, was_able = self.context, self._is_able()
+        self._applied_view = view
+        await self.compute.run(Urgency.UPDATE, "update", self.trainer.rebase, step, view.resolved_sequence)
+        if self.base_step < 0:
+            context.events.emit("synced", step=step, stage_index=context.stage_index)
+        self.base_step = step
+        self.evidence.advance(step, view.resolved_sequence)
+        self.refresh_acceptance()
+        if not was_able:
+            await context.changes.wait_until(lambda: self.saver.follower.durable_step >= step, RETRY_DELAY_S)
+            context.session.request_heartbeat()
+        if step >= self._cleanup_step:
+            self._cleanup_step = math.inf
+            self._remove_other_stages()
 
     def _remove_other_stages(self) -> None:
         """A worker that moved keeps its former stage's copy until later steps have replaced it."""
@@ -172,10 +179,8 @@ class Replica:
             period_s = context.view.step_interval_s / context.config.local_steps
             earliest_time = max(close_time + period_s / 2, time.monotonic())
             due_time = earliest_time + (context.last_lodge_time - earliest_time) % period_s
-            view = context.view
-            if await context.changes.wait_until(
-                lambda view=view: context.view is not view, due_time - time.monotonic()
-            ):  # type: ignore[misc]
+            await context.changes.wait(due_time - time.monotonic())
+            if time.monotonic() < due_time - TIMER_RESOLUTION_S:
                 continue
             close_time = time.monotonic()
             try:

@@ -14,7 +14,7 @@ from swarmpipe.errors import ProtocolError, UnavailableError
 from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.published import apply_published_tile, validate_published_tile
 from swarmpipe.protocol.blobs import Blob, get_digest, hash_bytes
-from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.contact import COORDINATORS, Contact
 from swarmpipe.protocol.peer_messages import Chunks, FetchPublished
 from swarmpipe.protocol.session_messages import (
     GetSources,
@@ -32,7 +32,7 @@ from swarmpipe.replication.checkpoints import Checkpoints
 from swarmpipe.replication.saved_weights import SavedWeights, view_bytes
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.worker.averager import Averager, Round
-from swarmpipe.worker.context import COORDINATORS, Handlers, ReplicaContext
+from swarmpipe.worker.context import Handlers, ReplicaContext
 
 MIN_TILE_SILENCE_S = 0.8  # without a new tile for this long, the missing ones are fetched from other replicas
 FETCH_ATTEMPT_COUNT = 8

@@ -1,6 +1,7 @@
 """The passes and local updates of one replica. Every method runs on the compute thread."""
 
 from collections.abc import Iterator, Sequence
+from typing import cast
 
 import numpy as np
 
@@ -68,7 +69,7 @@ class Trainer:
 
     def run_probe(self, hop: Hop) -> float:
         self._get_weights()
-        return float(self.executor.compute_loss(self.decode_inputs(hop), self.decode_targets(hop)).mean())
+        return float(self.executor.compute_loss(cast(Floats, self.decode_inputs(hop)), self.decode_targets(hop)).mean())
 
     def compute_forward(self, hop: Hop, inputs: Floats | Tokens) -> Floats:
         return self.executor.forward(inputs)
@@ -78,7 +79,7 @@ class Trainer:
     ) -> tuple[Floats | None, float]:
         """Add the weight gradient to the accumulator. Return the input gradient and, on the last stage, the loss."""
         if gradient is None:
-            return self.executor.backward_loss(inputs, self.decode_targets(hop), self.accumulator)
+            return self.executor.backward_loss(cast(Floats, inputs), self.decode_targets(hop), self.accumulator)
         return self.executor.backward(inputs, gradient, self.accumulator), 0.0
 
     def encode_update(self) -> Iterator[bytes]:

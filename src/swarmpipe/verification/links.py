@@ -16,7 +16,7 @@ from swarmpipe.protocol.work import (
     validate_backward_receipt,
     validate_forward_receipt,
 )
-from swarmpipe.verification.inquiry import Inquiry
+from swarmpipe.verification.inquiry import Inquiry, InvalidCaseError
 
 
 @dataclass(frozen=True)
@@ -61,15 +61,29 @@ def validate_hop(inquiry: Inquiry, node_id: int, batch_id: int, record: HopRecor
             require(forward.input_root == upstream.output_root, "used another input than it received")
             require(forward.version <= upstream.version, "relabelled the version of its input")
             require(forward.path == extend_path(upstream.path, node_id), "altered the path of its input")
-    validate_backward_receipt(backward, node_id, grant, forward or upstream)
+    require((grant.batch_id, grant.token_digest) == (batch_id, token_digest), "has the grant of another batch")
+    require(backward.version <= grant.version, "relabelled the version of its grant")
+    is_substitute = forward is None and not layout.is_last
+    require(is_substitute != (node_id in unpack_ids(grant.path)), "has a grant for another path")
+    source = upstream
     if record.downstream is not None:
-        downstream = inquiry.verify_statement(record.downstream, Receipt)
-        validate_backward_receipt(downstream, record.downstream.signer_id, grant, forward or upstream)
-        require(downstream.stage_index == layout.stage_index + 1, f"used a gradient of stage {downstream.stage_index}")
-        require(backward.gradient_root == downstream.output_root, "used another gradient than it received")
-        require(backward.version <= downstream.version, "relabelled the version of its gradient")
-        require(set(unpack_ids(downstream.path)) <= set(unpack_ids(backward.path)), "omits nodes of its gradient")
+        source = _verify_gradient_receipt(inquiry, record.downstream, is_substitute)
+        validate_backward_receipt(source, record.downstream.signer_id, grant, forward or upstream)
+        require(source.stage_index == layout.stage_index + 1, f"used a gradient of stage {source.stage_index}")
+        require(backward.gradient_root == source.output_root, "used another gradient than it received")
+        require(forward is None or forward.output_root == source.input_root, "sent another activation than it shows")
+    assert source is not None
+    require(backward.version <= source.version, "relabelled the version of its gradient")
+    require(backward.path == extend_path(source.path, node_id), "altered the path of its gradient")
     return LinkedHop(record.tokens, forward, backward)
+
+
+def _verify_gradient_receipt(inquiry: Inquiry, signed: Signed, is_substitute: bool) -> Receipt:
+    """A substitute gets this receipt from a third node, so a forged signature need not be its fault."""
+    try:
+        return inquiry.verify_statement(signed, Receipt)
+    except ProtocolError as error:
+        raise InvalidCaseError(str(error)) if is_substitute else error from None
 
 
 def validate_header(header: UpdateHeader, hops: Sequence[LinkedHop]) -> None:

@@ -45,7 +45,7 @@ class Replica:
         self.pipeline = self.pipeline_class(context, self.trainer)
         self.averager = self.averager_class(context, lambda: self.trainer.updates)
         self.saver = self.saver_class(context, self.saved, self.averager)
-        self.auditor = self.auditor_class(context, self.saved)
+        self.auditor = self.auditor_class(context, self.trainer)
         self.is_enabled = True  # False while the volunteer pauses or drains
         self.base_step = -1  # of the local weights
         self._applied_view: StageView | None = None

@@ -1,0 +1,295 @@
+"""The open cases of one stage: assignment, reports, escalation to the referee, timeouts and penalties."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from swarmpipe.coordinator.audit_standing import Standings
+from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.errors import ProtocolError
+from swarmpipe.protocol.audit_messages import (
+    Attestation,
+    AuditCase,
+    AuditReport,
+    AuditTask,
+    Case,
+    RetainEvidence,
+    ScreenCase,
+    UpdateCase,
+    Verdict,
+    select_offset_tile_index,
+)
+from swarmpipe.protocol.contact import REFEREE_ID
+from swarmpipe.runlog.entries import AuditOutcomes, AuditPass
+from swarmpipe.verification.tolerances import REFUTATION_SEVERITY, get_severity
+
+MIN_TIMEOUT_S = 15.0
+TIMEOUT_STEPS = 3
+SCREEN_TIMEOUT_SHARE = 0.3
+REPORT_DELAY_S = 3.0
+RETRY_DELAY_S = 2.0
+PEER_ATTEMPT_COUNT = 2
+REFEREE_ATTEMPT_COUNT = 5
+NEWCOMER_RECHECK_COUNT = 1
+RECHECK_RATE = 0.05
+MAX_SPOT_CHECK_COUNT = 1024
+REFUTED_SCREEN_WEIGHT = 0.5
+REFUTED_AUDIT_WEIGHT = 2.0
+
+
+@dataclass
+class OpenCase:
+    """A drawn update (sequence is set) stays open until it is resolved. Any other case is a spot check and lapses."""
+
+    task_id: bytes
+    case: Case
+    seed: bytes
+    opened_s: float
+    holder_ids: list[int]  # the first must be a member for the case to proceed
+    signer_ids: Iterable[int] = ()  # whose public keys an auditor needs, besides those of holder_ids
+    update_id: bytes = b""  # of holder_ids[0]; its evidence is retained while the case is open
+    sequence: int | None = None
+    hop_count: int = 0
+    needs_referee: bool = False
+    judge_id: int = 0  # 0 while unassigned
+    due_s: float = 0.0  # of the report, or of the next assignment
+    tried_ids: set[int] = field(default_factory=set)
+    referee_attempt_count: int = 0
+    is_overdue: bool = False
+    accused_id: int = 0
+    accuser_id: int = 0
+    is_alarm: bool = False  # the accusation comes from a screen or a statistic, not from an exact replay
+
+
+class Docket:
+    def __init__(self, stage: StageContext, standings: Standings) -> None:
+        self.cases: dict[bytes, OpenCase] = {}
+        self.passes: dict[bytes, AuditPass] = {}  # by update id, until saved
+        self.expired_ids: set[int] = set()  # until saved
+        self._stage = stage
+        self._standings = standings
+
+    def create_case(self, case: Case, identity: bytes, holder_ids: list[int]) -> OpenCase:
+        """Return a case that is not yet open. Cases with the same identity have the same seed."""
+        secret = self._stage.secret
+        task_id = secret.derive("task", type(case).__name__, case.node_id, identity)[:16]
+        return OpenCase(task_id, case, secret.derive("seed", identity), self._stage.now, holder_ids)
+
+    def open_case(self, entry: OpenCase) -> None:
+        is_drawn = entry.sequence is not None
+        if existing := self.cases.get(entry.task_id):
+            if entry.accused_id and not existing.accused_id:  # an alarm on an update that is drawn too
+                existing.is_alarm = True
+                self._dispute(existing, entry.accused_id, entry.accuser_id)
+            return
+        if entry.update_id in self.passes if is_drawn else len(self.cases) >= MAX_SPOT_CHECK_COUNT:
+            return
+        self.cases[entry.task_id] = entry
+        if entry.update_id:
+            self.send_retention(entry.holder_ids[0])
+        if entry.accused_id:
+            self._dispute(entry, entry.accused_id, entry.accuser_id)
+        else:
+            self._assign(entry)
+
+    def send_retention(self, node_id: int) -> None:
+        """Tell node_id which updates to keep. A pass is included until it is saved, because a failover loses it."""
+        update_ids = [
+            entry.update_id for entry in self.cases.values() if entry.update_id and entry.holder_ids[0] == node_id
+        ]
+        update_ids += [update_id for update_id, audit_pass in self.passes.items() if audit_pass.node_id == node_id]
+        stage = self._stage
+        tile_indices = {
+            update_id: select_offset_tile_index(stage.secret.derive("seed", update_id), len(stage.layout.tiles))
+            for update_id in update_ids
+        }
+        stage.send(node_id, RetainEvidence(tile_indices))
+
+    def remove_saved_outcomes(self, saved: AuditOutcomes) -> None:
+        self.expired_ids.difference_update(saved.expired_ids)
+        saved_passes = set(saved.passes)
+        self.passes = {update_id: item for update_id, item in self.passes.items() if item not in saved_passes}
+        for node_id in {item.node_id for item in saved_passes}:
+            self.send_retention(node_id)
+
+    def tick(self) -> None:
+        stage = self._stage
+        for entry in list(self.cases.values()):
+            holder_id = entry.holder_ids[0]
+            if entry.task_id not in self.cases:
+                continue
+            if holder_id in stage.state.flags or stage.state.nodes[holder_id].stage_index != stage.stage_index:
+                self._close(entry)
+            elif entry.sequence is not None and stage.now - entry.opened_s > stage.config.audit_deadline_s:
+                self._forfeit(holder_id, "an audit passed its deadline")
+            elif not entry.judge_id:
+                if entry.due_s <= stage.now:
+                    self._assign(entry)
+            elif entry.due_s <= stage.now or (entry.judge_id != REFEREE_ID and entry.judge_id not in stage.members):
+                self._standings.record_timeout(entry.judge_id)
+                self._apply_verdict(entry, Verdict("unable", reason="no report"), is_timeout=True)
+
+    def handle_report(self, sender_id: int, report: AuditReport) -> OpenCase | None:
+        """Apply a report from the assigned judge and return its case. Any other report is ignored."""
+        entry = self.cases.get(report.task_id)
+        if entry is None or entry.judge_id != sender_id:
+            return None
+        verdict = report.verdict
+        if sender_id != REFEREE_ID:
+            if verdict.outcome != "passed" and verdict.node_id not in (0, *entry.holder_ids):
+                raise ProtocolError(f"the report names node {verdict.node_id}, which is not part of its case")
+            if verdict.outcome == "passed" and entry.sequence is not None:
+                self._sample_recheck(entry, sender_id, report)
+            self._standings[sender_id].timeout_count = 0
+            self._standings[sender_id].report_count += verdict.outcome == "passed"
+        self._apply_verdict(entry, verdict)
+        return entry
+
+    def _assign(self, entry: OpenCase) -> None:
+        stage, holder_id = self._stage, entry.holder_ids[0]
+        if holder_id not in stage.members:
+            if entry.sequence is None:
+                self._close(entry)
+            entry.due_s = stage.now + RETRY_DELAY_S
+            return
+        if entry.needs_referee or len(entry.tried_ids) >= PEER_ATTEMPT_COUNT:
+            entry.judge_id = REFEREE_ID
+        else:
+            unusable_ids = entry.tried_ids | self.list_accused_ids() | stage.state.flags.keys()
+            entry.judge_id = self._standings.select_auditor(holder_id, unusable_ids)
+        is_screen = isinstance(entry.case, ScreenCase)
+        timeout_s = max(MIN_TIMEOUT_S, TIMEOUT_STEPS * stage.state.step_interval_s)
+        timeout_s *= SCREEN_TIMEOUT_SHARE if is_screen else 2 ** min(entry.referee_attempt_count, 4)
+        entry.due_s = stage.now + timeout_s + REPORT_DELAY_S
+        self._standings[entry.judge_id].open_task_count += 1
+        nodes = stage.state.nodes
+        signer_ids = () if entry.judge_id == REFEREE_ID or is_screen else (*entry.holder_ids, *entry.signer_ids)
+        task = AuditTask(
+            task_id=entry.task_id,
+            stage_index=stage.stage_index,
+            case=entry.case,
+            seed=entry.seed,
+            contacts=[stage.members[node_id].contact for node_id in entry.holder_ids if node_id in stage.members],
+            public_keys={node_id: nodes[node_id].public_key for node_id in signer_ids if node_id in nodes},
+            timeout_s=timeout_s,
+            is_urgent=is_screen or bool(entry.accused_id),
+            entry_count=stage.state.entry_count,
+        )
+        stage.send(entry.judge_id, task)
+
+    def list_accused_ids(self) -> set[int]:
+        return {entry.accused_id for entry in self.cases.values() if entry.accused_id}
+
+    def _apply_verdict(self, entry: OpenCase, verdict: Verdict, is_timeout: bool = False) -> None:
+        judge_id = self._unassign(entry)
+        self._stage.emit(
+            "audit_verdict",
+            case=type(entry.case).__name__,
+            subject_id=entry.case.node_id,
+            judge_id=judge_id,
+            outcome=verdict.outcome,
+            reason=verdict.reason,
+            errors=verdict.errors,
+            hop_count=verdict.hop_count,
+            duration_s=round(self._stage.now - entry.opened_s, 3),
+        )
+        if isinstance(entry.case, ScreenCase):
+            self._apply_screen_verdict(entry, entry.case, judge_id, verdict)
+        elif verdict.outcome == "passed":
+            self._apply_pass(entry, judge_id, verdict)
+        elif judge_id == REFEREE_ID:
+            self._apply_referee_verdict(entry, verdict, is_timeout)
+        elif verdict.outcome == "failed":
+            self._dispute(entry, verdict.node_id or entry.case.node_id, judge_id)
+        elif entry.sequence is not None or verdict.outcome == "withheld":
+            entry.tried_ids.add(judge_id)
+            entry.needs_referee = verdict.outcome == "withheld"
+            self._assign(entry)
+        else:
+            self._close(entry)
+
+    def _apply_screen_verdict(self, entry: OpenCase, screen: ScreenCase, judge_id: int, verdict: Verdict) -> None:
+        self._close(entry)
+        if verdict.outcome == "failed" or verdict.outcome == "withheld":
+            is_hop_fault = "screen_update" not in verdict.reason
+            case = UpdateCase(screen.node_id, screen.update_id, screen.hop_index if is_hop_fault else None)
+            dispute = self.create_case(case, screen.update_id, [screen.node_id])
+            dispute.update_id, dispute.is_alarm = screen.update_id, True
+            dispute.accused_id, dispute.accuser_id = screen.node_id, judge_id
+            self.open_case(dispute)
+        elif verdict.outcome == "unanswered":
+            self._standings[screen.node_id].is_draw_forced = True
+
+    def _apply_pass(self, entry: OpenCase, judge_id: int, verdict: Verdict) -> None:
+        if entry.accuser_id and get_severity(verdict.errors) < REFUTATION_SEVERITY:
+            accuser = self._standings[entry.accuser_id]
+            accuser.refuted_weight += REFUTED_SCREEN_WEIGHT if entry.is_alarm else REFUTED_AUDIT_WEIGHT
+            self._stage.emit("accusation_refuted", accuser_id=entry.accuser_id, is_discredited=accuser.is_discredited)
+        if entry.sequence is None:
+            self._standings[entry.holder_ids[0]].evasion_count = 0
+        else:
+            self.passes[entry.update_id] = AuditPass(entry.case.node_id, entry.sequence, judge_id, entry.hop_count)
+        self._close(entry)
+
+    def _apply_referee_verdict(self, entry: OpenCase, verdict: Verdict, is_timeout: bool) -> None:
+        """The referee reports "failed" only once the flag is in the log."""
+        entry.referee_attempt_count += 1
+        entry.due_s = self._stage.now + RETRY_DELAY_S * 2 ** min(entry.referee_attempt_count - 1, 8)
+        is_exhausted = entry.referee_attempt_count >= REFEREE_ATTEMPT_COUNT
+        if verdict.outcome == "failed":
+            self._close(entry)
+        elif entry.sequence is None:
+            if verdict.outcome == "withheld" and self._standings[verdict.node_id].joined_s < entry.opened_s:
+                self._standings.record_evasion(verdict.node_id)
+            if verdict.outcome == "withheld" or is_exhausted or not entry.accused_id:
+                self._close(entry)
+        elif verdict.outcome == "withheld" or (verdict.outcome == "unable" and is_exhausted and not is_timeout):
+            self._forfeit(entry.case.node_id, verdict.reason)
+        elif verdict.outcome == "unanswered":
+            entry.is_overdue = True
+
+    def _dispute(self, entry: OpenCase, accused_id: int, accuser_id: int) -> None:
+        self._unassign(entry)
+        entry.accused_id, entry.accuser_id, entry.needs_referee = accused_id, accuser_id, True
+        self._standings[accuser_id].open_accusation_count += 1
+        self._assign(entry)
+
+    def _sample_recheck(self, entry: OpenCase, auditor_id: int, report: AuditReport) -> None:
+        if report.attestation is None or report.attestation.signer_id != auditor_id:
+            raise ProtocolError(f"the pass of node {auditor_id} lacks its attestation")
+        attestation = report.attestation.verify(Attestation, self._stage.state.nodes[auditor_id].public_key)
+        if (attestation.node_id, attestation.update_id, attestation.seed) != (
+            entry.case.node_id,
+            entry.update_id,
+            entry.seed,
+        ):
+            raise ProtocolError(f"the attestation of node {auditor_id} belongs to another audit")
+        standing = self._standings[auditor_id]
+        standing.attestation_count += 1
+        is_newcomer = standing.attestation_count <= NEWCOMER_RECHECK_COUNT
+        if is_newcomer or self._stage.secret.draw("recheck", entry.update_id) < RECHECK_RATE:
+            recheck = self.create_case(AuditCase(auditor_id, report.attestation), entry.update_id, entry.holder_ids)
+            recheck.update_id, recheck.needs_referee = entry.update_id, True
+            self.open_case(recheck)
+
+    def _forfeit(self, node_id: int, reason: str) -> None:
+        """Void the node's pending credit and close its audits. It then stands where a new key would."""
+        self._stage.emit("audit_forfeited", subject_id=node_id, reason=reason)
+        self.expired_ids.add(node_id)
+        self._standings.apply_penalty(node_id)
+        for entry in list(self.cases.values()):
+            if entry.sequence is not None and entry.case.node_id == node_id:
+                self._close(entry)
+
+    def _unassign(self, entry: OpenCase) -> int:
+        judge_id, entry.judge_id = entry.judge_id, 0
+        if judge_id:
+            self._standings[judge_id].open_task_count -= 1
+        return judge_id
+
+    def _close(self, entry: OpenCase) -> None:
+        self._unassign(entry)
+        del self.cases[entry.task_id]
+        if entry.accused_id:
+            self._standings[entry.accuser_id].open_accusation_count -= 1
+        if entry.update_id and entry.update_id not in self.passes:
+            self.send_retention(entry.holder_ids[0])

@@ -1,0 +1,249 @@
+"""A stage supervisor's audit decisions: what is drawn and screened, who is excluded, and when a save must wait."""
+
+import statistics
+from collections import defaultdict, deque
+
+from swarmpipe.coordinator.audit_docket import Docket, OpenCase
+from swarmpipe.coordinator.audit_standing import Standings
+from swarmpipe.coordinator.stage_context import LodgedUpdate, StageContext
+from swarmpipe.protocol.audit_messages import AuditReport, ReceiptCase, ScreenCase, TileCase, UpdateCase
+from swarmpipe.protocol.contact import REFEREE_ID, Role
+from swarmpipe.protocol.encoding import unpack_ids
+from swarmpipe.protocol.peer_messages import Message
+from swarmpipe.protocol.referee_messages import PathLoss, PathLosses, RiskScores, SampledReceipt, ScoreUpdates
+from swarmpipe.protocol.signing import Signed
+from swarmpipe.protocol.work import AggregateStatement, Receipt, Ticket
+from swarmpipe.runlog.entries import AuditOutcomes, StageRecord
+
+MESSAGE_TYPES: dict[type[Message], tuple[Role, ...]] = {
+    AuditReport: ("worker", "referee"),
+    SampledReceipt: ("referee",),
+    RiskScores: ("referee",),
+}
+
+SCREEN_INTERVAL_HOPS = 32
+MIN_SCREEN_WAIT_S = 1.0
+SCREEN_WAIT_SHARE = 0.25  # of the step interval
+MIN_HOLD_S = 4.0
+HOLD_STEPS = 1.0
+MAX_HOLDS_PER_STEP = 3
+MIN_AGREEMENT = 0.0
+MAX_TILE_ALARMS_PER_STEP = 2
+RECEIPT_SAMPLES_PER_STEP = 4
+MAX_WAITING_RECEIPTS = 64
+SCORED_UPDATES_PER_STEP = 4
+SCORING_INTERVAL_STEPS = 4
+MAX_LOSS_SAMPLES = 8192
+
+
+class AuditScheduler:
+    """A state machine without I/O. excluded_ids holds suspects and nodes that are overdue or suspended."""
+
+    def __init__(self, stage: StageContext) -> None:
+        self.excluded_ids: set[int] = set()
+        self._stage = stage
+        self._standings = Standings(stage)
+        self._docket = Docket(stage, self._standings)
+        self._admitted: dict[int, list[LodgedUpdate]] = {}
+        self._round_id = b""
+        self._aggregates: dict[int, Signed] = {}
+        self._agreements: defaultdict[int, list[float]] = defaultdict(list)
+        self._screen_ids: set[bytes] = set()  # the tasks of this step's screens
+        self._screen_deadline_s = 0.0
+        self._hold_deadline_s = 0.0
+        self._hold_count = 0
+        self._tile_alarm_count = 0
+        self._receipt_sample_count = 0
+        self._waiting_receipts: deque[tuple[int, ReceiptCase]] = deque(maxlen=MAX_WAITING_RECEIPTS)  # (due step, case)
+        self._lodged_batches: deque[set[tuple[int, int]]] = deque([set()], maxlen=stage.config.max_staleness + 3)
+        self._losses: deque[PathLoss] = deque(maxlen=MAX_LOSS_SAMPLES)
+
+    def handle(self, sender_id: int, message: Message) -> None:
+        match message:
+            case AuditReport():
+                entry = self._docket.handle_report(sender_id, message)
+                if entry is not None and message.verdict.outcome == "passed":
+                    self._sample_neighbours(message.verdict.neighbour_cases)
+                self._update_exclusions()
+            case SampledReceipt():
+                self._waiting_receipts.append((self._stage.state.step + 1, message.case))
+            case RiskScores():
+                for node_id, risk in message.scores.items():
+                    self._standings.set_risk(node_id, risk)
+
+    def tick(self) -> None:
+        self._docket.tick()
+        self._update_exclusions()
+
+    def on_member_joined(self, node_id: int) -> None:
+        self._standings.record_join(node_id)
+        self._reopen_audits(node_id)
+        self._docket.send_retention(node_id)
+
+    def on_lodged(self, update: LodgedUpdate) -> bool:
+        """Draw the update, which its signer can no longer change, for an audit or a screen."""
+        stage, header = self._stage, update.header
+        self._lodged_batches[-1].update((update.node_id, batch_id) for batch_id in header.batch_ids)
+        is_drawn = self._standings.draw_update(update.node_id, update.update_id)
+        if is_drawn:
+            entry = self._create_audit(update.node_id, header.sequence, update.update_id)
+            entry.hop_count, entry.signer_ids = len(header.batch_ids), unpack_ids(header.dependencies)
+            self._docket.open_case(entry)
+        elif stage.secret.draw("screen", update.update_id) < len(header.batch_ids) / SCREEN_INTERVAL_HOPS:
+            self._open_screen(update, is_at_cut=False)
+        return is_drawn
+
+    def on_round_started(self, round_id: bytes, admitted: dict[int, list[LodgedUpdate]]) -> None:
+        stage, interval_s = self._stage, self._stage.state.step_interval_s
+        self._round_id, self._admitted = round_id, admitted
+        self._aggregates.clear()
+        self._agreements.clear()
+        self._screen_deadline_s = stage.now + max(MIN_SCREEN_WAIT_S, SCREEN_WAIT_SHARE * interval_s)
+        if self._hold_count < MAX_HOLDS_PER_STEP:
+            self._hold_count += 1
+            self._hold_deadline_s = self._screen_deadline_s + max(MIN_HOLD_S, HOLD_STEPS * interval_s)
+        for updates in admitted.values():
+            if updates:
+                self._open_screen(updates[-1], is_at_cut=True)
+
+    def on_aggregates(self, round_id: bytes, statements: list[Signed]) -> None:
+        if round_id != self._round_id:
+            return
+        for signed in statements:
+            self._aggregates[signed.read(AggregateStatement).tile_index] = signed
+            if self._stage.secret.draw("tile", signed.body) < self._standings.get_audit_rate(signed.signer_id):
+                self._docket.open_case(self._create_tile_audit(signed))
+
+    def on_agreements(self, round_id: bytes, node_id: int, agreements: dict[int, float]) -> None:
+        """Raise an alarm on a published tile that points away from most contributions to it."""
+        if round_id != self._round_id or not self._stage.config.screening:
+            return
+        for tile_index in agreements.keys() & self._aggregates.keys():
+            cosines = self._agreements[tile_index]
+            cosines.append(agreements[tile_index])
+            is_decidable = len(cosines) == min(3, len(self._admitted))
+            if is_decidable and statistics.median(cosines) <= MIN_AGREEMENT:
+                self._raise_tile_alarm(self._aggregates[tile_index])
+
+    def on_loss(self, ticket: Ticket, path: bytes, loss: float, probe_index: int | None) -> None:
+        self._losses.append(PathLoss(ticket.lease_step, path, loss, probe_index))
+
+    def on_step_saved(self, record: StageRecord) -> None:
+        self._docket.remove_saved_outcomes(record.audits)
+        for work in record.work:
+            if any(update.is_drawn for update in work.updates):
+                self._reopen_audits(work.node_id)
+        self._screen_ids.clear()
+        self._hold_count = self._tile_alarm_count = self._receipt_sample_count = 0
+        self._audit_unlodged_receipts()
+        self._lodged_batches.append(set())
+        self._send_scoring_samples()
+        self._update_exclusions()
+
+    def is_blocking(self) -> bool:
+        """Return whether a screen of this round or an accusation is undecided, within bounded waits."""
+        now, cases = self._stage.now, self._docket.cases
+        if now < self._screen_deadline_s and not self._screen_ids.isdisjoint(cases):
+            return True
+        return now < self._hold_deadline_s and any(entry.accused_id and entry.judge_id for entry in cases.values())
+
+    def has_open_case(self, node_id: int) -> bool:
+        """Return whether an audit of node_id needs it to stay in this stage."""
+        return any(entry.update_id and entry.holder_ids[0] == node_id for entry in self._docket.cases.values())
+
+    def get_outcomes(self) -> AuditOutcomes:
+        return AuditOutcomes(list(self._docket.passes.values()), sorted(self._docket.expired_ids))
+
+    def _create_audit(self, node_id: int, sequence: int, update_id: bytes) -> OpenCase:
+        entry = self._docket.create_case(UpdateCase(node_id, update_id), update_id, [node_id])
+        entry.update_id, entry.sequence = update_id, sequence
+        return entry
+
+    def _reopen_audits(self, node_id: int) -> None:
+        """Open the audits that an earlier supervisor drew. Without their headers, only the referee has the keys."""
+        if node_id in self._docket.expired_ids:
+            return
+        for sequence, update_id in self._stage.state.ledger.get_open_audits(node_id):
+            entry = self._create_audit(node_id, sequence, update_id)
+            entry.needs_referee = True
+            self._docket.open_case(entry)
+
+    def _open_screen(self, update: LodgedUpdate, is_at_cut: bool) -> None:
+        if not self._stage.config.screening:
+            return
+        header, hop_count = update.header, len(update.header.batch_ids)
+        hop_index = int(self._stage.secret.draw("screened hop", update.update_id, is_at_cut) * hop_count)
+        tiles_root = header.tiles_root if is_at_cut else b""
+        case = ScreenCase(
+            update.node_id,
+            update.update_id,
+            header.hops_root,
+            hop_count,
+            hop_index,
+            tiles_root,
+            max(0, self._stage.state.step),
+        )
+        entry = self._docket.create_case(case, update.update_id + tiles_root, [update.node_id])
+        if entry.task_id not in self._screen_ids:
+            if is_at_cut:
+                self._screen_ids.add(entry.task_id)
+            self._docket.open_case(entry)
+
+    def _create_tile_audit(self, signed: Signed) -> OpenCase:
+        contributor_ids = unpack_ids(signed.read(AggregateStatement).contributor_ids)
+        admitted = {
+            node_id: [(update.update_id, len(update.header.batch_ids)) for update in self._admitted[node_id]]
+            for node_id in contributor_ids
+            if node_id in self._admitted
+        }
+        case = TileCase(signed.signer_id, signed, admitted)
+        return self._docket.create_case(case, signed.signature, [signed.signer_id, *admitted])
+
+    def _raise_tile_alarm(self, signed: Signed) -> None:
+        if self._tile_alarm_count < MAX_TILE_ALARMS_PER_STEP:
+            self._tile_alarm_count += 1
+            entry = self._create_tile_audit(signed)
+            entry.accused_id, entry.is_alarm = signed.signer_id, True
+            self._docket.open_case(entry)
+
+    def _sample_neighbours(self, cases: list[ReceiptCase]) -> None:
+        if cases and self._receipt_sample_count < RECEIPT_SAMPLES_PER_STEP:
+            self._receipt_sample_count += 1
+            case = self._stage.random.choice(cases)
+            if node := self._stage.state.nodes.get(case.node_id):
+                case.receipt.verify(Receipt, node.public_key)
+                self._stage.send(REFEREE_ID, SampledReceipt(node.stage_index, case))
+
+    def _audit_unlodged_receipts(self) -> None:
+        """Audit sampled passes that their signer has put in no update, since no draw would ever cover them."""
+        stage, waiting = self._stage, self._waiting_receipts
+        while waiting and waiting[0][0] <= stage.state.step:
+            _, case = waiting.popleft()
+            receipt, joined_step = case.receipt.read(Receipt), self._standings[case.node_id].joined_step
+            is_retained = receipt.weights_step > max(joined_step, stage.state.step - stage.config.max_staleness - 2)
+            if is_retained and not any((case.node_id, receipt.batch_id) in batches for batches in self._lodged_batches):
+                self._docket.open_case(self._docket.create_case(case, case.receipt.signature, [case.node_id]))
+
+    def _send_scoring_samples(self) -> None:
+        stage = self._stage
+        if self._losses:
+            stage.send(REFEREE_ID, PathLosses(list(self._losses)))
+            self._losses.clear()
+        node_ids = [node_id for node_id, updates in self._admitted.items() if updates and node_id in stage.members]
+        if stage.config.probe_rate and node_ids and stage.state.step % SCORING_INTERVAL_STEPS == 0:
+            sampled_ids = stage.random.sample(node_ids, min(SCORED_UPDATES_PER_STEP, len(node_ids)))
+            updates = [(stage.members[i].contact, self._admitted[i][-1].header.tiles_root) for i in sampled_ids]
+            stage.send(REFEREE_ID, ScoreUpdates(stage.stage_index, updates))
+
+    def _update_exclusions(self) -> None:
+        """An alarm excludes only once it has outlasted the hold; one accuser excludes one node at a time."""
+        excluded_ids = self._standings.list_suspended_ids()
+        accuser_ids: set[int] = set()
+        for entry in self._docket.cases.values():
+            if entry.is_overdue:
+                excluded_ids.add(entry.case.node_id)
+            is_suspect = entry.accused_id and (not entry.is_alarm or self._stage.now - entry.opened_s >= MIN_HOLD_S)
+            if is_suspect and entry.accuser_id not in accuser_ids:
+                accuser_ids.add(entry.accuser_id)
+                excluded_ids.add(entry.accused_id)
+        self.excluded_ids = excluded_ids

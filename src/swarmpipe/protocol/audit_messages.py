@@ -1,0 +1,112 @@
+"""Cases, verdicts, and the messages between a supervisor and the auditors of its stage. All are one-way."""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.peer_messages import Message
+from swarmpipe.protocol.signing import Signed, Statement
+from swarmpipe.protocol.work import Count, Digest
+
+Witness = Annotated[bytes, msgspec.Meta(max_length=4096)]
+
+# "unanswered": a node was unreachable or too slow. "withheld": it replied without the data that it committed to.
+# "unable": the judge lacks the weights or the time, or the case is invalid.
+Outcome = Literal["passed", "failed", "unanswered", "withheld", "unable"]
+
+
+class BaseCase(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    node_id: int  # the subject
+
+
+class UpdateCase(BaseCase, frozen=True):
+    """A whole local update, or only its hop at hop_index."""
+
+    update_id: Digest
+    hop_index: Count | None = None
+
+
+class ReceiptCase(BaseCase, frozen=True):
+    """One pass that a neighbour used, whether or not it reached an update of its signer."""
+
+    receipt: Signed
+    tokens: bytes
+
+
+class TileCase(BaseCase, frozen=True):
+    """One aggregate and a sample of its contributions. admitted gives (update id, hop count) by contributor."""
+
+    statement: Signed
+    admitted: dict[int, list[tuple[bytes, int]]]
+
+
+class ScreenCase(BaseCase, frozen=True):
+    """An approximate replay of 32 tokens of one hop. It can raise an alarm but never convicts."""
+
+    update_id: Digest
+    hops_root: Digest
+    hop_count: Count
+    hop_index: Count
+    tiles_root: Digest  # none: the update's tiles are not screened
+    step: Count  # the latest saved step
+
+
+class Attestation(Statement, frozen=True):
+    """The signer replayed this update, found no fault, and obtained witness."""
+
+    node_id: Count
+    update_id: Digest
+    seed: Digest
+    witness: Witness
+
+
+class AuditCase(BaseCase, frozen=True):
+    """A recheck of the subject's Attestation."""
+
+    attestation: Signed
+
+
+Case = UpdateCase | ReceiptCase | TileCase | ScreenCase | AuditCase
+
+
+class Verdict(Message, frozen=True):
+    outcome: Outcome
+    node_id: Count = 0  # who failed or did not answer
+    reason: Annotated[str, msgspec.Meta(max_length=512)] = ""
+    errors: Annotated[dict[str, float], msgspec.Meta(max_length=32)] = {}  # the largest of each kind
+    hop_count: Count = 0
+    witness: Witness = b""
+    neighbour_cases: Annotated[list[ReceiptCase], msgspec.Meta(max_length=2)] = []
+
+
+class AuditTask(Message, frozen=True):
+    """From a supervisor to an auditor or the referee. seed selects what is sampled; the subject never learns it."""
+
+    task_id: bytes
+    stage_index: int
+    case: Case
+    seed: bytes
+    contacts: list[Contact]  # of the nodes that hold the case's data
+    public_keys: dict[int, bytes]  # empty for the referee, which has them all
+    timeout_s: float
+    is_urgent: bool
+    entry_count: int  # of the supervisor's log; the referee reads at least that far
+
+
+class AuditReport(Message, frozen=True):
+    task_id: Digest
+    stage_index: Count
+    verdict: Verdict
+    attestation: Signed | None = None  # with each passed UpdateCase of a worker
+
+
+class RetainEvidence(Message, frozen=True):
+    """From a supervisor: all updates of the receiver that have an open audit. It keeps their evidence on disk."""
+
+    offset_tile_indices: dict[bytes, int]  # by update id; only this tile of the offsets' terms is needed
+
+
+def select_offset_tile_index(seed: bytes, tile_count: int) -> int:
+    return int.from_bytes(hash_bytes(seed + b"offset tile")[:8], "little") % tile_count

@@ -1,0 +1,60 @@
+"""Messages to and from the referee, besides AuditTask and AuditReport. Those without a documented reply are one-way."""
+
+from swarmpipe.protocol.audit_messages import ReceiptCase
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.peer_messages import Message
+from swarmpipe.protocol.work import Count
+
+
+class SampledReceipt(Message, frozen=True):
+    """A receipt that a neighbour used. The referee relays it to the supervisor of its signer's stage."""
+
+    stage_index: int
+    case: ReceiptCase
+
+
+class PathLoss(Message, frozen=True):
+    lease_step: int
+    path: bytes
+    loss: float
+    probe_index: int | None
+
+
+class PathLosses(Message, frozen=True):
+    """From the last stage's supervisor."""
+
+    samples: list[PathLoss]
+
+
+class ScoreUpdates(Message, frozen=True):
+    """From a supervisor: (holder, tiles root) of updates to score against the held-out gradient."""
+
+    stage_index: int
+    updates: list[tuple[Contact, bytes]]
+
+
+class RiskScores(Message, frozen=True):
+    """To a supervisor: by node id, how many standard errors worse than its peers a node appears."""
+
+    stage_index: int
+    scores: dict[int, float]
+
+
+class RefereeReport(Message, frozen=True):
+    """To every coordinator, for the dashboard. Scores are z-scores; a large positive value is harmful."""
+
+    heldout_losses: list[tuple[int, float]]
+    path_scores: dict[int, float]
+    update_scores: dict[int, float] = {}
+
+
+class FetchEvidence(Message, frozen=True):
+    """From the operator. Reply: EvidencePart, the bytes from offset of the file that convicted node_id."""
+
+    node_id: Count
+    offset: Count
+
+
+class EvidencePart(Message, frozen=True):
+    data: bytes
+    file_size: int

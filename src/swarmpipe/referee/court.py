@@ -1,0 +1,181 @@
+"""Judges the cases that supervisors send, and turns a finding into an evidence file and a flag."""
+
+import asyncio
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import TypeVar
+
+from swarmpipe.config import Precision
+from swarmpipe.errors import UnavailableError
+from swarmpipe.events import EventLog
+from swarmpipe.model.stage import StageExecutor
+from swarmpipe.protocol.audit_messages import AuditCase, AuditTask, ScreenCase, Verdict
+from swarmpipe.protocol.referee_messages import EvidencePart, FetchEvidence
+from swarmpipe.referee.stages import AccountedThread, StageCopy
+from swarmpipe.runlog.client import CoordinatorClient
+from swarmpipe.runlog.entries import Flag
+from swarmpipe.runlog.messages import Convict
+from swarmpipe.runlog.state import RunState
+from swarmpipe.storage.files import create_directory
+from swarmpipe.tasks import Notifier
+from swarmpipe.verification.evidence import create_tile_reader, write_evidence
+from swarmpipe.verification.judge import judge_case
+from swarmpipe.verification.materials import (
+    MAX_RESIDENT_PARAMETERS,
+    ChunkFetcher,
+    ExecutorCache,
+    Materials,
+    ReplayWeights,
+    TileReader,
+    UnsavedStepError,
+    create_requester,
+)
+
+T = TypeVar("T")
+
+URGENT_SLOT_COUNT = 16
+ROUTINE_SLOT_COUNT = 4
+LARGE_STAGE_SLOT_COUNT = 1  # each open case holds up to max_staleness + 1 copies of its stage
+MAX_WAITING_COUNT = 1024
+MAX_WAITING_RECHECK_COUNT = 16
+LOG_WAIT_S = 5.0
+# Each flag restarts the round. Convictions may do so for this long; later ones wait for the next save.
+MIN_CONVICTION_WINDOW_S = 4.0
+MAX_DEFERRAL_STEPS = 4
+EVIDENCE_PART_BYTES = 4 << 20
+
+
+def get_evidence_path(referee_directory: Path, node_id: int) -> Path:
+    return referee_directory / "evidence" / f"node-{node_id}.evidence"
+
+
+class CaseReplayer:
+    """Serves one case. It holds the steps that it opened, which become part of the evidence."""
+
+    def __init__(self, court: "Court", stage: StageCopy, cache: ExecutorCache) -> None:
+        self.steps: dict[int, TileReader] = {}
+        self._court = court
+        self._stage = stage
+        self._cache = cache
+        self._lock = asyncio.Lock()
+
+    async def open_step(self, step: int) -> TileReader:
+        court, stage = self._court, self._stage
+        async with self._lock:
+            if step not in self.steps:
+                if not await court.changes.wait_until(lambda: court.state.step >= step, LOG_WAIT_S):
+                    raise UnsavedStepError(f"step={step} is not saved; the latest is {court.state.step}")
+                await court.changes.wait_until(lambda: stage.step >= step)
+                self.steps[step] = create_tile_reader(await self.compute(lambda: stage.read_weights(step)))
+        return self.steps[step]
+
+    async def compute(self, function: Callable[[], T]) -> T:
+        return await self._court.thread.run("audit", function)
+
+    async def execute(self, weights: ReplayWeights, precision: Precision, function: Callable[[StageExecutor], T]) -> T:
+        return await self.compute(lambda: function(self._cache.load_executor(self._stage.layout, weights, precision)))
+
+
+class Court:
+    def __init__(
+        self,
+        directory: Path,
+        state: RunState,
+        stages: Sequence[StageCopy],
+        client: CoordinatorClient,
+        grant_public_key: bytes,
+        thread: AccountedThread,
+        events: EventLog,
+        changes: Notifier,
+        device: str,
+    ) -> None:
+        self.state = state
+        self.thread = thread
+        self.changes = changes  # of the log or of a stage's step
+        self._directory = directory
+        self._stages = stages
+        self._client = client
+        self._grant_public_key = grant_public_key
+        self._events = events
+        is_large = max(stage.layout.parameter_count for stage in stages) > MAX_RESIDENT_PARAMETERS
+        self._caches = [ExecutorCache(device)] * len(stages) if is_large else [ExecutorCache(device) for _ in stages]
+        self._urgent_slots = asyncio.Semaphore(LARGE_STAGE_SLOT_COUNT if is_large else URGENT_SLOT_COUNT)
+        self._routine_slots = asyncio.Semaphore(LARGE_STAGE_SLOT_COUNT if is_large else ROUTINE_SLOT_COUNT)
+        self._waiting_count = 0
+        self._conviction_lock = asyncio.Lock()
+        self._window = (-2, 0.0)  # the saved step, and the time of the first conviction since it
+        self._flags: dict[int, Flag] = {}  # whose evidence is written but which may not be in the log yet
+        create_directory(get_evidence_path(directory, 0).parent)
+
+    async def judge_task(self, task: AuditTask) -> Verdict:
+        """Return "failed" only once the flag is in the log. Raises UnavailableError if the supervisor must retry."""
+        if isinstance(task.case, AuditCase) and self._waiting_count >= MAX_WAITING_RECHECK_COUNT:
+            return Verdict("unable", reason="the referee is busy")
+        if self._waiting_count >= MAX_WAITING_COUNT:
+            raise UnavailableError(f"{self._waiting_count} cases are waiting")
+        start_time = time.monotonic()
+        self._waiting_count += 1
+        try:
+            async with self._urgent_slots if task.is_urgent else self._routine_slots:
+                if time.monotonic() - start_time > task.timeout_s:
+                    raise UnavailableError(f"the case waited longer than timeout_s={task.timeout_s}")
+                verdict, flag = await self._replay_case(task)
+        finally:
+            self._waiting_count -= 1
+        if flag is not None:
+            await self._commit_flag(flag)
+        return verdict
+
+    def read_evidence(self, request: FetchEvidence) -> EvidencePart:
+        path = get_evidence_path(self._directory, request.node_id)
+        try:
+            with path.open("rb") as file:
+                file.seek(request.offset)
+                return EvidencePart(file.read(EVIDENCE_PART_BYTES), path.stat().st_size)
+        except OSError as error:
+            raise UnavailableError(f"the referee has no evidence against node {request.node_id}") from error
+
+    async def _replay_case(self, task: AuditTask) -> tuple[Verdict, Flag | None]:
+        stage, spill_directory = self._stages[task.stage_index], self._directory / "spill"
+        # A signer that the supervisor knows must not be unknown here.
+        if not await self.changes.wait_until(lambda: self.state.entry_count >= task.entry_count, LOG_WAIT_S):
+            raise UnavailableError(f"the log has not reached entry_count={task.entry_count}")
+        replayer = CaseReplayer(self, stage, self._caches[task.stage_index])
+        requester = create_requester(self._client.endpoint, task.contacts, task.timeout_s)
+        materials = Materials(
+            stage.layout,
+            ChunkFetcher(requester, spill_directory, is_bulk=not task.is_urgent),
+            replayer,
+            {node_id: node.public_key for node_id, node in self.state.nodes.items()},
+            self._grant_public_key,
+            "fp32",
+            spill_directory,
+            is_referee=True,
+        )
+        verdict = await judge_case(task.case, task.seed, materials, task.timeout_s)
+        node_id = verdict.node_id
+        if verdict.outcome != "failed" or isinstance(task.case, ScreenCase):
+            return verdict, None
+        async with self._conviction_lock:
+            if node_id in self.state.flags:
+                return verdict, None
+            if node_id not in self._flags:
+                path = get_evidence_path(self._directory, node_id)
+                evidence_id = await asyncio.to_thread(
+                    write_evidence, path, task.case, task.seed, verdict, materials, replayer.steps
+                )
+                self._flags[node_id] = Flag(node_id, verdict.reason, evidence_id)
+                self._events.emit("convicted", flagged_id=node_id, reason=verdict.reason, evidence_id=evidence_id)
+            return verdict, self._flags[node_id]
+
+    async def _commit_flag(self, flag: Flag) -> None:
+        state = self.state
+        step, window_s = state.step, max(MIN_CONVICTION_WINDOW_S, state.step_interval_s)
+        if self._window[0] == step and time.monotonic() > self._window[1] + window_s:
+            await self.changes.wait_until(lambda: state.step > step, MAX_DEFERRAL_STEPS * window_s)
+        if self._window[0] != state.step:
+            self._window = (state.step, time.monotonic())
+        await self._client.call(Convict(flag), type(None))
+        await self.changes.wait_until(lambda: flag.node_id in state.flags, LOG_WAIT_S)
+        self._flags.pop(flag.node_id, None)

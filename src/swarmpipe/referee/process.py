@@ -1,0 +1,243 @@
+"""The referee process: follows the log and every stage, judges disputes, scores nodes and reports held-out loss."""
+
+import asyncio
+import contextlib
+import time
+from collections import defaultdict, deque
+from dataclasses import dataclass
+from pathlib import Path
+
+from swarmpipe.data.dataset import Dataset
+from swarmpipe.errors import UnavailableError, UserError
+from swarmpipe.events import EventLog
+from swarmpipe.lab import ARCHIVE_FILE_NAME, LabDirectory
+from swarmpipe.model.evaluation import compute_heldout_loss
+from swarmpipe.model.layout import create_layout
+from swarmpipe.model.stage import configure_process
+from swarmpipe.protocol.audit_messages import AuditReport, AuditTask
+from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Role
+from swarmpipe.protocol.peer_messages import Chunks, FetchChunks, Message
+from swarmpipe.protocol.referee_messages import (
+    FetchEvidence,
+    PathLosses,
+    RefereeReport,
+    RiskScores,
+    SampledReceipt,
+    ScoreUpdates,
+)
+from swarmpipe.referee.court import Court
+from swarmpipe.referee.scoring import Scorer
+from swarmpipe.referee.stages import AccountedThread, StageCopy
+from swarmpipe.replication.download import select_chunks
+from swarmpipe.runlog.client import CoordinatorClient
+from swarmpipe.runlog.messages import LogAdvanced
+from swarmpipe.runlog.replica import LogReplica
+from swarmpipe.storage.archive import Archive
+from swarmpipe.storage.files import lock_directory
+from swarmpipe.tasks import Notifier, TaskSet
+from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
+from swarmpipe.transport.link import Link
+from swarmpipe.verification.materials import MissingWeightsError
+
+POLL_INTERVAL_S = 0.5
+USAGE_INTERVAL_S = 5.0
+MAX_CONNECTIONS = 4096
+MAX_REPORTED_LOSS_COUNT = 512
+MAX_EVALUATED_SEQUENCES = 256
+MIN_EVALUATED_SEQUENCES = 4
+EVALUATION_BUDGET = 2 * 10**12  # parameters times tokens
+SCORING_INTERVAL_STEPS = 2
+COORDINATORS: tuple[Role, ...] = ("coordinator",)
+
+
+@dataclass(frozen=True)
+class RefereeSettings:
+    directory: Path
+    listen_host: str = "0.0.0.0"
+    dataset: str | None = None  # replaces the location in run.json; it must include the held-out splits
+    thread_count: int = 1
+    device: str = "cpu"  # of replays
+    retained_steps: int = 64  # an audit of older work cannot be judged
+    is_verbose: bool = False
+
+
+class Referee:
+    endpoint: Endpoint
+    events: EventLog
+
+    def __init__(self, settings: RefereeSettings, link: Link | None = None) -> None:
+        self.settings = settings
+        self.link = link
+        self.lab = LabDirectory.open(settings.directory, "referee")
+        self._cpu_seconds: defaultdict[str, float] = defaultdict(float)
+        self._heldout_losses: deque[tuple[int, float]] = deque(maxlen=MAX_REPORTED_LOSS_COUNT)
+        self._path_scores: dict[int, float] = {}
+        self._update_scores: dict[int, float] = {}
+
+    async def run(self) -> None:
+        """Serve until cancelled."""
+        settings, description = self.settings, self.lab.description
+        with (
+            lock_directory(settings.directory),
+            contextlib.closing(Archive(settings.directory / ARCHIVE_FILE_NAME)) as archive,
+        ):
+            configure_process(settings.thread_count)
+            self._dataset = Dataset.open(settings.dataset or description.dataset, settings.directory / "dataset-cache")
+            self.events = EventLog(settings.directory, settings.is_verbose)
+            self.events.node_id = self.lab.credentials.peer.node_id
+            self.endpoint = Endpoint(self.lab.credentials, link=self.link, max_connections=MAX_CONNECTIONS)
+            self._client = CoordinatorClient(self.endpoint, description.coordinators)
+            self._replica = LogReplica(archive, self._client)
+            self._tasks, self._changes, self._log_hints = TaskSet(), Notifier(), asyncio.Event()
+            # Verdicts have a thread of their own, so that neither scoring nor evaluation delays them.
+            threads = [AccountedThread(self._cpu_seconds) for _ in range(3)]
+            try:
+                self._tasks.spawn(self._serve(*threads))
+                await self._tasks.run()
+            finally:
+                self._emit_usage()
+                for thread in threads:
+                    thread.stop()
+                await self.endpoint.close()
+
+    async def _serve(self, verdicts: AccountedThread, scoring: AccountedThread, evaluation: AccountedThread) -> None:
+        settings, endpoint = self.settings, self.endpoint
+        await endpoint.listen(settings.listen_host, self.lab.description.referee.port)
+        self.events.emit("started")
+        endpoint.register(LogAdvanced, lambda connection, message: self._log_hints.set(), COORDINATORS)
+        self._tasks.spawn(self._follow_log())
+        await self._changes.wait_until(lambda: self._replica.state)
+        assert self._replica.state is not None
+        self._state = state = self._replica.state
+        if state.dataset_digest != self._dataset.digest:
+            raise UserError("the referee's dataset is not the one that the run was created with")
+        config = state.config
+        self._stages = [
+            StageCopy(self._client, settings.directory, create_layout(config, index), settings.retained_steps)
+            for index in range(config.stage_count)
+        ]
+        grant_public_key = self.lab.load_secret().grant_signer.public_key
+        self._court = court = Court(
+            settings.directory,
+            state,
+            self._stages,
+            self._client,
+            grant_public_key,
+            verdicts,
+            self.events,
+            self._changes,
+            settings.device,
+        )
+        self._scorer = scorer = Scorer(
+            config, self._stages, self._dataset, endpoint, scoring, settings.directory / "spill"
+        )
+        endpoint.register(AuditTask, self._handle_task, COORDINATORS)
+        endpoint.register(
+            SampledReceipt, lambda _, message: self._send_to_supervisor(message.stage_index, message), COORDINATORS
+        )
+        endpoint.register(PathLosses, lambda _, message: scorer.add_losses(message.samples), COORDINATORS)
+        endpoint.register(ScoreUpdates, lambda _, message: scorer.add_updates(message), COORDINATORS)
+        endpoint.register(FetchEvidence, lambda _, request: court.read_evidence(request), ("admin",), Priority.BULK)
+        endpoint.register(FetchChunks, self._handle_fetch, ("worker", "admin"), Priority.BULK)
+        for stage in self._stages:
+            self._tasks.spawn(self._follow_stage(stage))
+        self._tasks.spawn(self._evaluate_steps(evaluation))
+        self._tasks.spawn(self._score_steps())
+        while True:
+            await asyncio.sleep(USAGE_INTERVAL_S)
+            self._emit_usage()
+
+    def _handle_task(self, connection: Connection, task: AuditTask) -> None:
+        supervisor = self.lab.description.coordinators[connection.peer.node_id - FIRST_COORDINATOR_ID]
+
+        async def judge_and_report() -> None:
+            with contextlib.suppress(OSError):  # no flag without evidence on disk; the supervisor retries
+                verdict = await self._court.judge_task(task)
+                self.endpoint.send(supervisor, AuditReport(task.task_id, task.stage_index, verdict))
+
+        if self._state.entry_count < task.entry_count:
+            self._log_hints.set()
+        self._tasks.spawn(judge_and_report())
+
+    async def _handle_fetch(self, connection: Connection, request: FetchChunks) -> Chunks:
+        def read_chunks() -> Chunks:
+            blobs = (stage.checkpoints.get_blob(request.root) for stage in self._stages)
+            return select_chunks(next(filter(None, blobs), None), request)
+
+        return await asyncio.to_thread(read_chunks)
+
+    def _send_to_supervisor(self, stage_index: int, message: Message) -> None:
+        if indices := self._state.supervisor_indices:
+            self.endpoint.send(self.lab.description.coordinators[indices[stage_index]], message)
+
+    async def _follow_log(self) -> None:
+        while True:
+            self._log_hints.clear()
+            with contextlib.suppress(UnavailableError, OSError):
+                await self._replica.pull_entries()
+            self._changes.notify()
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._log_hints.wait(), POLL_INTERVAL_S)
+
+    async def _follow_stage(self, stage: StageCopy) -> None:
+        while True:
+            await self._changes.wait_until(lambda: stage.step < self._state.step)
+            previous_step = stage.step
+            try:
+                await stage.catch_up()
+            except (UnavailableError, OSError) as error:
+                self.events.emit("sync_failed", stage_index=stage.layout.stage_index, reason=str(error))
+            self._changes.notify()
+            if stage.step <= previous_step:
+                await asyncio.sleep(POLL_INTERVAL_S / 2)
+
+    async def _wait_for_step(self, min_step: int) -> int:
+        """Return the latest step that every stage holds, once it reaches min_step."""
+        await self._changes.wait_until(lambda: all(stage.step >= min_step for stage in self._stages))
+        return min(stage.step for stage in self._stages)
+
+    async def _evaluate_steps(self, thread: AccountedThread) -> None:
+        """Evaluate the latest step whenever the thread has been idle for as long as it was busy."""
+        config, stages = self._state.config, self._stages
+        sequence_cost = sum(stage.layout.parameter_count for stage in stages) * config.sequence_length
+        sequence_count = min(MAX_EVALUATED_SEQUENCES, max(MIN_EVALUATED_SEQUENCES, EVALUATION_BUDGET // sequence_cost))
+
+        def evaluate() -> float:
+            tokens = self._dataset.read_heldout(config, "report", sequence_count)
+            return compute_heldout_loss(config, lambda index: stages[index].read_weights(step), tokens, "fp32")
+
+        step = -1
+        while True:
+            step = await self._wait_for_step(step + 1)
+            start_time = time.monotonic()
+            with contextlib.suppress(MissingWeightsError):
+                loss = await thread.run("evaluation", evaluate)
+                self.events.emit("heldout_loss", step=step, loss=loss)
+                self._heldout_losses.append((step, loss))
+                self._send_report()
+            await asyncio.sleep(time.monotonic() - start_time)
+
+    async def _score_steps(self) -> None:
+        step = 0
+        while self._state.config.probe_rate:
+            step = await self._wait_for_step(step + SCORING_INTERVAL_STEPS)
+            with contextlib.suppress(MissingWeightsError):
+                self._update_scores = await self._scorer.score_updates(step)
+                self._path_scores = await self._scorer.score_paths(step)
+            self.events.emit_verbose("scores", step=step, paths=self._path_scores, updates=self._update_scores)
+            risks: defaultdict[int, dict[int, float]] = defaultdict(dict)
+            for node_id in (self._path_scores.keys() | self._update_scores.keys()) & self._state.nodes.keys():
+                risk = max(self._path_scores.get(node_id, 0.0), self._update_scores.get(node_id, 0.0))
+                risks[self._state.nodes[node_id].stage_index][node_id] = risk
+            for stage_index, scores in risks.items():
+                self._send_to_supervisor(stage_index, RiskScores(stage_index, scores))
+            self._send_report()
+
+    def _send_report(self) -> None:
+        report = RefereeReport(list(self._heldout_losses), self._path_scores, self._update_scores)
+        for contact in self.lab.description.coordinators:
+            self.endpoint.send(contact, report)
+
+    def _emit_usage(self) -> None:
+        compute_s = {kind: round(seconds, 3) for kind, seconds in self._cpu_seconds.copy().items()}
+        self.events.emit("usage", compute_s=compute_s, sent_bytes=dict(self.endpoint.sent_bytes))

@@ -1,0 +1,82 @@
+"""The referee's copy of every stage, and the threads that it computes on."""
+
+import asyncio
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar
+
+from swarmpipe.arrays import Floats
+from swarmpipe.errors import UnavailableError
+from swarmpipe.model.layout import StageLayout
+from swarmpipe.protocol.contact import REFEREE_ID
+from swarmpipe.protocol.session_messages import GetSources, Sources, StepSummary
+from swarmpipe.replication.catch_up import StageFollower
+from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
+from swarmpipe.replication.saved_weights import SavedWeights
+from swarmpipe.runlog.client import CoordinatorClient
+from swarmpipe.verification.materials import MissingWeightsError
+
+T = TypeVar("T")
+
+
+class AccountedThread:
+    """Runs functions in order on one thread, and adds their CPU time to cpu_seconds by kind."""
+
+    def __init__(self, cpu_seconds: defaultdict[str, float]) -> None:
+        self._cpu_seconds = cpu_seconds
+        self._executor = ThreadPoolExecutor(1)
+
+    async def run(self, kind: str, function: Callable[[], T]) -> T:
+        def call() -> T:
+            start_seconds = time.thread_time()
+            try:
+                return function()
+            finally:
+                self._cpu_seconds[kind] += time.thread_time() - start_seconds
+
+        return await asyncio.get_running_loop().run_in_executor(self._executor, call)
+
+    def stop(self) -> None:
+        self._executor.shutdown(wait=False, cancel_futures=True)
+
+
+class StageCopy:
+    """The latest saved step in memory, and retained_steps earlier ones on disk."""
+
+    def __init__(self, client: CoordinatorClient, directory: Path, layout: StageLayout, retained_steps: int) -> None:
+        self.layout = layout
+        self.saved = SavedWeights(layout)
+        self.checkpoints = Checkpoints(get_checkpoint_directory(directory, layout.stage_index), layout, retained_steps)
+        self._client = client
+        self._follower = StageFollower(client.endpoint, self.saved, self.checkpoints)
+        self._summaries: dict[int, StepSummary] = {}
+        self._history_length = retained_steps + 2 * layout.config.snapshot_steps
+
+    @property
+    def step(self) -> int:
+        return self._follower.durable_step
+
+    async def catch_up(self) -> None:
+        stage_index = self.layout.stage_index
+        sources = await self._client.call(GetSources(stage_index), Sources, affinity=stage_index)
+        self._summaries.update({summary.step: summary for summary in sources.history})
+        oldest_step = max(self._summaries, default=0) - self._history_length
+        self._summaries = {step: summary for step, summary in self._summaries.items() if step >= oldest_step}
+        contacts = [contact for contact in sources.contacts if contact.node_id != REFEREE_ID]
+        await self._follower.catch_up(Sources(sources.history, contacts))
+
+    def read_weights(self, step: int) -> Floats:
+        """Return a copy of a saved step. Blocking."""
+        try:
+            return self.saved.read_weights(step)
+        except UnavailableError:
+            summaries = self._summaries
+            steps = range(step - step % self.layout.config.snapshot_steps, step + 1)
+            is_known = step >= 0 and all(index in summaries for index in steps)
+            weights = self.checkpoints.restore([summaries[index] for index in steps]) if is_known else None
+        if weights is None:
+            raise MissingWeightsError(f"the referee does not hold step {step} of stage {self.layout.stage_index}")
+        return weights

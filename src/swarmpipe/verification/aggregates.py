@@ -1,0 +1,103 @@
+"""Audits of one published tile: the aggregate, and a sample of its contributions."""
+
+from collections.abc import Sequence
+
+from swarmpipe.arrays import Payload
+from swarmpipe.compression.tiles import decode_tile
+from swarmpipe.config import RunConfig
+from swarmpipe.errors import ProtocolError
+from swarmpipe.model.layout import Tile
+from swarmpipe.optimization.outer import aggregate_tile
+from swarmpipe.optimization.state import decode_state
+from swarmpipe.protocol.audit_messages import TileCase
+from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.encoding import decode, unpack_ids
+from swarmpipe.protocol.work import AggregateInput, AggregateStatement, ContributionStatement
+from swarmpipe.verification.inquiry import Inquiry, InvalidCaseError, attribute_errors
+from swarmpipe.verification.materials import gather_in_order
+from swarmpipe.verification.sums import check_tile_sum
+from swarmpipe.verification.tolerances import measure_norm, measure_relative_error
+
+SAMPLED_CONTRIBUTION_COUNT = 2
+
+
+async def judge_tile(inquiry: Inquiry, case: TileCase) -> None:
+    statement = inquiry.verify_subject_statement(case.node_id, case.statement, AggregateStatement)
+    if statement.stage_index != inquiry.layout.stage_index or statement.tile_index >= len(inquiry.layout.tiles):
+        raise InvalidCaseError(f"tile {statement.tile_index} of stage {statement.stage_index} is not in this stage")
+    tile = inquiry.layout.tiles[statement.tile_index]
+    with attribute_errors(case.node_id):
+        inputs = await _check_aggregate(inquiry, case, statement, tile)
+    # The referee repeats the sample of the auditor, whose seed it shares.
+    for item in inquiry.create_random("contributions").sample(inputs, min(SAMPLED_CONTRIBUTION_COUNT, len(inputs))):
+        node_id, bits = item.statement.signer_id, inquiry.config.contribution_bits
+        with attribute_errors(node_id):
+            update_ids = item.statement.read(ContributionStatement).update_ids
+            await check_tile_sum(inquiry, node_id, "contribution", update_ids, tile, item.payload, bits)
+
+
+async def _check_aggregate(
+    inquiry: Inquiry, case: TileCase, statement: AggregateStatement, tile: Tile
+) -> list[AggregateInput]:
+    fetcher, node_id = inquiry.fetcher, case.node_id
+    contributor_ids = unpack_ids(statement.contributor_ids)
+    if len(set(contributor_ids)) != len(contributor_ids) or not case.admitted.keys() >= set(contributor_ids):
+        raise ProtocolError(f"tile {tile.index} repeats a contributor or includes one that was not admitted")
+    input_download = fetcher.fetch_range(node_id, statement.inputs_root, len(contributor_ids))
+    roots = [hash_bytes(statement.payload_digest), statement.state_root]
+    roots += [statement.parent_state_root] if statement.parent_state_root else []
+    payload, state, *parent_states = await gather_in_order(fetcher.fetch_chunk(node_id, root) for root in roots)
+    input_chunks = await input_download
+
+    def replay_aggregate() -> tuple[list[AggregateInput], float]:
+        inputs = [decode(chunk, AggregateInput) for chunk in input_chunks]
+        for contributor_id, item in zip(contributor_ids, inputs, strict=True):
+            _validate_input(inquiry, statement, contributor_id, case.admitted[contributor_id], item)
+        contributions = [(item.payload, item.hop_counts) for item in inputs]
+        expected = aggregate_tile(inquiry.config, tile, contributions, parent_states[0] if parent_states else None)
+        return inputs, _measure_aggregate_error(inquiry.config, tile, (payload, state), expected)
+
+    inputs, error = await inquiry.replayer.compute(replay_aggregate)
+    await inquiry.check_errors(node_id, f"tile {tile.index}", {"aggregate": error})
+    return inputs
+
+
+def _validate_input(
+    inquiry: Inquiry,
+    statement: AggregateStatement,
+    contributor_id: int,
+    admitted: Sequence[tuple[bytes, int]],
+    item: AggregateInput,
+) -> None:
+    expected = ContributionStatement(
+        statement.round_id, statement.tile_index, [update_id for update_id, _ in admitted], hash_bytes(item.payload)
+    )
+    if (
+        item.statement.signer_id != contributor_id
+        or inquiry.verify_statement(item.statement, ContributionStatement) != expected
+        or item.hop_counts != [hop_count for _, hop_count in admitted]
+    ):
+        raise ProtocolError(f"tile {statement.tile_index} has an input that node {contributor_id} did not contribute")
+
+
+def _measure_aggregate_error(
+    config: RunConfig, tile: Tile, claimed: tuple[Payload, Payload], expected: tuple[Payload, Payload]
+) -> float:
+    """Return the largest relative error among the published tile and the arrays of the optimizer state."""
+    if not len(claimed[0]) or not len(expected[0]):
+        return float(claimed[0] != expected[0] or claimed[1] != expected[1])
+    claimed_tile, expected_tile = (
+        decode_tile(payload, tile.row_count, tile.column_count, config.published_bits)
+        for payload, _ in (claimed, expected)
+    )
+    claimed_state, expected_state = decode_state(tile, claimed[1]), decode_state(tile, expected[1])
+    residual_scale = max(measure_norm(expected_tile), measure_norm(expected_state.residual), 1e-30)
+    errors = [
+        float(claimed_state.step_count != expected_state.step_count),
+        measure_relative_error(claimed_tile, expected_tile),
+        measure_relative_error(claimed_state.momentum, expected_state.momentum),
+        measure_norm(claimed_state.residual - expected_state.residual) / residual_scale,
+    ]
+    if claimed_state.gradient_rms is not None and expected_state.gradient_rms is not None:
+        errors.append(measure_relative_error(claimed_state.gradient_rms, expected_state.gradient_rms))
+    return max(errors)

@@ -1,0 +1,195 @@
+"""Evidence files: everything that a conviction was computed from, so that anyone can repeat it offline.
+
+Layout: magic, the header's length (uint64, little-endian), the MessagePack header, the chunks that it lists, and the
+fp32 weights of each step that it lists. A flag's evidence id is the hash of the header.
+"""
+
+import asyncio
+import itertools
+import mmap
+import struct
+import tempfile
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+import numpy as np
+
+from swarmpipe.arrays import Floats
+from swarmpipe.config import Precision, RunConfig
+from swarmpipe.errors import ProtocolError, UnavailableError, UserError
+from swarmpipe.model.layout import StageLayout, Tile, create_layout
+from swarmpipe.model.stage import StageExecutor
+from swarmpipe.protocol.audit_messages import Case, Verdict
+from swarmpipe.protocol.blobs import Chunk, hash_bytes
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.encoding import decode, encode
+from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
+from swarmpipe.protocol.referee_messages import EvidencePart, FetchEvidence
+from swarmpipe.storage.files import write_durably
+from swarmpipe.transport.endpoint import Endpoint
+from swarmpipe.verification.judge import judge_case
+from swarmpipe.verification.materials import (
+    ChunkFetcher,
+    ExecutorCache,
+    Materials,
+    MissingWeightsError,
+    ReplayWeights,
+    TileReader,
+)
+
+T = TypeVar("T")
+
+MAGIC = b"SWPEVID1"
+DOWNLOAD_TIMEOUT_S = 60.0
+_PREFIX = struct.Struct("<8sQ")
+
+
+class EvidenceHeader(msgspec.Struct, frozen=True):
+    config: RunConfig
+    stage_index: int
+    case: Case
+    seed: bytes
+    verdict: Verdict
+    public_keys: dict[int, bytes]
+    grant_public_key: bytes
+    digests: dict[bytes, bytes]  # by root
+    chunks: list[tuple[bytes, int, int]]  # root, index, size
+    weights_digests: dict[int, bytes]  # by step: the hash of its tiles' hashes
+
+
+def write_evidence(
+    path: Path, case: Case, seed: bytes, verdict: Verdict, materials: Materials, steps: Mapping[int, TileReader]
+) -> bytes:
+    """Write the file durably and return its id. The readers in steps must return the same values each time."""
+    layout, fetcher = materials.layout, materials.fetcher
+    chunks = {
+        (root, index): chunk
+        for (root, start, _), values in fetcher.ranges.items()
+        for index, chunk in enumerate(values, start)
+    }
+    header = EvidenceHeader(
+        layout.config,
+        layout.stage_index,
+        case,
+        seed,
+        verdict,
+        dict(materials.public_keys),
+        materials.grant_public_key,
+        fetcher.digests,
+        [(root, index, len(chunk)) for (root, index), chunk in chunks.items()],
+        {step: _hash_weights(layout, read_tile) for step, read_tile in steps.items()},
+    )
+    encoded = encode(header)
+    weights = (read_tile(tile).tobytes() for read_tile in steps.values() for tile in layout.tiles)
+    write_durably(path, itertools.chain([_PREFIX.pack(MAGIC, len(encoded)), encoded], chunks.values(), weights))
+    return hash_bytes(encoded)
+
+
+async def download_evidence(endpoint: Endpoint, referee: Contact, node_id: int, path: Path) -> None:
+    """Copy the evidence against node_id from the referee. endpoint needs the role admin."""
+    with path.open("wb") as file:
+        while True:
+            part = await endpoint.call(referee, FetchEvidence(node_id, file.tell()), EvidencePart, DOWNLOAD_TIMEOUT_S)
+            file.write(part.data)
+            if not part.data or file.tell() >= part.file_size:
+                return
+
+
+class LocalReplayer:
+    """Computes in the calling thread, on weights that are already at hand."""
+
+    def __init__(self, layout: StageLayout, steps: Mapping[int, Floats]) -> None:
+        self._layout = layout
+        self._steps = steps
+        self._cache = ExecutorCache()
+
+    async def open_step(self, step: int) -> TileReader:
+        if step not in self._steps:
+            raise MissingWeightsError(f"step={step} is not among the steps {sorted(self._steps)}")
+        return create_tile_reader(self._steps[step])
+
+    async def compute(self, function: Callable[[], T]) -> T:
+        return function()
+
+    async def execute(self, weights: ReplayWeights, precision: Precision, function: Callable[[StageExecutor], T]) -> T:
+        return function(self._cache.load_executor(self._layout, weights, precision))
+
+
+def create_tile_reader(weights: Floats) -> TileReader:
+    def read_tile(tile: Tile) -> Floats:
+        return weights[tile.start : tile.stop]
+
+    return read_tile
+
+
+@dataclass(frozen=True)
+class EvidenceReplay:
+    evidence_id: bytes
+    header: EvidenceHeader
+    verdict: Verdict
+
+    @property
+    def is_confirmed(self) -> bool:
+        return self.verdict.outcome == "failed" and self.verdict.node_id == self.header.verdict.node_id
+
+    def __str__(self) -> str:
+        header, verdict = self.header, self.verdict
+        return "\n".join(
+            [
+                f"evidence {self.evidence_id.hex()}",
+                f"case     {type(header.case).__name__} of node {header.case.node_id} in stage {header.stage_index}",
+                f"referee  node {header.verdict.node_id}: {header.verdict.reason}",
+                f"replay   {verdict.outcome}" + (f": {verdict.reason}" if verdict.reason else ""),
+                "The conviction is confirmed." if self.is_confirmed else "The conviction is NOT confirmed.",
+            ]
+        )
+
+
+def replay_evidence(path: Path) -> EvidenceReplay:
+    """Judge the case again from the file alone. Call it outside an event loop."""
+    try:
+        with path.open("rb") as file:
+            data = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+        magic, header_size = _PREFIX.unpack_from(data)
+        if magic != MAGIC:
+            raise ValueError(f"it starts with {magic!r}; expected {MAGIC!r}")
+        encoded = data[_PREFIX.size :][:header_size]
+        header = decode(encoded, EvidenceHeader)
+        layout = create_layout(header.config, header.stage_index)
+        parts = _split_parts(data[_PREFIX.size + header_size :], header, layout)
+        chunks = {(root, index): next(parts) for root, index, _ in header.chunks}
+        steps = {step: np.frombuffer(next(parts), np.float32) for step in header.weights_digests}
+        for step, digest in header.weights_digests.items():
+            if _hash_weights(layout, create_tile_reader(steps[step])) != digest:
+                raise ValueError(f"the weights of step {step} do not match their hash")
+    except (OSError, ValueError, struct.error, ProtocolError) as error:
+        raise UserError(f"{path} is not an intact evidence file: {error}") from error
+
+    async def request_chunks(holder_id: int, request: FetchChunks) -> Chunks:
+        keys = [(request.root, index) for index in range(request.start, request.stop)]
+        if not all(key in chunks for key in keys):
+            raise UnavailableError("it is not in the evidence file")
+        return Chunks([bytes(chunks[key]) for key in keys], header.digests[request.root])
+
+    async def judge(directory: Path) -> Verdict:
+        fetcher, replayer = ChunkFetcher(request_chunks, directory), LocalReplayer(layout, steps)
+        keys = header.public_keys
+        materials = Materials(layout, fetcher, replayer, keys, header.grant_public_key, "fp32", directory, True)
+        return await judge_case(header.case, header.seed, materials)
+
+    with tempfile.TemporaryDirectory() as directory:
+        return EvidenceReplay(hash_bytes(encoded), header, asyncio.run(judge(Path(directory))))
+
+
+def _split_parts(data: memoryview, header: EvidenceHeader, layout: StageLayout) -> Iterator[Chunk]:
+    sizes = [size for _, _, size in header.chunks] + [4 * layout.parameter_count] * len(header.weights_digests)
+    if sum(sizes) != len(data):
+        raise ValueError(f"it has {len(data)} bytes after the header; expected {sum(sizes)}")
+    return (data[stop - size : stop] for size, stop in zip(sizes, itertools.accumulate(sizes), strict=True))
+
+
+def _hash_weights(layout: StageLayout, read_tile: TileReader) -> bytes:
+    return hash_bytes(b"".join(hash_bytes(read_tile(tile).tobytes()) for tile in layout.tiles))

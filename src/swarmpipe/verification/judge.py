@@ -1,0 +1,67 @@
+"""The judge that auditors, the referee and evidence replay share. A verdict depends only on its arguments."""
+
+import asyncio
+
+from swarmpipe.errors import UnavailableError
+from swarmpipe.protocol.audit_messages import (
+    AuditCase,
+    Case,
+    Outcome,
+    ReceiptCase,
+    ScreenCase,
+    TileCase,
+    UpdateCase,
+    Verdict,
+)
+from swarmpipe.verification.aggregates import judge_tile
+from swarmpipe.verification.inquiry import FalseStatementError, Inquiry, InvalidCaseError
+from swarmpipe.verification.materials import Materials, MissingWeightsError, UnansweredError, WithheldError
+from swarmpipe.verification.screens import judge_screen
+from swarmpipe.verification.updates import judge_audit, judge_receipt, judge_update
+
+MAX_REASON_LENGTH = 500
+
+
+async def judge_case(case: Case, seed: bytes, materials: Materials, timeout_s: float | None = None) -> Verdict:
+    """Return "failed" only for a signed statement that is provably false, or for the alarm of a screen."""
+    inquiry = Inquiry(materials, seed)
+    outcome: Outcome = "passed"
+    node_id, reason = 0, ""
+    try:
+        async with asyncio.timeout(timeout_s):
+            await _dispatch_case(inquiry, case)
+    except FalseStatementError as error:
+        outcome, node_id, reason = "failed", error.node_id, str(error)
+    except UnansweredError as error:
+        outcome = "withheld" if isinstance(error, WithheldError) else "unanswered"
+        node_id, reason = error.node_id, str(error)
+    except TimeoutError:
+        node_id = materials.fetcher.get_pending_holder_id()
+        outcome, reason = "unanswered" if node_id else "unable", f"the case exceeded timeout_s={timeout_s:.3g}"
+    except (InvalidCaseError, MissingWeightsError, UnavailableError, FloatingPointError, OSError) as error:
+        outcome, reason = "unable", str(error)
+    finally:
+        materials.fetcher.cancel_downloads()
+    return Verdict(
+        outcome,
+        node_id,
+        reason[:MAX_REASON_LENGTH],
+        inquiry.errors,
+        inquiry.hop_count,
+        inquiry.witness,
+        inquiry.neighbour_cases,
+    )
+
+
+async def _dispatch_case(inquiry: Inquiry, case: Case) -> None:
+    match case:
+        case UpdateCase():
+            await judge_update(inquiry, case)
+        case ReceiptCase():
+            await judge_receipt(inquiry, case)
+        case TileCase():
+            await judge_tile(inquiry, case)
+        case ScreenCase():
+            await judge_screen(inquiry, case)
+        case AuditCase():
+            await judge_audit(inquiry, case)

@@ -1,0 +1,192 @@
+"""The inputs of a verdict: hash-checked chunks, public keys, saved weights and a place to compute."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Protocol, TypeVar
+
+from swarmpipe.arrays import Floats
+from swarmpipe.config import Precision
+from swarmpipe.errors import UnavailableError
+from swarmpipe.model.layout import StageLayout, Tile
+from swarmpipe.model.stage import StageExecutor
+from swarmpipe.protocol.blobs import DIGEST_SIZE, Chunk, hash_bytes, hash_chunks
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
+from swarmpipe.storage.spill import collect_blob
+from swarmpipe.transport.endpoint import Endpoint
+from swarmpipe.transport.errors import RefusedError
+
+T = TypeVar("T")
+
+MAX_CONCURRENT_REQUESTS = 8
+MAX_REQUEST_CHUNKS = 64
+MAX_RESIDENT_PARAMETERS = 1 << 26  # a larger stage gets no second copy of its weights or gradient in memory
+
+ChunkKey = tuple[bytes, int, int]  # root, start, stop
+RequestChunks = Callable[[int, FetchChunks], Awaitable[Chunks]]
+TileReader = Callable[[Tile], Floats]
+
+
+class UnansweredError(Exception):
+    """node_id did not serve data that matches its commitment. This never convicts."""
+
+    def __init__(self, node_id: int, reason: str) -> None:
+        super().__init__(reason)
+        self.node_id = node_id
+
+
+class WithheldError(UnansweredError):
+    """node_id is reachable, but replied without the data."""
+
+
+class MissingWeightsError(Exception):
+    """The judge cannot reconstruct the saved step that a receipt names."""
+
+
+class UnsavedStepError(MissingWeightsError):
+    """The referee's log does not hold the step that a receipt names."""
+
+
+def create_requester(endpoint: Endpoint, contacts: Iterable[Contact], timeout_s: float) -> RequestChunks:
+    """Return a function that asks one of contacts for chunks. A refusal counts as a reply without data."""
+    contacts_by_id = {contact.node_id: contact for contact in contacts}
+
+    async def request_chunks(holder_id: int, request: FetchChunks) -> Chunks:
+        if holder_id not in contacts_by_id:
+            raise UnavailableError(f"node {holder_id} has left the stage")
+        try:
+            return await endpoint.call(contacts_by_id[holder_id], request, Chunks, timeout_s)
+        except RefusedError:
+            return Chunks([])
+
+    return request_chunks
+
+
+class ChunkFetcher:
+    """Downloads ranges of blobs, each once, and checks them against their roots. Its cache is the evidence."""
+
+    def __init__(self, request_chunks: RequestChunks, spill_directory: Path, is_bulk: bool = False) -> None:
+        self.digests: dict[bytes, bytes] = {}
+        self.ranges: dict[ChunkKey, Sequence[Chunk]] = {}
+        self._request_chunks = request_chunks
+        self._spill_directory = spill_directory
+        self._is_bulk = is_bulk
+        self._downloads: dict[ChunkKey, asyncio.Task[Sequence[Chunk]]] = {}
+        self._holder_ids: dict[ChunkKey, int] = {}
+        self._slots = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
+
+    def fetch_range(
+        self, holder_id: int, root: bytes, chunk_count: int, indices: range | None = None
+    ) -> asyncio.Task[Sequence[Chunk]]:
+        """Start downloading indices (default: all) of a blob of chunk_count chunks. Awaiting is optional."""
+        indices = range(chunk_count) if indices is None else indices
+        key = (root, indices.start, indices.stop)
+        if key not in self._downloads:
+            self._holder_ids[key] = holder_id
+            self._downloads[key] = asyncio.create_task(self._download_range(holder_id, key, chunk_count))
+        return self._downloads[key]
+
+    async def fetch_chunk(self, holder_id: int, root: bytes, chunk_count: int = 1, index: int = 0) -> Chunk:
+        return (await self.fetch_range(holder_id, root, chunk_count, range(index, index + 1)))[0]
+
+    def get_pending_holder_id(self) -> int:
+        """Return the holder of the earliest incomplete download, or 0."""
+        return next((holder_id for key, holder_id in self._holder_ids.items() if key not in self.ranges), 0)
+
+    def cancel_downloads(self) -> None:
+        for task in self._downloads.values():
+            if not task.cancel() and not task.cancelled():
+                task.exception()  # marks the failure of an unused prefetch as retrieved
+
+    async def _download_range(self, holder_id: int, key: ChunkKey, chunk_count: int) -> Sequence[Chunk]:
+        root, start, stop = key
+        chunks: list[bytes] = []
+        async with self._slots:
+            while (position := start + len(chunks)) < stop:
+                needs_digests = root not in self.digests
+                request_stop = min(stop, position + MAX_REQUEST_CHUNKS)
+                request = FetchChunks(root, position, request_stop, needs_digests, self._is_bulk)
+                try:
+                    reply = await self._request_chunks(holder_id, request)
+                except UnavailableError as error:
+                    raise UnansweredError(holder_id, f"blob {root.hex()[:16]} is unavailable: {error}") from error
+                if needs_digests and hash_bytes(reply.digests) == root:
+                    self.digests[root] = reply.digests
+                digests = self.digests.get(root, b"")
+                expected = digests[position * DIGEST_SIZE : request_stop * DIGEST_SIZE]
+                if len(digests) != chunk_count * DIGEST_SIZE or not reply.chunks:
+                    raise WithheldError(holder_id, f"blob {root.hex()[:16]} of {chunk_count} chunks was not served")
+                if not expected.startswith(hash_chunks(reply.chunks)):
+                    raise WithheldError(holder_id, f"chunks of blob {root.hex()[:16]} do not match their digests")
+                chunks += reply.chunks
+        self.ranges[key] = collect_blob(chunks, self._spill_directory).chunks if len(chunks) > 1 else chunks
+        return self.ranges[key]
+
+
+@dataclass(frozen=True)
+class ReplayWeights:
+    """Weights that read_tile produces tile by tile. Equal keys mean equal values."""
+
+    key: tuple[int, bytes]  # the saved step and the offset's root
+    read_tile: TileReader
+
+
+class Replayer(Protocol):
+    """Computes for one stage, off the event loop."""
+
+    async def open_step(self, step: int) -> TileReader:
+        """Return a reader of the saved step that compute may call. Raises MissingWeightsError."""
+
+    async def compute(self, function: Callable[[], T]) -> T: ...
+
+    async def execute(self, weights: ReplayWeights, precision: Precision, function: Callable[[StageExecutor], T]) -> T:
+        """Call function with an executor that holds weights."""
+
+
+class ExecutorCache:
+    """One executor, reloaded only when the precision or the weights change. Use it from one thread."""
+
+    def __init__(self, device: str = "cpu") -> None:
+        self._device = device
+        self._executor: StageExecutor | None = None
+        self._weights_key: tuple[int, bytes] | None = None
+
+    def load_executor(self, layout: StageLayout, weights: ReplayWeights, precision: Precision) -> StageExecutor:
+        if self._executor is None or self._executor.layout is not layout or self._executor.precision != precision:
+            self._executor = self._weights_key = None  # frees the previous weights before the allocation
+            self._executor = StageExecutor(layout, precision, self._device)
+        if self._weights_key != weights.key:
+            self._weights_key = None
+            load_tiles(self._executor, weights.read_tile)
+            self._weights_key = weights.key
+        return self._executor
+
+
+def load_tiles(executor: StageExecutor, read_tile: TileReader) -> None:
+    for tile in executor.layout.tiles:
+        executor.load_tile(tile, read_tile(tile))
+
+
+@dataclass(frozen=True)
+class Materials:
+    """A judge with is_referee compares every output row, and convicts only well beyond its own bf16 error."""
+
+    layout: StageLayout
+    fetcher: ChunkFetcher
+    replayer: Replayer
+    public_keys: Mapping[int, bytes]
+    grant_public_key: bytes
+    precision: Precision
+    spill_directory: Path
+    is_referee: bool = False
+
+
+async def gather_in_order(awaitables: Iterable[Awaitable[T]]) -> list[T]:
+    """Await concurrently and raise the error of the earliest one, so that a verdict does not depend on timing."""
+    results: list[Any] = await asyncio.gather(*awaitables, return_exceptions=True)
+    for result in results:
+        if isinstance(result, BaseException):
+            raise result
+    return results

@@ -1,0 +1,174 @@
+"""Replay of one forward or backward pass, alone, from the bytes that its receipt names."""
+
+import tempfile
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from swarmpipe.arrays import Floats, Payload, Tokens
+from swarmpipe.compression.activations import decode_activations, encode_activations, normalize_gradient
+from swarmpipe.config import ACTIVATION_CHUNK_ROWS, Precision, RunConfig
+from swarmpipe.errors import ProtocolError
+from swarmpipe.model.layout import StageLayout, Tile
+from swarmpipe.model.stage import StageExecutor
+from swarmpipe.optimization.local import compute_local_tile
+from swarmpipe.optimization.schedule import get_rate_factor
+from swarmpipe.protocol.encoding import decode
+from swarmpipe.protocol.work import Receipt, WeightsManifest, decode_tokens
+from swarmpipe.verification.inquiry import Inquiry
+from swarmpipe.verification.materials import MAX_RESIDENT_PARAMETERS, ReplayWeights, UnsavedStepError, WithheldError
+from swarmpipe.verification.tolerances import Errors, measure_output_errors
+
+# An auditor compares a secret quarter of each output, which cuts the subject's audit upload by a third.
+OUTPUT_WINDOW_SHARE = 0.25
+
+
+def count_activation_chunks(config: RunConfig) -> int:
+    return config.microbatch_tokens // ACTIVATION_CHUNK_ROWS
+
+
+def create_accumulator(layout: StageLayout, spill_directory: Path) -> Floats:
+    """Return zeros for a weight gradient. A large one is file-backed, so that the kernel can evict it."""
+    if layout.parameter_count <= MAX_RESIDENT_PARAMETERS:
+        return np.zeros(layout.parameter_count, np.float32)
+    spill_directory.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryFile(dir=spill_directory) as file:
+        return np.memmap(file, np.float32, "w+", shape=layout.parameter_count)
+
+
+@dataclass(frozen=True)
+class PassInputs:
+    tokens: Tokens  # [n, t + 1]
+    input_chunks: Sequence[Payload] | None  # None on the first stage
+    gradient_chunks: Sequence[Payload] | None  # None going forward and on the last stage
+
+    def decode_tensor(self, config: RunConfig, chunks: Sequence[Payload]) -> Floats:
+        rows = decode_activations(chunks, config.width, config.activation_bits)
+        return rows.reshape(len(self.tokens), -1, config.width)
+
+
+def run_pass(executor: StageExecutor, inputs: PassInputs, accumulator: Floats | None) -> tuple[Floats | None, float]:
+    """Return the output rows and the loss of a backward pass, or of a forward pass if accumulator is None."""
+    config = executor.layout.config
+    activation = None if inputs.input_chunks is None else inputs.decode_tensor(config, inputs.input_chunks)
+    stage_input = inputs.tokens[:, :-1] if activation is None else activation
+    output: Floats | None
+    loss = 0.0
+    if accumulator is None:
+        output = executor.forward(stage_input)
+    elif inputs.gradient_chunks is None:
+        assert activation is not None, "the last stage is not the first"
+        output, loss = executor.backward_loss(activation, inputs.tokens[:, 1:], accumulator)
+    else:
+        gradient = inputs.decode_tensor(config, inputs.gradient_chunks)
+        normalize_gradient(gradient)
+        output = executor.backward(stage_input, gradient, accumulator)
+    return None if output is None else output.reshape(-1, config.width), loss
+
+
+def validate_receipt_shape(layout: StageLayout, receipt: Receipt) -> None:
+    """Check that receipt names exactly the tensors that a pass of its stage and direction has."""
+    expected = (
+        not layout.is_first,
+        receipt.is_backward and not layout.is_last,
+        not (receipt.is_backward and layout.is_first),
+    )
+    actual = (bool(receipt.input_root), bool(receipt.gradient_root), bool(receipt.output_root))
+    if receipt.stage_index != layout.stage_index or actual != expected or (layout.is_last and not receipt.is_backward):
+        raise ProtocolError(f"the receipt of batch {receipt.batch_id} is not a pass of stage {layout.stage_index}")
+
+
+async def fetch_manifest(inquiry: Inquiry, node_id: int, receipt: Receipt) -> WeightsManifest:
+    manifest = decode(await inquiry.fetcher.fetch_chunk(node_id, receipt.weights_id), WeightsManifest)
+    update_count = len(manifest.update_ids)
+    if manifest.step != receipt.weights_step or bool(update_count) != bool(manifest.offset_root):
+        raise ProtocolError(f"the weights manifest of batch {receipt.batch_id} contradicts its receipt or itself")
+    if len(set(manifest.update_ids)) != update_count or update_count > inquiry.config.max_unsaved_updates:
+        raise ProtocolError(f"the weights of batch {receipt.batch_id} repeat updates or have too many: {update_count}")
+    return manifest
+
+
+class PassReplay:
+    """One receipt of node_id. Creating it starts the downloads of its tensors."""
+
+    def __init__(self, inquiry: Inquiry, node_id: int, receipt: Receipt, tokens: bytes) -> None:
+        validate_receipt_shape(inquiry.layout, receipt)
+        self.receipt = receipt
+        self._inquiry = inquiry
+        self._node_id = node_id
+        self._tokens = decode_tokens(inquiry.config, tokens)
+        chunk_count = count_activation_chunks(inquiry.config)
+        window_size = chunk_count if inquiry.materials.is_referee else max(1, int(chunk_count * OUTPUT_WINDOW_SHARE))
+        generator = inquiry.create_random(f"window {receipt.batch_id} {receipt.is_backward}")
+        window_start = generator.randrange(0, chunk_count, window_size)
+        self._window = range(window_start, min(window_start + window_size, chunk_count))
+        fetch_range = inquiry.fetcher.fetch_range
+        fetch_range(node_id, receipt.weights_id, 1)
+        self._input, self._gradient, self._output = (
+            fetch_range(node_id, root, chunk_count, indices) if root else None
+            for root, indices in (
+                (receipt.input_root, None),
+                (receipt.gradient_root, None),
+                (receipt.output_root, self._window),
+            )
+        )
+
+    async def fetch_weights(self) -> ReplayWeights:
+        inquiry, config = self._inquiry, self._inquiry.config
+        manifest = await fetch_manifest(inquiry, self._node_id, self.receipt)
+        offset = None
+        if manifest.offset_root:
+            offset = await inquiry.fetcher.fetch_range(self._node_id, manifest.offset_root, len(inquiry.layout.tiles))
+        try:
+            read_saved_tile = await inquiry.replayer.open_step(manifest.step)
+        except UnsavedStepError as error:
+            raise WithheldError(self._node_id, str(error)) from error
+        rate_factor = get_rate_factor(config, manifest.step + 1)
+
+        def read_tile(tile: Tile) -> Floats:
+            payload = None if offset is None else offset[tile.index]
+            return compute_local_tile(config, tile, read_saved_tile(tile), payload, rate_factor)
+
+        return ReplayWeights((manifest.step, manifest.offset_root), read_tile)
+
+    async def replay(self, precision: Precision, accumulator: Floats | None) -> tuple[Floats | None, float]:
+        """Return the output rows in the compared window, and the loss. A backward pass adds to accumulator."""
+        inputs = PassInputs(
+            self._tokens, await self._input if self._input else None, await self._gradient if self._gradient else None
+        )
+        if not self.receipt.is_backward:
+            accumulator = None
+        elif accumulator is None:
+            accumulator = create_accumulator(self._inquiry.layout, self._inquiry.materials.spill_directory)
+        output, loss = await self._inquiry.replayer.execute(
+            await self.fetch_weights(), precision, lambda executor: run_pass(executor, inputs, accumulator)
+        )
+        rows = slice(self._window.start * ACTIVATION_CHUNK_ROWS, self._window.stop * ACTIVATION_CHUNK_ROWS)
+        return None if output is None else output[rows], loss
+
+    async def check(self, accumulator: Floats | None = None) -> None:
+        """Replay the pass and compare its output and loss with the signed ones."""
+        inquiry, receipt, bits = self._inquiry, self.receipt, self._inquiry.config.activation_bits
+        exact, exact_loss = await self.replay(inquiry.materials.precision, accumulator)
+        if exact is None or self._output is None:
+            return
+        kind = "gradient" if receipt.is_backward else "activation"
+
+        def measure_errors(chunks: Sequence[Payload], loss: float) -> Errors:
+            errors = measure_output_errors(kind, chunks, exact, bits)
+            if inquiry.layout.is_last:
+                errors["loss"] = min(abs(loss - exact_loss) / max(exact_loss, 1.0), 1e9) if np.isfinite(loss) else 1e9
+            return errors
+
+        async def measure_control() -> Errors:
+            control, control_loss = await self.replay("bf16", None)
+            assert control is not None
+            return await inquiry.replayer.compute(
+                lambda: measure_errors(encode_activations(control, bits), control_loss)
+            )
+
+        claimed = await self._output
+        errors = await inquiry.replayer.compute(lambda: measure_errors(claimed, receipt.loss))
+        await inquiry.check_errors(self._node_id, f"the {kind} of batch {receipt.batch_id}", errors, measure_control)

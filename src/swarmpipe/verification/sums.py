@@ -1,0 +1,42 @@
+"""Checks that one tile of an offset or a contribution is the quantized sum of the updates that it lists."""
+
+from collections.abc import Sequence
+
+from swarmpipe.arrays import Payload
+from swarmpipe.compression.tiles import decode_tile
+from swarmpipe.errors import ProtocolError
+from swarmpipe.model.layout import Tile
+from swarmpipe.optimization.local import combine_updates
+from swarmpipe.protocol.encoding import decode
+from swarmpipe.protocol.signing import Signed
+from swarmpipe.protocol.work import UpdateHeader
+from swarmpipe.verification.inquiry import Inquiry
+from swarmpipe.verification.materials import gather_in_order
+from swarmpipe.verification.tolerances import measure_relative_error
+
+
+def measure_tile_error(tile: Tile, claimed: Payload, expected: Payload, bits: int) -> float:
+    shape = (tile.row_count, tile.column_count)
+    return measure_relative_error(decode_tile(claimed, *shape, bits), decode_tile(expected, *shape, bits))
+
+
+async def check_tile_sum(
+    inquiry: Inquiry, node_id: int, kind: str, update_ids: Sequence[bytes], tile: Tile, claimed: Payload, bits: int
+) -> None:
+    async def fetch_term(update_id: bytes) -> tuple[Payload, int]:
+        signed = decode(await inquiry.fetcher.fetch_chunk(node_id, update_id), Signed)
+        header = inquiry.verify_statement(signed, UpdateHeader)
+        if signed.signer_id != node_id or header.stage_index != inquiry.layout.stage_index:
+            raise ProtocolError(f"the {kind} includes an update of node {signed.signer_id}, stage {header.stage_index}")
+        payload = await inquiry.fetcher.fetch_chunk(node_id, header.tiles_root, len(inquiry.layout.tiles), tile.index)
+        return payload, len(header.batch_ids)
+
+    terms = await gather_in_order(map(fetch_term, update_ids))
+
+    def measure_error() -> float:
+        payloads, hop_counts = [payload for payload, _ in terms], [hop_count for _, hop_count in terms]
+        return measure_tile_error(
+            tile, claimed, combine_updates(inquiry.config, tile, payloads, hop_counts, bits), bits
+        )
+
+    await inquiry.check_errors(node_id, f"tile {tile.index}", {kind: await inquiry.replayer.compute(measure_error)})

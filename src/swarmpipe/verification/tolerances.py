@@ -1,0 +1,66 @@
+"""Error measures and their tolerances. benchmarks/verification/calibrate.py measures the honest errors."""
+
+import math
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+
+from swarmpipe.arrays import Floats, Payload
+from swarmpipe.compression.activations import measure_activation_excess
+
+# Every worker is held to the bf16 tolerance, because a cheater would declare the loosest precision.
+TOLERANCES = {
+    "activation": 0.008,
+    "activation_row": 0.03,
+    "gradient": 0.03,
+    "gradient_row": 0.15,
+    "loss": 0.004,
+    "update": 0.25,
+    "offset": 0.1,
+    "contribution": 0.1,
+    "aggregate": 0.25,
+    "witness": 0.6,
+    "screen_activation": 0.55,
+    "screen_gradient": 0.75,
+    "screen_update": 0.9,
+}
+
+# The referee adds this multiple of the error of its own bf16 replay, so an ill-conditioned input cannot frame a node.
+CONTROL_FACTOR = 3.0
+# An accusation is refuted if every error that the referee measures is below this share of its tolerance.
+REFUTATION_SEVERITY = 0.4
+
+Errors = dict[str, float]
+
+
+def get_severity(errors: Mapping[str, float]) -> float:
+    """Return the largest ratio of an error to its tolerance."""
+    return max((error / TOLERANCES[kind] for kind, error in errors.items()), default=0.0)
+
+
+def measure_norm(values: Floats) -> float:
+    flat = values.reshape(-1)
+    return math.sqrt(float(np.einsum("i,i->", flat, flat, dtype=np.float64)))
+
+
+def measure_relative_error(claimed: Floats, exact: Floats) -> float:
+    return measure_norm(claimed - exact) / max(measure_norm(exact), 1e-30)
+
+
+def measure_cosine(first: Floats, second: Floats) -> float:
+    product = float(np.einsum("i,i->", first.reshape(-1), second.reshape(-1), dtype=np.float64))
+    return product / max(measure_norm(first) * measure_norm(second), 1e-60)
+
+
+def measure_output_errors(kind: str, chunks: Sequence[Payload], exact: Floats, bits: int) -> Errors:
+    """Return the error beyond half a quantization step, relative to exact[rows, width]: overall and in the worst row.
+
+    A row is measured against at least the RMS row norm, since a small gradient row is a difference of large terms.
+    """
+    excess = measure_activation_excess(chunks, exact, bits).astype(np.float64)
+    squared_norms = np.einsum("ij,ij->i", exact, exact, dtype=np.float64)
+    mean_square = max(float(squared_norms.mean()), 1e-60)
+    return {
+        kind: math.sqrt(float(np.mean(excess**2)) / mean_square),
+        f"{kind}_row": float(np.max(excess / np.sqrt(np.maximum(squared_norms, mean_square)))),
+    }

@@ -1,0 +1,192 @@
+"""Audits of local updates, of single receipts and of other audits."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from swarmpipe.arrays import Floats, Payload
+from swarmpipe.compression.tiles import decode_tile
+from swarmpipe.errors import ProtocolError
+from swarmpipe.model.layout import Tile
+from swarmpipe.optimization.local import encode_local_update
+from swarmpipe.protocol.audit_messages import Attestation, AuditCase, ReceiptCase, UpdateCase, select_offset_tile_index
+from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.encoding import decode
+from swarmpipe.protocol.signing import Signed
+from swarmpipe.protocol.work import HopRecord, Receipt, UpdateHeader
+from swarmpipe.verification.inquiry import Inquiry, InvalidCaseError, attribute_errors
+from swarmpipe.verification.links import validate_header, validate_hop
+from swarmpipe.verification.materials import gather_in_order
+from swarmpipe.verification.passes import PassReplay, create_accumulator, fetch_manifest
+from swarmpipe.verification.sums import check_tile_sum, measure_tile_error
+from swarmpipe.verification.tolerances import Errors, measure_cosine, measure_norm, measure_relative_error
+
+MAX_COMPARED_TILES = 16
+WITNESS_VALUE_COUNT = 1024
+
+
+class UpdateAudit:
+    """Replays every pass of one update, then compares its tiles and one tile of one offset."""
+
+    def __init__(self, inquiry: Inquiry, node_id: int, update_id: bytes) -> None:
+        self._inquiry = inquiry
+        self._node_id = node_id
+        self._update_id = update_id
+        self._passes: list[PassReplay] = []
+        self._claimed_tiles: dict[int, Payload] = {}
+        self._control: Floats | None = None
+        tiles = inquiry.layout.tiles
+        self._witness_tile = [tile for tile in tiles if tile.kind == "block"][-1]
+        sampled_tiles = inquiry.create_random("tiles").sample(tiles, min(MAX_COMPARED_TILES, len(tiles)))
+        self._tile_indices = sorted({tile.index for tile in (*sampled_tiles, self._witness_tile)})
+
+    async def check_hop(self, hop_index: int) -> None:
+        header = await self._fetch_header()
+        with attribute_errors(self._node_id):
+            await self._open_passes(header, range(hop_index, hop_index + 1))
+            for replay in self._passes:
+                await replay.check()
+
+    async def check_update(self) -> None:
+        inquiry, node_id = self._inquiry, self._node_id
+        header = await self._fetch_header()
+        with attribute_errors(node_id):
+            await self._open_passes(header, range(len(header.batch_ids)))
+            tile_downloads = {
+                index: inquiry.fetcher.fetch_range(
+                    node_id, header.tiles_root, len(inquiry.layout.tiles), range(index, index + 1)
+                )
+                for index in self._tile_indices
+            }
+            accumulator = create_accumulator(inquiry.layout, inquiry.materials.spill_directory)
+            for replay in self._passes:
+                await replay.check(accumulator)
+            self._claimed_tiles = {index: (await download)[0] for index, download in tile_downloads.items()}
+            await self._check_tiles(header, accumulator)
+            inquiry.witness = await inquiry.replayer.compute(lambda: self._compute_witness(accumulator))
+            await self._check_offset()
+
+    async def check_witness(self, auditor_id: int, witness: bytes) -> None:
+        """Compare an auditor's witness with the one that check_update obtained."""
+        inquiry = self._inquiry
+        exact = _decode_witness(inquiry.witness)
+
+        def measure_errors(claimed: bytes) -> Errors:
+            if len(claimed) != len(inquiry.witness) or not np.isfinite(values := _decode_witness(claimed)).all():
+                return {"witness": 1e9}
+            return {"witness": measure_relative_error(values, exact)}
+
+        async def measure_control() -> Errors:
+            control = await self._replay_control()
+            errors = measure_errors(await inquiry.replayer.compute(lambda: self._compute_witness(control)))
+            # A zero witness has an error of 1, so the margin is smaller here than for other kinds.
+            return {"witness": errors["witness"] / 3}
+
+        if measure_norm(exact):
+            subject = f"the audit of update {self._update_id.hex()[:16]}"
+            await inquiry.check_errors(auditor_id, subject, measure_errors(witness), measure_control)
+
+    async def _fetch_header(self) -> UpdateHeader:
+        data = await self._inquiry.fetcher.fetch_chunk(self._node_id, self._update_id)
+        try:
+            signed = decode(data, Signed)
+        except ProtocolError as error:
+            raise InvalidCaseError(str(error)) from error
+        header = self._inquiry.verify_subject_statement(self._node_id, signed, UpdateHeader)
+        if header.stage_index != self._inquiry.layout.stage_index:
+            raise InvalidCaseError(f"update {header.sequence} belongs to stage {header.stage_index}")
+        return header
+
+    async def _open_passes(self, header: UpdateHeader, hop_indices: range) -> None:
+        inquiry, node_id = self._inquiry, self._node_id
+        chunks = await inquiry.fetcher.fetch_range(node_id, header.hops_root, len(header.batch_ids), hop_indices)
+        hops = await inquiry.replayer.compute(
+            lambda: [
+                validate_hop(inquiry, node_id, header.batch_ids[index], decode(chunk, HopRecord))
+                for index, chunk in zip(hop_indices, chunks, strict=True)
+            ]
+        )
+        validate_header(header, hops)
+        inquiry.hop_count = len(hops)
+        receipts = [(receipt, hop.tokens) for hop in hops for receipt in (hop.forward, hop.backward) if receipt]
+        receipts.sort(key=lambda item: (item[0].weights_step, item[0].weights_id))  # loads each offset once
+        self._passes = [PassReplay(inquiry, node_id, receipt, tokens) for receipt, tokens in receipts]
+        await gather_in_order(replay.fetch_weights() for replay in self._passes)
+
+    async def _check_tiles(self, header: UpdateHeader, accumulator: Floats) -> None:
+        inquiry = self._inquiry
+        expected = await inquiry.replayer.compute(lambda: self._encode_tiles(accumulator))
+
+        def measure_errors(claimed: dict[int, Payload]) -> Errors:
+            tiles, bits = inquiry.layout.tiles, inquiry.config.update_bits
+            return {"update": max(measure_tile_error(tiles[i], claimed[i], expected[i], bits) for i in expected)}
+
+        async def measure_control() -> Errors:
+            control = await self._replay_control()
+            return await inquiry.replayer.compute(lambda: measure_errors(self._encode_tiles(control)))
+
+        errors = await inquiry.replayer.compute(lambda: measure_errors(self._claimed_tiles))
+        await inquiry.check_errors(self._node_id, f"update {header.sequence}", errors, measure_control)
+
+    async def _check_offset(self) -> None:
+        inquiry, generator = self._inquiry, self._inquiry.create_random("offset")
+        manifest = await fetch_manifest(inquiry, self._node_id, generator.choice(self._passes).receipt)
+        if manifest.offset_root:
+            tile = inquiry.layout.tiles[select_offset_tile_index(inquiry.seed, len(inquiry.layout.tiles))]
+            offset = await inquiry.fetcher.fetch_range(self._node_id, manifest.offset_root, len(inquiry.layout.tiles))
+            bits = inquiry.config.offset_bits
+            await check_tile_sum(inquiry, self._node_id, "offset", manifest.update_ids, tile, offset[tile.index], bits)
+
+    async def _replay_control(self) -> Floats:
+        """Return the accumulator of an honest bf16 worker."""
+        if self._control is None:
+            self._control = create_accumulator(self._inquiry.layout, self._inquiry.materials.spill_directory)
+            for replay in self._passes:
+                if replay.receipt.is_backward:
+                    await replay.replay("bf16", self._control)
+        return self._control
+
+    def _encode_tiles(self, accumulator: Floats) -> dict[int, Payload]:
+        payloads = enumerate(encode_local_update(self._inquiry.layout, accumulator))
+        return {index: payload for index, payload in payloads if index in self._claimed_tiles}
+
+    def _compute_witness(self, accumulator: Floats) -> bytes:
+        """Return a sample of what quantization removed from one tile, which no downloaded byte reveals."""
+        tile = self._witness_tile
+        bits = self._inquiry.config.update_bits
+        claimed = decode_tile(self._claimed_tiles[tile.index], tile.row_count, tile.column_count, bits).reshape(-1)
+        exact = np.asarray(accumulator[tile.start : tile.stop])
+        indices = _sample_indices(self._inquiry, tile)
+        exact_unit = exact[indices] / max(measure_norm(exact), 1e-30)
+        claimed_unit = claimed[indices] / max(measure_norm(claimed), 1e-30)
+        return bytes((exact_unit - measure_cosine(exact, claimed) * claimed_unit).astype("<f4").tobytes())
+
+
+def _sample_indices(inquiry: Inquiry, tile: Tile) -> Sequence[int]:
+    return inquiry.create_random("witness").sample(range(tile.size), min(WITNESS_VALUE_COUNT, tile.size))
+
+
+def _decode_witness(witness: bytes) -> Floats:
+    return np.frombuffer(witness, "<f4")
+
+
+async def judge_update(inquiry: Inquiry, case: UpdateCase) -> None:
+    audit = UpdateAudit(inquiry, case.node_id, case.update_id)
+    await (audit.check_update() if case.hop_index is None else audit.check_hop(case.hop_index))
+
+
+async def judge_receipt(inquiry: Inquiry, case: ReceiptCase) -> None:
+    receipt = inquiry.verify_subject_statement(case.node_id, case.receipt, Receipt)
+    if receipt.token_digest != hash_bytes(case.tokens) or receipt.stage_index != inquiry.layout.stage_index:
+        raise InvalidCaseError(f"the receipt of batch {receipt.batch_id} has other tokens or another stage")
+    with attribute_errors(case.node_id):
+        await PassReplay(inquiry, case.node_id, receipt, case.tokens).check()
+
+
+async def judge_audit(inquiry: Inquiry, case: AuditCase) -> None:
+    """Repeat the attested audit. A fault in the update convicts its owner; a wrong witness convicts the auditor."""
+    attestation = inquiry.verify_subject_statement(case.node_id, case.attestation, Attestation)
+    inquiry.seed = attestation.seed
+    audit = UpdateAudit(inquiry, attestation.node_id, attestation.update_id)
+    await audit.check_update()
+    await audit.check_witness(case.node_id, attestation.witness)

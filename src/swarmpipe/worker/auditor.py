@@ -1,0 +1,126 @@
+"""Audits and screens other replicas of this stage for the supervisor, and keeps this node's own evidence on disk."""
+
+from collections.abc import Callable
+from typing import TypeVar
+
+from swarmpipe.config import Precision
+from swarmpipe.model.stage import StageExecutor
+from swarmpipe.protocol.audit_messages import (
+    Attestation,
+    AuditReport,
+    AuditTask,
+    RetainEvidence,
+    ScreenCase,
+    UpdateCase,
+    Verdict,
+)
+from swarmpipe.tasks import Notifier
+from swarmpipe.transport.endpoint import Connection
+from swarmpipe.verification.judge import judge_case
+from swarmpipe.verification.materials import (
+    MAX_RESIDENT_PARAMETERS,
+    ChunkFetcher,
+    ExecutorCache,
+    Materials,
+    MissingWeightsError,
+    ReplayWeights,
+    TileReader,
+    create_requester,
+    load_tiles,
+)
+from swarmpipe.worker.compute import Urgency
+from swarmpipe.worker.context import COORDINATORS, Handlers, ReplicaContext
+from swarmpipe.worker.trainer import Trainer
+
+T = TypeVar("T")
+
+STEP_WAIT_S = 2.0
+FLUSH_INTERVAL_S = 2.0
+
+
+class WorkerReplayer:
+    """Replays on the compute thread. A large stage borrows the trainer's executor for each pass and restores it."""
+
+    def __init__(self, context: ReplicaContext, trainer: Trainer, cache: ExecutorCache, is_screen: bool) -> None:
+        self._context = context
+        self._trainer = trainer
+        self._cache = cache
+        self._urgency, self._kind = (Urgency.SCREEN, "screen") if is_screen else (Urgency.AUDIT, "audit")
+
+    async def open_step(self, step: int) -> TileReader:
+        saved = self._trainer.saved
+        await self._context.changes.wait_until(lambda: saved.step >= step, STEP_WAIT_S)
+        if not saved.oldest_step <= step <= saved.step:
+            raise MissingWeightsError(f"step={step} is outside the held steps {saved.oldest_step} to {saved.step}")
+        return lambda tile: saved.read_tile(tile, step)
+
+    async def compute(self, function: Callable[[], T]) -> T:
+        return await self._context.compute.run(self._urgency, self._kind, function)
+
+    async def execute(self, weights: ReplayWeights, precision: Precision, function: Callable[[StageExecutor], T]) -> T:
+        layout = self._context.layout
+        if layout.parameter_count > MAX_RESIDENT_PARAMETERS:
+            return await self.compute(lambda: self._borrow_executor(weights, function))
+        return await self.compute(lambda: function(self._cache.load_executor(layout, weights, precision)))
+
+    def _borrow_executor(self, weights: ReplayWeights, function: Callable[[StageExecutor], T]) -> T:
+        trainer = self._trainer
+        local_weights, trainer.weights = trainer.weights, None  # stays None if the restoration fails
+        try:
+            load_tiles(trainer.executor, weights.read_tile)
+            return function(trainer.executor)
+        finally:
+            if local_weights is not None:
+                trainer.load_executor(local_weights.step, local_weights.offset)
+                trainer.weights = local_weights
+
+
+class Auditor:
+    def __init__(self, context: ReplicaContext, trainer: Trainer) -> None:
+        self.context = context
+        self._trainer = trainer
+        self._cache = ExecutorCache(context.device)
+        self._pin_changes = Notifier()
+        self.handlers: Handlers = {
+            AuditTask: (self.handle_task, COORDINATORS),
+            RetainEvidence: (self.handle_retention, COORDINATORS),
+        }
+
+    @property
+    def open_audit_count(self) -> int:
+        """The number of open audits of this node's updates."""
+        return self.context.evidence.pinned_count
+
+    async def run(self) -> None:
+        evidence = self.context.evidence
+        while True:
+            await evidence.flush()
+            await self._pin_changes.wait(FLUSH_INTERVAL_S)
+
+    def handle_retention(self, connection: Connection, message: RetainEvidence) -> None:
+        self.context.evidence.set_pins(message.offset_tile_indices)
+        self._pin_changes.notify()
+
+    def handle_task(self, connection: Connection, task: AuditTask) -> None:
+        self.context.tasks.spawn(self._run_task(task))
+
+    async def judge_task(self, task: AuditTask) -> Verdict:
+        context = self.context
+        requester = create_requester(context.endpoint, task.contacts, task.timeout_s)
+        materials = Materials(
+            context.layout,
+            ChunkFetcher(requester, context.spill_directory, is_bulk=not task.is_urgent),
+            WorkerReplayer(context, self._trainer, self._cache, isinstance(task.case, ScreenCase)),
+            task.public_keys,
+            context.grant_public_key,
+            context.precision,
+            context.spill_directory,
+        )
+        return await judge_case(task.case, task.seed, materials, task.timeout_s)
+
+    async def _run_task(self, task: AuditTask) -> None:
+        verdict, attestation = await self.judge_task(task), None
+        if isinstance(task.case, UpdateCase) and verdict.outcome == "passed":
+            statement = Attestation(task.case.node_id, task.case.update_id, task.seed, verdict.witness)
+            attestation = self.context.signer.sign(statement)
+        self.context.session.send(AuditReport(task.task_id, task.stage_index, verdict, attestation))

@@ -56,6 +56,7 @@ class Launcher:
         async with contextlib.AsyncExitStack() as stack:
             stack.enter_context(lock_directory(self._directory))
             self._check_ports()
+            (self._directory / layout.REPORT_FILE_NAME).unlink(missing_ok=True)
             stack.enter_context(self._display)
             etcd_stack = stack.enter_context(contextlib.ExitStack())  # closed after the coordinators are killed
             forkserver = await stack.enter_async_context(open_forkserver(self._directory))

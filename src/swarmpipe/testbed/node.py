@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings
+from swarmpipe.operations.service import OperatorService
 from swarmpipe.protocol.invite import parse_invite
 from swarmpipe.runlog.entries import StepSaved, decode_entry
 from swarmpipe.testbed.conditions import RELOAD_SIGNAL, load_conditions
@@ -62,6 +63,7 @@ async def run_node(directory: Path, plan: Plan, launch: NodeLaunch) -> None:
                 ),
                 link,
             )
+            OperatorService(process)
             process.on_start.append(serve_run_view)
         elif node.role == "referee":
             if Referee is None:  # TEMPORARY

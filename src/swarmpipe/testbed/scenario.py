@@ -156,6 +156,8 @@ def read_scenario(path: Path) -> Scenario:
 
 
 def _validate_relations(scenario: Scenario) -> None:
+    if "model" not in scenario.run:
+        raise ValueError("run.model is required")
     stage_count, swarm = create_config(scenario.run).stage_count, scenario.swarm
     counts = scenario.get_replica_counts()
     if len(counts) != stage_count:

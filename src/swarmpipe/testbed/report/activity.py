@@ -4,6 +4,7 @@ import bisect
 import math
 import multiprocessing
 import os
+import re
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
@@ -95,7 +96,7 @@ def summarize_node(task: NodeTask) -> Activity:
                 mark_time, kind = marks.popleft()
                 activity.waits.append((kind, event_time - mark_time))
         elif event == "hop_dropped":
-            dropped_hops[record["reason"]] += 1
+            dropped_hops[generalize_reason(record["reason"])] += 1
         elif event == "updates_dropped":
             dropped_updates[record["reason"]] += len(record["sequences"])
         elif event == "usage":
@@ -113,6 +114,11 @@ def summarize_node(task: NodeTask) -> Activity:
         activity.add_counts("referee_compute_s" if is_referee else "compute_s", usage.get("compute_s", {}))
         activity.add_counts("referee_sent_bytes" if is_referee else "sent_bytes", usage.get("sent_bytes", {}))
     return activity
+
+
+def generalize_reason(reason: str) -> str:
+    """Replace the ids and values in an error message, so that equal causes count together."""
+    return re.sub(r"\d+", "N", reason)
 
 
 def _record_cheat(cheating: Cheating, record: Record) -> None:

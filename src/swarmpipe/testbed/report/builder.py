@@ -12,7 +12,7 @@ from swarmpipe.errors import UserError
 from swarmpipe.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.history import Record, ScenarioClock, iterate_records
 from swarmpipe.testbed.layout import FORMAT_VERSION, LAB_DIRECTORY_NAME
-from swarmpipe.testbed.report.activity import LATENCY_BUCKET_RATIO, Activity, Cheating
+from swarmpipe.testbed.report.activity import LATENCY_BUCKET_RATIO, Activity, Cheating, generalize_reason
 from swarmpipe.testbed.report.distributions import compute_fraction, describe_histogram, describe_values
 from swarmpipe.testbed.report.machines import summarize_resources
 from swarmpipe.testbed.report.saved_work import read_saved_work
@@ -87,7 +87,9 @@ class ReportBuilder:
             "refused_hops": dict(self._saved.refused_hops),
             "dropped_hops": activity.get_counts("dropped_hops"),
             "dropped_updates": activity.get_counts("dropped_updates"),
-            "restarted_rounds": dict(Counter(record["reason"] for record in self._lab_events["round_restarted"])),
+            "restarted_rounds": dict(
+                Counter(generalize_reason(r["reason"]) for r in self._lab_events["round_restarted"])
+            ),
             "optimizer_state_reset_count": sum(stage.state_reset_count for stage in state.stages),
             "upload_bytes": activity.get_counts("sent_bytes"),
             "cheaters": list(self._iterate_cheaters()),

@@ -14,6 +14,7 @@ from swarmpipe.protocol.audit_messages import (
     UpdateCase,
     Verdict,
 )
+from swarmpipe.protocol.contact import COORDINATORS
 from swarmpipe.tasks import Notifier
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.verification.judge import judge_case
@@ -29,7 +30,7 @@ from swarmpipe.verification.materials import (
     load_tiles,
 )
 from swarmpipe.worker.compute import Urgency
-from swarmpipe.worker.context import COORDINATORS, Handlers, ReplicaContext
+from swarmpipe.worker.context import Handlers, ReplicaContext
 from swarmpipe.worker.trainer import Trainer
 
 T = TypeVar("T")

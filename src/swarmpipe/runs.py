@@ -5,8 +5,10 @@ from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
+
 from swarmpipe.errors import UnavailableError, UserError
-from swarmpipe.lab import ARCHIVE_FILE_NAME, DESCRIPTION_FILE_NAME, LabDirectory
+from swarmpipe.lab import ARCHIVE_FILE_NAME, DESCRIPTION_FILE_NAME, LabDirectory, RunDescription
 from swarmpipe.operations.client import AdminClient, LiveRun
 from swarmpipe.operations.run_file import parse_address
 from swarmpipe.protocol.contact import Contact
@@ -28,6 +30,13 @@ class RunLocation:
             raise UserError(f"{self.name} is not a live run; give its lab or admin directory, or its address")
         return self.live
 
+    def load_description(self) -> RunDescription:
+        path = (self.live.admin.path if self.live else self.archive_paths[0].parent) / DESCRIPTION_FILE_NAME
+        try:
+            return msgspec.json.decode(path.read_bytes(), type=RunDescription)
+        except msgspec.DecodeError as error:
+            raise UserError(f"{path} is damaged: {error}") from error
+
     def open_archive(self) -> Archive:
         """Return the log of the live run, or the longest one on disk if no coordinator answers."""
         if self.live is not None:
@@ -40,6 +49,8 @@ class RunLocation:
         return self.open_stored_archive()
 
     def open_stored_archive(self) -> Archive:
+        if not self.archive_paths:
+            raise UserError(f"{self.name} holds no coordinator's log")
         return Archive(max(self.archive_paths, key=_count_entries), read_only=True)
 
     async def _copy_live_log(self, client: AdminClient) -> Archive:

@@ -29,7 +29,7 @@ def add_commands(subparsers: Subparsers) -> None:
 
 
 def run_init(arguments: argparse.Namespace) -> None:
-    from swarmpipe.operations.provisioning import create_output_directory, provision_lab
+    from swarmpipe.operations.provisioning import create_output_directory, describe_startup, provision_lab
     from swarmpipe.operations.run_file import check_dataset, load_run_file
 
     path, output_directory = arguments.path, arguments.output_directory
@@ -45,13 +45,7 @@ def run_init(arguments: argparse.Namespace) -> None:
         return
     with create_output_directory(output_directory) as directory:
         provision_lab(run_file, directory)
-    print(f"Created {output_directory}. Its directories hold private keys; copy each one only to its machine, and run:")
-    for directory in sorted(output_directory.iterdir()):
-        if (directory / "etcd").exists():
-            print(f"  (cd {directory} && etcd --config-file etcd/etcd.yaml)")
-        if directory.name != "admin":
-            print(f"  swarmpipe {directory.name.partition('-')[0]} {directory}")
-    print(f"Then invite volunteers with: swarmpipe invite create {output_directory} --account NAME")
+    print(describe_startup(output_directory))
 
 
 def write_template(arguments: argparse.Namespace) -> None:

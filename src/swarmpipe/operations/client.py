@@ -64,7 +64,7 @@ async def call_first_available(contacts: Sequence[Contact], call: Callable[[Cont
     """Call the contacts in order, each after its predecessor failed or HEDGE_DELAY_S passed. The first reply wins."""
     waiting_contacts = list(contacts)
     tasks: set[asyncio.Future[T]] = set()
-    errors: list[str] = []
+    errors: list[UnavailableError] = []
     try:
         while waiting_contacts or tasks:
             if waiting_contacts:
@@ -75,8 +75,10 @@ async def call_first_available(contacts: Sequence[Contact], call: Callable[[Cont
             for task, failure in failures.items():
                 if not isinstance(failure, UnavailableError):
                     return task.result()
-                errors.append(str(failure))
+                errors.append(failure)
     finally:
         for task in tasks:
             task.cancel()
-    raise UnavailableError(f"no coordinator answered ({'; '.join(errors)})")
+    if all(isinstance(error, UserError) for error in errors):  # another wire version, or another run
+        raise UserError(str(errors[0]))
+    raise UnavailableError(f"no coordinator answered ({'; '.join(map(str, errors))})")

@@ -16,6 +16,7 @@ from swarmpipe.lab import (
     create_lab_directories,
 )
 from swarmpipe.operations.etcd_files import (
+    ETCD_DIRECTORY_NAME,
     EtcdAuthority,
     get_client_tls,
     get_client_url,
@@ -58,6 +59,16 @@ def provision_lab(run_file: RunFile, directory: Path) -> None:
         authority = EtcdAuthority.create()
         for index in range(len(contacts)):
             write_etcd_files(directory / f"coordinator-{index}", authority, contacts, index, "new")
+
+
+def describe_startup(lab_directory: Path) -> str:
+    lines = [f"Created {lab_directory}. Its directories hold private keys; copy each only to its machine, and run:"]
+    for directory in sorted(lab_directory.iterdir()):
+        if (directory / ETCD_DIRECTORY_NAME).exists():
+            lines.append(f"  (cd {directory} && etcd --config-file etcd/etcd.yaml)")
+        if directory.name != "admin":
+            lines.append(f"  swarmpipe {directory.name.partition('-')[0]} {directory}")
+    return "\n".join([*lines, f"Then invite volunteers: swarmpipe invite create {lab_directory} --account NAME"])
 
 
 async def replace_coordinator(survivor_directory: Path, index: int, output_directory: Path) -> None:

@@ -23,6 +23,7 @@ from swarmpipe.storage.files import check_format_version
 RUN_FILE_VERSION = 1
 ETCD_CLIENT_PORT_OFFSET = 1
 ETCD_PEER_PORT_OFFSET = 2
+DASHBOARD_PORT_OFFSET = 3
 MAX_PAYLOAD_BYTES = 30 << 20  # a frame holds 32 MiB, receipts included
 
 
@@ -147,14 +148,13 @@ def _check_addresses(run_file: RunFile) -> None:
     if coordinator_count not in (1, 3, 5):
         raise UserError(f"coordinators has {coordinator_count} addresses; a majority needs 1, 3 or 5")
     addresses = [*run_file.coordinators, run_file.referee, *run_file.relays]
-    if coordinator_count > 1:
-        offsets = (ETCD_CLIENT_PORT_OFFSET, ETCD_PEER_PORT_OFFSET)
-        addresses += [(host, port + offset) for host, port in run_file.coordinators for offset in offsets]
+    offsets = (ETCD_CLIENT_PORT_OFFSET, ETCD_PEER_PORT_OFFSET, DASHBOARD_PORT_OFFSET)
+    addresses += [(host, port + offset) for host, port in run_file.coordinators for offset in offsets]
     for (host, port), use_count in Counter(addresses).items():
         if host in ("0.0.0.0", "::"):
             raise UserError(f"host={host!r} cannot be dialled; give the name or address that volunteers reach")
         if use_count > 1 or port > 65535:
             raise UserError(
                 f"address {format_address(host, port)} is {'used twice' if use_count > 1 else 'out of range'}; "
-                "with several coordinators, etcd takes the two ports after each coordinator's"
+                "etcd and the dashboard take the three ports after each coordinator's"
             )

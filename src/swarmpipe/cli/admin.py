@@ -1,0 +1,138 @@
+"""The `admin` commands."""
+
+import argparse
+from pathlib import Path
+
+from swarmpipe.cli.arguments import (
+    Subparsers,
+    add_command,
+    add_command_group,
+    add_run_arguments,
+    get_run_location,
+    parse_index,
+    parse_positive_number,
+)
+
+
+def add_commands(subparsers: Subparsers) -> None:
+    commands = add_command_group(subparsers, "admin", "change, back up or repair a run")
+    parsers = {}
+    for name, summary, run in [
+        ("pause", "stop training and saving; workers stay connected", run_pause),
+        ("resume", "continue a paused run", run_resume),
+        ("learning-rate", "replace the outer learning rate; the schedule still applies", run_learning_rate),
+        ("flags", "list the flagged nodes", run_flags),
+        ("evidence", "download the evidence for a flag and replay it on this machine", run_evidence),
+        ("overturn", "remove a flag and restore the credit that it voided", run_overturn),
+        ("backup", "copy the log and the latest saved step to a directory", run_backup),
+    ]:
+        parsers[name] = add_command(commands, name, summary)
+        add_run_arguments(parsers[name])
+        parsers[name].set_defaults(run=run)
+    parsers["learning-rate"].add_argument("learning_rate", metavar="RATE", type=parse_positive_number)
+    parsers["evidence"].add_argument("node_id", metavar="NODE", type=parse_index)
+    parsers["evidence"].add_argument("--output", metavar="FILE", type=Path, help="(default: evidence-NODE.bin)")
+    parsers["overturn"].add_argument("node_id", metavar="NODE", type=parse_index)
+    parsers["backup"].add_argument("--output-directory", metavar="DIR", type=Path, required=True)
+
+    parser = add_command(commands, "replay", "replay an evidence file; needs no credentials")
+    parser.add_argument("path", metavar="FILE", type=Path)
+    parser.set_defaults(run=run_replay)
+
+    parser = add_command(commands, "restore", "create a lab with new keys that continues from a backup")
+    parser.add_argument("backup", metavar="BACKUP", help="the output of `admin backup`")
+    parser.add_argument("path", metavar="FILE", type=Path, help="the run's TOML file; its [lab] table may differ")
+    parser.add_argument("--output-directory", metavar="DIR", type=Path, required=True)
+    parser.set_defaults(run=run_restore)
+
+    parser = add_command(commands, "replace-coordinator", "create the directory for a coordinator that lost its disk")
+    parser.add_argument("survivor", metavar="SURVIVOR", type=Path, help="the directory of another coordinator")
+    parser.add_argument("--index", metavar="N", type=parse_index, required=True, help="the lost coordinator")
+    parser.add_argument("--output-directory", metavar="DIR", type=Path, required=True)
+    parser.set_defaults(run=run_replace_coordinator)
+
+
+def run_pause(arguments: argparse.Namespace) -> None:
+    from swarmpipe.runlog.entries import PauseChanged
+
+    get_run_location(arguments).require_live().execute(lambda client: client.operate(PauseChanged(True)))
+    print("The run is paused.")
+
+
+def run_resume(arguments: argparse.Namespace) -> None:
+    from swarmpipe.runlog.entries import PauseChanged
+
+    get_run_location(arguments).require_live().execute(lambda client: client.operate(PauseChanged(False)))
+    print("The run is resumed.")
+
+
+def run_learning_rate(arguments: argparse.Namespace) -> None:
+    from swarmpipe.runlog.entries import LearningRateChanged
+
+    entry = LearningRateChanged(arguments.learning_rate)
+    get_run_location(arguments).require_live().execute(lambda client: client.operate(entry))
+    print(f"The learning rate is {entry.learning_rate:g} after the step in progress.")
+
+
+def run_flags(arguments: argparse.Namespace) -> None:
+    from swarmpipe.formatting import escape_text, format_table
+    from swarmpipe.ledger.statements import require_state
+
+    state = require_state(get_run_location(arguments).open_archive())
+    rows = [
+        (node_id, escape_text(state.nodes[node_id].account), flag.evidence_id.hex()[:16], escape_text(flag.reason))
+        for node_id, flag in state.flags.items()
+    ]
+    print(format_table([("node", "account", "evidence", "reason"), *rows], "><<<"))
+
+
+def run_evidence(arguments: argparse.Namespace) -> None:
+    from swarmpipe.operations.evidence import download_evidence
+
+    live = get_run_location(arguments).require_live()
+    node_id, referee = arguments.node_id, live.admin.description.referee
+    arguments.path = arguments.output or Path(f"evidence-{node_id}.bin")
+    flag = live.execute(lambda client: download_evidence(client, referee, node_id, arguments.path))
+    print(f"Node {node_id} is flagged: {flag.reason}\nWrote {arguments.path}. Replaying it:", flush=True)
+    run_replay(arguments)
+
+
+def run_replay(arguments: argparse.Namespace) -> None:
+    from swarmpipe.verification.evidence import replay_evidence
+
+    print(replay_evidence(arguments.path))
+
+
+def run_overturn(arguments: argparse.Namespace) -> None:
+    from swarmpipe.runlog.entries import FlagOverturned
+
+    get_run_location(arguments).require_live().execute(lambda client: client.operate(FlagOverturned(arguments.node_id)))
+    print(f"Node {arguments.node_id} is no longer flagged. Its voided credit is pending again, and it may rejoin.")
+
+
+def run_backup(arguments: argparse.Namespace) -> None:
+    from swarmpipe.operations.backup import back_up_run
+
+    step = back_up_run(get_run_location(arguments), arguments.output_directory, print)
+    print(f"Wrote the log and step {step} to {arguments.output_directory}.")
+
+
+def run_restore(arguments: argparse.Namespace) -> None:
+    from swarmpipe.operations.backup import restore_run
+    from swarmpipe.operations.provisioning import describe_startup
+    from swarmpipe.operations.run_file import load_run_file
+    from swarmpipe.runs import locate_run
+
+    step = restore_run(locate_run(arguments.backup), load_run_file(arguments.path), arguments.output_directory, print)
+    print(f"Restored step {step}. The run has new keys, so volunteers need new invites and empty directories.")
+    print(describe_startup(arguments.output_directory))
+
+
+def run_replace_coordinator(arguments: argparse.Namespace) -> None:
+    from swarmpipe.eventloop import run_event_loop
+    from swarmpipe.operations.provisioning import replace_coordinator
+
+    directory = arguments.output_directory
+    run_event_loop(replace_coordinator(arguments.survivor, arguments.index, directory))
+    print(f"Created {directory}. Copy it to the machine with the address of coordinator {arguments.index}, and run:")
+    print(f"  (cd {directory} && etcd --config-file etcd/etcd.yaml)\n  swarmpipe coordinator {directory}")

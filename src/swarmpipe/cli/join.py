@@ -1,0 +1,182 @@
+"""The volunteer's commands: `join`, `doctor` and `volunteer`."""
+
+import argparse
+import os
+import time
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from swarmpipe.cli.arguments import (
+    Subparsers,
+    add_command,
+    add_command_group,
+    parse_count,
+    parse_index,
+    parse_positive_number,
+)
+from swarmpipe.errors import UserError
+from swarmpipe.presets import PRESETS
+
+if TYPE_CHECKING:
+    from swarmpipe.protocol.invite import Invite
+    from swarmpipe.volunteer.limits import Limits
+
+INVITE_HELP = "the string from the run's operator, or a file that contains it"
+DRAIN_POLL_INTERVAL_S = 0.2
+
+
+def add_commands(subparsers: Subparsers) -> None:
+    parser = add_command(subparsers, "join", "volunteer this machine for a run; Ctrl-C leaves it")
+    parser.add_argument("invite", metavar="INVITE", help=INVITE_HELP)
+    add_machine_arguments(parser)
+    trusted = parser.add_argument_group("for the lab's own machines, with a trusted invite")
+    trusted.add_argument("--account", metavar="NAME", default="", help="(default: the invite's)")
+    trusted.add_argument("--host-id", metavar="NAME", default="", help="the failure domain (default: by address)")
+    trusted.add_argument("--stage", metavar="N", type=parse_index, help="(default: the stage with the least capacity)")
+    parser.set_defaults(run=run_join)
+
+    parser = add_command(subparsers, "doctor", "check this machine's memory, disk, speed and reachability")
+    parser.add_argument("invite", metavar="INVITE", nargs="?", help=INVITE_HELP)
+    parser.add_argument("--model", choices=list(PRESETS), default="small", help="without an invite (default: small)")
+    add_machine_arguments(parser)
+    parser.set_defaults(run=run_doctor)
+
+    commands = add_command_group(subparsers, "volunteer", "control the `join` that runs on this machine")
+    for name, summary, run in [
+        ("status", "print its state and credit", run_status),
+        ("pause", "take no more work, but stay synchronized; lasts across restarts", run_pause),
+        ("resume", "end a pause", run_resume),
+        ("drain", "save its work, answer its audits and exit; this loses no credit", run_drain),
+    ]:
+        parser = add_command(commands, name, summary)
+        add_directory_argument(parser)
+        parser.set_defaults(run=run)
+
+
+def add_directory_argument(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--directory",
+        metavar="DIR",
+        type=lambda text: Path(text).expanduser(),
+        default="~/.swarmpipe",
+        help="holds this machine's key, weights and audit evidence (default: %(default)s)",
+    )
+
+
+def add_machine_arguments(parser: argparse.ArgumentParser) -> None:
+    add_directory_argument(parser)
+    parser.add_argument("--device", default="cpu", help="cpu, cuda or cuda:N (default: cpu)")
+    parser.add_argument("--port", type=parse_index, default=0, help="a forwarded inbound port; none is required")
+    parser.add_argument("--listen-host", metavar="HOST", default="0.0.0.0", help="(default: all interfaces)")
+    caps = parser.add_argument_group("caps")
+    caps.add_argument(
+        "--threads",
+        metavar="N",
+        type=parse_count,
+        default=max(1, (os.cpu_count() or 1) // 2),
+        help="compute threads (default: half of the CPUs, %(default)s)",
+    )
+    caps.add_argument("--max-memory-gb", metavar="GB", type=parse_positive_number)
+    caps.add_argument("--max-disk-gb", metavar="GB", type=parse_positive_number)
+    caps.add_argument("--upload-mbps", metavar="MBPS", type=parse_positive_number, help="megabits a second")
+    caps.add_argument("--monthly-traffic-gb", metavar="GB", type=parse_positive_number, help="upload plus download")
+    caps.add_argument("--hours", metavar="HH:MM-HH:MM", help="work only in this range of local time")
+
+
+def read_invite(text: str) -> "Invite":
+    from swarmpipe.protocol.invite import parse_invite
+
+    return parse_invite(Path(text).read_text("utf-8-sig", "replace") if os.path.isfile(text) else text)
+
+
+def read_limits(arguments: argparse.Namespace) -> "Limits":
+    from swarmpipe.volunteer.limits import DailyHours, Limits
+
+    return Limits(
+        memory_bytes=arguments.max_memory_gb and 1e9 * arguments.max_memory_gb,
+        disk_bytes=arguments.max_disk_gb and 1e9 * arguments.max_disk_gb,
+        monthly_traffic_bytes=arguments.monthly_traffic_gb and 1e9 * arguments.monthly_traffic_gb,
+        hours=None if arguments.hours is None else DailyHours.parse(arguments.hours),
+    )
+
+
+def run_join(arguments: argparse.Namespace) -> None:
+    invite, limits = read_invite(arguments.invite), read_limits(arguments)  # before torch's import, which is slow
+
+    from swarmpipe.signals import run_until_signal
+    from swarmpipe.volunteer.runner import VolunteerRunner
+    from swarmpipe.worker.settings import WorkerSettings
+
+    settings = WorkerSettings(
+        directory=arguments.directory,
+        invite=invite,
+        listen_host=arguments.listen_host,
+        listen_port=arguments.port,
+        upload_mbps=arguments.upload_mbps,
+        thread_count=arguments.threads,
+        device=arguments.device,
+        account=arguments.account,
+        host_id=arguments.host_id,
+        stage_index=arguments.stage,
+    )
+    run_until_signal(VolunteerRunner(settings, limits).run)
+
+
+def run_doctor(arguments: argparse.Namespace) -> None:
+    invite, limits = arguments.invite and read_invite(arguments.invite), read_limits(arguments)
+
+    from swarmpipe.config import create_config
+    from swarmpipe.eventloop import run_event_loop
+    from swarmpipe.formatting import format_table
+    from swarmpipe.volunteer.suitability import Finding, check_resources, check_speed, probe_run
+
+    if invite:
+        config, findings = run_event_loop(probe_run(invite, arguments.listen_host, arguments.port))
+    else:
+        config = create_config({"model": arguments.model, "stage_count": 3})
+        findings = [Finding("warn", "run", f"no INVITE, so the network is unchecked and {config.model} is assumed")]
+    if config is not None:
+        findings += check_resources(config, arguments.directory, arguments.device, limits)
+        findings.append(check_speed(config, arguments.threads, arguments.device))
+    print(format_table(findings, "<<<"), flush=True)
+    if subjects := [finding.subject for finding in findings if finding.level == "fail"]:
+        raise UserError(f"this machine cannot join; failed checks: {', '.join(subjects)}")
+
+
+def run_status(arguments: argparse.Namespace) -> None:
+    from swarmpipe.volunteer.state_files import VolunteerFiles
+
+    files = VolunteerFiles(arguments.directory)
+    if not files.is_running():
+        print("`swarmpipe join` is not running. Its last state:")
+    print(files.progress.read_text() if files.progress.exists() else "state    starting")
+
+
+def run_pause(arguments: argparse.Namespace) -> None:
+    from swarmpipe.volunteer.state_files import VolunteerFiles
+
+    files = VolunteerFiles(arguments.directory)
+    is_running = files.is_running()
+    files.pause_request.touch()
+    print("Paused." if is_running else "`swarmpipe join` is not running; it will start paused.")
+
+
+def run_resume(arguments: argparse.Namespace) -> None:
+    from swarmpipe.volunteer.state_files import VolunteerFiles
+
+    files = VolunteerFiles(arguments.directory)
+    is_running = files.is_running()
+    files.pause_request.unlink(missing_ok=True)
+    print("Resumed." if is_running else "`swarmpipe join` is not running; it will work when it starts.")
+
+
+def run_drain(arguments: argparse.Namespace) -> None:
+    from swarmpipe.volunteer.state_files import VolunteerFiles
+
+    files = VolunteerFiles(arguments.directory)
+    if files.is_running():
+        files.drain_request.touch()
+        print("Draining; this takes a few steps.", flush=True)
+        while files.is_running():
+            time.sleep(DRAIN_POLL_INTERVAL_S)
+    run_status(arguments)

@@ -1,0 +1,70 @@
+"""The long-running processes of the lab: `coordinator`, `referee` and `relay`."""
+
+import argparse
+from pathlib import Path
+
+from swarmpipe.cli.arguments import Subparsers, add_command, parse_count, parse_positive_number
+
+
+def add_commands(subparsers: Subparsers) -> None:
+    parsers = {}
+    for name, summary, run in [
+        ("coordinator", "run a coordinator, with the dashboard and metrics", run_coordinator),
+        ("referee", "run the referee, which replays disputed work and scores held-out data", run_referee),
+        ("relay", "run a relay for workers without an inbound port", run_relay),
+    ]:
+        parser = parsers[name] = add_command(subparsers, name, summary)
+        parser.add_argument("directory", metavar="DIR", type=Path, help=f"a {name} directory that `init` created")
+        parser.add_argument(
+            "--listen-host", metavar="HOST", help="(default: all interfaces, or loopback if its address is loopback)"
+        )
+        parser.set_defaults(run=run)
+    for name in ("coordinator", "referee"):
+        parsers[name].add_argument(
+            "--dataset", metavar="DIR|URL", help="this machine's copy, with heldout/ (default: as in the configuration)"
+        )
+    parsers["coordinator"].add_argument(
+        "--dashboard", metavar="HOST:PORT", help="unauthenticated (default: 127.0.0.1, the coordinator's port plus 3)"
+    )
+    parsers["referee"].add_argument("--threads", metavar="N", type=parse_count, default=1, help="(default: 1)")
+    parsers["relay"].add_argument(
+        "--rate-mbps", metavar="MBPS", type=parse_positive_number, help="cap on the forwarded traffic (default: none)"
+    )
+
+
+def run_coordinator(arguments: argparse.Namespace) -> None:
+    from swarmpipe.operations import lab_processes
+    from swarmpipe.operations.run_file import parse_address
+    from swarmpipe.signals import run_until_signal
+
+    options = (arguments.listen_host, arguments.dashboard and parse_address(arguments.dashboard), arguments.dataset)
+    run_until_signal(lambda: lab_processes.run_coordinator(arguments.directory, *options))
+
+
+def run_referee(arguments: argparse.Namespace) -> None:
+    from swarmpipe.lab import LabDirectory
+    from swarmpipe.operations.lab_processes import select_listen_host
+    from swarmpipe.signals import run_until_signal
+
+    listen_host = select_listen_host(LabDirectory.open(arguments.directory, "referee"), arguments.listen_host)
+
+    from swarmpipe.referee.process import Referee, RefereeSettings
+
+    settings = RefereeSettings(
+        directory=arguments.directory,
+        listen_host=listen_host,
+        dataset=arguments.dataset,
+        thread_count=arguments.threads,
+    )
+    run_until_signal(lambda: Referee(settings).run())
+
+
+def run_relay(arguments: argparse.Namespace) -> None:
+    from swarmpipe.lab import LabDirectory
+    from swarmpipe.operations.lab_processes import get_own_contact, select_listen_host
+    from swarmpipe.signals import run_until_signal
+    from swarmpipe.transport import relay
+
+    lab = LabDirectory.open(arguments.directory, "relay")
+    host, port = select_listen_host(lab, arguments.listen_host), get_own_contact(lab).port
+    run_until_signal(lambda: relay.run_relay(lab.credentials, host, port, arguments.rate_mbps))

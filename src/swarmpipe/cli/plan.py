@@ -1,0 +1,99 @@
+"""The `plan` command."""
+
+import argparse
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from swarmpipe.cli.arguments import Subparsers, add_command, parse_count, parse_positive_number
+from swarmpipe.errors import UserError
+from swarmpipe.presets import PRESETS
+
+if TYPE_CHECKING:
+    from swarmpipe.config import RunConfig
+    from swarmpipe.planning.roofline import Swarm
+
+DESKTOP_GFLOPS = {"CPU desktops": 1000.0, "GPU desktops": 25_000.0}
+TESTBED_GFLOPS = 200.0  # `local` gives a worker one core
+DEFAULT_REPLICA_COUNT = 167
+DEFAULT_UPLOAD_MBPS = 40.0
+DEFAULT_RTT_S = 0.125
+DEFAULT_CHURN_PER_HOUR = 0.15
+
+
+def add_commands(subparsers: Subparsers) -> None:
+    parser = add_command(subparsers, "plan", "estimate memory, traffic, step interval, goodput and duration")
+    source = parser.add_mutually_exclusive_group(required=True)
+    source.add_argument("path", metavar="FILE", type=Path, nargs="?", help="a configuration from `init`, or a scenario")
+    source.add_argument("--model", choices=list(PRESETS), help="a preset, in place of FILE")
+    parser.add_argument("--stage-count", metavar="N", type=parse_count, help="with --model (default: 24)")
+    parser.add_argument("--vocabulary-size", metavar="N", type=parse_count, help="with --model (default: 256)")
+    parser.add_argument("--tokens", metavar="N", type=parse_positive_number, help="(default: 20 a parameter)")
+    swarm = parser.add_argument_group("the swarm", "A scenario supplies its own defaults.")
+    swarm.add_argument("--replicas", metavar="N", type=parse_count, help=f"a stage (default: {DEFAULT_REPLICA_COUNT})")
+    swarm.add_argument(
+        "--gflops",
+        metavar="RATE",
+        type=parse_positive_number,
+        help="of a worker, as `doctor` prints it (default: both 1,000 and 25,000)",
+    )
+    swarm.add_argument(
+        "--upload-mbps", metavar="MBPS", type=parse_positive_number, help=f"(default: {DEFAULT_UPLOAD_MBPS:g})"
+    )
+    parser.set_defaults(run=run_plan)
+
+
+def run_plan(arguments: argparse.Namespace) -> None:
+    from swarmpipe.config import MIN_HOLDER_COUNT, create_config
+    from swarmpipe.operations.run_file import load_run_file, read_toml
+    from swarmpipe.planning.report import render_plan
+
+    if arguments.replicas and arguments.replicas < MIN_HOLDER_COUNT:
+        raise UserError(f"--replicas {arguments.replicas} is below the {MIN_HOLDER_COUNT} copies that a step needs")
+    if arguments.model:
+        values = {"stage_count": arguments.stage_count or 24, "vocabulary_size": arguments.vocabulary_size or 256}
+        config = create_config({"model": arguments.model, **values})
+        swarms = create_desktop_swarms(config, arguments)
+    elif arguments.stage_count or arguments.vocabulary_size:
+        raise UserError(f"--stage-count and --vocabulary-size need --model; set them in {arguments.path} instead")
+    elif "swarm" in read_toml(arguments.path):
+        config, swarms = read_scenario_swarm(arguments)
+    else:
+        config = load_run_file(arguments.path).config
+        swarms = create_desktop_swarms(config, arguments)
+    print(render_plan(config, swarms, arguments.tokens))
+
+
+def create_desktop_swarms(config: "RunConfig", arguments: argparse.Namespace) -> dict[str, "Swarm"]:
+    from swarmpipe.planning.roofline import Machine, Swarm
+
+    upload_mbps = arguments.upload_mbps or DEFAULT_UPLOAD_MBPS
+    return {
+        name: Swarm(
+            replica_counts=[arguments.replicas or DEFAULT_REPLICA_COUNT] * config.stage_count,
+            machines=[Machine(operation_rate=1e9 * gflops, upload_mbps=upload_mbps, rtt_s=DEFAULT_RTT_S)],
+            churn_per_hour=DEFAULT_CHURN_PER_HOUR,
+        )
+        for name, gflops in ({"as given": arguments.gflops} if arguments.gflops else DESKTOP_GFLOPS).items()
+    }
+
+
+def read_scenario_swarm(arguments: argparse.Namespace) -> tuple["RunConfig", dict[str, "Swarm"]]:
+    from swarmpipe.data.dataset import Dataset
+    from swarmpipe.planning.roofline import Machine, Swarm
+    from swarmpipe.testbed.scenario import read_scenario
+
+    scenario = read_scenario(arguments.path)
+    config = scenario.create_run_config(Dataset.open(scenario.dataset).vocabulary_size if scenario.dataset else 256)
+    machines = [
+        Machine(
+            fraction=profile.fraction,
+            operation_rate=1e9 * (arguments.gflops or TESTBED_GFLOPS),
+            upload_mbps=arguments.upload_mbps or profile.upload_mbps,
+            rtt_s=sum(profile.rtt_ms) / 2000,
+            slowdown=profile.slowdown,
+        )
+        for profile in scenario.profiles
+    ]
+    replica_counts = [arguments.replicas or count for count in scenario.get_replica_counts()]
+    swarm = Swarm(replica_counts=replica_counts, machines=machines, churn_per_hour=scenario.swarm.churn_per_hour)
+    return config, {"one core a worker": swarm}

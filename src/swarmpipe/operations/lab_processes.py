@@ -1,0 +1,97 @@
+"""Runs a coordinator of a real run, with its operator service and dashboard."""
+
+import asyncio
+import contextlib
+import sys
+import time
+from pathlib import Path
+
+from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings, open_log
+from swarmpipe.dashboard.server import serve_dashboard
+from swarmpipe.errors import UnavailableError
+from swarmpipe.lab import Address, LabDirectory
+from swarmpipe.operations.backup import RESTORED_MARKER_NAME, refill_log
+from swarmpipe.operations.etcd_files import get_client_tls, get_client_url, get_listen_host
+from swarmpipe.operations.run_file import DASHBOARD_PORT_OFFSET, format_address
+from swarmpipe.operations.service import OperatorService
+from swarmpipe.protocol.contact import Contact
+
+STATE_POLL_INTERVAL_S = 1.0
+STATE_LOG_INTERVAL_S = 30.0
+REFILL_RETRY_DELAY_S = 1.0
+
+
+def get_own_contact(lab: LabDirectory) -> Contact:
+    description = lab.description
+    contacts = [*description.coordinators, description.referee, *description.relays]
+    return next(contact for contact in contacts if contact.node_id == lab.credentials.peer.node_id)
+
+
+def log_line(text: str) -> None:
+    print(f"{time.strftime('%H:%M:%S')} {text}", file=sys.stderr, flush=True)
+
+
+def select_listen_host(lab: LabDirectory, listen_host: str | None) -> str:
+    """Return the interface for this directory's process, and log it."""
+    contact = get_own_contact(lab)
+    listen_host = listen_host or get_listen_host(contact.host)
+    log_line(f"starting the {lab.credentials.peer.role} on {format_address(listen_host, contact.port)}")
+    return listen_host
+
+
+async def run_coordinator(
+    directory: Path, listen_host: str | None, dashboard_address: Address | None, dataset: str | None
+) -> None:
+    lab = LabDirectory.open(directory, "coordinator")
+    own_contact, contacts = get_own_contact(lab), lab.description.coordinators
+    uses_etcd = len(contacts) > 1
+    settings = CoordinatorSettings(
+        directory=directory,
+        listen_host=select_listen_host(lab, listen_host),
+        etcd_endpoints=[*map(get_client_url, dict.fromkeys([own_contact, *contacts]))] if uses_etcd else [],
+        etcd_tls=get_client_tls(directory) if uses_etcd else None,
+        dataset=dataset,
+    )
+    coordinator = Coordinator(settings)
+    service = OperatorService(coordinator)
+    host, port = dashboard_address or ("127.0.0.1", own_contact.port + DASHBOARD_PORT_OFFSET)
+    async with serve_dashboard(service.get_status, host, port):
+        log_line(f"dashboard at http://{format_address(host, port)}/, metrics at /metrics")
+        if (directory / RESTORED_MARKER_NAME).exists():
+            await _refill_restored_log(settings, lab)
+        log_task = asyncio.create_task(_log_state(service))
+        try:
+            await coordinator.run()
+        finally:
+            log_task.cancel()
+
+
+async def _refill_restored_log(settings: CoordinatorSettings, lab: LabDirectory) -> None:
+    log_line("writing the restored log")
+    async with contextlib.AsyncExitStack() as stack:
+        log = open_log(settings, lab)
+        stack.push_async_callback(log.close)
+        while True:
+            try:
+                return await refill_log(settings.directory, log)
+            except UnavailableError as error:
+                log_line(f"retrying: {error}")
+                await asyncio.sleep(REFILL_RETRY_DELAY_S)
+
+
+async def _log_state(service: OperatorService) -> None:
+    """Log each change of the leader or of the reasons for a pause, and the step every STATE_LOG_INTERVAL_S."""
+    logged_condition, log_time = "", 0.0
+    while True:
+        await asyncio.sleep(STATE_POLL_INTERVAL_S)
+        try:
+            status = service.get_status()
+        except UnavailableError as error:
+            progress, condition = "", str(error)
+        else:
+            leader = next((row.address for row in status.coordinators if row.is_leader), "none")
+            progress = f"step {status.step}, {status.worker_count} workers, "
+            condition = "; ".join([f"leader {leader}", *status.pause_reasons])
+        if condition != logged_condition or time.monotonic() > log_time + STATE_LOG_INTERVAL_S:
+            log_line(progress + condition)
+            logged_condition, log_time = condition, time.monotonic()

@@ -1,0 +1,96 @@
+"""Reads the weights of a saved step from a run's disks or from its live replicas, checked against the log."""
+
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Self
+
+from swarmpipe.arrays import Floats
+from swarmpipe.errors import UnavailableError, UserError
+from swarmpipe.ledger.statements import Period, iterate_states, require_period, require_state
+from swarmpipe.model.layout import create_layout
+from swarmpipe.operations.client import AdminClient
+from swarmpipe.protocol.session_messages import GetSources, Sources
+from swarmpipe.replication.catch_up import StageFollower
+from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
+from swarmpipe.replication.saved_weights import SavedWeights
+from swarmpipe.runlog.state import RunState
+from swarmpipe.runs import RunLocation
+from swarmpipe.storage.archive import Archive
+
+DOWNLOAD_ATTEMPT_COUNT = 3
+
+
+@dataclass(frozen=True)
+class SavedStep:
+    location: RunLocation
+    state: RunState
+
+    @classmethod
+    def open(cls, location: RunLocation, archive: Archive, step: int | None = None) -> Self:
+        """No step selects the latest one."""
+        state = require_period(require_state(archive), Period(last_step=step or 0))
+        if step is not None and step < state.step:
+            state = next(state for state in iterate_states(archive) if state.step == step)
+        return cls(location, state)
+
+    def load_weights(self, stage_index: int, scratch_directory: Path) -> Floats:
+        """A download is spooled under scratch_directory."""
+        for node_directory in self.location.node_directories:
+            if (weights := self._restore_weights(stage_index, node_directory)) is not None:
+                return weights
+        with tempfile.TemporaryDirectory(prefix=".download-", dir=scratch_directory) as directory:
+            return self._download_weights(stage_index, Path(directory))
+
+    def copy_checkpoints(self, stage_index: int, target_directory: Path) -> None:
+        """Store the stage durably under target_directory, as a replica would. Every copy is verified."""
+        for node_directory in self.location.node_directories:
+            if self._copy_files(stage_index, node_directory, target_directory):
+                return
+        self._download_weights(stage_index, target_directory)
+
+    def _open_checkpoints(self, stage_index: int, node_directory: Path) -> Checkpoints:
+        directory = get_checkpoint_directory(node_directory, stage_index)
+        return Checkpoints(directory, create_layout(self.state.config, stage_index))
+
+    def _restore_weights(self, stage_index: int, node_directory: Path) -> Floats | None:
+        return self._open_checkpoints(stage_index, node_directory).restore(self.state.stages[stage_index].history)
+
+    def _copy_files(self, stage_index: int, node_directory: Path, target_directory: Path) -> bool:
+        """Return whether node_directory held an intact copy."""
+        history = self.state.stages[stage_index].history
+        source = self._open_checkpoints(stage_index, node_directory)
+        target = self._open_checkpoints(stage_index, target_directory)
+        saved = SavedWeights(source.layout)
+        if not source.load_snapshot(saved, history):
+            return False
+        target.put_snapshot(saved)
+        for summary in [summary for summary in history if summary.step > saved.step]:
+            if (update := source.get_update(summary)) is None:
+                return False
+            saved.advance(summary, update)
+            target.put_update(summary.step, update)
+        return saved.root == history[-1].weights_root
+
+    def _download_weights(self, stage_index: int, target_directory: Path) -> Floats:
+        failure = f"no intact copy of stage {stage_index} at step {self.state.step}"
+        hint = "nodes keep only their latest snapshots and the steps since"
+        if (live := self.location.live) is None:
+            raise UserError(f"{self.location.name} holds {failure}; {hint}")
+        checkpoints = self._open_checkpoints(stage_index, target_directory)
+
+        async def download(client: AdminClient) -> Floats:
+            follower = StageFollower(client.endpoint, SavedWeights(checkpoints.layout), checkpoints)
+            errors = []
+            for _ in range(DOWNLOAD_ATTEMPT_COUNT):  # Each attempt resumes the previous one, with current sources.
+                try:
+                    contacts = (await client.query(GetSources(stage_index), Sources)).contacts
+                    contacts = list(dict.fromkeys([*contacts, live.admin.description.referee]))
+                    await follower.catch_up(Sources(self.state.stages[stage_index].history, contacts))
+                except UnavailableError as error:
+                    errors.append(error)
+                else:
+                    return follower.saved.take_weights()
+            raise UserError(f"the run has {failure} ({errors[-1]}); {hint}")
+
+        return live.execute(download)

@@ -1,0 +1,98 @@
+"""Answers the operator's and the volunteer's commands inside a coordinator, and serves its dashboard."""
+
+import asyncio
+import time
+from collections import Counter
+from collections.abc import Sequence
+
+from swarmpipe.coordinator.process import Coordinator
+from swarmpipe.dashboard.collector import StatusCollector
+from swarmpipe.dashboard.status import GetStatus, RunStatus
+from swarmpipe.errors import UnavailableError
+from swarmpipe.operations.messages import DescribeRun, GetRoster, InviteUsage, Roster, RunOffer
+from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.referee_messages import RefereeReport
+from swarmpipe.runlog.entries import Entry, StageRecord, StepSaved
+from swarmpipe.transport.endpoint import Connection
+
+DIAL_BACK_TIMEOUT_S = 2.0
+STATUS_CACHE_S = 0.25  # bounds the share of the event loop that dashboard clients can take
+
+
+class OperatorService:
+    def __init__(self, coordinator: Coordinator) -> None:
+        self._coordinator = coordinator
+        self._collector: StatusCollector | None = None
+        self._cached_status: tuple[float, RunStatus] | None = None
+        coordinator.on_start.append(self._start)
+
+    def get_status(self) -> RunStatus:
+        if self._collector is None:
+            raise UnavailableError(
+                "the coordinator has not read the log yet; with several, check that etcd has a quorum"
+            )
+        if self._cached_status is None or time.monotonic() - self._cached_status[0] > STATUS_CACHE_S:
+            coordinator = self._coordinator
+            status = self._collector.create_status(
+                coordinator.state, coordinator.stage_statuses, coordinator.get_pause_reasons(), time.time()
+            )
+            self._cached_status = time.monotonic(), status
+        return self._cached_status[1]
+
+    async def _start(self, coordinator: Coordinator) -> None:
+        collector = self._collector = StatusCollector(coordinator.lab.description.coordinators)
+
+        def record_entry(entry: Entry, _: Sequence[StageRecord]) -> None:
+            self._cached_status = None
+            if isinstance(entry, StepSaved):
+                collector.record_step(coordinator.state)
+
+        def record_report(_: Connection, report: RefereeReport) -> None:
+            collector.heldout_losses.add_points(report.heldout_losses)
+            collector.path_scores = report.path_scores
+
+        collector.record_step(coordinator.state)
+        coordinator.replica.listeners.append(record_entry)
+        coordinator.endpoint.register(RefereeReport, record_report, ["referee"])
+        coordinator.endpoint.register(GetStatus, lambda *_: self.get_status(), ["admin"])
+        coordinator.endpoint.register(GetRoster, lambda *_: self._get_roster(), ["admin"])
+        coordinator.endpoint.register(DescribeRun, self._describe_run, ["anonymous"])
+
+    def _count_nodes(self) -> Counter[str]:
+        return Counter(node.account for node in self._coordinator.state.nodes.values())
+
+    def _get_roster(self) -> Roster:
+        state, node_counts = self._coordinator.state, self._count_nodes()
+        invites = [
+            InviteUsage(invite, node_counts[invite.account], invite_id in state.revoked_invite_ids)
+            for invite_id, invite in state.invites.items()
+        ]
+        return Roster(invites, list(state.flags.values()))
+
+    async def _describe_run(self, connection: Connection, request: DescribeRun) -> RunOffer:
+        state = self._coordinator.state
+        invite = state.invites.get(hash_bytes(request.token))
+        if invite is None:
+            if not self._coordinator.is_leader:
+                raise UnavailableError("this coordinator does not know the invite, and its log may lag")
+            return RunOffer(rejection="the invite is unknown; ask the operator for a new one")
+        if invite.invite_id in state.revoked_invite_ids:
+            return RunOffer(rejection="the invite was revoked; ask the operator for a new one")
+        return RunOffer(
+            config=state.config,
+            account=invite.account,
+            free_node_count=max(0, invite.max_node_count - self._count_nodes()[invite.account]),
+            has_relay=bool(self._coordinator.lab.description.relays),
+            is_port_open=request.probe_port > 0 and await _dial_back(connection.remote_host, request.probe_port),
+        )
+
+
+async def _dial_back(host: str, port: int) -> bool:
+    """Connect to the requester's own address, and send nothing."""
+    try:
+        async with asyncio.timeout(DIAL_BACK_TIMEOUT_S):
+            _, writer = await asyncio.open_connection(host, port)
+    except OSError:
+        return False
+    writer.close()
+    return True

@@ -1,0 +1,97 @@
+"""The text of `swarmpipe plan`."""
+
+from collections.abc import Mapping
+
+from swarmpipe.config import RunConfig
+from swarmpipe.formatting import format_bytes, format_duration, format_table
+from swarmpipe.model.layout import create_layout
+from swarmpipe.planning.requirements import estimate_referee_requirements, estimate_requirements
+from swarmpipe.planning.roofline import Estimate, Swarm, estimate_run
+from swarmpipe.protocol.work import get_token_dtype
+
+TOKENS_PER_PARAMETER = 20  # the usual compute-optimal budget
+SECONDS_PER_MONTH = 30 * 86400
+# Pairs that need a relay if 10% of workers are behind symmetric NATs and 70% behind port-preserving ones.
+RELAYED_PAIR_FRACTION = 0.15
+UPDATE_RECORD_BYTES = 50
+HOP_RECORD_BYTES = 5
+TILE_RECORD_BYTES = 80
+
+
+def render_plan(config: RunConfig, swarms: Mapping[str, Swarm], token_count: float | None) -> str:
+    """Return one column of estimates for each named swarm. No token_count selects TOKENS_PER_PARAMETER."""
+    layouts = [create_layout(config, index) for index in range(config.stage_count)]
+    parameter_count = sum(layout.parameter_count for layout in layouts)
+    token_count = token_count or TOKENS_PER_PARAMETER * parameter_count
+    tile_count = sum(len(layout.tiles) for layout in layouts)
+    columns = [
+        _describe_swarm(config, swarm, estimate_run(config, swarm), token_count, tile_count)
+        for swarm in swarms.values()
+    ]
+    rows = [("", *swarms), *((label, *(column[label] for column in columns)) for label in columns[0])]
+    needs, referee = estimate_requirements(config, "fp32"), estimate_referee_requirements(config)
+    bf16_memory_bytes = estimate_requirements(config, "bf16").memory_bytes
+    fixed_rows = [
+        ("Each worker needs", ""),
+        ("  memory", f"{format_bytes(needs.memory_bytes)}, or {format_bytes(bf16_memory_bytes)} with native bf16"),
+        ("  disk, at most", format_bytes(needs.disk_bytes)),
+        ("  download to join", format_bytes(needs.download_bytes)),
+        ("The referee needs", ""),
+        ("  memory", format_bytes(referee.memory_bytes)),
+        ("  disk", format_bytes(referee.disk_bytes)),
+        ("  download a step", format_bytes(referee.download_bytes)),
+    ]
+    heading = (
+        f"{config.model}: {parameter_count:,} parameters in {config.stage_count} stages, trained on "
+        f"{token_count:,.0f} tokens. Every figure is projected."
+    )
+    return "\n\n".join([heading, format_table(rows, "<" + ">" * len(columns)), format_table(fixed_rows, "<<")])
+
+
+def _describe_swarm(
+    config: RunConfig, swarm: Swarm, estimate: Estimate, token_count: float, tile_count: int
+) -> dict[str, str]:
+    goodput, interval_s, worker_count = (
+        estimate.goodput_tokens_per_s,
+        estimate.step_interval_s,
+        sum(swarm.replica_counts),
+    )
+    upload_rate = estimate.hop_upload_rate + estimate.step_upload_rate
+    batch_rate = goodput / config.microbatch_tokens
+    hop_rate = batch_rate * config.stage_count
+    update_rate = min(hop_rate, worker_count * config.local_steps / interval_s)
+    log_rate = (
+        update_rate * UPDATE_RECORD_BYTES + hop_rate * HOP_RECORD_BYTES + tile_count * TILE_RECORD_BYTES / interval_s
+    )
+    machines = swarm.machines
+    return {
+        "Assumptions": "",
+        "  workers": f"{worker_count:,}",
+        "  mean GFLOP/s": f"{sum(m.fraction * m.operation_rate / m.slowdown for m in machines) / 1e9:,.0f}",
+        "  mean uplink": f"{sum(m.fraction * m.upload_mbps for m in machines):,.0f} Mbps",
+        "  churn an hour": f"{swarm.churn_per_hour:.0%}",
+        "Training": "",
+        "  goodput, tokens/s": f"{goodput:,.0f}",
+        "  roofline, tokens/s": f"{estimate.roofline_tokens_per_s:,.0f}",
+        "  limited by": f"{estimate.bottleneck_resource}, stage {estimate.bottleneck_stage_index}",
+        "  compute a hop": format_duration(estimate.hop_s),
+        "  microbatch round trip": format_duration(estimate.round_trip_s),
+        "  averaging and saving": format_duration(estimate.save_s),
+        "  step interval": format_duration(interval_s),
+        "  tokens a step": f"{goodput * interval_s:,.0f}",
+        "  steps (total_steps)": f"{token_count / goodput / interval_s:,.0f}" if goodput else "none",
+        "  duration": format_duration(token_count / goodput) if goodput else "never: raise step_interval_s",
+        "Traffic of a worker": "",
+        "  upload for hops": _format_rate(estimate.hop_upload_rate),
+        "  upload for steps, audits, joins": _format_rate(estimate.step_upload_rate),
+        "  up and down, a month": format_bytes(2 * upload_rate * SECONDS_PER_MONTH),
+        "The lab supplies": "",
+        "  coordinator messages a second": f"{worker_count + update_rate + 2 * batch_rate:,.0f}",
+        "  coordinator upload of tokens": _format_rate(goodput * int(get_token_dtype(config)[-1])),
+        "  coordinator disk, a month": format_bytes(log_rate * SECONDS_PER_MONTH),
+        "  relay traffic, at most": _format_rate(RELAYED_PAIR_FRACTION * worker_count * upload_rate),
+    }
+
+
+def _format_rate(byte_rate: float) -> str:
+    return f"{8 * byte_rate / 1e6:,.1f} Mbps"

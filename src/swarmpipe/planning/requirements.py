@@ -1,0 +1,90 @@
+"""What one replica needs of its machine. docs/configuration.md compares these estimates with measurements."""
+
+from dataclasses import dataclass
+
+from swarmpipe.compression.activations import get_encoded_size
+from swarmpipe.compression.tiles import get_tile_size
+from swarmpipe.config import Precision, RunConfig
+from swarmpipe.model.layout import StageLayout, create_layout
+
+PROCESS_BYTES = 350e6  # the interpreter, torch and the connections
+WEIGHT_BYTES: dict[Precision, int] = {"fp32": 4, "bf16": 2}
+RETAINED_SEGMENT_COUNT = 2  # each is a snapshot and the updates after it
+
+
+@dataclass(frozen=True)
+class Requirements:
+    memory_bytes: float
+    disk_bytes: float
+    download_bytes: float  # to join for a worker; each step for the referee
+
+
+def list_distinct_layouts(config: RunConfig) -> list[StageLayout]:
+    """Return the first stage, a middle stage if there is one, and the last stage."""
+    return [create_layout(config, index) for index in sorted({0, 1, config.stage_count - 1})]
+
+
+def get_quantized_size(layout: StageLayout, bits: int) -> int:
+    return sum(get_tile_size(tile.row_count, tile.column_count, bits) for tile in layout.tiles)
+
+
+def get_activation_size(config: RunConfig) -> int:
+    return get_encoded_size(config.microbatch_tokens, config.width, config.activation_bits)
+
+
+def count_blocks(layout: StageLayout) -> int:
+    return sum(matrix.name.endswith("q_proj.weight") for matrix in layout.matrices)
+
+
+def count_hop_operations(layout: StageLayout) -> float:
+    """Return the FLOP of one hop: forward, the recomputed forward, and backward at twice that cost."""
+    config = layout.config
+    multiplied_count = sum(matrix.stop - matrix.start for matrix in layout.matrices if matrix.kind != "embedding")
+    forward_count = 2 * multiplied_count + 2 * count_blocks(layout) * config.sequence_length * config.width
+    return config.microbatch_tokens * forward_count * (3 if layout.is_last else 4)
+
+
+def estimate_requirements(config: RunConfig, precision: Precision) -> Requirements:
+    """Return the largest needs among the stages, since a worker may be moved to any of them."""
+    stages = [_estimate_stage(layout, precision) for layout in list_distinct_layouts(config)]
+    return Requirements(
+        max(stage.memory_bytes for stage in stages),
+        max(stage.disk_bytes for stage in stages),
+        max(stage.download_bytes for stage in stages),
+    )
+
+
+def estimate_download_bytes(layout: StageLayout) -> float:
+    """A joiner fetches a snapshot, and on average half of the updates up to the next one."""
+    config = layout.config
+    return 4 * layout.parameter_count + config.snapshot_steps / 2 * get_quantized_size(layout, config.published_bits)
+
+
+def estimate_referee_requirements(config: RunConfig) -> Requirements:
+    """The referee holds the saved step of every stage, and replays one stage at a time in fp32 and fp64."""
+    layouts = [create_layout(config, index) for index in range(config.stage_count)]
+    snapshot_bytes = 4 * sum(layout.parameter_count for layout in layouts)
+    published_bytes = sum(get_quantized_size(layout, config.published_bits) for layout in layouts)
+    return Requirements(
+        memory_bytes=PROCESS_BYTES + snapshot_bytes + 20 * max(layout.parameter_count for layout in layouts),
+        disk_bytes=RETAINED_SEGMENT_COUNT * (snapshot_bytes + config.snapshot_steps * published_bytes),
+        download_bytes=published_bytes,
+    )
+
+
+def _estimate_stage(layout: StageLayout, precision: Precision) -> Requirements:
+    config = layout.config
+    snapshot_bytes, published_bytes = 4 * layout.parameter_count, get_quantized_size(layout, config.published_bits)
+    # The saved step and the accumulator in fp32, the local weights, and an auditor's copy of another node's.
+    weight_bytes = 2 * snapshot_bytes + 2 * WEIGHT_BYTES[precision] * layout.parameter_count
+    trace_bytes = (
+        4 * config.microbatch_tokens * count_blocks(layout) * (8 * config.width + 4 * config.feed_forward_width)
+    )
+    round_bytes = published_bytes + get_quantized_size(layout, config.contribution_bits)
+    checkpoint_bytes = RETAINED_SEGMENT_COUNT * (snapshot_bytes + config.snapshot_steps * published_bytes)
+    update_bytes = get_quantized_size(layout, config.update_bits) + get_quantized_size(layout, config.offset_bits)
+    return Requirements(
+        memory_bytes=PROCESS_BYTES + weight_bytes + trace_bytes + round_bytes,
+        disk_bytes=checkpoint_bytes + snapshot_bytes + config.max_unsaved_updates * update_bytes,
+        download_bytes=estimate_download_bytes(layout),
+    )

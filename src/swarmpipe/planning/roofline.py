@@ -1,0 +1,169 @@
+"""The steady state of a swarm, from the compute and the uplink of its machines.
+
+Each replica runs hops until its compute or its uplink is full, after the work that every step costs it. The slowest
+stage sets the goodput. The step interval follows the microbatch round trip, as the leader's does.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cached_property
+
+from swarmpipe.config import RunConfig
+from swarmpipe.coordinator.leader import ROUND_TRIP_MARGIN
+from swarmpipe.model.layout import StageLayout, create_layout
+from swarmpipe.optimization.state import get_state_size
+from swarmpipe.planning.requirements import (
+    count_hop_operations,
+    estimate_download_bytes,
+    get_activation_size,
+    get_quantized_size,
+)
+from swarmpipe.protocol.work import get_token_dtype
+
+# Fitted to the runs in docs/configuration.md.
+EFFICIENCY = 0.8  # measured goodput over the roofline: idle replicas, dropped and refused hops
+HOP_OVERHEAD_S = 1.2e-3  # signatures, TLS and the event loop
+ACTIVATION_VALUE_S = 8e-9  # quantizing, hashing and encrypting one value of a hop, in both directions
+LOCAL_UPDATE_PARAMETER_S = 5e-9
+SAVE_PARAMETER_S = 10e-9
+
+WIRE_EFFICIENCY = 0.95  # TCP/IP and TLS headers
+RECEIPT_BYTES = 1000  # of one message, besides its tensors
+SAVE_ROUND_TRIP_COUNT = 4
+
+
+@dataclass(frozen=True, kw_only=True)
+class Machine:
+    fraction: float = 1.0  # of each stage's replicas
+    operation_rate: float  # FLOP/s on the model's matrices
+    upload_mbps: float
+    rtt_s: float
+    slowdown: float = 1.0  # multiplies all compute time
+
+    @property
+    def upload_rate(self) -> float:
+        return WIRE_EFFICIENCY * self.upload_mbps * 1e6 / 8
+
+
+@dataclass(frozen=True, kw_only=True)
+class Swarm:
+    replica_counts: Sequence[int]
+    machines: Sequence[Machine]
+    churn_per_hour: float
+
+
+@dataclass(frozen=True, kw_only=True)
+class Estimate:
+    roofline_tokens_per_s: float
+    bottleneck_stage_index: int
+    bottleneck_resource: str  # "compute" or "upload"
+    hop_s: float  # of compute, at the bottleneck stage
+    round_trip_s: float
+    save_s: float
+    step_interval_s: float
+    hop_upload_rate: float  # bytes a second, of a mean replica of the bottleneck stage
+    step_upload_rate: float  # averaging, audits and joiners' downloads
+
+    @property
+    def goodput_tokens_per_s(self) -> float:
+        return EFFICIENCY * self.roofline_tokens_per_s
+
+
+@dataclass(frozen=True)
+class _Stage:
+    layout: StageLayout
+    replica_count: int
+    swarm: Swarm
+
+    @cached_property
+    def hop_bytes(self) -> float:
+        """A hop sends its activation with the tokens, and its input gradient."""
+        config = self.layout.config
+        message_bytes = get_activation_size(config) + RECEIPT_BYTES
+        forward_bytes = message_bytes + config.microbatch_tokens * int(get_token_dtype(config)[-1])
+        return forward_bytes * (not self.layout.is_last) + message_bytes * (not self.layout.is_first)
+
+    @cached_property
+    def averaging_bytes(self) -> float:
+        config = self.layout.config
+        byte_count = sum(
+            get_quantized_size(self.layout, bits) for bits in (config.contribution_bits, config.published_bits)
+        )
+        return byte_count * (1 - 1 / self.replica_count)
+
+    @cached_property
+    def step_bytes(self) -> float:
+        """Averaging, the backup of optimizer state, one screen, and the offset and update of each drawn audit."""
+        config = self.layout.config
+        state_bytes = sum(map(get_state_size, self.layout.tiles)) / self.replica_count / config.state_backup_steps
+        audit_bytes = sum(get_quantized_size(self.layout, bits) for bits in (config.offset_bits, config.update_bits))
+        screen_bytes = self.hop_bytes * config.screening
+        return self.averaging_bytes + state_bytes + screen_bytes + config.audit_rate * config.local_steps * audit_bytes
+
+    def get_hop_seconds(self, machine: Machine) -> float:
+        config = self.layout.config
+        overhead_s = HOP_OVERHEAD_S + ACTIVATION_VALUE_S * config.microbatch_tokens * config.width
+        return machine.slowdown * (count_hop_operations(self.layout) / machine.operation_rate + overhead_s)
+
+    def get_step_upload_rate(self, interval_s: float) -> float:
+        joins_per_s = self.swarm.churn_per_hour / 2 / 3600
+        return self.step_bytes / interval_s + joins_per_s * estimate_download_bytes(self.layout)
+
+    def get_hop_rates(self, machine: Machine, interval_s: float) -> dict[str, float]:
+        """Return the hops a second that each resource of the machine allows."""
+        config, hop_s = self.layout.config, self.get_hop_seconds(machine)
+        parameter_s = config.local_steps * LOCAL_UPDATE_PARAMETER_S + SAVE_PARAMETER_S
+        step_s = machine.slowdown * parameter_s * self.layout.parameter_count + hop_s * config.screening
+        free_upload_rate = machine.upload_rate - self.get_step_upload_rate(interval_s)
+        return {
+            "compute": max(0.0, 1 - step_s / interval_s) / hop_s / (1 + config.audit_rate),
+            "upload": max(0.0, free_upload_rate) / self.hop_bytes / (1 + 2 * config.audit_rate),
+        }
+
+    def get_capacity(self, interval_s: float) -> float:
+        rates = [m.fraction * min(self.get_hop_rates(m, interval_s).values()) for m in self.swarm.machines]
+        return self.replica_count * sum(rates)
+
+    def get_latency_s(self) -> float:
+        """Return a microbatch's time in the stage. A machine gets microbatches in proportion to its speed."""
+        weighted_latency_s = weight_sum = 0.0
+        for machine in self.swarm.machines:
+            hop_s, send_s = self.get_hop_seconds(machine), self.hop_bytes / machine.upload_rate
+            weight = machine.fraction / max(hop_s, send_s)
+            weighted_latency_s += weight * (
+                hop_s + send_s + machine.rtt_s + self.layout.config.queue_factor * max(hop_s, send_s)
+            )
+            weight_sum += weight
+        return weighted_latency_s / weight_sum
+
+    def get_save_s(self) -> float:
+        return sum(
+            machine.fraction
+            * (
+                self.averaging_bytes / machine.upload_rate
+                + SAVE_ROUND_TRIP_COUNT * machine.rtt_s
+                + machine.slowdown * SAVE_PARAMETER_S * self.layout.parameter_count
+            )
+            for machine in self.swarm.machines
+        )
+
+
+def estimate_run(config: RunConfig, swarm: Swarm) -> Estimate:
+    stages = [_Stage(create_layout(config, index), count, swarm) for index, count in enumerate(swarm.replica_counts)]
+    round_trip_s = sum(stage.get_latency_s() for stage in stages)
+    save_s = max(stage.get_save_s() for stage in stages)
+    interval_s = max(config.step_interval_s, (ROUND_TRIP_MARGIN * round_trip_s + save_s) / config.max_staleness, save_s)
+    bottleneck = min(stages, key=lambda stage: stage.get_capacity(interval_s))
+    main_machine = max(swarm.machines, key=lambda machine: machine.fraction)
+    hop_rates, capacity = bottleneck.get_hop_rates(main_machine, interval_s), bottleneck.get_capacity(interval_s)
+    return Estimate(
+        roofline_tokens_per_s=capacity * config.microbatch_tokens,
+        bottleneck_stage_index=bottleneck.layout.stage_index,
+        bottleneck_resource=min(hop_rates, key=hop_rates.__getitem__),
+        hop_s=bottleneck.get_hop_seconds(main_machine),
+        round_trip_s=round_trip_s,
+        save_s=save_s,
+        step_interval_s=interval_s,
+        hop_upload_rate=EFFICIENCY * capacity / bottleneck.replica_count * bottleneck.hop_bytes,
+        step_upload_rate=bottleneck.get_step_upload_rate(interval_s),
+    )

@@ -1,0 +1,77 @@
+"""The volunteer's caps on hours, traffic, memory and disk, and the decision that they imply. No I/O."""
+
+import re
+from dataclasses import dataclass
+from datetime import datetime
+from typing import Literal, NamedTuple, Self
+
+from swarmpipe.errors import UserError
+from swarmpipe.formatting import format_bytes
+
+# The rest of the monthly allowance lets the node save its work and answer its audits.
+DRAIN_TRAFFIC_FRACTION = 0.95
+_MINUTES_PER_DAY = 24 * 60
+
+
+@dataclass(frozen=True)
+class DailyHours:
+    """A range of local time, which may cross midnight."""
+
+    start_minute: int
+    end_minute: int
+
+    @classmethod
+    def parse(cls, text: str) -> Self:
+        time_pattern = r"\s*(\d{1,2})(?::([0-5]\d))?\s*"
+        if match := re.fullmatch(f"{time_pattern}[-\N{EN DASH}]{time_pattern}", text):
+            start_hour, start_minute, end_hour, end_minute = map(int, match.groups("0"))
+            start, end = 60 * start_hour + start_minute, 60 * end_hour + end_minute
+            if start != end and start < _MINUTES_PER_DAY and end <= _MINUTES_PER_DAY:
+                return cls(start, end)
+        raise UserError(f"hours={text!r} is not a range of two different 24-hour times, such as 22:00-07:30")
+
+    def contains(self, time: datetime) -> bool:
+        minute = 60 * time.hour + time.minute
+        if self.start_minute < self.end_minute:
+            return self.start_minute <= minute < self.end_minute
+        return minute >= self.start_minute or minute < self.end_minute
+
+    def __str__(self) -> str:
+        return "-".join(f"{minute // 60:02}:{minute % 60:02}" for minute in (self.start_minute, self.end_minute))
+
+
+class Suspension(NamedTuple):
+    """Why the worker may not run now. It starts again by itself when the reason ends."""
+
+    departure: Literal["drain", "stop"]
+    reason: str
+
+
+@dataclass(frozen=True, kw_only=True)
+class Limits:
+    """None means no cap. The worker itself enforces the caps on threads and upload rate."""
+
+    memory_bytes: float | None = None
+    disk_bytes: float | None = None
+    monthly_traffic_bytes: float | None = None
+    hours: DailyHours | None = None
+
+    def find_suspension(self, local_time: datetime, month_traffic_bytes: int) -> Suspension | None:
+        allowance = self.monthly_traffic_bytes
+        if allowance is not None and month_traffic_bytes >= DRAIN_TRAFFIC_FRACTION * allowance:
+            return Suspension(
+                "stop" if month_traffic_bytes >= allowance else "drain",
+                f"{format_bytes(month_traffic_bytes)} of the monthly {format_bytes(allowance)} is used; "
+                "work resumes next month",
+            )
+        if self.hours is not None and not self.hours.contains(local_time):
+            return Suspension("drain", f"the local time is outside --hours {self.hours}")
+        return None
+
+    def check_usage(self, memory_bytes: int, disk_bytes: int) -> None:
+        for resource, used, cap in (("memory", memory_bytes, self.memory_bytes), ("disk", disk_bytes, self.disk_bytes)):
+            if cap is not None and used > cap:
+                raise UserError(
+                    f"the worker uses {format_bytes(used)} of {resource}, above its cap of {format_bytes(cap)}; "
+                    f"raise --max-{resource}-gb"
+                )

@@ -1,0 +1,84 @@
+"""What the volunteer sees while the worker runs."""
+
+import sys
+import time
+from typing import TYPE_CHECKING
+
+from rich.console import Console
+from rich.live import Live
+from rich.text import Text
+
+from swarmpipe.formatting import escape_text, format_bytes
+from swarmpipe.ledger.reasons import describe_refusals
+from swarmpipe.protocol.session_messages import Credit
+
+if TYPE_CHECKING:
+    from swarmpipe.worker.process import WorkerProgress
+
+LOG_INTERVAL_S = 30.0
+MIN_LOG_INTERVAL_S = 2.0
+
+
+def describe_activity(progress: "WorkerProgress") -> str:
+    text = {
+        "connecting": "connecting to the coordinators",
+        "waiting": "waiting for enough workers to start the run",
+        "downloading": f"downloading the stage's weights, {progress.download_fraction:.0%}",
+        "working": "working",
+        "paused": "paused",
+        "draining": "draining: saving its work and answering its audits",
+    }[progress.condition]
+    return f"{text} ({escape_text(progress.detail)})" if progress.detail else text
+
+
+def describe_progress(
+    activity: str, progress: "WorkerProgress | None", credit: Credit | None, month_traffic_bytes: int
+) -> list[str]:
+    lines = [f"state    {activity}"]
+    if progress is not None and progress.node_id:
+        step = f", step {progress.step:,}" if progress.step >= 0 else ""
+        lines.append(
+            f"work     node {progress.node_id}, stage {progress.stage_index}{step}: {progress.hop_count:,} hops since "
+            f"it started, {progress.open_audit_count} audits open"
+        )
+    if credit is not None:
+        refused_count = sum(credit.refused.values())
+        lines.append(
+            f"credit   {credit.final:,} final, {credit.pending:,} pending, {refused_count:,} refused"
+            + (f", {credit.void:,} void after a flag or an unanswered audit" if credit.void else "")
+        )
+        if credit.pending and not credit.final:
+            lines.append(
+                "         the latest work stays pending as a stake; later work or a holding period releases it"
+            )
+        lines += [f"         {line}" for line in describe_refusals(credit.refused)]
+    return [*lines, f"traffic  {format_bytes(month_traffic_bytes)} this month"]
+
+
+class ProgressDisplay:
+    """Redraws in place on a terminal. Elsewhere it logs a change of state, and otherwise every LOG_INTERVAL_S."""
+
+    def __init__(self) -> None:
+        self._live = Live(console=Console(), auto_refresh=False) if sys.stdout.isatty() else None
+        self._logged_state = ""
+        self._log_time = 0.0
+
+    def show_lines(self, lines: list[str]) -> None:
+        if self._live is not None:
+            self._live.start()
+            self._live.update(Text("\n".join(lines)), refresh=True)
+        elif time.monotonic() - self._log_time >= (
+            LOG_INTERVAL_S if lines[0] == self._logged_state else MIN_LOG_INTERVAL_S
+        ):
+            self._log_lines(lines)
+
+    def close(self, lines: list[str]) -> None:
+        if self._live is None:
+            self._log_lines(lines)
+        else:
+            self.show_lines(lines)
+            self._live.stop()
+
+    def _log_lines(self, lines: list[str]) -> None:
+        self._logged_state, self._log_time = lines[0], time.monotonic()
+        print("\n".join(f"{time.strftime('%H:%M:%S')} {line}" for line in lines), flush=True)

@@ -1,0 +1,146 @@
+"""Runs a worker for `swarmpipe join`: starts and stops it as the caps and the volunteer require, and shows progress."""
+
+import asyncio
+import contextlib
+import gc
+import time
+from collections.abc import Callable
+from datetime import datetime
+
+import psutil
+
+from swarmpipe.errors import UnavailableError, UserError
+from swarmpipe.protocol.session_messages import Credit
+from swarmpipe.storage.files import lock_directory, write_atomically
+from swarmpipe.transport.certificates import Credentials
+from swarmpipe.volunteer.limits import Limits, Suspension
+from swarmpipe.volunteer.progress import ProgressDisplay, describe_activity, describe_progress
+from swarmpipe.volunteer.state_files import TrafficMeter, VolunteerFiles, measure_directory
+from swarmpipe.volunteer.suitability import check_resources, request_offer
+from swarmpipe.worker.process import Worker, WorkerProgress
+from swarmpipe.worker.settings import WorkerSettings
+
+POLL_INTERVAL_S = 0.5
+ACCOUNTING_INTERVAL_S = 5.0
+OFFER_RETRY_DELAY_S = 3.0
+# TLS records, TCP/IP headers and acknowledgements, which an internet provider also counts.
+WIRE_OVERHEAD_FACTOR = 1.08
+
+
+class VolunteerRunner:
+    def __init__(
+        self, settings: WorkerSettings, limits: Limits, get_local_time: Callable[[], datetime] = datetime.now
+    ) -> None:
+        self.settings = settings
+        self.limits = limits
+        self.files = VolunteerFiles(settings.directory)
+        self.credit: Credit | None = None
+        self.progress: WorkerProgress | None = None
+        self._get_local_time = get_local_time
+        self._traffic = TrafficMeter(self.files.traffic)
+        self._display = ProgressDisplay()
+        self._counted_bytes = 0  # of the current worker
+        self._disk_bytes = 0
+
+    async def run(self) -> None:
+        """Return after a drain request. Cancellation leaves the run at once, which forfeits only unsaved hops."""
+        self.settings.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with lock_directory(self.files.directory):
+            self.files.drain_request.unlink(missing_ok=True)
+            try:
+                while not self.files.drain_request.exists():
+                    if suspension := self._find_suspension():
+                        self._publish_progress(f"suspended: {suspension.reason}")
+                        await asyncio.sleep(POLL_INTERVAL_S)
+                    elif await self._check_admission():
+                        await self._run_worker()
+                        gc.collect()  # A suspended volunteer gets the stage's memory back.
+            finally:
+                self._display.close(self._record_progress(self._describe_exit()))
+
+    async def _check_admission(self) -> bool:
+        """Return whether the worker may start. An unsuitable machine is refused before its admission."""
+        if Credentials.exist(self.settings.directory):
+            return True
+        try:
+            offer = await request_offer(self.settings.invite)
+        except UnavailableError as error:
+            self._publish_progress(f"connecting to the coordinators, and retrying: {error}")
+            await asyncio.sleep(OFFER_RETRY_DELAY_S)
+            return False
+        assert offer.config is not None, "an offer without a rejection has the configuration"
+        for finding in check_resources(offer.config, self.settings.directory, self.settings.device, self.limits):
+            if finding.level == "fail":
+                raise UserError(f"this machine cannot hold a stage: {finding.subject}: {finding.text}")
+        return True
+
+    async def _run_worker(self) -> None:
+        worker = Worker(self.settings)
+        self._counted_bytes = 0
+        worker.set_paused(is_paused := self.files.pause_request.exists())
+        worker_task = asyncio.create_task(worker.run())
+        accounting_task = asyncio.create_task(self._account_periodically(worker))
+        departure = None
+        try:
+            while not (await asyncio.wait([worker_task], timeout=POLL_INTERVAL_S))[0]:
+                self._count_traffic(worker)
+                self.limits.check_usage(psutil.Process().memory_info().rss, self._disk_bytes)
+                if is_paused != self.files.pause_request.exists():
+                    worker.set_paused(is_paused := not is_paused)
+                suspension = self._find_suspension()
+                if suspension is None and self.files.drain_request.exists():
+                    suspension = Suspension("drain", "`swarmpipe volunteer drain`")
+                if suspension and departure not in (suspension.departure, "stop"):
+                    departure = suspension.departure
+                    worker.leave(drain=departure == "drain")
+                self.progress = worker.get_progress()
+                activity = describe_activity(self.progress)
+                if self.progress.condition == "paused":
+                    activity += "; `swarmpipe volunteer resume` continues" if is_paused else " by the operator"
+                self._publish_progress(f"{activity}; {suspension.reason}" if suspension else activity)
+        finally:
+            accounting_task.cancel()
+            worker.leave(drain=False)
+            try:
+                await worker_task
+            finally:
+                self.progress = worker.get_progress()
+                self._count_traffic(worker)
+                self._traffic.save()
+
+    async def _account_periodically(self, worker: Worker) -> None:
+        while True:
+            with contextlib.suppress(UnavailableError):
+                self.credit = await worker.get_credit()
+            await asyncio.to_thread(self._traffic.save)
+            if self.limits.disk_bytes is not None:
+                self._disk_bytes = await asyncio.to_thread(measure_directory, self.settings.directory)
+            await asyncio.sleep(ACCOUNTING_INTERVAL_S)
+
+    def _find_suspension(self) -> Suspension | None:
+        local_time = self._get_local_time()
+        return self.limits.find_suspension(local_time, self._traffic.get_byte_count(local_time))
+
+    def _count_traffic(self, worker: Worker) -> None:
+        if worker.node_id:
+            payload_bytes = worker.endpoint.sent_bytes.total() + worker.endpoint.received_byte_count
+            byte_count = round(WIRE_OVERHEAD_FACTOR * payload_bytes)
+            self._traffic.add_bytes(self._get_local_time(), byte_count - self._counted_bytes)
+            self._counted_bytes = byte_count
+
+    def _describe_exit(self) -> str:
+        if self.progress is not None and self.progress.open_audit_count:
+            return "stopped with audits open; join again before their deadline, or the pending credit is void"
+        return "stopped"
+
+    def _record_progress(self, activity: str) -> list[str]:
+        lines = describe_progress(
+            activity, self.progress, self.credit, self._traffic.get_byte_count(self._get_local_time())
+        )
+        with contextlib.suppress(OSError):  # a full disk
+            text = "\n".join([*lines, f"updated  {time.strftime('%Y-%m-%d %H:%M:%S')}"])
+            write_atomically(self.files.progress, [text.encode()])
+        return lines
+
+    def _publish_progress(self, activity: str) -> None:
+        self._display.show_lines(self._record_progress(activity))

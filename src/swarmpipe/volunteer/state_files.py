@@ -1,0 +1,68 @@
+"""Files in the worker's directory through which `join` remembers traffic and other commands reach it."""
+
+import contextlib
+import os
+from datetime import datetime
+from pathlib import Path
+
+import msgspec
+
+from swarmpipe.errors import UserError
+from swarmpipe.storage.files import check_format_version, lock_directory, write_durably
+
+TRAFFIC_FORMAT_VERSION = 1
+
+
+class VolunteerFiles:
+    def __init__(self, worker_directory: Path) -> None:
+        self.directory = worker_directory / "volunteer"  # locked while `join` runs
+        self.pause_request = self.directory / "pause"
+        self.drain_request = self.directory / "drain"
+        self.progress = self.directory / "progress.txt"
+        self.traffic = self.directory / "traffic.json"
+
+    def is_running(self) -> bool:
+        if not self.directory.is_dir():
+            raise UserError(f"no worker has run in {self.directory.parent}; give the --directory that `join` has")
+        try:
+            lock_directory(self.directory).close()
+        except UserError:
+            return True
+        return False
+
+
+class _TrafficRecord(msgspec.Struct):
+    format_version: int = TRAFFIC_FORMAT_VERSION
+    byte_counts: dict[str, int] = {}  # by local calendar month, as YYYY-MM
+
+
+class TrafficMeter:
+    """Bytes sent and received in each month, across restarts."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        try:
+            self._record = msgspec.json.decode(path.read_bytes() if path.exists() else b"{}", type=_TrafficRecord)
+        except msgspec.DecodeError as error:
+            raise UserError(f"{path} is damaged ({error}); delete it to count this month's traffic from 0") from error
+        check_format_version(path, self._record.format_version, TRAFFIC_FORMAT_VERSION)
+
+    def get_byte_count(self, time: datetime) -> int:
+        return self._record.byte_counts.get(f"{time:%Y-%m}", 0)
+
+    def add_bytes(self, time: datetime, byte_count: int) -> None:
+        self._record.byte_counts[f"{time:%Y-%m}"] = self.get_byte_count(time) + byte_count
+
+    def save(self) -> None:
+        with contextlib.suppress(OSError):  # On a full disk the count stays in memory until a later call succeeds.
+            write_durably(self._path, [msgspec.json.encode(self._record)])
+
+
+def measure_directory(directory: Path) -> int:
+    """Return the size of the files under directory, which may be deleted meanwhile."""
+    byte_count = 0
+    for parent, _, names in os.walk(directory):
+        for name in names:
+            with contextlib.suppress(FileNotFoundError):
+                byte_count += os.stat(os.path.join(parent, name)).st_size
+    return byte_count

@@ -1,0 +1,133 @@
+"""Whether this machine can work for a run: its memory, disk, speed and reachability."""
+
+import asyncio
+import contextlib
+import platform
+import shutil
+import time
+from pathlib import Path
+from typing import Literal, NamedTuple
+
+import msgspec
+import numpy as np
+import psutil
+
+from swarmpipe.config import RunConfig, create_config
+from swarmpipe.errors import UnavailableError, UserError
+from swarmpipe.formatting import escape_text, format_bytes, format_duration
+from swarmpipe.model.layout import create_layout
+from swarmpipe.model.stage import StageExecutor, configure_process, select_precision
+from swarmpipe.operations.client import call_first_available
+from swarmpipe.operations.messages import DescribeRun, RunOffer
+from swarmpipe.planning.requirements import count_hop_operations, estimate_requirements, list_distinct_layouts
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.invite import Invite
+from swarmpipe.transport.endpoint import call_anonymously
+from swarmpipe.volunteer.limits import Limits
+from swarmpipe.volunteer.state_files import measure_directory
+
+OFFER_TIMEOUT_S = 8.0
+BENCHMARK_DURATION_S = 0.5
+
+
+class Finding(NamedTuple):
+    level: Literal["ok", "warn", "fail"]
+    subject: str
+    text: str
+
+
+async def request_offer(invite: Invite, probe_port: int = 0) -> RunOffer:
+    """Return what the run offers the holder of invite, without joining it."""
+
+    async def request(contact: Contact) -> RunOffer:
+        message, fingerprint = DescribeRun(invite.token, probe_port), invite.authority_fingerprint
+        return (await call_anonymously(contact.host, contact.port, fingerprint, message, RunOffer, OFFER_TIMEOUT_S))[0]
+
+    offer = await call_first_available(invite.coordinators, request)
+    if offer.rejection:
+        raise UserError(f"the run refuses this invite: {escape_text(offer.rejection)}")
+    return offer
+
+
+async def probe_run(invite: Invite, listen_host: str, listen_port: int) -> tuple[RunConfig | None, list[Finding]]:
+    """Listen where the worker would, and have a coordinator dial back."""
+    try:
+        server = await asyncio.start_server(lambda _, writer: writer.close(), listen_host, listen_port)
+    except (OSError, OverflowError) as error:
+        raise UserError(f"cannot listen on {listen_host}:{listen_port}: {error}") from error
+    with contextlib.closing(server):
+        try:
+            offer = await request_offer(invite, server.sockets[0].getsockname()[1])
+        except (UnavailableError, UserError) as error:
+            return None, [Finding("fail", "run", str(error))]
+    assert offer.config is not None, "an offer without a rejection has the configuration"
+    summary = f"{offer.config.model} in {offer.config.stage_count} stages; account {offer.account!r}"
+    if offer.free_node_count:
+        run_finding = Finding("ok", "run", f"{summary} may add {offer.free_node_count} more machines")
+    else:
+        run_finding = Finding("warn", "run", f"{summary} is at its limit, so only its admitted machines can join")
+    if offer.is_port_open:
+        network_finding = Finding("ok", "network", "the coordinator can dial this machine")
+    elif offer.has_relay:
+        network_finding = Finding(
+            "ok", "network", "no inbound port; peers connect in reverse, by hole punching or by relay"
+        )
+    else:
+        network_finding = Finding(
+            "fail", "network", "no inbound port, and the run has no relay; forward one and set --port"
+        )
+    return offer.config, [run_finding, network_finding]
+
+
+def check_resources(config: RunConfig, directory: Path, device: str, limits: Limits) -> list[Finding]:
+    needs = estimate_requirements(config, select_precision(device))
+    memory = psutil.virtual_memory()
+    existing_directory = next(path for path in (directory, *directory.absolute().parents) if path.exists())
+    free_disk_bytes = shutil.disk_usage(existing_directory).free + measure_directory(directory)
+    memory_finding = _compare_need("memory", needs.memory_bytes, memory.total, limits.memory_bytes)
+    if memory_finding.level == "ok" and needs.memory_bytes > memory.available:
+        text = f"{memory_finding.text}, but only {format_bytes(memory.available)} is free; close other programs"
+        memory_finding = Finding("warn", "memory", text)
+    return [memory_finding, _compare_need("disk", needs.disk_bytes, free_disk_bytes, limits.disk_bytes)]
+
+
+def check_speed(config: RunConfig, thread_count: int, device: str) -> Finding:
+    precision = select_precision(device)
+    rate = measure_operation_rate(config, thread_count, device)
+    hop_s = max(map(count_hop_operations, list_distinct_layouts(config))) / rate
+    text = (
+        f"{rate / 1e9:,.0f} GFLOP/s in {precision} on {device} ({platform.machine()}, --threads {thread_count}): "
+        f"{format_duration(hop_s)} a hop, with a step every {format_duration(config.step_interval_s)} or more"
+    )
+    if hop_s > config.max_staleness * config.step_interval_s:
+        return Finding("fail", "speed", f"{text}; every hop would be stale, and earn nothing")
+    if hop_s > config.step_interval_s / 4:
+        return Finding("warn", "speed", f"{text}; many hops may be stale, so raise --threads")
+    return Finding("ok", "speed", text)
+
+
+def measure_operation_rate(config: RunConfig, thread_count: int, device: str) -> float:
+    """Return the FLOP/s of real hops, on the run's own middle stage if that is no larger than the medium preset's."""
+    medium_config = create_config({"model": "medium", "stage_count": 3})
+    config = config if config.width <= medium_config.width else medium_config
+    configure_process(thread_count)
+    layout = create_layout(msgspec.structs.replace(config, stage_count=3), 1)
+    executor = StageExecutor(layout, select_precision(device), device)
+    generator = np.random.default_rng(0)
+    executor.load_weights(0.02 * generator.standard_normal(layout.parameter_count, np.float32))
+    inputs = generator.standard_normal((config.microbatch_size, config.sequence_length, config.width), np.float32)
+    accumulator = np.zeros(layout.parameter_count, np.float32)
+    durations_s: list[float] = []
+    while len(durations_s) < 3 or sum(durations_s) < BENCHMARK_DURATION_S:
+        start_time = time.perf_counter()
+        executor.backward(inputs, executor.forward(inputs), accumulator)
+        durations_s.append(time.perf_counter() - start_time)
+    return count_hop_operations(layout) / float(np.median(durations_s))
+
+
+def _compare_need(resource: str, needed_bytes: float, machine_bytes: float, cap_bytes: float | None) -> Finding:
+    need = f"a stage needs about {format_bytes(needed_bytes)}"
+    if cap_bytes is not None and needed_bytes > cap_bytes:
+        return Finding("fail", resource, f"{need}; --max-{resource}-gb allows {format_bytes(cap_bytes)}")
+    level: Literal["ok", "fail"] = "ok" if needed_bytes <= machine_bytes else "fail"
+    return Finding(level, resource, f"{need}; this machine has {format_bytes(machine_bytes)}")

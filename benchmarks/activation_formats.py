@@ -53,8 +53,8 @@ def simulate_format(values, bits, options):
         center = round_to_levels(center @ rotation, bits, width) @ rotation.T
         rate *= 1 + 1 / ACTIVATION_CHUNK_ROWS
     residual = chunks - center
-    if "gain" in options:
-        gains = np.square(residual / row_norms).mean(1, keepdims=True) ** 0.25 + 1e-30
+    if "columns" in options:
+        gains = np.square(residual / row_norms.astype(float)).mean(1, keepdims=True) ** 0.25 + 1e-30
         rate += 2 / ACTIVATION_CHUNK_ROWS
     rotated = residual / gains @ rotation
     if "entropy" in options:  # the rate of an ideal entropy coder
@@ -65,7 +65,14 @@ def simulate_format(values, bits, options):
     elif "block" in options:
         decoded, rate = round_to_levels(rotated, bits, 32), rate + 6 / 32
     else:
-        decoded = round_to_levels(rotated, bits, width)
+        scales, row_bits = np.abs(rotated).max(2, keepdims=True) * (1 + 1e-6) + 1e-30, bits
+        if "allocate" in options:
+            octaves = np.log2(scales)
+            row_bits = np.clip(np.round(bits + octaves - np.median(octaves, 1, keepdims=True)), bits - 2, bits + 4)
+            rate += row_bits.mean() - bits
+        curvature, half, unit = 1.7 * ("compand" in options), 2 ** (row_bits - 1), rotated / scales
+        levels = (np.floor(unit * np.sqrt((1 + curvature) / (1 + curvature * unit**2)) * half) + 0.5) / half
+        decoded = levels / np.sqrt(1 + curvature - curvature * levels**2) * scales
     return (decoded @ rotation.T * gains + center).reshape(values.shape), rate
 
 
@@ -76,13 +83,13 @@ def transmit(values, bits):
 
 
 def train_model(config, dataset, bits, step_count):
-    """Return the held-out loss through the quantized links, and the last step's activations and gradients."""
+    """Return the held-out loss without and with quantized links, and the last step's activations and gradients."""
     layouts = [create_layout(config, index) for index in range(config.stage_count)]
     stages = [StageExecutor(layout, select_precision()) for layout in layouts]
     weights = [create_initial_weights(layout) for layout in layouts]
     momenta = [np.zeros_like(values) for values in weights]
 
-    def run_forward(tokens):
+    def run_forward(tokens, bits):
         inputs = [tokens[:, :-1]]
         for stage in stages[:-1]:
             inputs.append(transmit(stage.forward(inputs[-1]), bits))
@@ -92,7 +99,7 @@ def train_model(config, dataset, bits, step_count):
         for stage, values in zip(stages, weights, strict=True):
             stage.load_weights(values)
         tokens = np.concatenate([dataset.read_batch(config, 4 * step + index) for index in range(4)])
-        inputs, accumulators = run_forward(tokens), [np.zeros_like(values) for values in weights]
+        inputs, accumulators = run_forward(tokens, bits), [np.zeros_like(values) for values in weights]
         gradients = [stages[-1].backward_loss(inputs[-1], tokens[:, 1:], accumulators[-1])[0]]
         for index in reversed(range(config.stage_count - 1)):
             gradient = transmit(gradients[-1], bits)
@@ -106,7 +113,8 @@ def train_model(config, dataset, bits, step_count):
                 update = orthogonalize_matrix(direction[matrix.start : matrix.stop].reshape(matrix.row_count, -1))
                 values[matrix.start : matrix.stop] -= rate * (5 if matrix.kind == "embedding" else 1) * update.ravel()
     tokens = dataset.read_heldout(config, "report", 128)
-    return stages[-1].compute_loss(run_forward(tokens)[-1], tokens[:, 1:]).mean(), inputs[1:], gradients[:-1]
+    losses = [stages[-1].compute_loss(run_forward(tokens, link)[-1], tokens[:, 1:]).mean() for link in (0, bits)]
+    return losses, inputs[1:], gradients[:-1]
 
 
 def capture_pretrained(name):
@@ -128,8 +136,8 @@ def measure_snr(exact, decoded, is_gradient):
 
 def print_errors(activations, gradients, bits):
     print(f"SNR in dB at {bits} bits, normalized at 6.02 dB a bit to {bits} bits with side information")
-    formats = "row block rotate rotate+block rotate+gain center center+rotate center+rotate+gain center+rotate+entropy"
-    for name in [*formats.split(), "production"]:
+    additions = ["block", "columns", "center", "compand", "allocate", "center+entropy", "center+compand+allocate"]
+    for name in ["row", "block", "rotate", *(f"rotate+{addition}" for addition in additions), "production"]:
         ratios = []
         for tensors in (activations, gradients):
             decibels = []
@@ -141,7 +149,7 @@ def print_errors(activations, gradients, bits):
                     decoded, rate = simulate_format(values, bits, name.split("+"))
                 decibels.append(measure_snr(values, decoded, tensors is gradients) - 6.02 * (rate - bits))
             ratios.append(np.mean(decibels))
-        print(f"{name:24} bits={rate:.2f} activations={ratios[0]:.1f} gradients={ratios[1]:.1f}")
+        print(f"{name:32} bits={rate:.2f} activations={ratios[0]:.1f} gradients={ratios[1]:.1f}")
 
 
 def main():
@@ -161,8 +169,8 @@ def main():
         dataset = Dataset.open(directory)
         if arguments.mode == "train":
             for bits in arguments.bits:
-                loss = train_model(config, dataset, bits, arguments.step_count)[0]
-                print(f"{vars(arguments) | {'bits': bits}} heldout_loss={loss:.4f}", flush=True)
+                loss, link_loss = train_model(config, dataset, bits, arguments.step_count)[0]
+                print(f"{bits=} heldout_loss={loss:.4f} through_links={link_loss:.4f}", flush=True)
             return
         if arguments.pretrained:
             tensors = capture_pretrained(arguments.pretrained)

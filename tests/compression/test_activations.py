@@ -13,6 +13,7 @@ from swarmpipe.errors import ProtocolError
 
 ALL_BITS = pytest.mark.parametrize("bits", range(3, 9))
 SCALE_COUNT = 33  # a chunk starts with the bfloat16 scales of its center and its 32 rows
+GAINS = slice(68, 100)
 
 
 def create_gaussian(width=256, seed=0):
@@ -79,7 +80,7 @@ def test_chunks_are_independent(bits):
     np.testing.assert_array_equal(decoded, transmit(values, bits)[32:])
 
 
-@pytest.mark.parametrize(("width", "expected"), [(256, "8699c2cbc28bfdb5"), (48, "dfd9fbd4f1d652e0")])
+@pytest.mark.parametrize(("width", "expected"), [(256, "c98a7df4fa7d77fc"), (48, "1aa9cbc70daeccb6")])
 def test_encoding_and_decoding_are_identical_on_every_machine(width, expected):
     integers = np.frombuffer(blake3(b"activations").digest(2 * 32 * width), "<i2").reshape(32, width)
     values = integers / np.arange(100, 900, 25, dtype=np.float32)[:, None]
@@ -129,6 +130,23 @@ def test_inflated_scales_do_not_hide_error(bits):
         ]
         error = np.linalg.norm(decode_activations(chunks, 256, bits) - exact, axis=1)
         assert (measure_activation_excess(chunks, exact, bits) > 0.5 * error).all()
+
+
+@ALL_BITS
+def test_false_gains_are_exposed(bits):
+    exact = create_gaussian()[:32]
+    (chunk,) = encode_activations(exact, bits)
+    forged = [chunk[: GAINS.start] + b"\x7f" * 32 + chunk[GAINS.stop :]]
+    change = np.linalg.norm(decode_activations(forged, 256, bits) - transmit(exact, bits), axis=1)
+    np.testing.assert_allclose(measure_activation_excess(forged, exact, bits), change, rtol=0.05)
+
+
+def test_errors_of_a_recurring_row_average_out():
+    """A fixed rotation or a missing gain leaves a bias, which the outer optimizer amplifies."""
+    values = np.random.default_rng(0).standard_normal((2000, 32, 64), np.float32)
+    values[:, 9] = row = 0.3 * create_gaussian(64)[0]
+    errors = transmit(values, 3)[9::32] - row
+    assert np.linalg.norm(errors.mean(0)) < 0.06 * np.linalg.norm(errors, axis=1).mean()
 
 
 def test_excess_of_a_non_finite_replay_is_infinite():

@@ -2,10 +2,11 @@
 
 Each chunk of ACTIVATION_CHUNK_ROWS rows is encoded alone, to a fixed size:
 
-1. A fixed random Hadamard rotation spreads outlier channels, which makes each row nearly Gaussian.
+1. A Hadamard rotation, seeded by the data, spreads outlier channels and makes each row nearly Gaussian.
 2. A weighted mean of the rows is sent once and subtracted.
 3. Each residual's scale is its largest magnitude, so nothing clips. Levels are denser near zero.
 4. Rows share the chunk's bits according to their scales. The decoder derives the same allocation from the scales.
+5. A gain for each row makes it unbiased. Without this gain and the varying seed, 4-bit gradients diverge.
 
 Every result is bit-identical on every CPU. native/activation_codec.h defines the byte layout, and
 journal/quantizer-kernels.md gives the gain of each step.
@@ -22,7 +23,7 @@ from swarmpipe.config import ACTIVATION_CHUNK_ROWS
 from swarmpipe.errors import ProtocolError
 from swarmpipe.native import quantizers
 
-_HEADER_SIZE = 2 * (1 + ACTIVATION_CHUNK_ROWS)
+_HEADER_SIZE = 4 + 3 * ACTIVATION_CHUNK_ROWS  # the seed, the center's scale, and each row's scale and gain
 
 
 def get_encoded_size(row_count: int, width: int, bits: int) -> int:
@@ -50,7 +51,7 @@ def decode_activations(chunks: Sequence[Payload], width: int, bits: int) -> Floa
 def measure_activation_excess(chunks: Sequence[Payload], exact: Floats, bits: int) -> Floats:
     """Return each row's L2 distance from `exact` to the quantization cells that chunks name.
 
-    It is 0 if chunks encode `exact`. A scale or center that `exact` does not justify adds to the distance, so a
+    It is 0 if chunks encode `exact`. A scale, gain or center that `exact` does not justify adds to the distance, so a
     sender cannot widen its cells. It is infinite if `exact` is not finite. Validates like decode_activations.
     """
     rows = _flatten_rows(exact)

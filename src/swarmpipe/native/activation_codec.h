@@ -1,7 +1,7 @@
 /* The activation format; compression/activations.py describes the method.
 
-   A chunk has 1 + CHUNK_ROWS records: the center, then each row's residual. It holds their scales as little-endian
-   bfloat16, then their codes in 16 interleaved bit streams of 16-bit words. Column c belongs to stream c % 16. */
+   A chunk has 1 + CHUNK_ROWS records: the center, then each row's residual. It holds a little-endian Header, then
+   the records' codes in 16 interleaved bit streams of 16-bit words. Column c belongs to stream c % 16. */
 #pragma once
 #include "rotation.h"
 
@@ -16,6 +16,12 @@
 #define STREAM_COUNT 16
 
 typedef struct {
+    uint16_t scales[RECORD_COUNT]; /* bfloat16 */
+    uint16_t seed;                 /* of the rotation */
+    int8_t gains[CHUNK_ROWS];      /* see get_gain */
+} Header;
+
+typedef struct {
     uint8_t *position;
     uint32_t pending[STREAM_COUNT];
     int pending_bits;
@@ -27,11 +33,11 @@ typedef struct {
     int bits;
     float *records; /* [RECORD_COUNT][width] */
     float *center;  /* decoded */
-    float *errors;
+    float *scratch;
     int32_t *codes;
 } Codec;
 
-INLINE Size get_chunk_size(Size width, int bits) { return 2 * RECORD_COUNT + CHUNK_ROWS * width * bits / 8; }
+INLINE Size get_chunk_size(Size width, int bits) { return sizeof(Header) + CHUNK_ROWS * width * bits / 8; }
 
 INLINE float get_scale(uint16_t stored) { return create_float((uint32_t)stored << 16); }
 
@@ -43,6 +49,9 @@ INLINE float compress_value(float value) { return value * sqrtf((1 + CURVATURE) 
 INLINE float get_value(float position, int bits, float scale) {
     return expand_level(position * (2.0f / (1 << bits)) - 1) * scale;
 }
+
+/* A decoded residual is multiplied by a gain near 1, stored in units that shrink with its quantization error. */
+INLINE float get_gain(float stored, int bits) { return 1 + stored / (64 << bits); }
 
 INLINE void write_codes(Streams *streams, const int32_t *restrict codes, Size count, int bits) {
     for (Size start = 0; start < count; start += STREAM_COUNT) {
@@ -98,7 +107,8 @@ INLINE void allocate_bits(const uint16_t *scales, int bits, int32_t *record_bits
 
 /* Fills codec.records with the rotated rows and their center: the mean weighted by 1 / magnitude^2, which ignores rows
    of extreme norm and never exceeds the smallest row by much. */
-INLINE void transform_chunk(Codec codec, const float *values) {
+INLINE void transform_chunk(Codec codec, const float *values, uint16_t seed) {
+    seed_rotation(codec.rotation, seed);
     float magnitudes[CHUNK_ROWS], minimum = INFINITY, weight_sum = 0, *restrict center = codec.records;
     for (int row = 0; row < CHUNK_ROWS; row++) {
         float *record = codec.records + (1 + row) * codec.width;
@@ -123,61 +133,86 @@ INLINE void quantize_record(Codec codec, const float *record, int bits, float sc
             clamp_integer((int32_t)(compress_value(record[column] * inverse) * half + half), 0, (1 << bits) - 1);
 }
 
-INLINE void decode_center(Codec codec, float scale) {
+INLINE void decode_record(Codec codec, int bits, float scale, float *restrict record) {
     for (Size column = 0; column < codec.width; column++)
-        codec.center[column] = get_value(codec.codes[column] + 0.5f, CENTER_BITS, scale);
+        record[column] = get_value(codec.codes[column] + 0.5f, bits, scale);
 }
 
 INLINE void subtract_center(Codec codec, float *record) {
     for (Size column = 0; column < codec.width; column++) record[column] -= codec.center[column];
 }
 
+/* Returns the unrounded stored gain that makes <record, decoded> = <record, record>. Under a random rotation this
+   makes the decoded row unbiased. Overwrites record. */
+INLINE float fit_gain(Codec codec, float *record, int bits, float scale) {
+    float inverse = scale ? 1 / scale : 0;
+    for (Size column = 0; column < codec.width; column++) record[column] *= inverse;
+    decode_record(codec, bits, 1, codec.scratch);
+    float gain = sum_products(record, record, codec.width) / sum_products(record, codec.scratch, codec.width);
+    float stored = (gain - 1) * (64 << bits);
+    return stored > 127 ? 127 : stored > -127 ? stored : -127;
+}
+
+/* The seed follows the data, so that the errors of recurring rows average out over a run. */
+INLINE uint16_t derive_seed(const float *values, Size width) {
+    uint32_t hash = 0;
+    for (int row = 0; row < CHUNK_ROWS; row++) hash += mix_bits(get_float_bits(values[row * width + row % 16]) + row);
+    return hash >> 16;
+}
+
 DISPATCHED bool encode_chunk(Codec codec, const float *values, uint8_t *chunk) {
-    uint16_t scales[RECORD_COUNT];
+    Header header = {.seed = derive_seed(values, codec.width)};
     int32_t record_bits[RECORD_COUNT];
-    Streams streams = {chunk + sizeof scales};
-    transform_chunk(codec, values);
+    Streams streams = {chunk + sizeof header};
+    transform_chunk(codec, values, header.seed);
     for (int index = 0; index < RECORD_COUNT; index++) {
         float *record = codec.records + index * codec.width;
         if (index) subtract_center(codec, record);
         float magnitude = find_magnitude(record, codec.width);
         if (!(magnitude <= MAX_ACTIVATION_SCALE)) return false;
-        scales[index] = magnitude < MIN_MAGNITUDE ? 0 : (get_float_bits(magnitude) + 0xffff) >> 16;
+        header.scales[index] = magnitude < MIN_MAGNITUDE ? 0 : (get_float_bits(magnitude) + 0xffff) >> 16;
         if (index) continue;
-        quantize_record(codec, record, CENTER_BITS, get_scale(scales[0]));
-        decode_center(codec, get_scale(scales[0]));
+        quantize_record(codec, record, CENTER_BITS, get_scale(header.scales[0]));
+        write_codes(&streams, codec.codes, codec.width, CENTER_BITS);
+        decode_record(codec, CENTER_BITS, get_scale(header.scales[0]), codec.center);
     }
-    memcpy(chunk, scales, sizeof scales);
-    allocate_bits(scales, codec.bits, record_bits);
-    for (int index = 0; index < RECORD_COUNT; index++) {
-        if (index) quantize_record(codec, codec.records + index * codec.width, record_bits[index], get_scale(scales[index]));
+    allocate_bits(header.scales, codec.bits, record_bits);
+    for (int index = 1; index < RECORD_COUNT; index++) {
+        float *record = codec.records + index * codec.width, scale = get_scale(header.scales[index]);
+        quantize_record(codec, record, record_bits[index], scale);
         write_codes(&streams, codec.codes, codec.width, record_bits[index]);
+        header.gains[index - 1] = rintf(fit_gain(codec, record, record_bits[index], scale));
     }
+    memcpy(chunk, &header, sizeof header);
     return true;
 }
 
-INLINE bool read_header(const uint8_t *chunk, int bits, uint16_t *scales, int32_t *record_bits) {
-    memcpy(scales, chunk, 2 * RECORD_COUNT);
+/* Validates the header and decodes the center, leaving `streams` at the first row. */
+INLINE bool open_chunk(Codec codec, uint8_t *chunk, Header *header, int32_t *record_bits, Streams *streams) {
+    memcpy(header, chunk, sizeof *header);
     for (int index = 0; index < RECORD_COUNT; index++)
-        if (scales[index] > get_float_bits(MAX_ACTIVATION_SCALE) >> 16) return false;
-    allocate_bits(scales, bits, record_bits);
+        if (header->scales[index] > get_float_bits(MAX_ACTIVATION_SCALE) >> 16) return false;
+    allocate_bits(header->scales, codec.bits, record_bits);
+    *streams = (Streams){chunk + sizeof *header};
+    read_codes(streams, codec.codes, codec.width, CENTER_BITS);
+    decode_record(codec, CENTER_BITS, get_scale(header->scales[0]), codec.center);
     return true;
 }
 
 DISPATCHED bool decode_chunk(Codec codec, uint8_t *chunk, float *values) {
-    uint16_t scales[RECORD_COUNT];
+    Header header;
     int32_t record_bits[RECORD_COUNT];
-    Streams streams = {chunk + sizeof scales};
-    if (!read_header(chunk, codec.bits, scales, record_bits)) return false;
-    read_codes(&streams, codec.codes, codec.width, CENTER_BITS);
-    decode_center(codec, get_scale(scales[0]));
+    Streams streams;
+    if (!open_chunk(codec, chunk, &header, record_bits, &streams)) return false;
+    seed_rotation(codec.rotation, header.seed);
     for (int index = 1; index < RECORD_COUNT; index++) {
-        float *row = values + (index - 1) * codec.width, scale = get_scale(scales[index]);
+        float *row = codec.records;
         int bits = record_bits[index];
         read_codes(&streams, codec.codes, codec.width, bits);
-        for (Size column = 0; column < codec.width; column++)
-            row[column] = get_value(codec.codes[column] + 0.5f, bits, scale) + codec.center[column];
+        decode_record(codec, bits, get_scale(header.scales[index]) * get_gain(header.gains[index - 1], bits), row);
+        for (Size column = 0; column < codec.width; column++) row[column] += codec.center[column];
         invert_rotation(codec.rotation, row);
+        memcpy(values + (index - 1) * codec.width, row, 4 * codec.width);
     }
     return true;
 }
@@ -191,26 +226,32 @@ INLINE float measure_record(Codec codec, const float *record, int bits, float sc
         float code = codec.codes[column], decoded = get_value(code + 0.5f, bits, scale);
         float error = record[column] - decoded, bound = get_value(code + (error > 0 ? 1 : 0), bits, scale) - decoded;
         float excess = fabsf(error) - fabsf(bound) * shrinkage - rounding_error;
-        codec.errors[column] = excess < 0 ? 0 : excess;
+        codec.scratch[column] = excess < 0 ? 0 : excess;
     }
-    return sum_products(codec.errors, codec.errors, codec.width) + (scale - honest_scale) * (scale - honest_scale);
+    return sum_products(codec.scratch, codec.scratch, codec.width) + (scale - honest_scale) * (scale - honest_scale);
+}
+
+/* Returns the squared change of the decoded row that is due to the error of its stored gain beyond rounding. */
+INLINE float measure_gain(Codec codec, float *record, int bits, float scale, float stored) {
+    float excess = fabsf(stored - fit_gain(codec, record, bits, scale)) - 0.5f;
+    float change = excess > 0 ? (get_gain(excess, bits) - 1) * scale : 0;
+    return change * change * sum_products(codec.scratch, codec.scratch, codec.width);
 }
 
 /* A false center would inflate every residual's scale, so its excess counts against every row. */
 DISPATCHED bool measure_chunk(Codec codec, uint8_t *chunk, const float *exact, float *excesses) {
-    uint16_t scales[RECORD_COUNT];
+    Header header;
     int32_t record_bits[RECORD_COUNT];
-    Streams streams = {chunk + sizeof scales};
-    if (!read_header(chunk, codec.bits, scales, record_bits)) return false;
-    transform_chunk(codec, exact);
-    read_codes(&streams, codec.codes, codec.width, CENTER_BITS);
-    decode_center(codec, get_scale(scales[0]));
-    float center_excess = measure_record(codec, codec.records, CENTER_BITS, get_scale(scales[0]));
+    Streams streams;
+    if (!open_chunk(codec, chunk, &header, record_bits, &streams)) return false;
+    transform_chunk(codec, exact, header.seed);
+    float center_excess = measure_record(codec, codec.records, CENTER_BITS, get_scale(header.scales[0]));
     for (int index = 1; index < RECORD_COUNT; index++) {
-        float *record = codec.records + index * codec.width;
+        float *record = codec.records + index * codec.width, scale = get_scale(header.scales[index]);
         subtract_center(codec, record);
         read_codes(&streams, codec.codes, codec.width, record_bits[index]);
-        float excess = center_excess + measure_record(codec, record, record_bits[index], get_scale(scales[index]));
+        float excess = center_excess + measure_record(codec, record, record_bits[index], scale);
+        excess += measure_gain(codec, record, record_bits[index], scale, header.gains[index - 1]);
         excesses[index - 1] = isnan(excess) ? INFINITY : sqrtf(excess);
     }
     return true;

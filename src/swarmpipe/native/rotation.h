@@ -1,4 +1,4 @@
-/* A fixed orthogonal transform that spreads outlier channels over a whole row: random signs, then a Hadamard
+/* A seeded orthogonal transform that spreads outlier channels over a whole row: random signs, then a Hadamard
    transform. If the width is not a power of 2, blocks are transformed, interleaved and transformed again. */
 #pragma once
 #include "reductions.h"
@@ -9,16 +9,22 @@ typedef struct {
     float *scratch; /* [width] */
 } Rotation;
 
-/* buffer holds 2 * width floats; width is a multiple of 16. */
+INLINE uint32_t mix_bits(uint32_t value) {
+    value *= 0x9e3779b1u;
+    value = (value ^ value >> 15) * 0x85ebca6bu;
+    return (value ^ value >> 13) * 0xc2b2ae35u;
+}
+
+/* buffer holds 2 * width floats; width is a multiple of 16. Call seed_rotation before use. */
 INLINE Rotation create_rotation(Size width, float *buffer) {
-    Rotation rotation = {width, width & -width, buffer, buffer + width};
-    float gain = rotation.block_width == width ? 1 / sqrtf(width) : 1.0f / rotation.block_width;
-    for (Size column = 0; column < width; column++) {
-        uint32_t hash = ((uint32_t)column + 1) * 0x9e3779b1u;
-        hash = (hash ^ hash >> 15) * 0x85ebca6bu;
-        rotation.signs[column] = (hash ^ hash >> 13) * 0xc2b2ae35u >> 31 ? -gain : gain;
-    }
-    return rotation;
+    return (Rotation){width, width & -width, buffer, buffer + width};
+}
+
+INLINE void seed_rotation(Rotation rotation, uint16_t seed) {
+    float gain = rotation.block_width == rotation.width ? 1 / sqrtf(rotation.width) : 1.0f / rotation.block_width;
+    uint32_t offset = mix_bits(seed + 1);
+    for (int32_t column = 0; column < rotation.width; column++)
+        rotation.signs[column] = mix_bits(offset + column) >> 31 ? -gain : gain;
 }
 
 INLINE void transform_octet(Octet *values) {

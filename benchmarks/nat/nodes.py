@@ -47,11 +47,11 @@ class NatSwarm:
         loop.run(self.relay.listen(INTERNET_ADDRESS, RELAY_CONTACT.port))
         stack.callback(lambda: loop.run(self.relay.close()))
 
-    def start_nodes(self, kinds: list[str], upload_mbps: float | None = None, **options: Any) -> list[Any]:
+    def start_nodes(self, kinds: list[str], link_mbps: float | None = None, **options: Any) -> list[Any]:
         """Return one endpoint for each kind of home, with the extra attributes home, loop and contact."""
         nodes = []
         for kind in kinds:
-            home = self.topology.add_home(kind, upload_mbps)
+            home = self.topology.add_home(kind, link_mbps)
             loop = self._stack.enter_context(contextlib.closing(NamespaceLoop(home.namespace)))
             node_id = FIRST_WORKER_ID + len(self.topology.homes)
             node = loop.run(self._network.start_node(node_id, host="0.0.0.0", **options))

@@ -35,6 +35,12 @@ table ip router {{
     chain input {{ type filter hook input priority 0; iifname "wan" {}; }}
 }}
 """
+PARTITION_RULES = """
+table ip partition {
+    chain prerouting { type filter hook prerouting priority -300; iifname "wan" drop; }
+    chain postrouting { type filter hook postrouting priority 300; oifname "wan" drop; }
+}
+"""
 
 
 @dataclass
@@ -121,9 +127,9 @@ class Topology:
         configure_interfaces(home.edge_namespace, *lines)
 
     def set_connected(self, home: Home, is_connected: bool) -> None:
-        """Detach home's port from the bridge, which drops its packets silently, or attach it again."""
-        master = "master bridge0" if is_connected else "nomaster"
-        configure_interfaces(self.internet, f"link set port{self.homes.index(home)} {master}")
+        """Drop every packet between home and the others silently, or stop doing so."""
+        rules = "delete table ip partition" if is_connected else PARTITION_RULES
+        run_in_namespace(home.edge_namespace, "nft", "-f", "-", stdin=rules + "\n")
 
     def _allocate_address(self) -> str:
         self._address_count += 1

@@ -1,4 +1,8 @@
 import asyncio
+import gc
+import time
+import weakref
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -7,6 +11,7 @@ from swarmpipe.errors import UnavailableError
 from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
 from swarmpipe.transport import endpoint as endpoint_module
 from swarmpipe.transport import pool
+from swarmpipe.transport.stream import HANDSHAKE_BUDGET_S
 from tests.transport.network import Echo, Note, wait_until
 
 
@@ -120,6 +125,43 @@ def test_silent_connection_is_replaced(network, fast_sweeps, blocked):
                 await client.call(server.contact, Echo(), Echo, 0.1)
         link.set_blocked([], [])
         assert await client.call(server.contact, Echo(), Echo, 30) == Echo()
+
+    network.run(test)
+
+
+@pytest.mark.parametrize("is_shaped", [False, True])
+def test_closed_connection_frees_its_tls_state_without_the_garbage_collector(network, is_shaped):
+    async def test():
+        links = [create_link(name) if is_shaped else None for name in "ab"]
+        client, server = [await network.start_node(100 + index, link=links[index]) for index in range(2)]
+        await client.call(server.contact, Echo(), Echo, 30)
+        streams = [weakref.ref(client.get_connection(101).stream), weakref.ref(server.get_connection(100).stream)]
+        client.get_connection(101).close()
+        await wait_until(lambda: not any(stream() for stream in streams), 10)
+
+    gc.disable()
+    try:
+        network.run(test)
+    finally:
+        gc.enable()
+
+
+def test_burst_of_dials_does_not_block_established_connections(network):
+    async def test():
+        client, server = await network.start_node(100), await network.start_node(101)
+        connection = await client.connect(server.contact)
+        events = []
+        server.register(Note, lambda *_: events.append("message"), ["worker"])
+
+        def resume_handshake():
+            time.sleep(HANDSHAKE_BUDGET_S)
+            events.append("handshake")
+
+        for _ in range(20):
+            server._pacer.add_stream(SimpleNamespace(resume_handshake=resume_handshake))
+        connection.send(Note(1))
+        await wait_until(lambda: len(events) == 21)
+        assert events[-1] == "handshake"
 
     network.run(test)
 

@@ -156,6 +156,7 @@ def test_peer_that_does_not_read_blocks_nobody_and_its_queue_is_bounded(network,
         socket_transport.resume_reading()
         await wait_until(lambda: len(stalled.notes) == accepted_count)
         assert 10 < accepted_count < 41
+        assert Note(-1) in stalled.notes
 
     network.run(test)
 

@@ -5,7 +5,7 @@ import functools
 import inspect
 import logging
 import time
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypeVar
@@ -56,6 +56,7 @@ class Registration(NamedTuple):
     name: str
     message_type: type
     handler: Handler
+    is_async: bool
     roles: frozenset[Role]
     reply_priority: Priority
 
@@ -126,7 +127,7 @@ class Connection:
         self._calls: dict[int, asyncio.Future[bytes | bytearray]] = {}
         self._last_call_id = 0
         self._handler_count = 0
-        self._deferred_frames: deque[tuple[int, int, bytes, bytes | bytearray]] | None = None
+        self._deferral_count = 0  # callbacks in the loop's ready queue that a later handler must not overtake
         self._silent_sweep_count: int | None = None  # None while no byte is expected from the peer
         self._unacknowledged_sweep_count: int | None = None  # None while the peer expects no byte
         self._swept_written_bytes = 0
@@ -148,7 +149,7 @@ class Connection:
 
     @property
     def is_busy(self) -> bool:
-        is_receiving = self._deferred_frames or (not self.is_closed and self._decoder.has_partial_frame)
+        is_receiving = self._deferral_count or (not self.is_closed and self._decoder.has_partial_frame)
         return bool(self._calls or self._handler_count or self._outbox.frames or is_receiving)
 
     @property
@@ -236,7 +237,7 @@ class Connection:
         if len(body) > node.max_frame_bytes:
             raise UnavailableError(f"{name} has {len(body)} bytes, exceeding max_frame_bytes={node.max_frame_bytes}")
         if node.scheduler.queued_bytes:
-            self._check_queue_limits(name, len(body))
+            self._check_queue_limits(name, len(body), priority)
         if self.is_closed:
             raise UnavailableError(f"cannot send {name} to {self}: {self.close_reason}")
         self.used_at = time.monotonic()
@@ -247,13 +248,16 @@ class Connection:
             self._unacknowledged_sweep_count = None
         return frame
 
-    def _check_queue_limits(self, name: str, byte_count: int) -> None:
+    def _check_queue_limits(self, name: str, byte_count: int, priority: int) -> None:
         scheduler, max_frame_bytes = self._node.scheduler, self._node.max_frame_bytes
+        if priority == Priority.CONTROL:  # a queue that is full of tensors still accepts heartbeats
+            byte_count -= max_frame_bytes
         node_limit = NODE_FRAME_COUNT * max_frame_bytes - byte_count
+        connection_limit = CONNECTION_FRAME_COUNT * max_frame_bytes - byte_count
         if scheduler.queued_bytes > node_limit and scheduler.stalled_outboxes:
             largest = max(scheduler.stalled_outboxes, key=lambda outbox: outbox.queued_bytes)
             largest.stream.close(f"the peer did not read {largest.queued_bytes} queued bytes")
-        if scheduler.queued_bytes > node_limit or self.queued_bytes > CONNECTION_FRAME_COUNT * max_frame_bytes:
+        if scheduler.queued_bytes > node_limit or self.queued_bytes > connection_limit:
             raise UnavailableError(f"cannot send {name} to {self}: the send queue is full")
 
     def _send_signal(self, signal: Signal, payload: bytes = b"") -> None:
@@ -337,9 +341,6 @@ class Connection:
         self._loop.call_soon(self._finish_close)
 
     def _finish_close(self) -> None:
-        if self._deferred_frames is not None:
-            self._loop.call_soon(self._finish_close)
-            return
         self._hold_bytes(-self._decoder.buffered_bytes)
         self._decoder.discard_frames()
         del self._decoder  # breaks the reference cycle, so the TLS buffers are freed without the garbage collector
@@ -396,11 +397,15 @@ class Connection:
                 future.set_result(body)
             else:
                 future.set_exception(RefusedError(f"{self} refused the request: {_decode_reason(body)}"))
-            self._defer_frames()
-        elif self._deferred_frames is not None:
-            self._deferred_frames.append((kind, call_id, name, body))
+            self._defer_handlers()
+            return
+        registration = self._node.registrations[name]
+        call_id = call_id if kind == REQUEST else 0
+        if self._deferral_count and not registration.is_async:
+            self._loop.call_soon(self._start_handler, call_id, registration, body)
+            self._defer_handlers()
         else:
-            self._start_handler(kind, call_id, name, body)
+            self._start_handler(call_id, registration, body)
 
     def receive_signal(self, signal: Signal, payload: bytes) -> None:
         if signal is Signal.PING:
@@ -414,38 +419,29 @@ class Connection:
 
     # Handlers
 
-    def _defer_frames(self) -> None:
-        """Hold back later messages until a task that was just created or woken has run, to keep arrival order."""
-        if self._deferred_frames is None:
-            self._deferred_frames = deque()
-            self._loop.call_soon(self._start_deferred_handlers)
+    def _defer_handlers(self) -> None:
+        """Make later synchronous handlers wait for a task that was just created or woken, to keep arrival order."""
+        self._deferral_count += 1
+        self._loop.call_soon(self._end_deferral)
 
-    def _start_deferred_handlers(self) -> None:
-        frames = self._deferred_frames
-        while frames:
-            if self._start_handler(*frames.popleft()):
-                self._loop.call_soon(self._start_deferred_handlers)
-                return
-        self._deferred_frames = None
+    def _end_deferral(self) -> None:
+        self._deferral_count -= 1
 
-    def _start_handler(self, kind: int, call_id: int, name: bytes, body: bytes | bytearray) -> bool:
-        """Return whether the handler continues in a new task."""
-        registration = self._node.registrations[name]
-        call_id = call_id if kind == REQUEST else 0
+    def _start_handler(self, call_id: int, registration: Registration, body: bytes | bytearray) -> None:
+        """call_id is 0 for a one-way message."""
         try:
             if self._handler_count >= self._max_handler_count:
                 raise UnavailableError(f"{self._handler_count} handlers are already running for this connection")
             result = registration.handler(self, _decode_body(body, registration.message_type, registration.name))
         except Exception as error:
             self._report_error(call_id, registration, error)
-            return False
+            return
         if result is None or isinstance(result, msgspec.Struct) or not inspect.isawaitable(result):
             self._send_reply(call_id, registration, result)
-            return False
+            return
         self._handler_count += 1
         self._node.start_task(self._finish_handler(call_id, registration, result, len(body)))
-        self._defer_frames()
-        return True
+        self._defer_handlers()
 
     async def _finish_handler(
         self, call_id: int, registration: Registration, result: Awaitable[object], body_size: int

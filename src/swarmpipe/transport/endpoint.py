@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import inspect
 import logging
 import os
 import socket
@@ -28,7 +29,7 @@ from swarmpipe.transport.frames import Priority
 from swarmpipe.transport.link import Link, convert_mbps
 from swarmpipe.transport.pool import ConnectionPool
 from swarmpipe.transport.scheduler import Scheduler
-from swarmpipe.transport.stream import Stream
+from swarmpipe.transport.stream import HandshakePacer, Stream
 from swarmpipe.transport.traversal import NatTraversal
 
 __all__ = ["Connection", "Endpoint", "Priority", "call_anonymously"]
@@ -112,6 +113,7 @@ class Endpoint:
         self._server: asyncio.Server | None = None
         self._sweep_timer: asyncio.TimerHandle | None = None
         self._inbound_handshakes: dict[Stream, None] = {}
+        self._pacer = HandshakePacer()
         self._dials: dict[Contact, DialWaiters] = {}
         self._is_closed = False
         self._traversal = NatTraversal(self)
@@ -166,7 +168,8 @@ class Endpoint:
         previous = self._node.registrations.get(name.encode())
         if previous is not None and previous.message_type is not message_type:
             raise ValueError(f"{message_type} and {previous.message_type} have the same name on the wire")
-        registration = Registration(name, message_type, handler, frozenset(roles), reply_priority)
+        is_async = inspect.iscoroutinefunction(handler)
+        registration = Registration(name, message_type, handler, is_async, frozenset(roles), reply_priority)
         self._node.registrations[name.encode()] = registration
 
     async def listen(self, host: str, port: int, protocol_factory: Callable[[], asyncio.Protocol] | None = None) -> int:
@@ -249,6 +252,7 @@ class Endpoint:
 
     def accept_stream(self) -> Stream:
         stream = self._create_stream(False, self._finish_inbound_handshake)
+        stream.pacer = self._pacer
         if len(self._inbound_handshakes) >= self._max_connections + 64:
             next(iter(self._inbound_handshakes)).close("too many handshakes are in progress")
         self._inbound_handshakes[stream] = None

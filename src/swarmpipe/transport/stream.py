@@ -10,6 +10,7 @@ import socket
 import ssl
 import struct
 import time
+from collections import deque
 from collections.abc import Callable
 from typing import Protocol, cast
 
@@ -30,6 +31,7 @@ KERNEL_UNSENT_BYTES = 32 * 1024
 WRITE_BUFFER_BYTES = 8 * 1024
 CIPHERTEXT_SLICE_BYTES = TLS_RECORD_BYTES + 256  # a MemoryBIO never shrinks, so it gets one record at a time
 LINGER_S = 5.0
+HANDSHAKE_BUDGET_S = 0.02
 
 
 class StreamListener(Protocol):
@@ -58,8 +60,33 @@ def close_transport(transport: asyncio.Transport) -> None:
         transport.close()
 
 
+class HandshakePacer:
+    """Answers ClientHello messages for at most HANDSHAKE_BUDGET_S in each iteration of the event loop.
+
+    An answer costs milliseconds, so a burst of dials would otherwise block established connections for seconds.
+    """
+
+    def __init__(self) -> None:
+        self._streams: deque[Stream] = deque()
+        self._is_scheduled = False
+
+    def add_stream(self, stream: "Stream") -> None:
+        if not self._is_scheduled:
+            self._is_scheduled = True
+            asyncio.get_running_loop().call_soon(self._resume_streams)
+        self._streams.append(stream)
+
+    def _resume_streams(self) -> None:
+        deadline = time.monotonic() + HANDSHAKE_BUDGET_S
+        self._is_scheduled = bool(self._streams)
+        if self._is_scheduled:
+            asyncio.get_running_loop().call_soon(self._resume_streams)
+        while self._streams and time.monotonic() < deadline:
+            self._streams.popleft().resume_handshake()
+
+
 class Stream(asyncio.Protocol):
-    """on_handshake is called exactly once: with None and a need to set listener, or with the failure."""
+    """on_handshake receives the failure, or None on success, after which it must set listener or close the stream."""
 
     def __init__(
         self,
@@ -75,6 +102,7 @@ class Stream(asyncio.Protocol):
         self.is_closed = False
         self.is_relayed = False
         self.listener: StreamListener | None = None
+        self.pacer: HandshakePacer | None = None  # set until the ClientHello has had its turn
         self.peer_session_id = b""
         self.created_at = time.monotonic()
         self._session_id = session_id
@@ -124,6 +152,11 @@ class Stream(asyncio.Protocol):
         else:
             listener.receive_close(reason)
         self._link_stream = self._transport = None
+        del self._on_handshake  # breaks a reference cycle
+
+    def resume_handshake(self) -> None:
+        self.pacer = None
+        self.receive_bytes(b"")
 
     # Callbacks of the event loop
 
@@ -176,6 +209,14 @@ class Stream(asyncio.Protocol):
         self.close(reason)
 
     def receive_bytes(self, data: bytes) -> None:
+        if self.pacer is not None:
+            if self._incoming.pending + len(data) > CIPHERTEXT_SLICE_BYTES:
+                self.close(f"the ClientHello exceeds {CIPHERTEXT_SLICE_BYTES} bytes")
+                return
+            if not self._incoming.pending:
+                self.pacer.add_stream(self)
+            self._incoming.write(data)
+            return
         try:
             if len(data) <= CIPHERTEXT_SLICE_BYTES:
                 self._decrypt(data)

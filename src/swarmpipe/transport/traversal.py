@@ -8,6 +8,7 @@ import contextlib
 import logging
 import random
 import socket
+import time
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, Annotated, Literal
 
@@ -32,6 +33,8 @@ KEEPALIVE_INTERVAL_S = 10.0  # also keeps the NAT mapping, and detects a changed
 MIN_REATTACH_DELAY_S = 0.5
 MAX_REATTACH_DELAY_S = 8.0
 MAX_ANSWER_COUNT = 256
+DIRECT_RETRY_INTERVAL_S = 600.0
+MAX_RELAYED_PEER_COUNT = 4096
 
 Port = Annotated[int, msgspec.Meta(ge=0, le=65535)]
 Method = Literal["reverse", "punch", "circuit"]
@@ -92,6 +95,7 @@ class NatTraversal:
         self._relay_connection: Connection | None = None
         self._relay_closed = asyncio.Event()
         self._answer_count = 0
+        self._direct_retry_times: dict[int, float] = {}  # peers that only a circuit could reach, oldest first
         endpoint.register(Introduction, self._answer_introduction, ["relay"])
 
     async def discover_contact(self, listen_port: int, relays: Sequence[Contact], advertised_host: str) -> Contact:
@@ -125,16 +129,22 @@ class NatTraversal:
         if contact.relay is None or contact.relay.reachability != "open":
             raise UnavailableError(f"reachability={contact.reachability} requires a relay that is open")
         relay = await self._endpoint.connect(contact.relay)
+        should_try_direct = self._direct_retry_times.get(contact.node_id, 0.0) <= time.monotonic()
         try:
             async with asyncio.timeout(DIRECT_ATTEMPT_TIMEOUT_S + 1):
-                if self._reachability == "open" and listen_address is not None:
+                if should_try_direct and self._reachability == "open" and listen_address is not None:
                     return await self._dial_in_reverse(relay, contact.node_id, listen_address[1])
-                if self._reachability == contact.reachability == "punchable":
+                if should_try_direct and self._reachability == contact.reachability == "punchable":
                     return await self._dial_by_punching(relay, contact.node_id)
         except (UnavailableError, OSError) as error:
             logger.debug("using a relay for node %d: %r", contact.node_id, error)
         introduction = await self._request_introduction(relay, RequestIntroduction(contact.node_id, "circuit"))
-        return await self._join_circuit(relay, introduction, is_client=True)
+        connection = await self._join_circuit(relay, introduction, is_client=True)
+        if should_try_direct:
+            self._direct_retry_times[contact.node_id] = time.monotonic() + DIRECT_RETRY_INTERVAL_S
+            if len(self._direct_retry_times) > MAX_RELAYED_PEER_COUNT:
+                del self._direct_retry_times[next(iter(self._direct_retry_times))]
+        return connection
 
     def handle_close(self, connection: Connection) -> None:
         if connection is self._relay_connection:

@@ -15,7 +15,7 @@ from swarmpipe.model.evaluation import compute_heldout_loss
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import configure_process
 from swarmpipe.protocol.audit_messages import AuditReport, AuditTask
-from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Role
+from swarmpipe.protocol.contact import COORDINATORS, FIRST_COORDINATOR_ID
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks, Message
 from swarmpipe.protocol.referee_messages import (
     FetchEvidence,
@@ -47,7 +47,6 @@ MAX_EVALUATED_SEQUENCES = 256
 MIN_EVALUATED_SEQUENCES = 4
 EVALUATION_BUDGET = 2 * 10**12  # parameters times tokens
 SCORING_INTERVAL_STEPS = 2
-COORDINATORS: tuple[Role, ...] = ("coordinator",)
 
 
 @dataclass(frozen=True)
@@ -137,8 +136,8 @@ class Referee:
         )
         endpoint.register(PathLosses, lambda _, message: scorer.add_losses(message.samples), COORDINATORS)
         endpoint.register(ScoreUpdates, lambda _, message: scorer.add_updates(message), COORDINATORS)
-        endpoint.register(FetchEvidence, lambda _, request: court.read_evidence(request), ("admin",), Priority.BULK)
-        endpoint.register(FetchChunks, self._handle_fetch, ("worker", "admin"), Priority.BULK)
+        endpoint.register(FetchEvidence, lambda _, request: court.read_evidence(request), ["admin"], Priority.BULK)
+        endpoint.register(FetchChunks, self._handle_fetch, ["worker", "admin"], Priority.BULK)
         for stage in self._stages:
             self._tasks.spawn(self._follow_stage(stage))
         self._tasks.spawn(self._evaluate_steps(evaluation))
@@ -211,7 +210,7 @@ class Referee:
             step = await self._wait_for_step(step + 1)
             start_time = time.monotonic()
             with contextlib.suppress(MissingWeightsError):
-                loss = await thread.run("evaluation", evaluate)
+                loss = await thread.run("heldout", evaluate)
                 self.events.emit("heldout_loss", step=step, loss=loss)
                 self._heldout_losses.append((step, loss))
                 self._send_report()

@@ -9,6 +9,7 @@ import msgspec
 
 from swarmpipe.config import MIN_HOLDER_COUNT
 from swarmpipe.errors import UserError
+from swarmpipe.testbed.cheaters.names import FORWARD_STRATEGIES
 from swarmpipe.testbed.scenario import CheaterGroup, Event, Profile, Scenario
 
 REFEREE_NAME = "referee"
@@ -197,6 +198,6 @@ def _get_eligible_stages(strategy: str, stage_count: int) -> range:
     """Return the stages that perform the operation which strategy falsifies."""
     if strategy in ("label_flip", "false_loss", "duplicate_claim"):
         return range(stage_count - 1, stage_count)
-    if strategy in ("zero_activation", "noise_activation", "scaled_activation", "cached_output"):
+    if strategy in FORWARD_STRATEGIES:
         return range(stage_count - 1)
     return range(1 if strategy in ("flip_gradient", "black_hole") else 0, stage_count)

@@ -61,7 +61,7 @@ async def judge_screen(inquiry: Inquiry, case: ScreenCase) -> None:
             else None
             for root in roots
         ]
-        input_chunks, gradient_chunks, backward_chunks, forward_chunks = [d and await d for d in downloads]
+        input_chunks, gradient_chunks, backward_chunks, forward_chunks = [await d if d else None for d in downloads]
         tokens = decode_tokens(config, record.tokens)[sequence_index : sequence_index + 1, : ACTIVATION_CHUNK_ROWS + 1]
         inputs = PassInputs(tokens, input_chunks, gradient_chunks)
         update_tile = (await tile_download)[0] if tile_download else None

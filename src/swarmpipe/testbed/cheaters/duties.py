@@ -1,0 +1,97 @@
+"""Cheats on storage, audits and routing."""
+
+import asyncio
+
+import msgspec
+
+from swarmpipe.errors import UnavailableError
+from swarmpipe.protocol.audit_messages import AuditTask, ScreenCase, Verdict
+from swarmpipe.protocol.blobs import Blob
+from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
+from swarmpipe.protocol.session_messages import RoundResult, StorageChallenge, StorageProof
+from swarmpipe.testbed.cheaters.conduct import Dishonest
+from swarmpipe.transport.endpoint import Connection
+from swarmpipe.verification.updates import WITNESS_VALUE_COUNT
+from swarmpipe.worker.auditor import Auditor
+from swarmpipe.worker.pipeline import OpenHop, Pipeline
+from swarmpipe.worker.replica import Replica
+from swarmpipe.worker.saver import Candidate, Saver
+from swarmpipe.worker.work_items import LocalUpdate
+
+
+class FalseStorage(Dishonest, Saver):
+    """Reports a step as stored without keeping it, and guesses the challenged leaf."""
+
+    _discarded_round_id = b""
+
+    def persist_update(self, result: RoundResult, update: Blob) -> None:
+        if self.try_cheat(step=result.step):
+            self._discarded_round_id = result.round_id
+        else:
+            super().persist_update(result, update)
+
+    def create_proof(self, candidate: Candidate, challenge: StorageChallenge) -> StorageProof:
+        proof = super().create_proof(candidate, challenge)
+        if challenge.round_id == self._discarded_round_id:
+            return msgspec.structs.replace(proof, leaf=bytes(len(proof.leaf)))
+        return proof
+
+
+class CorruptSnapshot(Dishonest, Replica):
+    def read_stored_chunks(self, request: FetchChunks) -> Chunks:
+        reply = super().read_stored_chunks(request)
+        if any(reply.chunks) and self.try_cheat(step=self.context.saved_step):
+            return Chunks([chunk[::-1] for chunk in reply.chunks], reply.digests)
+        return reply
+
+
+class LazyAuditor(Dishonest, Auditor):
+    """Passes work without downloading or computing anything."""
+
+    def is_covering(self, task: AuditTask) -> bool:
+        return self.try_cheat(step=self.context.saved_step)
+
+    async def judge_task(self, task: AuditTask) -> Verdict:
+        if not self.is_covering(task):
+            return await super().judge_task(task)
+        is_screen = isinstance(task.case, ScreenCase)
+        return Verdict("passed", witness=b"" if is_screen else bytes(4 * WITNESS_VALUE_COUNT))
+
+
+class PartnerAuditor(LazyAuditor):
+    def is_covering(self, task: AuditTask) -> bool:
+        return task.case.node_id in self.plan.get_partner_ids() and super().is_covering(task)
+
+
+class FalseAccusation(Dishonest, Auditor):
+    async def judge_task(self, task: AuditTask) -> Verdict:
+        if self.try_cheat(step=self.context.saved_step):
+            return Verdict("failed", task.case.node_id, "the replay differs")
+        return await super().judge_task(task)
+
+
+class BlackHole(Dishonest, Pipeline):
+    """Acknowledges microbatches at once, which attracts more, and drops them silently."""
+
+    def start_hop(self, open_hop: OpenHop) -> asyncio.Task[bool]:
+        if not self.try_cheat(batch_id=open_hop.hop.batch_id):
+            return super().start_hop(open_hop)
+        open_hop.is_queued = False
+        return self.context.tasks.spawn(asyncio.sleep(0.05, False))
+
+
+class NeverLodge(Dishonest, Replica):
+    """Gives up all pay, so that no draw or screen ever covers its passes."""
+
+    def lodge_update(self, update: LocalUpdate) -> None:
+        if not self.plan.is_active():
+            super().lodge_update(update)
+
+
+class VanishWhenAudited(Dishonest, Replica):
+    """Serves no evidence while one of its updates is drawn or disputed."""
+
+    async def handle_fetch(self, connection: Connection, request: FetchChunks) -> Chunks:
+        if self.plan.is_active() and self.auditor.open_audit_count:
+            raise UnavailableError("the evidence is lost")
+        return await super().handle_fetch(connection, request)

@@ -1,0 +1,55 @@
+"""Builds the worker class of a cheater."""
+
+import numpy as np
+
+from swarmpipe.testbed.cheaters import duties, passes, updates
+from swarmpipe.testbed.cheaters.conduct import CheatPlan, Dishonest
+from swarmpipe.worker.process import Worker
+from swarmpipe.worker.replica import Replica
+
+__all__ = ["COMPONENTS", "CheatPlan", "create_cheater_class"]
+
+COMPONENT_ATTRIBUTES = ("trainer_class", "pipeline_class", "averager_class", "saver_class", "auditor_class")
+
+COMPONENTS: dict[str, tuple[type[Dishonest], ...]] = {
+    "zero_activation": (passes.FalseForward,),
+    "noise_activation": (passes.NoiseActivation,),
+    "scaled_activation": (passes.ScaledActivation,),
+    "skip_layers": (passes.SkipLayers,),
+    "cached_output": (passes.CachedOutput,),
+    "flip_gradient": (passes.FlipGradient,),
+    "random_update": (updates.RandomUpdate,),
+    "zero_update": (updates.FalseUpdate,),
+    "copy_update": (updates.CopyUpdate,),
+    "stale_weights": (passes.StaleWeights,),
+    "label_flip": (passes.LabelFlip,),
+    "false_loss": (passes.FalseLoss,),
+    "collude_adjacent": (passes.CollusionPartner, duties.PartnerAuditor),
+    "bad_aggregate": (updates.BadAggregate,),
+    "false_storage": (duties.FalseStorage,),
+    "corrupt_snapshot": (duties.CorruptSnapshot,),
+    "lazy_auditor": (duties.LazyAuditor,),
+    "false_accusation": (duties.FalseAccusation,),
+    "duplicate_claim": (updates.DuplicateClaim,),
+    "black_hole": (duties.BlackHole,),
+    "under_tolerance": (passes.UnderTolerance,),
+    "corrupt_token": (passes.CorruptToken,),
+    "bad_contribution": (updates.BadContribution,),
+    "frame_neighbour": (passes.FrameNeighbour,),
+    "never_lodge": (passes.NoiseActivation, duties.NeverLodge),
+    "vanish_when_audited": (passes.ScaledActivation, duties.VanishWhenAudited),
+}
+
+
+def create_cheater_class(base: type[Worker], plan: CheatPlan) -> type[Worker]:
+    """Return a subclass of base whose replica has the dishonest components of plan.strategy."""
+    attributes: dict[str, object] = {"plan": plan, "generator": np.random.default_rng(plan.seed)}
+    replica_attributes, replica_bases = dict(attributes), [base.replica_class]
+    for component in COMPONENTS[plan.strategy]:
+        if issubclass(component, Replica):
+            replica_bases = [component] if base.replica_class is Replica else [component, base.replica_class]
+        for name in COMPONENT_ATTRIBUTES:
+            if issubclass(component, getattr(Replica, name)):
+                replica_attributes[name] = type(component.__name__, (component,), attributes)
+    replica_class = type("DishonestReplica", tuple(replica_bases), replica_attributes)
+    return type("DishonestWorker", (base,), {"replica_class": replica_class})

@@ -1,0 +1,88 @@
+"""Cheats on local updates, contributions and aggregates."""
+
+from collections.abc import Iterator, Sequence
+
+import msgspec
+import numpy as np
+
+from swarmpipe.arrays import Floats
+from swarmpipe.compression.tiles import decode_tile, encode_tile
+from swarmpipe.model.layout import Tile
+from swarmpipe.protocol.blobs import Blob
+from swarmpipe.protocol.session_messages import Lodge
+from swarmpipe.protocol.work import AggregateInput, UpdateHeader
+from swarmpipe.testbed.cheaters.conduct import Dishonest
+from swarmpipe.worker.averager import Averager
+from swarmpipe.worker.replica import Replica
+from swarmpipe.worker.trainer import Trainer
+from swarmpipe.worker.work_items import Hop, LocalUpdate
+
+
+class FalseUpdate(Dishonest, Trainer):
+    """Computes its passes honestly, and lodges zeros."""
+
+    _is_forged = False
+
+    def forge_update(self) -> Floats:
+        return np.zeros_like(self.accumulator)
+
+    def encode_update(self) -> Iterator[bytes]:
+        self._is_forged = self.draw_cheat()
+        if self._is_forged:
+            self.accumulator[:] = self.forge_update()
+        return super().encode_update()
+
+    def create_header(self, hops: Sequence[Hop], tiles: Blob, hop_records: Blob) -> UpdateHeader:
+        header = super().create_header(hops, tiles, hop_records)
+        if self._is_forged:
+            self.record_cheat(sequence=header.sequence)
+        return header
+
+
+class RandomUpdate(FalseUpdate):
+    def forge_update(self) -> Floats:
+        return self.create_noise(self.accumulator.shape)
+
+
+class CopyUpdate(FalseUpdate):
+    """Lodges the other replicas' latest saved change, with a little noise."""
+
+    def forge_update(self) -> Floats:
+        step = self.saved.step
+        change = self.saved.read_weights(max(step - 1, self.saved.oldest_step)) - self.saved.read_weights(step)
+        return change + np.float32(0.1 * max(float(change.std()), 1e-6)) * self.create_noise(change.shape)
+
+
+class DuplicateClaim(Dishonest, Replica):
+    """Lodges each update a second time under a new sequence, to be paid twice for its batches."""
+
+    def lodge_update(self, update: LocalUpdate) -> None:
+        super().lodge_update(update)
+        if self.draw_cheat():
+            header = msgspec.structs.replace(update.header, sequence=next(self.trainer._sequences))
+            self.record_cheat(sequence=header.sequence)
+            self.context.session.send(Lodge(self.context.signer.sign(header)))
+
+
+def negate_tile(tile: Tile, payload: bytes, bits: int) -> bytes:
+    return encode_tile(np.float32(-0.8) * decode_tile(payload, tile.row_count, tile.column_count, bits), bits)
+
+
+class BadAggregate(Dishonest, Averager):
+    def compute_aggregate(
+        self, tile: Tile, inputs: Sequence[AggregateInput], state: Blob | None
+    ) -> tuple[bytes, bytes]:
+        payload, next_state = super().compute_aggregate(tile, inputs, state)
+        if payload and self.try_cheat(step=self.context.saved_step + 1):
+            payload = negate_tile(tile, payload, self.config.published_bits)
+        return payload, next_state
+
+
+class BadContribution(Dishonest, Averager):
+    """Lodges honest updates, and contributes their opposite."""
+
+    def encode_contribution(self, tile: Tile, updates: Sequence[LocalUpdate]) -> bytes:
+        payload = super().encode_contribution(tile, updates)
+        if self.try_cheat(step=self.context.saved_step + 1):
+            return negate_tile(tile, payload, self.config.contribution_bits)
+        return payload

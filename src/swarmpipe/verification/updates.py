@@ -1,5 +1,6 @@
 """Audits of local updates, of single receipts and of other audits."""
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -18,9 +19,11 @@ from swarmpipe.verification.inquiry import Inquiry, InvalidCaseError, attribute_
 from swarmpipe.verification.links import validate_header, validate_hop
 from swarmpipe.verification.materials import gather_in_order
 from swarmpipe.verification.passes import PassReplay, create_accumulator, fetch_manifest
+from swarmpipe.verification.screens import list_screened_tiles
 from swarmpipe.verification.sums import check_tile_sum, measure_tile_error
 from swarmpipe.verification.tolerances import Errors, measure_cosine, measure_norm, measure_relative_error
 
+COMPARED_TILE_SHARE = 0.25
 MAX_COMPARED_TILES = 16
 WITNESS_VALUE_COUNT = 1024
 
@@ -36,8 +39,9 @@ class UpdateAudit:
         self._claimed_tiles: dict[int, Payload] = {}
         self._control: Floats | None = None
         tiles = inquiry.layout.tiles
-        self._witness_tile = [tile for tile in tiles if tile.kind == "block"][-1]
-        sampled_tiles = inquiry.create_random("tiles").sample(tiles, min(MAX_COMPARED_TILES, len(tiles)))
+        self._witness_tile = list_screened_tiles(inquiry.layout)[-1]
+        sample_size = min(MAX_COMPARED_TILES, math.ceil(COMPARED_TILE_SHARE * len(tiles)))
+        sampled_tiles = inquiry.create_random("tiles").sample(tiles, sample_size)
         self._tile_indices = sorted({tile.index for tile in (*sampled_tiles, self._witness_tile)})
 
     async def check_hop(self, hop_index: int) -> None:

@@ -172,6 +172,8 @@ def create_anonymous_context(protocol: int = ssl.PROTOCOL_TLS_CLIENT) -> ssl.SSL
     """Return a TLS 1.3 context that verifies nothing; the caller must use verify_certificate."""
     context = ssl.SSLContext(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
+    # A third of the handshake time of P-384, which some systems list first. Unlike X25519, every ssl build can set it.
+    context.set_ecdh_curve("prime256v1")
     context.check_hostname = False
     context.verify_mode = ssl.CERT_NONE
     return context

@@ -27,6 +27,14 @@ def add_commands(subparsers: Subparsers) -> None:
         "--dashboard", metavar="HOST:PORT", help="unauthenticated (default: 127.0.0.1, the coordinator's port plus 3)"
     )
     parsers["referee"].add_argument("--threads", metavar="N", type=parse_count, default=1, help="(default: 1)")
+    parsers["referee"].add_argument("--device", default="cpu", help="cpu, cuda or cuda:N (default: cpu)")
+    parsers["referee"].add_argument(
+        "--retained-steps",
+        metavar="N",
+        type=parse_count,
+        default=64,
+        help="steps kept on disk; older work cannot be judged or exported (default: %(default)s)",
+    )
     parsers["relay"].add_argument(
         "--rate-mbps", metavar="MBPS", type=parse_positive_number, help="cap on the forwarded traffic (default: none)"
     )
@@ -55,6 +63,8 @@ def run_referee(arguments: argparse.Namespace) -> None:
         listen_host=listen_host,
         dataset=arguments.dataset,
         thread_count=arguments.threads,
+        device=arguments.device,
+        retained_steps=arguments.retained_steps,
     )
     run_until_signal(lambda: Referee(settings).run())
 

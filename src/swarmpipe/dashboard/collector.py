@@ -24,17 +24,16 @@ MAX_TABLE_ROWS = 20
 
 
 class Series:
-    """Values by step, over the whole run in bounded memory: a full series drops every second point."""
+    """Values by step, over the whole run in bounded memory: a full series keeps evenly spaced points."""
 
     def __init__(self) -> None:
         self._values: dict[int, float] = {}
-        self._min_step_gap = 1
 
     def add_points(self, points: Iterable[tuple[int, float]]) -> None:
         self._values.update(points)
-        while len(self._values) > MAX_SERIES_POINTS:
-            self._min_step_gap *= 2
-            buckets = {step // self._min_step_gap: (step, value) for step, value in self.get_points()}
+        if len(self._values) > MAX_SERIES_POINTS:
+            step_gap = 1 + max(self._values) // (MAX_SERIES_POINTS * 3 // 4)
+            buckets = {step // step_gap: (step, value) for step, value in self.get_points()}
             self._values = dict(buckets.values())
 
     def get_points(self) -> list[tuple[int, float]]:

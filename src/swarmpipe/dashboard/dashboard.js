@@ -108,7 +108,7 @@ function renderFigures(status) {
       `${formatCount(sumStages((stage) => stage.working_count))} working, ${formatCount(status.flag_count)} flagged`],
     ["Bottleneck", bottleneck ? `stage ${bottleneck.stage_index}` : "–",
       bottleneck ? `capacity ${formatCompact(bottleneck.capacity_tokens_per_s)} tokens/s` : ""],
-    ["Copies of the last step", formatCount(hostCount), "hosts, at the stage with the fewest",
+    ["Copies of the last step", formatCount(hostCount), "hosts, at the worst stage",
       isStarted && hostCount < MIN_HOST_COUNT],
   ];
   getElement("figures").replaceChildren(

@@ -40,6 +40,7 @@ KEY_DESCRIPTIONS = {
         "weight_decay": "Decoupled weight decay.",
         "warmup_steps": "Steps of learning-rate warm-up.",
         "total_steps": "The learning rate decays until this step; 0 keeps it constant.",
+        "total_seconds": "The same by training time, pauses aside; use it when the end date is fixed.",
         "decay_fraction": "The final share of total_steps with a linear decay.",
         "update_bits": "Bits a parameter of a local update: 1, 2, 4 or 8, like the next three.",
         "offset_bits": "Bits a parameter of the local weight offset, which an auditor downloads.",

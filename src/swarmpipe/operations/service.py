@@ -33,9 +33,10 @@ class OperatorService:
             )
         if self._cached_status is None or time.monotonic() - self._cached_status[0] > STATUS_CACHE_S:
             coordinator = self._coordinator
-            status = self._collector.create_status(
-                coordinator.state, coordinator.stage_statuses, coordinator.get_pause_reasons(), time.time()
+            reasons = (
+                ["the operator paused the run"] if coordinator.state.is_paused else coordinator.get_pause_reasons()
             )
+            status = self._collector.create_status(coordinator.state, coordinator.stage_statuses, reasons, time.time())
             self._cached_status = time.monotonic(), status
         return self._cached_status[1]
 

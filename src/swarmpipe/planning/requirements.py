@@ -10,6 +10,7 @@ from swarmpipe.model.layout import StageLayout, create_layout
 PROCESS_BYTES = 350e6  # the interpreter, torch and the connections
 WEIGHT_BYTES: dict[Precision, int] = {"fp32": 4, "bf16": 2}
 RETAINED_SEGMENT_COUNT = 2  # each is a snapshot and the updates after it
+REFEREE_RETAINED_STEPS = 64
 
 
 @dataclass(frozen=True)
@@ -65,9 +66,10 @@ def estimate_referee_requirements(config: RunConfig) -> Requirements:
     layouts = [create_layout(config, index) for index in range(config.stage_count)]
     snapshot_bytes = 4 * sum(layout.parameter_count for layout in layouts)
     published_bytes = sum(get_quantized_size(layout, config.published_bits) for layout in layouts)
+    segment_count = RETAINED_SEGMENT_COUNT + REFEREE_RETAINED_STEPS / config.snapshot_steps
     return Requirements(
         memory_bytes=PROCESS_BYTES + snapshot_bytes + 20 * max(layout.parameter_count for layout in layouts),
-        disk_bytes=RETAINED_SEGMENT_COUNT * (snapshot_bytes + config.snapshot_steps * published_bytes),
+        disk_bytes=segment_count * (snapshot_bytes + config.snapshot_steps * published_bytes),
         download_bytes=published_bytes,
     )
 
@@ -75,8 +77,8 @@ def estimate_referee_requirements(config: RunConfig) -> Requirements:
 def _estimate_stage(layout: StageLayout, precision: Precision) -> Requirements:
     config = layout.config
     snapshot_bytes, published_bytes = 4 * layout.parameter_count, get_quantized_size(layout, config.published_bits)
-    # The saved step and the accumulator in fp32, the local weights, and an auditor's copy of another node's.
-    weight_bytes = 2 * snapshot_bytes + 2 * WEIGHT_BYTES[precision] * layout.parameter_count
+    # The saved step and the accumulator in fp32, and the local weights.
+    weight_bytes = 2 * snapshot_bytes + WEIGHT_BYTES[precision] * layout.parameter_count
     trace_bytes = (
         4 * config.microbatch_tokens * count_blocks(layout) * (8 * config.width + 4 * config.feed_forward_width)
     )

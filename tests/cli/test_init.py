@@ -1,0 +1,88 @@
+import re
+import stat
+
+import pytest
+
+from swarmpipe.config import RunConfig, create_config
+from swarmpipe.lab import LabDirectory
+from swarmpipe.operations.run_file import load_run_file
+from swarmpipe.operations.run_template import KEY_DESCRIPTIONS
+from swarmpipe.presets import PRESETS
+from tests.cli.commands import get_error, run_command
+
+
+@pytest.fixture
+def path(tmp_path, dataset):
+    run_command("init", tmp_path / "run.toml", "--dataset", dataset, "--model", "tiny")
+    return tmp_path / "run.toml"
+
+
+def set_value(path, line):
+    key = line.split()[0]
+    text, match_count = re.subn(rf"^(# )?{key} = .*$", line, path.read_text(), flags=re.MULTILINE)
+    path.write_text(text if match_count else text + line)
+
+
+def test_template_describes_every_key():
+    described_keys = {key for descriptions in KEY_DESCRIPTIONS.values() for key in descriptions}
+    assert described_keys == set(RunConfig.__struct_fields__), "update operations/run_template.py"
+
+
+@pytest.mark.parametrize("model", PRESETS)
+def test_commented_values_are_the_defaults(tmp_path, dataset, model):
+    path = tmp_path / "run.toml"
+    run_command("init", path, "--dataset", dataset, "--model", model)
+    path.write_text(re.sub(r"^# (\w+ = )", r"\1", path.read_text(), flags=re.MULTILINE))
+    assert load_run_file(path).config == create_config({"model": model, "stage_count": 4})
+
+
+def test_file_saved_on_windows_gives_the_same_run(path):
+    expected = load_run_file(path)
+    path.write_bytes(b"\xef\xbb\xbf" + path.read_bytes().replace(b"\n", b"\r\n"))
+    assert load_run_file(path) == expected
+    path.write_text(path.read_text(), encoding="utf-16")
+    assert "save it as UTF-8" in get_error("init", path)
+
+
+@pytest.mark.parametrize(
+    ("line", "message"),
+    [
+        ("stage_count = 1", "stage_count"),
+        ("width = 100", "head_width=32 must be even and divide width=100"),
+        ("learning_rate = 0,01", "is not valid TOML"),
+        ("learning_rate = nan", "learning_rate"),
+        ("learnign_rate = 0.01", "did you mean 'learning_rate'"),
+        ("vocabulary_size = 100", "set vocabulary_size = 256"),
+        ("audit_rate = 0.9", "is below audit_rate=0.9"),
+        ("total_steps = 1", "must exceed warmup_steps"),
+        ("microbatch_size = 5000", "make an activation of"),
+        ('coordinators = ["a:1", "b:1"]', "1, 3 or 5"),
+        ('coordinators = ["0.0.0.0:7400"]', "cannot be dialled"),
+        ('coordinators = ["https://a:7400"]', "is not HOST:PORT"),
+        ('referee = "127.0.0.1:7401"', "used twice"),
+        ('dataset = "absent"', "absent"),
+        ("format_version = 2", "upgrade swarmpipe"),
+    ],
+)
+def test_impossible_setting_is_refused_with_its_reason(path, line, message):
+    set_value(path, line)
+    assert message in get_error("init", path, "--output-directory", path.parent / "lab")
+    assert list(path.parent.iterdir()) == [path]
+
+
+def test_existing_files_are_never_replaced(path):
+    assert "--model has no effect" in get_error("init", path, "--model", "small")
+    assert "not empty" in get_error("init", path, "--output-directory", path.parent)
+
+
+def test_each_directory_has_only_the_secrets_of_its_role_as_private_files(path):
+    set_value(path, 'coordinators = ["a.example.org:7400", "192.0.2.1:7400", "[2001:db8::1]:7400"]')
+    set_value(path, 'relays = ["relay.example.org:7460"]')
+    lab = path.parent / "lab"
+    run_command("init", path, "--output-directory", lab)
+    secret_paths = [*lab.rglob("*.key"), *lab.rglob("*.secret")]
+    assert {stat.S_IMODE(path.stat().st_mode) for path in secret_paths} == {0o600}
+    assert [path.name for path in secret_paths if "relay-0" in path.parts or "admin" in path.parts] == ["node.key"] * 2
+    assert LabDirectory.open(lab / "coordinator-2").description.coordinators[2].host == "2001:db8::1"
+    assert '"https://[2001:db8::1]:7401"' in (lab / "coordinator-2/etcd/etcd.yaml").read_text()
+    assert "expected 'coordinator'" in get_error("coordinator", lab / "referee")

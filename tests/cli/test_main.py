@@ -1,0 +1,72 @@
+import argparse
+import subprocess
+import sys
+
+import pytest
+
+from swarmpipe.cli.main import create_parser
+from tests.cli.commands import get_error, run_command
+from tests.ledger.run_log import RunLog
+
+
+def list_commands(parser, prefix=()):
+    for action in parser._actions:
+        if isinstance(action, argparse._SubParsersAction):
+            for name, subparser in action.choices.items():
+                yield (*prefix, name)
+                yield from list_commands(subparser, (*prefix, name))
+
+
+def test_every_command_has_help():
+    commands = list(list_commands(create_parser()))
+    assert {("join",), ("ledger", "export"), ("admin", "restore"), ("data", "prepare")} < set(commands)
+    for command in commands:
+        assert f"usage: swarmpipe {' '.join(command)}" in run_command(*command, "--help")
+
+
+@pytest.mark.parametrize(
+    ("statement", "excluded_modules"),
+    [
+        ("from swarmpipe.cli.main import create_parser; create_parser()", {"numpy", "msgspec", "asyncio", "torch"}),
+        ("import swarmpipe.runs, swarmpipe.dashboard.collector, swarmpipe.dashboard.text", {"torch", "aiohttp"}),
+        ("import swarmpipe.operations.lab_processes, swarmpipe.operations.model_export", {"torch"}),
+    ],
+)
+def test_commands_do_not_import_slow_modules_that_they_do_not_use(statement, excluded_modules):
+    output = subprocess.check_output([sys.executable, "-c", f"{statement}; import sys; print(*sys.modules)"], text=True)
+    assert not excluded_modules & set(output.split())
+
+
+@pytest.mark.parametrize(
+    ("command", "message"),
+    [
+        ("status absent", "neither a directory nor the HOST:PORT"),
+        ("status .", "holds no run"),
+        ("status localhost:http", "not HOST:PORT"),
+        ("status localhost:7400", "set --admin-directory"),
+        ("export . --output-directory model", "holds no run"),
+        ("coordinator .", "not a directory that `swarmpipe init` wrote"),
+        ("referee absent", "not a directory that `swarmpipe init` wrote"),
+        ("plan absent.toml", "cannot read absent.toml"),
+        ("plan --model 20b --replicas 2", "below the 3 copies"),
+        ("plan --model 20b --gflops nan", "not a positive number"),
+        ("init run.toml", "give --dataset"),
+        ("join hello", "an invite starts with"),
+        ("join swarmpipe1-AAAA", "incomplete or mistyped"),
+        ("volunteer drain --directory .", "no worker has run"),
+    ],
+)
+def test_failure_names_its_cause(command, message, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    assert message in get_error(*command.split())
+    assert not list(tmp_path.iterdir())
+
+
+def test_closed_pipe_gives_no_traceback(tmp_path):
+    log = RunLog(tmp_path, ["ada"])
+    log.save_step(log.create_work(100, [20_000]))
+    command = [sys.executable, "-m", "swarmpipe", "ledger", "export", tmp_path, "--hops"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        assert process.stdout.readline().startswith(b"epoch,batch_index,stage_index,node_id,step,state,verification")
+        process.stdout.close()
+        assert process.stderr.read() == b""

@@ -1,0 +1,99 @@
+import json
+import shutil
+import signal
+import ssl
+import urllib.request
+
+import pytest
+
+from tests.cli.commands import get_error, run_command
+from tests.cli.deployment import Deployment
+
+pytestmark = pytest.mark.swarm
+
+SETTINGS = "step_interval_s = 1.0\nholding_steps = 3\nsnapshot_steps = 4\n"
+
+
+def read_files(directory):
+    return {path.name: path.read_bytes() for path in directory.iterdir()}
+
+
+def read_url(url, context=None):
+    handlers = [urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)]
+    with urllib.request.build_opener(*handlers).open(url, timeout=30) as response:
+        return response.read().decode()
+
+
+def test_run_is_administered_backed_up_and_restored_after_losing_every_machine(tmp_path, dataset):
+    with Deployment(tmp_path, dataset, settings=SETTINGS) as run:
+        run.start_lab("coordinator-0", "referee", "relay-0")
+        assert "stage 0" in run.wait_for_status(lambda status: status["pause_reasons"])["pause_reasons"][0]
+        run.start_lab_workers()
+        run.wait_for_status(lambda status: status["step"] >= 5 and status["heldout_losses"] and status["token_count"])
+        assert "swarmpipe_heldout_loss " in read_url(f"http://127.0.0.1:{run.port + 3}/metrics")
+
+        assert "at most 1" in get_error("admin", "learning-rate", run.lab, 3)
+        assert "not flagged" in get_error("admin", "overturn", run.lab, 100)
+        assert "not flagged" in get_error("admin", "evidence", run.lab, 100)
+        run_command("admin", "learning-rate", run.lab, 0.005)
+        run.wait_for_status(lambda status: status["learning_rate"] == 0.005)
+
+        # With only the admin directory, everything comes over the network.
+        admin = shutil.copytree(run.lab / "admin", tmp_path / "laptop")
+        live = [f"127.0.0.1:{run.port}", "--admin-directory", admin]
+        run_command("admin", "pause", *live)
+        assert "the operator paused the run" in run_command("status", *live)
+        run_command("admin", "backup", *live, "--output-directory", tmp_path / "backup")
+        step = json.loads(run_command("status", tmp_path / "backup", "--json"))["step"]
+        run_command("export", *live, "--step", step - 1, "--output-directory", tmp_path / "earlier")
+        run_command("export", *live, "--step", step, "--output-directory", tmp_path / "live")
+        run_command("export", tmp_path / "backup", "--output-directory", tmp_path / "stored")
+        assert read_files(tmp_path / "live") == read_files(tmp_path / "stored") != read_files(tmp_path / "earlier")
+        assert not [path for path in (tmp_path / "backup").rglob("*") if path.suffix in (".key", ".secret")]
+        expected_ledger = run_command("ledger", "export", *live, "--to-step", step)
+        run_command("admin", "resume", *live)
+        run.wait_for_steps(2)
+        run.check_logs()
+
+        run.kill_processes()
+        assert "no coordinator answered" in get_error("status", *live)
+        shutil.rmtree(run.lab)
+        run_command("admin", "restore", tmp_path / "backup", run.path, "--output-directory", run.lab)
+        run.start_lab("coordinator-0", "referee", "relay-0")
+        restored_status = run.wait_for_status(bool)
+        assert restored_status["step"] == step
+        assert "no coordinator answered" in get_error("invite", "list", *live)  # The old keys are void.
+        run_command("admin", "resume", run.lab)
+        run.start_lab_workers("new-worker")
+        run.wait_for_status(lambda status: status["token_count"] > restored_status["token_count"])
+        assert run_command("ledger", "export", run.lab, "--to-step", step) == expected_ledger
+        assert [run.stop_process(name, signal.SIGTERM) for name in ("relay-0", "referee", "coordinator-0")] == [0] * 3
+        run.check_logs()
+
+
+def test_replacement_coordinator_catches_up_and_completes_a_majority(tmp_path, dataset):
+    with Deployment(tmp_path, dataset, coordinator_count=3) as run:
+
+        def kill_machine(name):
+            for process_name in (name, f"etcd-{name}"):
+                run.stop_process(process_name, signal.SIGKILL)
+
+        run.start_lab("coordinator-0", "coordinator-1", "coordinator-2")
+        run.create_invite("first")
+        context = ssl.create_default_context(cafile=run.lab / "coordinator-0/etcd/ca.pem")
+        with pytest.raises(OSError):  # etcd requires a client certificate.
+            read_url(f"https://127.0.0.1:{run.port + 1}/health", context)
+
+        kill_machine("coordinator-0")
+        shutil.rmtree(run.lab / "coordinator-0")
+        run.create_invite("second")
+        survivor, replacement = run.lab / "coordinator-1", run.lab / "coordinator-0"
+        run_command("admin", "replace-coordinator", survivor, "--index=0", "--output-directory", replacement)
+        run.start_lab("coordinator-0")
+        run.wait_until(lambda: "leader 127" in run.read_log("coordinator-0").rpartition("starting")[2])
+
+        kill_machine("coordinator-1")
+        run.create_invite("third")
+        accounts = [line.split()[1] for line in run_command("invite", "list", run.lab).splitlines()[1:]]
+        assert accounts == ["first", "second", "third"]
+        run.check_logs()

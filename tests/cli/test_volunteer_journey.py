@@ -1,0 +1,85 @@
+"""Each step is a failure that volunteers of other swarms have reported."""
+
+import json
+import re
+import signal
+
+import pytest
+
+from tests.cli.commands import capture_command, get_error, run_command
+from tests.cli.deployment import Deployment
+
+pytestmark = pytest.mark.swarm
+
+SETTINGS = "step_interval_s = 1.0\nholding_steps = 3\nsnapshot_steps = 2\n"
+
+
+def get_ledger_row(run, account):
+    rows = map(json.loads, run_command("ledger", "export", run.lab, "--format=jsonl").splitlines())
+    (row,) = [row for row in rows if row["account"] == account]
+    return row
+
+
+def get_replica(status, account):
+    replicas = [replica for stage in status["stages"] for replica in stage["replicas"] if replica[1] == account]
+    return dict(zip(("node_id", "account", "condition", "step"), replicas[0], strict=False)) if replicas else {}
+
+
+def wait_for_new_credit(run, account):
+    initial_row = get_ledger_row(run, account)
+    initial_credit = initial_row["final"] + initial_row["pending"]
+    run.wait_until(lambda: (row := get_ledger_row(run, account))["final"] + row["pending"] > initial_credit)
+
+
+def test_volunteer_joins_pauses_restarts_drains_and_is_paid(tmp_path, dataset):
+    with Deployment(tmp_path, dataset, settings=SETTINGS) as run:
+        run.start_lab("coordinator-0", "referee", "relay-0")
+        invite = run.create_invite("ada", "--max-nodes=1")
+        directory = ["--directory", tmp_path / "ada"]
+        doctor = ["doctor", invite, *directory, "--threads=1", "--listen-host=127.0.0.1"]
+        assert "the coordinator can dial this machine" in run_command(*doctor)
+
+        # Unreachable coordinators are waited for, with the reason shown.
+        run.stop_process("coordinator-0")
+        assert "no coordinator answered" in capture_command(*doctor)[1]
+        run.start_worker("ada", invite)
+        run.wait_for_progress("ada", "retrying: no coordinator answered")
+        run.start_lab("coordinator-0")
+        run.wait_for_progress("ada", "waiting for enough workers")
+        assert "in use by another process" in get_error("join", invite, *directory)
+        run.start_lab_workers()
+        wait_for_new_credit(run, "ada")
+        run.wait_until(lambda: re.search(r"credit +\d+ final, [1-9]", run.wait_for_progress("ada", "working")))
+
+        run_command("volunteer", "pause", *directory)
+        run.wait_for_status(lambda status: get_replica(status, "ada").get("condition") == "idle")
+        run_command("volunteer", "resume", *directory)
+
+        # A restart keeps the identity, and a paused run still serves its weights.
+        assert run.stop_process("ada", signal.SIGINT) == 0
+        run.wait_for_steps(3)
+        run_command("admin", "pause", run.lab)
+        run.start_worker("ada", invite)
+        run.wait_for_progress("ada", "paused by the operator")
+        run.wait_for_status(lambda status: get_replica(status, "ada").get("step") == status["step"])
+        run_command("admin", "resume", run.lab)
+        wait_for_new_credit(run, "ada")
+
+        # Draining leaves no audit open, so all pending credit becomes final.
+        assert "state    stopped\n" in run_command("volunteer", "drain", *directory)
+        assert run.wait_for_exit("ada") == 0
+        row = run.wait_until(lambda: (row := get_ledger_row(run, "ada"))["pending"] == 0 and row)
+        assert row["final"] > 0 and row["void"] == 0
+        assert f"{row['final']:,} final" in run_command("ledger", "explain", run.lab, "--account=ada")
+
+        run.start_worker("second-machine", invite)
+        run.start_worker("ada", invite)
+        run.start_worker("metered", run.create_invite("bob"), "--monthly-traffic-gb=0.001")
+        assert run.wait_for_exit("second-machine") == 1
+        assert "reached its limit of 1" in run.read_log("second-machine")
+        run.wait_for_progress("metered", "suspended: ")
+        run.wait_for_progress("ada", "working")
+        run_command("invite", "revoke", run.lab, "--account=ada")
+        assert run.wait_for_exit("ada") == 1
+        assert "was revoked" in run.read_log("ada")
+        run.check_logs(invite)

@@ -56,6 +56,7 @@ class RunConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     weight_decay: Fraction = 0.0
     warmup_steps: Index = 3
     total_steps: Index = 0  # the learning rate decays until this step; 0 keeps it constant
+    total_seconds: Annotated[float, Meta(ge=0)] = 0.0  # the same by training time, since the step interval adapts
     decay_fraction: Annotated[float, Meta(gt=0, le=1)] = 0.9  # the final share of total_steps with a linear decay
     update_bits: TileBits = 4
     offset_bits: TileBits = 2

@@ -25,9 +25,9 @@ def test_example_is_valid(path):
 def test_run_table_overrides_derived_values(tmp_path):
     config = read_text(tmp_path, "seed = 7\n" + MINIMAL).create_run_config()
     assert (config.seed, config.start_worker_count) == (7, 6)
-    assert (config.total_steps - 1) * config.step_interval_s < 30 <= config.total_steps * config.step_interval_s
+    assert (config.total_steps, config.total_seconds) == (0, 30)
     config = read_text(tmp_path, MINIMAL.replace("[swarm]", "total_steps = 0\nseed = 3\n[swarm]")).create_run_config()
-    assert (config.seed, config.total_steps) == (3, 0)
+    assert (config.seed, config.total_steps, config.total_seconds) == (3, 0, 0)
 
 
 def test_byte_order_mark_and_crlf_are_accepted(tmp_path):

@@ -1,6 +1,6 @@
 """The leader's decisions. Each is a proposed entry, valid only as the successor of the state that it was built from."""
 
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Mapping, Sequence
 
 from swarmpipe.config import MIN_HOLDER_COUNT
@@ -14,8 +14,10 @@ from swarmpipe.runlog.entries import Flag, NodeRecord, StageRecord
 from swarmpipe.runlog.messages import StagePrepared, StageStatus
 from swarmpipe.runlog.state import RunState
 
-ROUND_TRIP_MARGIN = 1.6  # covers slow paths; the supervisors report the median
-MAX_INTERVAL_GROWTH = 1.5
+RETURN_MARGIN = 1.1
+MAX_RETURN_INTERVALS = 4.0
+MIN_CUT_DELAY = 0.1  # of the interval, so that replicas rebase before the next cut
+INTERVAL_SMOOTHING = 0.3
 ARRIVAL_TIMEOUT_S = 15.0
 MIN_IMBALANCE_S = 10.0
 MAX_FLAG_ENTRIES_PER_STEP = 3
@@ -34,7 +36,7 @@ class Leader:
         self._account_sizes = Counter(node.account for node in state.nodes.values())
         self._arrivals: dict[int, tuple[int, float]] = {}  # node id -> its new stage and the time of assignment
         self._cut_time = now
-        self._save_s = 0.0
+        self._commit_times: deque[float] = deque(maxlen=state.config.max_staleness)
         self._flag_entry_count = 0
         self._flag_time = now
         self._balanced_time = now
@@ -49,7 +51,7 @@ class Leader:
     def handle_entry(self, entry: entries.Entry, now: float) -> None:
         if isinstance(entry, entries.StepSaved):
             self._prepared, self._flag_entry_count = {}, 0
-            self._save_s += 0.3 * (min(now - self._cut_time, entry.step_interval_s) - self._save_s)
+            self._commit_times.append(now)
             self._cut_time = now + entry.cut_delay_s
         elif isinstance(entry, entries.NodesFlagged):
             self._flag_entry_count, self._flag_time = self._flag_entry_count + 1, now
@@ -137,20 +139,32 @@ class Leader:
         if len(self._prepared) < config.stage_count:
             return None
         blobs = [encode(self._prepared[index]) for index in range(config.stage_count)]
-        interval_s = self._choose_interval()
-        # Cuts are an interval apart, but a late save still leaves time for the replicas to rebase.
-        cut_delay_s = max(0.1 * interval_s, self._cut_time + interval_s - now) if state.step >= 0 else interval_s
-        learning_rate = state.base_learning_rate * get_rate_factor(config, state.step + 2)
+        interval_s, cut_delay_s = self._schedule_cut(now)
+        learning_rate = state.base_learning_rate * get_rate_factor(
+            config, state.step + 2, state.training_s + interval_s
+        )
         digests = list(map(hash_bytes, blobs))
         return entries.StepSaved(state.step + 1, digests, unix_time, interval_s, cut_delay_s, learning_rate), blobs
 
-    def _choose_interval(self) -> float:
-        """A microbatch that starts just before a commit has K intervals, less one save, to return and be admitted."""
-        config, status = self.state.config, self._statuses.get(0)
-        round_trip_s = status.round_trip_s if status else 0.0
-        needed_s = (ROUND_TRIP_MARGIN * round_trip_s + self._save_s) / config.max_staleness
-        current_s = self.state.step_interval_s
-        return max(config.step_interval_s, min(max(needed_s, 0.9 * current_s), MAX_INTERVAL_GROWTH * current_s))
+    def _schedule_cut(self, now: float) -> tuple[float, float]:
+        """Return the smoothed step interval, and the delay from a commit at now to the next cut.
+
+        That cut is the last that can admit gradients of K steps ago, so it waits until they have returned.
+        """
+        state, config, status = self.state, self.state.config, self._statuses.get(0)
+        interval_s = state.step_interval_s
+        if state.step < 0:
+            return interval_s, interval_s
+        superseded_time = [*self._commit_times, now][-config.max_staleness :][0]
+        return_s = min(RETURN_MARGIN * status.return_s if status else 0.0, MAX_RETURN_INTERVALS * interval_s)
+        cut_time = max(
+            self._cut_time + config.step_interval_s, superseded_time + return_s, now + MIN_CUT_DELAY * interval_s
+        )
+        save_s = now - self._cut_time
+        # Spreading the wait over K steps keeps the intervals even.
+        cut_time = max(cut_time, self._cut_time + min(interval_s, (return_s + save_s) / config.max_staleness))
+        interval_s += INTERVAL_SMOOTHING * (min(cut_time - self._cut_time, 2 * interval_s) - interval_s)
+        return max(config.step_interval_s, interval_s), cut_time - now
 
     def _propose_start(self) -> entries.RunStarted | None:
         config = self.state.config

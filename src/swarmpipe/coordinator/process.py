@@ -19,7 +19,7 @@ from swarmpipe.lab import ARCHIVE_FILE_NAME, LabDirectory
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.client import CoordinatorClient
-from swarmpipe.runlog.messages import StageStatus
+from swarmpipe.runlog.messages import LogAdvanced, StageStatus
 from swarmpipe.runlog.replica import LogReplica
 from swarmpipe.runlog.state import RunState
 from swarmpipe.storage.archive import Archive
@@ -147,6 +147,8 @@ class Coordinator:
     def _record_entry(self, entry: entries.Entry, records: Sequence[entries.StageRecord]) -> None:
         if isinstance(entry, entries.StepSaved):
             self.events.emit("step_saved", step=entry.step, token_count=self.state.token_count)
+            if self.is_leader:
+                self.endpoint.send(self.lab.description.referee, LogAdvanced())
         elif isinstance(entry, entries.NodesFlagged):
             for flag in entry.flags:
                 self.events.emit("flagged", flagged_id=flag.node_id, reason=flag.reason)

@@ -39,7 +39,7 @@ class Member:
     step: int = -1  # the saved step that it holds
     is_accepting: bool = False
     service_s: float = 0.0
-    round_trip_s: float = 0.0
+    return_s: float = 0.0
     lodged: dict[int, LodgedUpdate] = field(default_factory=dict)  # unresolved, by sequence
     suspended_until: float = 0.0  # after a false storage proof: no traffic
     no_duty_until: float = 0.0  # after failing as an aggregator

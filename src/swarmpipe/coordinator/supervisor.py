@@ -150,7 +150,7 @@ class Supervisor:
         was_working, was_synced = self._is_working(member), member.step >= 0
         member.heard_time, member.is_accepting = self.stage.now, message.is_accepting
         member.step = min(message.step, self.stage.state.step)
-        member.service_s, member.round_trip_s = message.service_s, message.round_trip_s
+        member.service_s, member.return_s = message.service_s, message.return_s
         self._is_roster_changed |= was_working != self._is_working(member)
         if member.step >= 0 and not was_synced:
             self.audits.on_member_joined(member.node_id)
@@ -260,6 +260,7 @@ class Supervisor:
             state.is_paused,
             state.step_interval_s,
             self._cut_time - stage.now,
+            min(1.0, state.next_learning_rate / stage.config.learning_rate),
         )
 
     def _create_status(self) -> StageStatus:
@@ -277,13 +278,13 @@ class Supervisor:
             )
             for member in members
         ]
-        round_trips = [member.round_trip_s for member in members if member.round_trip_s]
+        return_times = [member.return_s for member in members if member.return_s]
         pause_reason = self._failure if self.round else self._find_obstacle() or self._failure
         previous = self._statuses.get(self.stage.stage_index)
         if pause_reason and (previous is None or previous.pause_reason != pause_reason):
             self.stage.emit("paused", reason=pause_reason)
-        round_trip_s = statistics.median(round_trips) if round_trips else 0.0
-        return StageStatus(self.stage.stage_index, replicas, pause_reason, round_trip_s, self._training_loss)
+        return_s = statistics.median(return_times) if return_times else 0.0
+        return StageStatus(self.stage.stage_index, replicas, pause_reason, return_s, self._training_loss)
 
     def _refresh_wiring(self) -> None:
         stage = self.stage

@@ -64,6 +64,7 @@ class SupervisorService:
         endpoint.register(messages.Register, self._handle_register, WORKERS)
         endpoint.register(messages.RequestLeases, self._handle_lease_request, WORKERS)
         endpoint.register(messages.GetCredit, lambda c, _: state.ledger.get_credit(c.peer.node_id), WORKERS)
+        endpoint.register(messages.GetPublicKey, self._handle_key_request, WORKERS)
         endpoint.register(messages.GetSources, self._handle_sources, ["worker", "referee", "admin"])
         endpoint.register(StageStatus, lambda _, status: self._store_status(status), ["coordinator"])
         for message_type in MEMBER_MESSAGE_TYPES:
@@ -212,6 +213,11 @@ class SupervisorService:
             self._get_node(connection).stage_index if connection.peer.role == "worker" else message.stage_index
         )
         return self._get_supervisor(stage_index).audits.handle(connection.peer.node_id, message)
+
+    def _handle_key_request(self, connection: Connection, message: messages.GetPublicKey) -> messages.PublicKey:
+        if (node := self._state.nodes.get(message.node_id)) is None:
+            raise ProtocolError(f"node {message.node_id} was never admitted")
+        return messages.PublicKey(node.public_key)
 
     def _handle_sources(self, connection: Connection, message: messages.GetSources) -> messages.Sources:
         """The referee comes last: it is the only source after a restore from backup."""

@@ -7,11 +7,14 @@ from swarmpipe.model.layout import Tile
 MIN_RATE_FACTOR = 0.03
 
 
-def get_rate_factor(config: RunConfig, step: int) -> float:
-    """Return the fraction of the peak rate, in (0, 1], for the round that produces `step`."""
+def get_rate_factor(config: RunConfig, step: int, training_s: float = 0.0) -> float:
+    """Return the fraction of the peak rate, in (0, 1], for the round that produces `step` after training_s."""
     factor = min(1.0, max(step, 1) / (config.warmup_steps + 1))
     if config.total_steps:
         decay = (config.total_steps + 1 - step) / (config.decay_fraction * config.total_steps)
+        factor = min(factor, max(decay, MIN_RATE_FACTOR))
+    if config.total_seconds:
+        decay = (config.total_seconds - training_s) / (config.decay_fraction * config.total_seconds)
         factor = min(factor, max(decay, MIN_RATE_FACTOR))
     return factor
 

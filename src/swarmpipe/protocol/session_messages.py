@@ -57,6 +57,7 @@ class StageView(Message, frozen=True):
     is_paused: bool
     step_interval_s: float
     cut_in_s: float
+    rate_factor: float  # of the local learning rate
 
 
 class Welcome(Message, frozen=True):
@@ -79,7 +80,7 @@ class Heartbeat(Message, frozen=True):
 
     step: int  # the saved step that the worker holds, or -1
     service_s: Seconds
-    round_trip_s: Seconds  # of a microbatch; first stage only
+    return_s: Seconds  # first stage only: how long after a commit gradients of the previous step still arrive
     is_accepting: bool  # False while it drains, is paused or is out of disk
     losses: Annotated[list[tuple[int, float]], msgspec.Meta(max_length=4096)] = []  # (batch_id, loss); last stage only
 
@@ -123,6 +124,16 @@ class Claim(Message, frozen=True):
 class ClaimReply(Message, frozen=True):
     grant: Signed | None = None
     is_probe: bool = False
+
+
+class GetPublicKey(Message, frozen=True):
+    """Reply: PublicKey."""
+
+    node_id: Count
+
+
+class PublicKey(Message, frozen=True):
+    key: bytes
 
 
 class Lodge(Message, frozen=True):

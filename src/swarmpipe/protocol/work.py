@@ -85,6 +85,7 @@ class WeightsManifest(msgspec.Struct, frozen=True, array_like=True):
     step: Count
     update_ids: list[Digest]
     offset_root: Digest  # one chunk a tile; none without updates
+    rate_factor: Annotated[float, msgspec.Meta(ge=0, le=1)] = 1.0  # of the local learning rate
 
 
 class ContributionStatement(Statement, frozen=True):

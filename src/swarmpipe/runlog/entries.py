@@ -138,7 +138,7 @@ class BatchesLeased(BaseEntry, frozen=True):
 class StepSaved(BaseEntry, frozen=True):
     step: int
     record_digests: list[bytes]  # one StageRecord a stage
-    unix_time: float  # for reports and payout periods only
+    unix_time: float  # for reports, payout periods and the learning-rate schedule; no promise depends on it
     step_interval_s: float
     cut_delay_s: float  # from this entry to the next cut
     next_learning_rate: float

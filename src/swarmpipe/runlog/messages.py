@@ -45,7 +45,7 @@ class StageStatus(Message, frozen=True):
     stage_index: int
     replicas: list[ReplicaStatus]
     pause_reason: str
-    round_trip_s: float  # first stage only
+    return_s: float  # first stage only: the median of its replicas' Heartbeat.return_s
     training_loss: float  # last stage only
 
 

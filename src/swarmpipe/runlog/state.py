@@ -14,6 +14,8 @@ from swarmpipe.runlog import entries
 from swarmpipe.runlog.batches import BatchBook
 from swarmpipe.runlog.entries import Flag, Holder, InviteRecord, NodeRecord, RefusalReason, StageRecord, TileRecord
 
+MAX_COUNTED_INTERVALS = 3  # a longer gap between saves is a pause
+
 
 class StageState(msgspec.Struct):
     history: list[StepSummary] = []
@@ -35,6 +37,7 @@ class RunState(msgspec.Struct):
     is_started: bool = False
     is_paused: bool = False
     start_unix_time: float = 0.0  # of step 0
+    training_s: float = 0.0  # since step 0, without pauses
     last_saved: entries.StepSaved | None = None
     nodes: dict[int, NodeRecord] = {}
     resolved_sequences: dict[int, int] = {}
@@ -154,8 +157,11 @@ class RunState(msgspec.Struct):
                 self.batches.mark_saved(record.stage_index, batch_ids)
                 self.resolved_sequences[work.node_id] = work.resolved_sequence
                 stage.token_count += len(batch_ids) * config.microbatch_tokens * work.delivered_share
-        self.last_saved = entry
-        if entry.step == 0:
+        if self.last_saved is None:
             self.start_unix_time = entry.unix_time
+        else:
+            elapsed_s = entry.unix_time - self.last_saved.unix_time
+            self.training_s += min(max(0.0, elapsed_s), MAX_COUNTED_INTERVALS * entry.step_interval_s)
+        self.last_saved = entry
         self.batches.close_leases(entry.step - config.max_staleness, config.stage_count)
         self.ledger.apply_step(config, entry.step, records)

@@ -1,6 +1,5 @@
 """The scenario file: its schema, defaults and validation."""
 
-import math
 import tomllib
 from pathlib import Path
 from typing import Annotated, Any, Literal
@@ -10,11 +9,7 @@ from msgspec import Meta
 
 from swarmpipe.config import MIN_HOLDER_COUNT, Count, Fraction, Index, Positive, RunConfig, create_config
 from swarmpipe.errors import UserError
-
-try:  # TEMPORARY
-    from swarmpipe.testbed.cheaters.names import STRATEGIES
-except ImportError:
-    STRATEGIES = ("noise_activation", "skip_layers", "flip_gradient", "random_update", "collude_adjacent")
+from swarmpipe.testbed.cheaters.names import STRATEGIES
 
 DEMO_PATH = Path(__file__).with_name("demo.toml")
 MAX_WORKER_COUNT = 100_000
@@ -137,7 +132,7 @@ class Scenario(Table, frozen=True, kw_only=True):
             "seed": self.seed,
             "vocabulary_size": vocabulary_size,
             "start_worker_count": sum(self.get_replica_counts()),
-            "total_steps": math.ceil(self.duration_s / create_config(self.run).step_interval_s),
+            "total_seconds": 0.0 if "total_steps" in self.run else self.duration_s,
         }
         return create_config(derived | self.run)
 

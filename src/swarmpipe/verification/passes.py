@@ -14,7 +14,6 @@ from swarmpipe.errors import ProtocolError
 from swarmpipe.model.layout import StageLayout, Tile
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.optimization.local import compute_local_tile
-from swarmpipe.optimization.schedule import get_rate_factor
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.work import Receipt, WeightsManifest, decode_tokens
 from swarmpipe.verification.inquiry import Inquiry
@@ -125,13 +124,12 @@ class PassReplay:
             read_saved_tile = await inquiry.replayer.open_step(manifest.step)
         except UnsavedStepError as error:
             raise WithheldError(self._node_id, str(error)) from error
-        rate_factor = get_rate_factor(config, manifest.step + 1)
 
         def read_tile(tile: Tile) -> Floats:
             payload = None if offset is None else offset[tile.index]
-            return compute_local_tile(config, tile, read_saved_tile(tile), payload, rate_factor)
+            return compute_local_tile(config, tile, read_saved_tile(tile), payload, manifest.rate_factor)
 
-        return ReplayWeights((manifest.step, manifest.offset_root), read_tile)
+        return ReplayWeights((manifest.step, manifest.offset_root, manifest.rate_factor), read_tile)
 
     async def replay(self, precision: Precision, accumulator: Floats | None) -> tuple[Floats | None, float]:
         """Return the output rows in the compared window, and the loss. A backward pass adds to accumulator."""

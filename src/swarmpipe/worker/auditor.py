@@ -72,7 +72,7 @@ class WorkerReplayer:
             return function(trainer.executor)
         finally:
             if local_weights is not None:
-                trainer.load_executor(local_weights.step, local_weights.offset)
+                trainer.load_executor(local_weights.step, local_weights.offset, local_weights.rate_factor)
                 trainer.weights = local_weights
 
 

@@ -41,6 +41,7 @@ class ReplicaContext:
     view: StageView
     flagged_ids: frozenset[int] = frozenset()
     last_lodge_time: float = 0.0  # monotonic; an update lodged later misses the next cut
+    commit_times: dict[int, float] = field(default_factory=dict)  # monotonic, when each recent step was announced
     tasks: TaskSet = field(default_factory=TaskSet)
     changes: Notifier = field(default_factory=Notifier)  # of the view, the held step or the local weights
 

@@ -4,6 +4,7 @@ from swarmpipe.compression.activations import get_encoded_size
 from swarmpipe.config import ACTIVATION_CHUNK_ROWS, RunConfig
 from swarmpipe.errors import ProtocolError
 from swarmpipe.protocol.blobs import Blob, hash_bytes
+from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.peer_messages import Backward, Forward
 from swarmpipe.protocol.work import (
     Grant,
@@ -40,11 +41,11 @@ def read_forward(context: ReplicaContext, sender: Peer, message: Forward) -> Hop
 
 
 def verify_gradient(
-    context: ReplicaContext, hop: Hop, message: Backward, public_key: bytes | None, is_orphan: bool = False
+    context: ReplicaContext, hop: Hop, message: Backward, public_key: bytes, is_orphan: bool = False
 ) -> None:
     """Check that message continues hop. An orphan comes from two stages on; a substitute has no forward pass."""
     grant = message.grant.verify(Grant, context.grant_public_key)
-    receipt = message.receipt.verify(Receipt, public_key) if public_key else message.receipt.read(Receipt)
+    receipt = message.receipt.verify(Receipt, public_key)
     if hop.forward is not None:
         forward = hop.forward.receipt
         if not is_orphan and receipt.input_root != forward.output_root:
@@ -52,6 +53,8 @@ def verify_gradient(
     else:
         assert hop.upstream is not None
         forward = hop.upstream.read(Receipt)
+        if context.node_id in unpack_ids(grant.path):
+            raise ProtocolError(f"node {context.node_id} cannot substitute on a path that it is part of")
     validate_backward_receipt(receipt, message.receipt.signer_id, grant, forward)
     if receipt.stage_index != context.stage_index + 1 + is_orphan:
         raise ProtocolError(f"stage {context.stage_index} got a gradient from stage {receipt.stage_index}")

@@ -9,14 +9,14 @@ from dataclasses import dataclass, field
 from swarmpipe.errors import ProtocolError, UnavailableError
 from swarmpipe.protocol.contact import COORDINATORS, WORKERS, Contact
 from swarmpipe.protocol.peer_messages import Abort, Backward, CheckHop, Forward, ForwardAck, Repair
-from swarmpipe.protocol.session_messages import Claim, ClaimReply, Wiring
+from swarmpipe.protocol.session_messages import Claim, ClaimReply, GetPublicKey, PublicKey, Wiring
 from swarmpipe.protocol.work import Grant, Receipt, Ticket
 from swarmpipe.tasks import Notifier
 from swarmpipe.transport.endpoint import Connection, Priority
 from swarmpipe.worker.compute import Urgency
 from swarmpipe.worker.context import Handlers, ReplicaContext
 from swarmpipe.worker.hop_inputs import attach_gradient, get_tensor_size, read_forward, verify_gradient
-from swarmpipe.worker.routing import MIN_TIMEOUT_S, MovingAverage, Router, Successor
+from swarmpipe.worker.routing import MIN_TIMEOUT_S, MovingAverage, RecentQuantile, Router, Successor
 from swarmpipe.worker.trainer import Trainer
 from swarmpipe.worker.work_items import Hop
 
@@ -25,6 +25,7 @@ MAX_OPEN_COUNT = 1024
 MAX_SEND_ATTEMPTS = 6
 MAX_UNREPORTED_LOSSES = 4096
 CHECK_TIMEOUT_S = 1.5
+RETURN_QUANTILE = 0.98
 
 
 class HopLostError(UnavailableError):
@@ -36,6 +37,7 @@ class OpenHop:
     hop: Hop
     ticket: Ticket
     return_contacts: list[Contact]  # the predecessor, then its predecessor; empty on the first stage
+    is_lost: bool = False  # a node failed, as opposed to the gradient being stale or not needed
     is_queued: bool = True  # it occupies a slot until it is sent on
     queue_s: float = 0.0
     service_s: float = 0.0
@@ -63,6 +65,7 @@ class Pipeline:
         self.losses: list[tuple[int, float]] = []
         self.forward_time = MovingAverage(0.0, 0.05)
         self.backward_time = MovingAverage(0.0, 0.05)
+        self.return_delays = RecentQuantile(RETURN_QUANTILE)  # first stage only
         self.changes = Notifier()  # of the successors' slots and of open_hops
         self._return_latency = MovingAverage(max(0.6, config.step_interval_s / 20))
         self._upload_bytes = get_tensor_size(config) * (2 - layout.is_first - layout.is_last)
@@ -96,13 +99,14 @@ class Pipeline:
             await open_hop.changes.wait_until(lambda: hop.forward or not open_hop.is_queued)
         return ForwardAck(is_accepted, len(self.open_hops), self.service_s)
 
-    def handle_repair(self, connection: Connection, message: Repair) -> None:
+    async def handle_repair(self, connection: Connection, message: Repair) -> None:
+        context, backward = self.context, message.backward
         if not self._has_free_slot():
             raise UnavailableError("no slot is free for a repair")
-        hop = read_forward(self.context, connection.peer, message.forward)
-        # Only a coordinator knows the gradient's signer's key, so an audit checks that signature.
-        verify_gradient(self.context, hop, message.backward, public_key=None)
-        self.start_hop(OpenHop(hop, message.forward.ticket, message.forward.return_contacts, gradient=message.backward))
+        hop = read_forward(context, connection.peer, message.forward)
+        reply = await context.session.call(GetPublicKey(backward.receipt.signer_id), PublicKey)
+        verify_gradient(context, hop, backward, reply.key)
+        self.start_hop(OpenHop(hop, message.forward.ticket, message.forward.return_contacts, gradient=backward))
 
     def handle_backward(self, connection: Connection, message: Backward) -> None:
         receipt = message.receipt.read(Receipt)
@@ -165,8 +169,9 @@ class Pipeline:
             await self._run_backward(open_hop)
         except (UnavailableError, ProtocolError, FloatingPointError, OSError) as error:
             self.context.events.emit("hop_dropped", batch_id=hop.batch_id, reason=str(error)[:80])
+            open_hop.is_lost = type(error) is not UnavailableError
             for contact in open_hop.return_contacts[:1]:
-                self.context.endpoint.send(contact, Abort(hop.batch_id, type(error) is not UnavailableError))
+                self.context.endpoint.send(contact, Abort(hop.batch_id, open_hop.is_lost))
             return False
         else:
             self._release_slot(open_hop)

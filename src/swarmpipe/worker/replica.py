@@ -85,9 +85,10 @@ class Replica:
         if view.flagged_ids != context.view.flagged_ids or not context.flagged_ids:
             context.flagged_ids = frozenset(unpack_ids(view.flagged_ids))
         context.view = view
-        # The last update before a cut must wait for the current pass, be encoded and travel to the supervisor.
-        margin_s = context.session.round_trip.value + 2 * self.pipeline.backward_time.value + 0.02
-        context.last_lodge_time = time.monotonic() + view.cut_in_s - margin_s
+        context.commit_times.setdefault(context.saved_step, time.monotonic())
+        if len(context.commit_times) > context.config.max_staleness + 2:
+            del context.commit_times[min(context.commit_times)]
+        context.last_lodge_time = time.monotonic() + view.cut_in_s - self._get_lodge_margin_s()
         self.refresh_acceptance()
         context.changes.notify()
 
@@ -104,9 +105,8 @@ class Replica:
         pipeline = self.pipeline
         self.refresh_acceptance()
         losses, pipeline.losses = pipeline.losses, []
-        round_trip = pipeline.router.round_trip
-        round_trip_s = round_trip.value if self.context.layout.is_first and round_trip.sample_count else 0.0
-        return Heartbeat(self.saver.follower.durable_step, pipeline.service_s, round_trip_s, self._is_able(), losses)
+        return_s = pipeline.return_delays.value and pipeline.return_delays.value + self._get_lodge_margin_s()
+        return Heartbeat(self.saver.follower.durable_step, pipeline.service_s, return_s, self._is_able(), losses)
 
     def refresh_acceptance(self) -> None:
         is_accepting = (
@@ -130,6 +130,10 @@ class Replica:
             dependencies=header.dependencies,
         )
         self.context.session.send(Lodge(update.signed_header))
+
+    def _get_lodge_margin_s(self) -> float:
+        """The last update before a cut must wait for the current pass, be encoded and travel to the supervisor."""
+        return self.context.session.round_trip.value + 2 * self.pipeline.backward_time.value + 0.02
 
     def _is_able(self) -> bool:
         return self.is_enabled and self.base_step >= max(0, self.context.saved_step - 1)

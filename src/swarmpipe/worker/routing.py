@@ -3,6 +3,7 @@
 import math
 import random
 import statistics
+from collections import deque
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 
@@ -26,6 +27,18 @@ class MovingAverage:
     def add(self, sample: float) -> None:
         self.sample_count += 1
         self.value += (sample - self.value) * max(self._weight, 1 / self.sample_count)
+
+
+class RecentQuantile:
+    SAMPLE_COUNT = 128
+
+    def __init__(self, fraction: float) -> None:
+        self.samples: deque[float] = deque(maxlen=self.SAMPLE_COUNT)
+        self._fraction = fraction
+
+    @property
+    def value(self) -> float:
+        return sorted(self.samples)[int(self._fraction * len(self.samples))] if self.samples else 0.0
 
 
 @dataclass(eq=False)

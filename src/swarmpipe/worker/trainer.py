@@ -11,7 +11,6 @@ from swarmpipe.errors import UnavailableError
 from swarmpipe.model.layout import Tile
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.optimization.local import combine_updates, compute_local_tile, encode_local_update
-from swarmpipe.optimization.schedule import get_rate_factor
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.encoding import encode, encode_blob, merge_ids
 from swarmpipe.protocol.work import (
@@ -62,8 +61,8 @@ class Trainer:
         try:
             input_gradient, loss = self.compute_backward(hop, inputs, gradient)
             hop.backward = self._sign_pass(hop, weights, input_gradient, is_backward=True, loss=loss)
-        except FloatingPointError:
-            self._drop_accumulator("not_finite")
+        except Exception:  # the accumulator may hold a gradient that no receipt accounts for
+            self._drop_accumulator("pass_failed")
             raise
         self.hops.append(hop)
 
@@ -149,17 +148,19 @@ class Trainer:
         if updates:
             offset_tiles = (self.encode_offset_tile(tile, updates) for tile in self.layout.tiles)
             offset = register(collect_blob(offset_tiles, self.context.spill_directory))
-        self.load_executor(step, offset)
-        manifest = WeightsManifest(step, [update.update_id for update in updates], offset.root if offset else b"")
-        self.weights = LocalWeights(step, register(encode_blob(manifest)), offset, updates)
+        rate_factor = self.context.view.rate_factor
+        self.load_executor(step, offset, rate_factor)
+        manifest = WeightsManifest(
+            step, [update.update_id for update in updates], offset.root if offset else b"", rate_factor
+        )
+        self.weights = LocalWeights(step, register(encode_blob(manifest)), offset, rate_factor, updates)
 
     def encode_offset_tile(self, tile: Tile, updates: Sequence[LocalUpdate]) -> bytes:
         payloads = [update.tiles.chunks[tile.index] for update in updates]
         hop_counts = [len(update.header.batch_ids) for update in updates]
         return combine_updates(self.config, tile, payloads, hop_counts, self.config.offset_bits)
 
-    def load_executor(self, step: int, offset: Blob | None) -> None:
-        rate_factor = get_rate_factor(self.config, step + 1)
+    def load_executor(self, step: int, offset: Blob | None, rate_factor: float) -> None:
         for tile in self.layout.tiles:
             payload = offset.chunks[tile.index] if offset else None
             values = compute_local_tile(self.config, tile, self.saved.read_tile(tile, step), payload, rate_factor)

@@ -25,6 +25,7 @@ class LocalWeights:
     step: int
     manifest: Blob  # an encoded WeightsManifest, whose root is the weights id
     offset: Blob | None
+    rate_factor: float
     updates: tuple[LocalUpdate, ...]
 
 

@@ -145,10 +145,10 @@ class StaleWeights(Dishonest, Trainer):
 
     _loaded_step = -1
 
-    def load_executor(self, step: int, offset: Blob | None) -> None:
+    def load_executor(self, step: int, offset: Blob | None, rate_factor: float) -> None:
         if self._loaded_step in (-1, step) or not self.draw_cheat():
             self._loaded_step = step
-            super().load_executor(step, offset)
+            super().load_executor(step, offset, rate_factor)
 
     def run_backward(self, hop: Hop) -> None:
         super().run_backward(hop)

@@ -1,6 +1,8 @@
 """The testbed's commands: `local`, `prepare-machines` and `merge`."""
 
 import argparse
+import shlex
+import signal
 from pathlib import Path
 
 from swarmpipe.cli.arguments import Subparsers, add_command, parse_count, parse_index, parse_positive_number
@@ -41,7 +43,6 @@ def add_commands(subparsers: Subparsers) -> None:
 
 def run_local(arguments: argparse.Namespace) -> int:
     import asyncio
-    import shlex
 
     from swarmpipe.testbed import completion
     from swarmpipe.testbed.launcher import Launcher
@@ -58,9 +59,9 @@ def run_local(arguments: argparse.Namespace) -> int:
     quoted_directory = shlex.quote(str(arguments.output_directory))
     try:
         final_view = asyncio.run(Launcher(directory, arguments.start_timeout_s).run_scenario())
-    except KeyboardInterrupt:
+    except asyncio.CancelledError:
         print(f"\nStopped. Continue with: swarmpipe local --resume --output-directory {quoted_directory}")
-        raise
+        return 128 + signal.SIGINT
     if len(manifest.addresses) > 1:
         bundle_directory = arguments.bundle_directory or directory
         completion.bundle_machine(directory, final_view.histories, bundle_directory, arguments.bundle_limit_kib)

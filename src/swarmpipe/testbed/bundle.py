@@ -84,7 +84,8 @@ def _iterate_lab_files(directory: Path) -> Iterator[Path]:
     for archive_path in directory.glob(f"{layout.LAB_DIRECTORY_NAME}/*/{ARCHIVE_FILE_NAME}"):
         with contextlib.closing(sqlite3.connect(archive_path)) as connection:
             connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
-    for file_name in (ARCHIVE_FILE_NAME, EVENTS_FILE_NAME, DESCRIPTION_FILE_NAME):
+    yield from directory.glob(f"{layout.LAB_DIRECTORY_NAME}/coordinator-*/{ARCHIVE_FILE_NAME}")
+    for file_name in (EVENTS_FILE_NAME, DESCRIPTION_FILE_NAME):
         yield from directory.glob(f"{layout.LAB_DIRECTORY_NAME}/*/{file_name}")
 
 

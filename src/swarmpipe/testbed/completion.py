@@ -1,25 +1,24 @@
 """What follows a stopped run: the report of a single machine, or the bundles of several and their report."""
 
 from collections.abc import Sequence
-from contextlib import closing
 from pathlib import Path
 
 from swarmpipe.lab import LabDirectory
 from swarmpipe.ledger.statements import require_state
-from swarmpipe.runs import locate_run
 from swarmpipe.testbed.bundle import BUNDLE_SUFFIX, find_bundles, merge_bundles, write_bundle
 from swarmpipe.testbed.history import Record, read_history
 from swarmpipe.testbed.layout import ADMIN_NAME, create_empty_directory, get_node_directory, load_manifest
 from swarmpipe.testbed.plan import REFEREE_NAME
 from swarmpipe.testbed.report.activity import summarize_machine
 from swarmpipe.testbed.report.output import write_report
+from swarmpipe.testbed.report.saved_work import open_longest_archive
 from swarmpipe.testbed.weights import Histories, record_disks, record_final_loss
 
 TOTAL_BUNDLE_KIB = 48 << 10
 
 
 def report_run(directory: Path) -> Record:
-    with closing(locate_run(str(directory)).open_stored_archive()) as archive:
+    with open_longest_archive(directory) as archive:
         state = require_state(archive)
     record_final_loss(directory, state.config, [stage.history for stage in state.stages])
     return write_report(directory, summarize_machine(directory, read_history(directory)))

@@ -22,7 +22,7 @@ from swarmpipe.storage.database import Database
 from swarmpipe.testbed.conditions import Conditions
 from swarmpipe.testbed.history import append_history, get_true_time
 from swarmpipe.testbed.layout import ADMIN_NAME, get_node_directory
-from swarmpipe.testbed.plan import NodePlan
+from swarmpipe.testbed.plan import REFEREE_NAME, NodePlan
 from swarmpipe.transport.endpoint import Endpoint
 
 # The sticky bit has no effect on a regular file, and a later durable write replaces it together with the file.
@@ -46,7 +46,7 @@ class Injector:
         self.conditions = conditions
         self._is_disk_full = bool(conditions.find_events("fill_disk", self._name))
         self._clock_offset_s = sum(event.offset_s or 0 for event in conditions.find_events("clock_skew", self._name))
-        self._armed_phase = conditions.armed_phase
+        self._armed_phase = None if self._name == REFEREE_NAME else conditions.armed_phase
 
     def install_hooks(self) -> contextlib.ExitStack:
         """The hooks stay in place until the returned stack is closed."""

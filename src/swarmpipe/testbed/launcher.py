@@ -49,10 +49,13 @@ class Launcher:
         self._timeline: Timeline | None = None
 
     async def run_scenario(self) -> RunView:
-        """Return the final view. Every process has ended by then, also after an error, SIGINT or SIGTERM."""
+        """Return the final view. SIGINT and SIGTERM cancel the call. However it ends, no process is left."""
         layout.check_free_space(self._directory)
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, signal.raise_signal, signal.SIGINT)
+        task = asyncio.current_task()
+        assert task is not None
+        for signal_number in (signal.SIGINT, signal.SIGTERM):
+            asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
         async with contextlib.AsyncExitStack() as stack:
             stack.enter_context(lock_directory(self._directory))
             self._check_ports()

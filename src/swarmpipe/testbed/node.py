@@ -10,7 +10,9 @@ from typing import Any
 from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings
 from swarmpipe.operations.service import OperatorService
 from swarmpipe.protocol.invite import parse_invite
+from swarmpipe.referee.process import Referee, RefereeSettings
 from swarmpipe.runlog.entries import StepSaved, decode_entry
+from swarmpipe.testbed.cheaters.factory import CheatPlan, create_cheater_class
 from swarmpipe.testbed.conditions import RELOAD_SIGNAL, load_conditions
 from swarmpipe.testbed.history import get_true_time
 from swarmpipe.testbed.injection import Injector
@@ -23,15 +25,6 @@ from swarmpipe.worker.compute import ComputeThread
 from swarmpipe.worker.process import Worker
 from swarmpipe.worker.replica import Replica
 from swarmpipe.worker.settings import WorkerSettings
-
-try:  # TEMPORARY
-    from swarmpipe.referee.process import Referee, RefereeSettings
-except ImportError:
-    Referee = None
-try:  # TEMPORARY
-    from swarmpipe.testbed.cheaters.factory import CheatPlan, create_cheater_class
-except ImportError:
-    CheatPlan = None
 
 
 async def run_node(directory: Path, plan: Plan, launch: NodeLaunch) -> None:
@@ -66,8 +59,6 @@ async def run_node(directory: Path, plan: Plan, launch: NodeLaunch) -> None:
             OperatorService(process)
             process.on_start.append(serve_run_view)
         elif node.role == "referee":
-            if Referee is None:  # TEMPORARY
-                return
             process = Referee(
                 RefereeSettings(
                     directory=node_directory, listen_host=launch.listen_host, dataset=launch.dataset, is_verbose=True
@@ -95,7 +86,7 @@ async def run_node(directory: Path, plan: Plan, launch: NodeLaunch) -> None:
 def create_worker_class(plan: Plan, name: str, injector: Injector) -> type[Worker]:
     node = plan.nodes[name]
     worker_class = Worker if node.slowdown == 1 else create_slow_worker_class(node.slowdown)
-    if (cheat := node.cheat) is None or CheatPlan is None:  # TEMPORARY
+    if (cheat := node.cheat) is None:
         return worker_class
 
     def is_active() -> bool:

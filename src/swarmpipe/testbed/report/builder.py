@@ -151,8 +151,7 @@ class ReportBuilder:
 
     def _summarize_compute(self) -> Record:
         worker_s, referee_s = self._activity.get_counts("compute_s"), self._activity.get_counts("referee_compute_s")
-        audit_s = sum(worker_s.get(kind, 0) for kind in AUDIT_COMPUTE_KINDS)
-        audit_s += sum(seconds for kind, seconds in referee_s.items() if kind != "heldout")
+        audit_s = sum(worker_s.get(kind, 0) + referee_s.get(kind, 0) for kind in AUDIT_COMPUTE_KINDS)
         return {
             "audit_compute_fraction": compute_fraction(audit_s, sum(worker_s.values()) + sum(referee_s.values())),
             "compute_s": {kind: round(seconds, 3) for kind, seconds in worker_s.items()},

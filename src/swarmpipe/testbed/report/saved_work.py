@@ -5,11 +5,15 @@ from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from swarmpipe.errors import UserError
+from swarmpipe.lab import ARCHIVE_FILE_NAME
 from swarmpipe.ledger.book import is_delivered
 from swarmpipe.runlog.entries import NodesFlagged, StageRecord, StepSaved
 from swarmpipe.runlog.replica import apply_entry, iterate_entries
 from swarmpipe.runlog.state import RunState
-from swarmpipe.runs import locate_run
+from swarmpipe.runs import RunLocation
+from swarmpipe.storage.archive import Archive
+from swarmpipe.testbed.layout import LAB_DIRECTORY_NAME
 from swarmpipe.testbed.report.activity import Cheating
 
 
@@ -31,8 +35,15 @@ class SavedWork:
     open_hops: Counter[int] = field(default_factory=Counter)  # credited hops of the still open leases, by node id
 
 
+def open_longest_archive(directory: Path) -> contextlib.AbstractContextManager[Archive]:
+    paths = sorted((directory / LAB_DIRECTORY_NAME).glob(f"*/{ARCHIVE_FILE_NAME}"))
+    if not paths:
+        raise UserError(f"{directory} holds no archive of the log; a report needs the files of a coordinator")
+    return contextlib.closing(RunLocation(str(directory), None, paths, []).open_stored_archive())
+
+
 def read_saved_work(directory: Path, cheating: dict[int, Cheating]) -> SavedWork:
-    with contextlib.closing(locate_run(str(directory)).open_stored_archive()) as archive:
+    with open_longest_archive(directory) as archive:
         entries = iterate_entries(archive)
         saved = SavedWork(state := apply_entry(None, *next(entries)))
         recent_records: list[StageRecord] = []

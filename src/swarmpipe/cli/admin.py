@@ -12,6 +12,7 @@ from swarmpipe.cli.arguments import (
     parse_index,
     parse_positive_number,
 )
+from swarmpipe.errors import UserError
 
 
 def add_commands(subparsers: Subparsers) -> None:
@@ -87,20 +88,34 @@ def run_flags(arguments: argparse.Namespace) -> None:
 
 
 def run_evidence(arguments: argparse.Namespace) -> None:
-    from swarmpipe.operations.evidence import download_evidence
+    from swarmpipe.operations.messages import GetRoster, Roster
 
-    live = get_run_location(arguments).require_live()
-    node_id, referee = arguments.node_id, live.admin.description.referee
-    arguments.path = arguments.output or Path(f"evidence-{node_id}.bin")
-    flag = live.execute(lambda client: download_evidence(client, referee, node_id, arguments.path))
-    print(f"Node {node_id} is flagged: {flag.reason}\nWrote {arguments.path}. Replaying it:", flush=True)
-    run_replay(arguments)
+    live, node_id = get_run_location(arguments).require_live(), arguments.node_id
+    flags = {flag.node_id: flag for flag in live.execute(lambda client: client.query(GetRoster(), Roster)).flags}
+    if node_id not in flags:
+        raise UserError(f"node {node_id} is not flagged; `swarmpipe admin flags` lists the nodes that are")
+
+    from swarmpipe.verification.evidence import download_evidence
+
+    path, referee = arguments.output or Path(f"evidence-{node_id}.bin"), live.admin.description.referee
+    live.execute(lambda client: download_evidence(client.endpoint, referee, node_id, path))
+    print(f"Wrote {path}. Replaying it:", flush=True)
+    print_replay(path, flags[node_id].evidence_id)
 
 
 def run_replay(arguments: argparse.Namespace) -> None:
+    print_replay(arguments.path, None)
+
+
+def print_replay(path: Path, expected_id: bytes | None) -> None:
     from swarmpipe.verification.evidence import replay_evidence
 
-    print(replay_evidence(arguments.path))
+    replay = replay_evidence(path)
+    if expected_id not in (None, replay.evidence_id):
+        raise UserError(f"{path} has evidence_id={replay.evidence_id.hex()}, which is not the one that the log names")
+    print(replay, flush=True)
+    if not replay.is_confirmed:
+        raise UserError("the evidence does not convict on this machine; `swarmpipe admin overturn` removes the flag")
 
 
 def run_overturn(arguments: argparse.Namespace) -> None:

@@ -9,7 +9,6 @@ from dataclasses import dataclass
 from functools import cached_property
 
 from swarmpipe.config import RunConfig
-from swarmpipe.coordinator.leader import ROUND_TRIP_MARGIN
 from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.optimization.state import get_state_size
 from swarmpipe.planning.requirements import (
@@ -22,6 +21,7 @@ from swarmpipe.protocol.work import get_token_dtype
 
 # Fitted to the runs in docs/configuration.md.
 EFFICIENCY = 0.8  # measured goodput over the roofline: idle replicas, dropped and refused hops
+RETURN_ROUND_TRIPS = 1.6  # after a commit, until the gradients of the previous step have returned
 HOP_OVERHEAD_S = 1.2e-3  # signatures, TLS and the event loop
 ACTIVATION_VALUE_S = 8e-9  # quantizing, hashing and encrypting one value of a hop, in both directions
 LOCAL_UPDATE_PARAMETER_S = 5e-9
@@ -152,7 +152,9 @@ def estimate_run(config: RunConfig, swarm: Swarm) -> Estimate:
     stages = [_Stage(create_layout(config, index), count, swarm) for index, count in enumerate(swarm.replica_counts)]
     round_trip_s = sum(stage.get_latency_s() for stage in stages)
     save_s = max(stage.get_save_s() for stage in stages)
-    interval_s = max(config.step_interval_s, (ROUND_TRIP_MARGIN * round_trip_s + save_s) / config.max_staleness, save_s)
+    interval_s = max(
+        config.step_interval_s, (RETURN_ROUND_TRIPS * round_trip_s + save_s) / config.max_staleness, save_s
+    )
     bottleneck = min(stages, key=lambda stage: stage.get_capacity(interval_s))
     main_machine = max(swarm.machines, key=lambda machine: machine.fraction)
     hop_rates, capacity = bottleneck.get_hop_rates(main_machine, interval_s), bottleneck.get_capacity(interval_s)

@@ -1,0 +1,155 @@
+"""Compares the log with what the nodes recorded and with the faults that the testbed injected."""
+
+from collections.abc import Sequence
+
+from swarmpipe.protocol.encoding import unpack_ids
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.entries import NodeWork, SavedUpdate, StageRecord
+from swarmpipe.testbed.checker.findings import Findings, Promise
+from swarmpipe.testbed.checker.lineage import BatchTrace
+from swarmpipe.testbed.checker.log_rules import LogRules
+from swarmpipe.testbed.checker.observations import Observations
+from swarmpipe.testbed.checker.truth import TIME_TOLERANCE_S, GroundTruth
+
+
+class EventRules:
+    """check_entry follows the call of log.check_entry with the same entry."""
+
+    def __init__(self, log: LogRules, observations: Observations, truth: GroundTruth, findings: Findings) -> None:
+        self._log = log
+        self._observations = observations
+        self._truth = truth
+        self._findings = findings
+        self._traces: dict[int, BatchTrace] = {}  # of the batches in the current step
+
+    def check_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
+        if isinstance(entry, entries.NodesFlagged):
+            for flag in entry.flags:
+                self._check_flag(flag)
+        elif isinstance(entry, entries.StepSaved):
+            self._traces = {}
+            self._check_majority(entry.step)
+            for record in records:
+                self._check_weights(record)
+                for work in record.work:
+                    if work.updates and self._truth.is_worker_recorded(work.node_id):
+                        self._check_work(record, work)
+
+    def check_end(self) -> None:
+        """No step that a node has seen as saved may be lost, and no coordinator may resume before it."""
+        observations = self._observations
+        seen_step = max([*observations.save_times, *(step for step, _ in observations.applied_roots)], default=-1)
+        is_log_complete = all(map(self._truth.is_recorded, self._truth.coordinator_names))
+        if seen_step > self._log.step and is_log_complete:
+            self._findings.add_violation(
+                Promise.DURABILITY, f"nodes applied step {seen_step}, but the archives end at step {self._log.step}"
+            )
+        for name, start_time, resumed_step in observations.resumptions:
+            save_time = observations.save_times.get(resumed_step + 1)
+            if save_time is not None and save_time + TIME_TOLERANCE_S < start_time:
+                self._findings.add_violation(
+                    Promise.DURABILITY,
+                    f"{name} resumed from step {resumed_step}, although step {resumed_step + 1} was saved",
+                )
+
+    def _check_flag(self, flag: entries.Flag) -> None:
+        truth, node_id = self._truth, flag.node_id
+        self._findings.coverage["flags"] += 1
+        has_cheated = node_id in self._observations.cheated_ids or not truth.is_worker_recorded(node_id)
+        if not (truth.is_cheater(node_id) and has_cheated):
+            self._findings.add_violation(
+                Promise.CREDIT_AND_EXCLUSION,
+                f"node {node_id} ({truth.names.get(node_id)}) never cheated and is flagged: {flag.reason}",
+            )
+
+    def _check_majority(self, step: int) -> None:
+        names = self._truth.coordinator_names
+        leader_name = names[self._log.leader_index]
+        proposal_time = self._observations.proposal_times.get((leader_name, step))
+        save_time = self._observations.save_times.get(step)
+        if proposal_time is None or save_time is None:
+            return
+        reachable = self._truth.list_reachable_coordinators(leader_name, proposal_time, save_time)
+        if 2 * len(reachable) <= len(names):
+            self._findings.add_violation(
+                Promise.PARTITIONS,
+                f"{leader_name} saved step {step} while it could reach only {reachable} of {len(names)} coordinators",
+            )
+
+    def _check_weights(self, record: StageRecord) -> None:
+        observations, step, root = self._observations, record.step, record.weights_root.hex()
+        for applied_root, node_id in observations.applied_roots.get((step, record.stage_index), {}).items():
+            if applied_root != root and not self._truth.is_cheater(node_id):
+                self._findings.add_violation(
+                    Promise.PARTITIONS,
+                    f"step {step} of stage {record.stage_index} has weights_root={root[:16]} in the log and "
+                    f"{applied_root[:16]} at node {node_id}",
+                )
+        for holder in record.holders if observations.is_kept("step_stored", step=step) else ():
+            is_stored = (holder.node_id, step, root) in observations.stored_roots
+            if not is_stored and self._truth.is_worker_recorded(holder.node_id):
+                self._findings.add_violation(
+                    Promise.DURABILITY, f"step {step} names the holder {holder.node_id}, which never stored it"
+                )
+
+    def _check_work(self, record: StageRecord, work: NodeWork) -> None:
+        observations = self._observations
+        if observations.is_kept("contributed", step=record.step):
+            contributed_ids = observations.contributions.get((work.node_id, record.round_id.hex()), [])
+            if sorted(contributed_ids) != sorted(update.update_id.hex() for update in work.updates):
+                self._report_mismatch(f"other updates of node {work.node_id} than those that it contributed")
+        for update in work.updates:
+            lodge_time = self._check_header(work.node_id, update)
+            for batch_id in update.batch_ids:
+                if observations.is_kept("backward", batch_id=batch_id):
+                    self._check_hop(work.node_id, record.stage_index, batch_id, lodge_time)
+
+    def _check_header(self, node_id: int, update: SavedUpdate) -> float | None:
+        """Return when the update was lodged, if that is recorded."""
+        subject = f"update {update.sequence} of node {node_id}"
+        if (event := self._observations.lodged.get((node_id, update.sequence))) is None:
+            if self._observations.is_kept("update_lodged", sequence=update.sequence):
+                self._report_mismatch(f"{subject}, which was never lodged")
+            return None
+        if (event.update_id, event.batch_ids) != (update.update_id.hex(), update.batch_ids):
+            self._report_mismatch(f"{subject} with other contents than were lodged")
+        self._log.check_version(f"the lodged {subject}", event.version)
+        if self._log.flagged_ids:
+            self._log.check_dependencies(subject, unpack_ids(bytes.fromhex(event.dependencies)))
+        return event.time
+
+    def _check_hop(self, node_id: int, stage_index: int, batch_id: int, lodge_time: float | None) -> None:
+        log, truth = self._log, self._truth
+        if (trace := self._traces.get(batch_id)) is None:
+            trace = BatchTrace(self._observations.passes.get(batch_id, ()), log.config.stage_count)
+            self._traces[batch_id] = trace
+        subject = f"the gradient of batch {batch_id} at node {node_id}"
+        # A pass is recorded by the event loop, which can run after the compute thread has closed the update.
+        candidates = [
+            (trace.derive_lineage(gradient), gradient)
+            for gradient in trace.list_gradients(node_id, stage_index)
+            if lodge_time is None or gradient.time <= lodge_time + TIME_TOLERANCE_S
+        ]
+        if not candidates:
+            if not truth.is_cheater(node_id):
+                self._report_mismatch(f"{subject}, which that node never computed")
+            return
+        self._findings.coverage["traced hops"] += 1
+        # A node that computed the batch twice does not record which result an update holds, so the best one counts.
+        lineage, gradient = max(
+            candidates,
+            key=lambda item: (
+                item[1].lease_step == log.lease_steps.get(batch_id),
+                log.flagged_ids.isdisjoint(item[0].node_ids),
+                item[0].version,
+            ),
+        )
+        log.check_version(subject, lineage.version)
+        log.check_dependencies(subject, lineage.node_ids.union(gradient.path))
+        if lineage.missing_stages and all(
+            truth.is_worker_recorded(path_id) and not truth.is_cheater(path_id) for path_id in gradient.path
+        ):
+            self._report_mismatch(f"{subject}, but no node computed its passes at stages {lineage.missing_stages}")
+
+    def _report_mismatch(self, subject: str) -> None:
+        self._findings.add_violation(Promise.CREDIT_AND_EXCLUSION, f"step {self._log.step} contains {subject}")

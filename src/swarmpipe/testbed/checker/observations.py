@@ -1,0 +1,125 @@
+"""A compact index of the nodes' events, which are read line by line."""
+
+import contextlib
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from swarmpipe.events import EVENTS_FILE_NAME
+from swarmpipe.protocol.encoding import unpack_ids
+from swarmpipe.testbed.bundle import is_sampled
+from swarmpipe.testbed.checker.truth import GroundTruth
+from swarmpipe.testbed.layout import get_node_directory
+
+
+class Event(msgspec.Struct, gc=False):
+    """The fields that the checker reads, of any event."""
+
+    event: str
+    time: float
+    node_id: int
+    step: int = -1
+    stage_index: int = -1
+    batch_id: int = -1
+    weights_step: int = -1
+    lease_step: int = -1
+    path: str = ""
+    sequence: int = -1
+    update_id: str = ""
+    version: int = -1
+    batch_ids: list[int] = []
+    dependencies: str = ""
+    round_id: str = ""
+    update_ids: list[str] = []
+    weights_root: str = ""
+
+
+class Pass(msgspec.Struct, frozen=True, gc=False):
+    """One forward or backward pass of a batch, as the node that computed it recorded it."""
+
+    node_id: int
+    stage_index: int
+    is_backward: bool
+    weights_step: int
+    lease_step: int
+    path: tuple[int, ...]
+    time: float
+
+
+class Observations:
+    def __init__(self, directory: Path, truth: GroundTruth) -> None:
+        self.passes: defaultdict[int, list[Pass]] = defaultdict(list)  # by batch id
+        self.lodged: dict[tuple[int, int], Event] = {}  # by node id and sequence
+        self.contributions: dict[tuple[int, str], list[str]] = {}  # update ids by node id and round id
+        self.stored_roots: set[tuple[int, int, str]] = set()  # node id, step, weights root
+        self.applied_roots: defaultdict[tuple[int, int], dict[str, int]] = defaultdict(dict)  # step, stage: root, node
+        self.cheated_ids: set[int] = set()
+        self.proposal_times: dict[tuple[str, int], float] = {}  # the first, by coordinator name and step
+        self.save_times: dict[int, float] = {}  # when a coordinator first applied each step
+        self.resumptions: list[tuple[str, float, int]] = []  # coordinator name, its start time, the step it reached
+        self._stride = truth.manifest.sampling_stride
+        self._paths: dict[str, tuple[int, ...]] = {}
+        for name, node in truth.nodes.items():
+            events = iterate_events(get_node_directory(directory, name) / EVENTS_FILE_NAME)
+            if node.role == "worker":
+                self._add_worker_events(events)
+            elif node.role == "coordinator":
+                self._add_coordinator_events(name, events)
+
+    def is_kept(self, event: str, **key: int) -> bool:
+        """Return whether sampling kept this event, if it happened."""
+        return is_sampled({"event": event, **key}, self._stride)
+
+    def _add_worker_events(self, events: Iterator[Event]) -> None:
+        for event in events:
+            if event.event in ("forward", "backward"):
+                if (path := self._paths.get(event.path)) is None:
+                    path = self._paths[event.path] = unpack_ids(bytes.fromhex(event.path))
+                is_backward = event.event == "backward"
+                self.passes[event.batch_id].append(
+                    Pass(
+                        event.node_id,
+                        event.stage_index,
+                        is_backward,
+                        event.weights_step,
+                        event.lease_step,
+                        path,
+                        event.time,
+                    )
+                )
+            elif event.event == "update_lodged":
+                self.lodged[event.node_id, event.sequence] = event
+            elif event.event == "contributed":
+                self.contributions[event.node_id, event.round_id] = event.update_ids
+            elif event.event == "step_stored":
+                self.stored_roots.add((event.node_id, event.step, event.weights_root))
+            elif event.event == "step_applied":
+                self.applied_roots[event.step, event.stage_index][event.weights_root] = event.node_id
+            elif event.event == "cheated":
+                self.cheated_ids.add(event.node_id)
+
+    def _add_coordinator_events(self, name: str, events: Iterator[Event]) -> None:
+        start_time = 0.0
+        for event in events:
+            if event.event == "started":
+                start_time = event.time
+            elif event.event == "caught_up":
+                self.resumptions.append((name, start_time, event.step))
+            elif event.event == "step_proposed":
+                self.proposal_times.setdefault((name, event.step), event.time)
+            elif event.event == "step_saved":
+                self.save_times[event.step] = min(event.time, self.save_times.get(event.step, math.inf))
+
+
+def iterate_events(path: Path) -> Iterator[Event]:
+    """Yield a node's events, except lines that a crash truncated. A node that never started has no file."""
+    decoder = msgspec.json.Decoder(Event)
+    with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+        for line in file:
+            try:
+                yield decoder.decode(line)
+            except msgspec.DecodeError:
+                continue

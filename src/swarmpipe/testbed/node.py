@@ -7,7 +7,9 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from swarmpipe.config import Precision
 from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings
+from swarmpipe.model import hardware
 from swarmpipe.operations.service import OperatorService
 from swarmpipe.protocol.invite import parse_invite
 from swarmpipe.referee.process import Referee, RefereeSettings
@@ -75,6 +77,7 @@ async def run_node(directory: Path, plan: Plan, launch: NodeLaunch) -> None:
                 account=node.name,
                 host_id=node.host_id,
                 stage_index=node.stage_index,
+                precision=restrict_kernels(node.kernels),
                 is_verbose=True,
             )
             process = create_worker_class(plan, node.name, injector)(settings, link)
@@ -101,6 +104,15 @@ def create_worker_class(plan: Plan, name: str, injector: Injector) -> type[Worke
     return create_cheater_class(
         worker_class, CheatPlan(cheat.strategy, cheat.probability, is_active, get_partner_ids, seed)
     )
+
+
+def restrict_kernels(kernels: str) -> Precision | None:
+    """Emulate another CPU in this process, so that replicas round differently. Return the precision to request."""
+    if kernels == "native":
+        return None
+    instruction_sets = [name for name in hardware.list_instruction_sets() if name == kernels]
+    hardware.list_instruction_sets = lambda: instruction_sets
+    return "bf16" if kernels == "torch_bf16" else "fp32"
 
 
 def create_slow_worker_class(slowdown: float) -> type[Worker]:

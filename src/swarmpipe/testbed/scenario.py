@@ -15,6 +15,7 @@ DEMO_PATH = Path(__file__).with_name("demo.toml")
 MAX_WORKER_COUNT = 100_000
 
 NonNegative = Annotated[float, Meta(ge=0, le=1e12)]
+Kernels = Literal["native", "avx512", "avx2", "torch_fp32", "torch_bf16"]
 Action = Literal[
     "kill",
     "leave",
@@ -63,6 +64,7 @@ class Profile(Table, frozen=True, kw_only=True):
     download_mbps: Positive = 200.0
     rtt_ms: tuple[NonNegative, NonNegative] = (50.0, 200.0)
     slowdown: Annotated[float, Meta(ge=1, le=1000)] = 1.0
+    kernels: Kernels = "native"
 
     def __post_init__(self) -> None:
         if self.rtt_ms[0] > self.rtt_ms[1]:

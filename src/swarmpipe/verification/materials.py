@@ -129,7 +129,7 @@ class ChunkFetcher:
 class ReplayWeights:
     """Weights that read_tile produces tile by tile. Equal keys mean equal values."""
 
-    key: tuple[int, bytes]  # the saved step and the offset's root
+    key: tuple[int, bytes, float]  # the saved step and the offset's root
     read_tile: TileReader
 
 
@@ -151,7 +151,7 @@ class ExecutorCache:
     def __init__(self, device: str = "cpu") -> None:
         self._device = device
         self._executor: StageExecutor | None = None
-        self._weights_key: tuple[int, bytes] | None = None
+        self._weights_key: tuple[int, bytes, float] | None = None
 
     def load_executor(self, layout: StageLayout, weights: ReplayWeights, precision: Precision) -> StageExecutor:
         if self._executor is None or self._executor.layout is not layout or self._executor.precision != precision:

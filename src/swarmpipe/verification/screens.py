@@ -69,7 +69,7 @@ async def judge_screen(inquiry: Inquiry, case: ScreenCase) -> None:
         async def open_weights(receipt: Receipt) -> ReplayWeights:
             """A receipt cannot evade the screen by naming a step that nobody holds."""
             step = min(max(receipt.weights_step, case.step - config.max_staleness), case.step)
-            return ReplayWeights((step, b""), await inquiry.replayer.open_step(step))
+            return ReplayWeights((step, b"", 0.0), await inquiry.replayer.open_step(step))
 
         def screen_backward(executor: StageExecutor) -> Errors:
             errors = {}

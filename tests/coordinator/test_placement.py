@@ -1,0 +1,47 @@
+from collections import Counter
+
+from swarmpipe.coordinator.placement import measure_stages, place_joiner, plan_moves
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
+
+
+def create_loads(replica_counts, arrivals=None):
+    statuses = {}
+    for stage_index, count in enumerate(replica_counts):
+        node_ids = range(1000 * (stage_index + 1), 1000 * (stage_index + 1) + count)
+        replicas = [
+            ReplicaStatus(Contact(node_id, "", 0), f"host-{node_id}", 5, 10.0, "working") for node_id in node_ids
+        ]
+        statuses[stage_index] = StageStatus(stage_index, replicas, "", 0.0, 0.0)
+    return measure_stages(len(replica_counts), statuses, arrivals or {})
+
+
+def test_joiners_fill_the_slowest_stage_without_overshooting():
+    loads = create_loads([10, 6, 10])
+    assert Counter(place_joiner(loads) for _ in range(7)) == {0: 1, 1: 5, 2: 1}
+
+
+def test_unregistered_arrivals_count_toward_their_stage():
+    assert place_joiner(create_loads([6, 5], arrivals={1: 1, 2: 1})) == 0
+
+
+def test_moves_level_the_stages():
+    counts = [169] * 23 + [125]
+    moves = plan_moves(create_loads(counts))
+    for node_id, stage_index in moves.items():
+        counts[node_id // 1000 - 1] -= 1
+        counts[stage_index] += 1
+    assert max(counts) <= 1.1 * min(counts)
+
+
+def test_difference_of_one_replica_causes_no_move():
+    assert plan_moves(create_loads([5, 4, 5])) == {}
+
+
+def test_stage_without_three_hosts_gets_a_spare_but_never_a_needed_copy():
+    assert list(plan_moves(create_loads([4, 2, 3])).values()) == [1]
+    assert plan_moves(create_loads([3, 2, 3])) == {}
+
+
+def test_nobody_moves_to_a_stage_without_a_source():
+    assert plan_moves(create_loads([9, 0])) == {}

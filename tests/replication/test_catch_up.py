@@ -1,0 +1,112 @@
+import asyncio
+
+import numpy as np
+import pytest
+
+from swarmpipe.compression.tiles import encode_tile
+from swarmpipe.config import create_config
+from swarmpipe.errors import UnavailableError
+from swarmpipe.model.layout import create_layout
+from swarmpipe.protocol.blobs import Blob
+from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
+from swarmpipe.protocol.session_messages import Sources, StepSummary
+from swarmpipe.replication import download
+from swarmpipe.replication.catch_up import StageFollower
+from swarmpipe.replication.checkpoints import Checkpoints
+from swarmpipe.replication.saved_weights import SavedWeights
+from tests.transport.network import Network
+
+CONFIG = create_config({"model": "tiny", "stage_count": 3, "snapshot_steps": 4})
+LAYOUT = create_layout(CONFIG, 1)
+
+
+def train_steps(directory, step_count):
+    """Return a holder's checkpoints, the history, and the weights of each step."""
+    saved, checkpoints, generator = SavedWeights(LAYOUT), Checkpoints(directory, LAYOUT), np.random.default_rng(0)
+    checkpoints.create_initial_step(saved)
+    history, weights = [StepSummary(0, 0.0, b"", saved.root)], [saved.read_weights(0)]
+    for step in range(1, step_count + 1):
+        shapes = [(tile.row_count, tile.column_count) for tile in LAYOUT.tiles]
+        update = Blob([encode_tile(generator.standard_normal(s, np.float32), CONFIG.published_bits) for s in shapes])
+        checkpoints.put_update(step, update)
+        saved.advance(StepSummary(step, 0.01, update.root, b""), update)
+        if checkpoints.is_snapshot_step(step):
+            checkpoints.put_snapshot(saved)
+        history.append(StepSummary(step, 0.01, update.root, saved.root))
+        weights.append(saved.read_weights(step))
+    return checkpoints, saved, history, weights
+
+
+def test_recent_steps_are_rebuilt_in_memory_and_on_disk(tmp_path):
+    _, saved, history, weights = train_steps(tmp_path, 14)
+    np.testing.assert_allclose(saved.read_weights(11), weights[11], atol=1e-6)
+    with pytest.raises(UnavailableError):
+        saved.read_weights(2)
+    reopened = Checkpoints(tmp_path, LAYOUT)
+    assert sorted(int(path.name) for path in tmp_path.iterdir()) == [8, 12]
+    for step in (8, 11, 14):
+        assert np.array_equal(reopened.restore(history[: step + 1]), weights[step])
+
+
+def test_corrupt_snapshot_is_rebuilt_from_the_previous_one(tmp_path):
+    checkpoints, _, history, weights = train_steps(tmp_path, 14)
+    path = tmp_path / "00000012" / f"{history[12].weights_root.hex()}.blob"
+    path.write_bytes(path.read_bytes()[:-4] + b"flip")
+    assert np.array_equal(checkpoints.restore(history), weights[14])
+
+
+async def start_source(network, node_id, serve):
+    endpoint = await network.start_node(node_id)
+    endpoint.register(FetchChunks, lambda _, request: serve(request), ["worker"])
+    return endpoint.contact
+
+
+async def create_follower(network, node_id, directory):
+    return StageFollower(await network.start_node(node_id), SavedWeights(LAYOUT), Checkpoints(directory, LAYOUT))
+
+
+def test_joiner_ignores_corrupt_and_frozen_sources(tmp_path, monkeypatch):
+    monkeypatch.setattr(download, "REQUEST_BYTES", 1)
+    checkpoints, _, history, weights = train_steps(tmp_path / "holder", 14)
+    network = Network(tmp_path)
+
+    def serve(request):
+        return download.select_chunks(checkpoints.get_blob(request.root), request)
+
+    def serve_corrupt(request):
+        reply = serve(request)
+        return Chunks([bytes(len(chunk)) for chunk in reply.chunks], reply.digests)
+
+    async def test():
+        handlers = (serve, serve_corrupt, lambda request: asyncio.sleep(600))
+        contacts = [await start_source(network, 100 + index, handler) for index, handler in enumerate(handlers)]
+        follower = await create_follower(network, 200, tmp_path / "joiner")
+        await follower.catch_up(Sources(history[4:], contacts))
+        assert follower.durable_step == 14
+
+    network.run(test)
+    assert np.array_equal(Checkpoints(tmp_path / "joiner", LAYOUT).restore(history), weights[14])
+
+
+def test_interrupted_download_resumes_in_a_new_process(tmp_path, monkeypatch):
+    monkeypatch.setattr(download, "REQUEST_BYTES", 1)
+    checkpoints, _, history, weights = train_steps(tmp_path / "holder", 12)
+    network, served_indices, limit = Network(tmp_path), [], [3]
+
+    def serve(request):
+        if request.stop and len(served_indices) >= limit[0]:
+            raise UnavailableError("the source left")
+        served_indices.extend(range(request.start, request.stop))
+        return download.select_chunks(checkpoints.get_blob(request.root), request)
+
+    async def test():
+        sources = Sources(history[9:], [await start_source(network, 100, serve)])
+        with pytest.raises(UnavailableError):
+            await (await create_follower(network, 200, tmp_path / "joiner")).catch_up(sources)
+        limit[0] = 100
+        follower = await create_follower(network, 201, tmp_path / "joiner")
+        await follower.catch_up(sources)
+        assert np.array_equal(follower.saved.read_weights(12), weights[12])
+
+    network.run(test)
+    assert served_indices == list(range(len(LAYOUT.tiles)))

@@ -1,4 +1,4 @@
-"""Measure one stage's training rate on one thread, against torch's matrix multiplication peak on the same core.
+"""Measure one stage's training rate against oneDNN's matrix multiplication peak on the same cores.
 
     python benchmarks/stage_rate.py --model tiny small medium
     python benchmarks/stage_rate.py --model 20b --vocabulary-size 49152 --stage first --precision bf16 --repeats 1
@@ -43,7 +43,7 @@ def measure_peak_flops(precision):
         torch.ops.mkldnn._linear_pointwise(left, right, None, "none", [], "")
 
     multiply()
-    return 2 * 512 * 256 * 768 / measure_seconds(multiply, 0.2)
+    return 2 * 512 * 256 * 768 / min(measure_seconds(multiply, 0.03) for _ in range(7))
 
 
 def count_flops(layout):
@@ -64,7 +64,7 @@ def measure_stage(arguments, model, stage, precision):
     if arguments.kernels == "torch":
         operations = TorchOperations(precision, arguments.device)
     elif arguments.kernels:
-        operations = NativeOperations(arguments.kernels)
+        operations = NativeOperations(arguments.kernels, arguments.thread_count)
     executor = StageExecutor(layout, precision, arguments.device, operations=operations)
     weights = create_initial_weights(layout)
     executor.load_weights(weights)
@@ -105,13 +105,14 @@ def main():
     parser.add_argument("--kernels", choices=["torch", "avx2", "avx512", "avx512_bf16"], help="default: the fastest")
     parser.add_argument("--device", default="cpu")
     parser.add_argument("--vocabulary-size", type=int, default=256)
+    parser.add_argument("--thread-count", type=int, default=1)
     parser.add_argument("--repeats", type=int, default=5)
     parser.add_argument("--default-malloc", action="store_true", help="skip configure_process's malloc settings")
     arguments = parser.parse_args()
     if arguments.default_malloc:
-        torch.set_num_threads(1)
+        torch.set_num_threads(arguments.thread_count)
     else:
-        configure_process()
+        configure_process(arguments.thread_count)
     for model, stage, precision in itertools.product(arguments.model, arguments.stage, arguments.precision):
         case = {"model": model, "stage": stage, "precision": precision}
         print(json.dumps(case | measure_stage(arguments, model, stage, precision)), flush=True)

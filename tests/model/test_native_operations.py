@@ -1,6 +1,7 @@
 import numpy as np
 import pytest
 
+from swarmpipe.model import native_operations
 from swarmpipe.model.hardware import list_instruction_sets
 from swarmpipe.model.native_operations import NativeOperations
 
@@ -25,6 +26,13 @@ def test_products_of_any_shape_and_order_are_exact(instruction_set, seed):
         padded = np.ones((row_count + 2, column_count), np.float32)
         operations.accumulate_product(padded[1:-1], left, right)
         np.testing.assert_array_equal(padded, 1 + np.pad(expected, [(1, 1), (0, 0)]))
+
+
+def test_thread_count_does_not_change_a_product(instruction_set, monkeypatch):
+    monkeypatch.setattr(native_operations, "MIN_THREAD_WORK", 1)
+    left, right = np.random.default_rng(0).standard_normal((2, 70, 70), np.float32)
+    products = [NativeOperations(instruction_set, count).multiply(left.T, right) for count in (1, 3)]
+    np.testing.assert_array_equal(*products)
 
 
 def test_kernels_reject_inconsistent_arguments(instruction_set):

@@ -58,7 +58,7 @@ def export_model(
 def _write_shard(layout: StageLayout, weights: Floats, path: Path) -> dict[str, int]:
     """Write a stage's matrices and its RMSNorm gains, which are fixed at 1. Return each tensor's size in bytes."""
     config = layout.config
-    tensors = {
+    tensors: dict[str, Floats] = {
         matrix.name: weights[matrix.start : matrix.stop].reshape(matrix.row_count, matrix.column_count)
         for matrix in layout.matrices
     }

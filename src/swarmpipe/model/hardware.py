@@ -17,7 +17,7 @@ _MMAP_THRESHOLD_BYTES = 32 << 20
 
 
 def configure_process(thread_count: int = 1) -> None:
-    """Set torch's thread count, and make glibc reuse freed arrays instead of faulting them in on every microbatch."""
+    """Set the thread count of torch and of executors created afterwards, and make glibc reuse freed arrays."""
     torch.set_num_threads(thread_count)
     if platform.libc_ver()[0] == "glibc":
         libc = ctypes.CDLL(None)
@@ -46,7 +46,7 @@ def create_operations(precision: Precision | Literal["fp64"], device: str) -> Op
     if device == "cpu" and precision != "fp64":
         for instruction_set in list_instruction_sets():
             if (instruction_set == "avx512_bf16") == (precision == "bf16"):
-                return NativeOperations(instruction_set)
+                return NativeOperations(instruction_set, torch.get_num_threads())
     return TorchOperations(precision, device)
 
 

@@ -1,6 +1,7 @@
-"""Stage operations on numpy arrays, with the single-threaded x86-64 kernels of native/layers.c."""
+"""Stage operations on numpy arrays, with the x86-64 kernels of native/layers.c."""
 
 import importlib
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import numpy as np
@@ -12,11 +13,17 @@ from swarmpipe.model.operations import Indices
 
 Weights = NDArray[np.float32 | np.uint16]  # uint16 holds bfloat16
 
+MIN_THREAD_WORK = 2**28  # multiply-adds, about 2 ms; a smaller share of a product does not repay starting a thread
+
 
 class NativeOperations:
-    """Implements Operations. The CPU must support instruction_set; "avx512_bf16" rounds operands to bfloat16."""
+    """Implements Operations. The CPU must support instruction_set; "avx512_bf16" rounds operands to bfloat16.
 
-    def __init__(self, instruction_set: str) -> None:
+    Large products are split by rows over thread_count threads, which does not change their result.
+    """
+
+    def __init__(self, instruction_set: str, thread_count: int = 1) -> None:
+        self._thread_count = thread_count
         self._kernels = importlib.import_module(f"swarmpipe.native.layers_{instruction_set}")
         self._is_bfloat16 = instruction_set == "avx512_bf16"
 
@@ -41,11 +48,11 @@ class NativeOperations:
 
     def multiply(self, left: Floats, right: Weights) -> Floats:
         product = np.empty((len(left), right.shape[1]), np.float32)
-        self._kernels.multiply(left, right, product, False)
+        self._multiply_into(product, left, right, accumulate=False)
         return product
 
     def accumulate_product(self, accumulator: Floats, left: Floats, right: Floats) -> None:
-        self._kernels.multiply(left, right, accumulator, True)
+        self._multiply_into(accumulator, left, right, accumulate=True)
 
     def normalize(self, inputs: Floats) -> Floats:
         outputs = np.empty_like(inputs)
@@ -78,3 +85,13 @@ class NativeOperations:
         losses = np.empty(len(logits), np.float32)
         self._kernels.compute_cross_entropy(logits, targets, losses, scale)
         return losses, logits
+
+    def _multiply_into(self, target: Floats, left: Floats, right: Weights, *, accumulate: bool) -> None:
+        band_count = min(self._thread_count, len(left), len(left) * right.size // MIN_THREAD_WORK)
+        if band_count <= 1:
+            self._kernels.multiply(left, right, target, accumulate)
+            return
+        with ThreadPoolExecutor(band_count) as pool:
+            bands = zip(np.array_split(left, band_count), np.array_split(target, band_count), strict=True)
+            for future in [pool.submit(self._kernels.multiply, rows, right, band, accumulate) for rows, band in bands]:
+                future.result()

@@ -22,8 +22,9 @@ class StageExecutor:
     """Owns a stage's local weights in compute precision. Every pass is a pure function of them and its arguments.
 
     Inputs are integer tokens [n, t] on the first stage and Floats[n, t, width] elsewhere, with t <= sequence_length.
-    A sequence's results do not depend on the other sequences of the call. Arguments are never modified, except for
-    the accumulator. operations overrides the implementation that precision and device select.
+    Up to rounding, a sequence's results do not depend on the other sequences.
+    Arguments are never modified, except for the accumulator.
+    operations overrides the implementation that precision and device select.
     """
 
     def __init__(

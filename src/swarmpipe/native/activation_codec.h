@@ -53,6 +53,7 @@ INLINE float get_value(float position, int bits, float scale) {
 /* A decoded residual is multiplied by a gain near 1, stored in units that shrink with its quantization error. */
 INLINE float get_gain(float stored, int bits) { return 1 + stored / (64 << bits); }
 
+/* Lane loops are not unrolled, so that the compiler vectorizes them. */
 INLINE void write_codes(Streams *streams, const int32_t *restrict codes, Size count, int bits) {
     for (Size start = 0; start < count; start += STREAM_COUNT) {
 #pragma GCC unroll 1
@@ -62,7 +63,10 @@ INLINE void write_codes(Streams *streams, const int32_t *restrict codes, Size co
         if (streams->pending_bits < 16) continue;
         uint16_t words[STREAM_COUNT];
 #pragma GCC unroll 1
-        for (int lane = 0; lane < STREAM_COUNT; lane++) words[lane] = streams->pending[lane], streams->pending[lane] >>= 16;
+        for (int lane = 0; lane < STREAM_COUNT; lane++) {
+            words[lane] = streams->pending[lane];
+            streams->pending[lane] >>= 16;
+        }
         memcpy(streams->position, words, sizeof words);
         streams->position += sizeof words;
         streams->pending_bits -= 16;
@@ -81,8 +85,10 @@ INLINE void read_codes(Streams *streams, int32_t *restrict codes, Size count, in
             streams->pending_bits += 16;
         }
 #pragma GCC unroll 1
-        for (int lane = 0; lane < STREAM_COUNT; lane++)
-            codes[start + lane] = streams->pending[lane] & ((1 << bits) - 1), streams->pending[lane] >>= bits;
+        for (int lane = 0; lane < STREAM_COUNT; lane++) {
+            codes[start + lane] = streams->pending[lane] & ((1 << bits) - 1);
+            streams->pending[lane] >>= bits;
+        }
         streams->pending_bits -= bits;
     }
 }

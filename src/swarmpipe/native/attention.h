@@ -108,8 +108,10 @@ static void differentiate_head(const Head *head) {
     for (Size token = 0; token < token_count; token++)
         for (Size column = 0; column < width; column += LANES) {
             Size count = width - column;
-            store_prefix(get_row(head->key, token) + column, count, VECTOR_AT(get_row(key_gradient, token) + column));
-            store_prefix(get_row(head->value, token) + column, count, VECTOR_AT(get_row(value_gradient, token) + column));
+            store_prefix(get_row(head->key, token) + column, count,
+                         load_prefix(get_row(key_gradient, token) + column, count));
+            store_prefix(get_row(head->value, token) + column, count,
+                         load_prefix(get_row(value_gradient, token) + column, count));
         }
 }
 

@@ -8,11 +8,9 @@
 
 #define LEFT_WIDTH (LANES / 2)
 #define RIGHT_WIDTH (2 * LANES)
-#ifndef BLOCK_WORDS
 #define BLOCK_WORDS 256     /* a right panel is 32 KiB and stays in L1 */
 #define BLOCK_ROWS 256      /* the left block is 256 KiB and stays in L2 */
 #define BLOCK_COLUMNS 1024  /* the right block is 1 MiB */
-#endif
 
 typedef struct {
     float *words;
@@ -109,7 +107,8 @@ INLINE void multiply_tile(const float *left, const float *right, Size word_count
     for (int row = 0; row < LEFT_WIDTH; row++) {
         sums[row][0] = sums[row][1] = broadcast(0);
         if (word_count >= 64)
-            for (int column = 0; column <= RIGHT_WIDTH; column += 16) __builtin_prefetch(target + row * stride + column);
+            for (int column = 0; column <= RIGHT_WIDTH; column += 16)
+                __builtin_prefetch(target + row * stride + column);
     }
 #pragma GCC unroll 2
     for (Size word = 0; word < word_count; word++, left += LEFT_WIDTH, right += RIGHT_WIDTH) {

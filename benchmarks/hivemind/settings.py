@@ -15,14 +15,14 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     """Each field is a command-line option. The defaults are the best row of journal/hivemind-baseline.md."""
 
     duration_s: float = 600.0  # the learning rate decays linearly to 0 at this time
-    warmup_s: float = 15.0
+    warmup_s: float = 20.0
     snapshot_count: int = 20
-    learning_rate: float = 2e-3
-    momentum: float = 0.9  # AdamW beta1
-    microbatch_size: int = 4  # sequences
-    in_flight_count: int = 96  # microbatches, over all trainers
-    step_size: int = 32  # sequences for each AdamW step of a replica
-    averaging_period_s: float = 10.0
+    learning_rate: float = 1.4e-3
+    momentum: float = 0.5  # AdamW beta1
+    microbatch_size: int = 2  # sequences
+    in_flight_count: int = 40  # microbatches, over all trainers
+    step_size: int = 12  # sequences for each AdamW step of a replica
+    averaging_period_s: float = 5.0
     rpc_timeout_s: float = 5.0
     ban_s: float = 30.0
     precision: str = "bf16"  # or fp32, which is faster on a CPU without native bf16

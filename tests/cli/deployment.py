@@ -11,7 +11,7 @@ import time
 
 from tests.cli.commands import capture_command, run_command
 
-WAIT_TIMEOUT_S = 120
+WAIT_TIMEOUT_S = 90
 PORT_COUNT = 14
 
 

@@ -62,7 +62,7 @@ def test_run_is_administered_backed_up_and_restored_after_losing_every_machine(t
         run.start_lab("coordinator-0", "referee", "relay-0")
         restored_status = run.wait_for_status(bool)
         assert restored_status["step"] == step
-        assert "no coordinator answered" in get_error("invite", "list", *live)  # The old keys are void.
+        assert "belongs to another run" in get_error("invite", "list", *live)
         run_command("admin", "resume", run.lab)
         run.start_lab_workers("new-worker")
         run.wait_for_status(lambda status: status["token_count"] > restored_status["token_count"])

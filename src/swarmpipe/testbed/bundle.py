@@ -23,7 +23,8 @@ ACTIVITY_FILE_NAME = "activity.msgpack"
 MAX_LOG_BYTES = 4096
 MAX_SAMPLING_STRIDE = 1 << 20
 HOP_STRIDE_FACTOR = 16
-SUMMARIZED_EVENTS = ("routed", "usage", "hop_dropped")
+MAX_COMPRESSION_RATIO = 32
+SUMMARIZED_EVENTS = ("routed", "usage", "hop_dropped", "microbatch", "repaired")
 SAMPLING_KEYS = {
     "forward": "batch_id",
     "backward": "batch_id",
@@ -53,9 +54,11 @@ def write_bundle(directory: Path, activity: Activity, path: Path, limit_bytes: i
     for log_path in directory.glob("logs/*.log"):
         if log_path.stem != "forkserver" and (content := log_path.read_bytes()[-MAX_LOG_BYTES:]):
             files[str(log_path.relative_to(directory))] = content
-    stride = 1
+    events_paths = list(directory.glob(f"workers/*/{EVENTS_FILE_NAME}"))
+    could_fit = sum(events_path.stat().st_size for events_path in events_paths) <= MAX_COMPRESSION_RATIO * limit_bytes
+    stride = 1 if could_fit else 2
     while True:
-        for events_path in directory.glob(f"workers/*/{EVENTS_FILE_NAME}"):
+        for events_path in events_paths:
             files[str(events_path.relative_to(directory))] = _sample_events(events_path, stride)
         byte_count = len(lzma.compress(b"".join(files.values()), preset=1))
         if byte_count <= limit_bytes or stride >= MAX_SAMPLING_STRIDE:

@@ -2,6 +2,7 @@
 
 import contextlib
 from collections import deque
+from collections.abc import Callable
 from pathlib import Path
 from typing import Self
 
@@ -28,8 +29,8 @@ class Display:
         self._losses: list[float] = []
         self._saves: deque[tuple[float, float]] = deque(maxlen=GOODPUT_WINDOW_STEPS)  # seconds, tokens
         self._view = RunView()
-        self._seconds = 0.0
-        self._printed_s = -PLAIN_INTERVAL_S
+        self.get_seconds: Callable[[], float] = lambda: 0.0  # the scenario clock, once it runs
+        self._printed_s = 0.0
 
     def __enter__(self) -> Self:
         if self._live:
@@ -41,10 +42,10 @@ class Display:
             self._live.stop()
 
     def print_notice(self, message: str) -> None:
-        self._console.print(f"[{self._seconds:5.0f} s] {message}")
+        self._console.print(f"[{self.get_seconds():5.0f} s] {message}")
 
-    def show_view(self, view: RunView, seconds: float, end_s: float) -> None:
-        self._seconds = seconds
+    def show_view(self, view: RunView, end_s: float) -> None:
+        seconds = self.get_seconds()
         for name in view.flags.keys() - self._view.flags.keys():
             self.print_notice(f"{name} is flagged: {view.flags[name]}")
         if view.step > self._view.step:

@@ -40,7 +40,8 @@ class ScenarioClock:
     """Converts Unix times to seconds since step 0. The clock stands still between a stop and a resume."""
 
     def __init__(self, history: Sequence[Record]) -> None:
-        starts = [record for record in history if record["event"] == "clock_started"]
+        # Each machine of a run records the same start.
+        starts = {record["seconds"]: record for record in history if record["event"] == "clock_started"}.values()
         self._start_times: list[float] = [record["origin_time"] + record["seconds"] for record in starts]
         self._origin_times: list[float] = [record["origin_time"] for record in starts]
         self.is_started = bool(starts)

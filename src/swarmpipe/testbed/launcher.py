@@ -26,7 +26,7 @@ from swarmpipe.testbed.preparation import check_port, get_listen_host, read_invi
 from swarmpipe.testbed.processes import open_forkserver
 from swarmpipe.testbed.resources import SAMPLE_INTERVAL_S, ResourceMonitor
 from swarmpipe.testbed.run_view import RunObserver, RunView
-from swarmpipe.testbed.timeline import Timeline
+from swarmpipe.testbed.timeline import MEMBERSHIP_ACTIONS, Timeline
 from swarmpipe.transport.endpoint import Endpoint
 
 DISPLAY_INTERVAL_S = 0.5
@@ -46,7 +46,6 @@ class Launcher:
         self._history = read_history(directory)
         self._admin = LabDirectory.open(layout.get_node_directory(directory, layout.ADMIN_NAME))
         self._display = Display(layout.get_node_directory(directory, REFEREE_NAME) / EVENTS_FILE_NAME)
-        self._timeline: Timeline | None = None
 
     async def run_scenario(self) -> RunView:
         """Return the final view. SIGINT and SIGTERM cancel the call. However it ends, no process is left."""
@@ -74,8 +73,7 @@ class Launcher:
                     try:
                         await self._run_machine(machine, observer)
                     finally:
-                        seconds = self._timeline.get_seconds() if self._timeline else 0.0
-                        append_history(self._directory, "stopped", seconds=seconds)
+                        append_history(self._directory, "stopped", seconds=self._display.get_seconds())
                     view = await self._fetch_final_view(machine, observer)
                     follower.cancel()
             except ExceptionGroup as group:
@@ -128,12 +126,16 @@ class Launcher:
             machine.conditions.coalition_ids = {name: node_ids[name] for name in partner_names & node_ids.keys()}
         machine.publish_conditions(name for name, node in machine.nodes.items() if node.cheat)
 
-        self._timeline = timeline = Timeline(self._plan, machine, observer, present_names, origin_time)
+        timeline = Timeline(self._plan, machine, observer, present_names, origin_time)
         events = [planned for planned in self._plan.events if planned.index not in performed_indices]
+        if clock.is_started and not is_continued:
+            now_s = timeline.get_seconds()
+            events = [p for p in events if p.event.at_s > now_s or p.event.action in MEMBERSHIP_ACTIONS]
+        self._display.get_seconds = timeline.get_seconds
         async with asyncio.TaskGroup() as group:
             coroutines = [timeline.run_events(events), self._monitor_resources(machine, timeline)]
             if self._manifest.machine_index == 0:
-                coroutines.append(self._show_progress(observer, timeline, end_s))
+                coroutines.append(self._show_progress(observer, end_s))
             tasks = [group.create_task(coroutine) for coroutine in coroutines]
             await timeline.sleep_until(end_s)
             for task in tasks:
@@ -187,9 +189,9 @@ class Launcher:
         client = CoordinatorClient(observer.endpoint, observer.coordinators)
         await client.call(Operate(entry), OperateReply, self._start_timeout_s)
 
-    async def _show_progress(self, observer: RunObserver, timeline: Timeline, end_s: float) -> None:
+    async def _show_progress(self, observer: RunObserver, end_s: float) -> None:
         while True:
-            self._display.show_view(await observer.fetch_view(), timeline.get_seconds(), end_s)
+            self._display.show_view(await observer.fetch_view(), end_s)
             await asyncio.sleep(DISPLAY_INTERVAL_S)
 
     async def _monitor_resources(self, machine: Machine, timeline: Timeline) -> None:

@@ -12,6 +12,7 @@ from swarmpipe.testbed.run_view import RunObserver, RunView
 from swarmpipe.testbed.targets import needs_view, select_targets
 
 STEP_POLL_INTERVAL_S = 0.1
+MEMBERSHIP_ACTIONS = ("join", "leave", "kill")
 RESTART_ACTIONS = ("restart", "restart_empty", "power_cut")
 
 
@@ -107,7 +108,7 @@ class Timeline:
         machine, event = self._machine, planned.event
         default_s = 0.0 if event.action in RESTART_ACTIONS else math.inf
         duration_s = default_s if event.duration_s is None else event.duration_s
-        if event.action in ("join", "leave", "kill") or duration_s == math.inf:
+        if event.action in MEMBERSHIP_ACTIONS or duration_s == math.inf:
             return
         await asyncio.sleep(duration_s)
         self._record_event("event_ended", planned, names)

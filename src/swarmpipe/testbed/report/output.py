@@ -6,19 +6,11 @@ import msgspec
 
 from swarmpipe.runlog.state import RunState
 from swarmpipe.storage.files import write_durably
+from swarmpipe.testbed.checker.check import check_run
 from swarmpipe.testbed.history import Record, read_history
 from swarmpipe.testbed.layout import REPORT_FILE_NAME
 from swarmpipe.testbed.report.activity import Activity
 from swarmpipe.testbed.report.builder import ReportBuilder
-
-try:  # TEMPORARY
-    from swarmpipe.testbed.checker.check import check_run
-except ImportError:
-
-    def check_run(directory):
-        print("The checker is absent: promises were NOT checked.")
-        return []
-
 
 MAX_LEDGER_ROWS = 24
 

@@ -5,7 +5,8 @@ from swarmpipe.compression.tiles import decode_tile, encode_tile
 from swarmpipe.config import create_config
 from swarmpipe.errors import ProtocolError
 from swarmpipe.model.layout import create_layout
-from swarmpipe.optimization.outer import aggregate_tile, orthogonalize_matrix, sum_contributions
+from swarmpipe.optimization.local import compute_local_tile
+from swarmpipe.optimization.outer import aggregate_tile, equilibrate_matrix, orthogonalize_matrix, sum_contributions
 from swarmpipe.optimization.published import (
     MAX_PUBLISHED_RMS,
     apply_published_tile,
@@ -49,7 +50,7 @@ def test_orthogonalization_approximates_the_polar_factor(shape):
 @pytest.mark.parametrize("kind", ["block", "embedding", "head"])
 @pytest.mark.parametrize("outer_optimizer", ["muon", "nesterov", "average"])
 def test_optimizer_minimizes_a_quadratic(kind, outer_optimizer):
-    rates = {"learning_rate": 0.02, "local_learning_rate": 0.02, "embedding_rate_ratio": 1, "head_rate_ratio": 1}
+    rates = {"learning_rate": 0.04, "local_learning_rate": 0.04, "embedding_rate_ratio": 1, "head_rate_ratio": 1}
     config, tile = create_tile(kind, outer_optimizer=outer_optimizer, weight_decay=0, **rates)
     values, state = create_values(tile, 0), None
     for step in range(200):
@@ -66,7 +67,7 @@ def test_optimizer_minimizes_a_quadratic(kind, outer_optimizer):
 def test_sum_of_published_updates_tracks_the_exact_sum(published_bits, lookahead):
     config, tile = create_tile(momentum=0, published_bits=published_bits, lookahead=lookahead)
     contribution = create_contribution(config, tile, 0)
-    direction = orthogonalize_matrix(sum_contributions(config, tile, [contribution])[0])
+    direction = orthogonalize_matrix(equilibrate_matrix(sum_contributions(config, tile, [contribution])[0]))
     total, state = 0, None
     for _ in range(30):
         payload, state = aggregate_tile(config, tile, [contribution], state)
@@ -143,3 +144,15 @@ def test_revert_inverts_apply_and_an_empty_payload_changes_nothing():
     assert measure_rms(values - original) > 0.01
     revert_published_tile(config, tile, values, payload, 0.1)
     np.testing.assert_allclose(values, original, atol=1e-5)
+
+
+def test_plain_averaging_saves_the_mean_of_the_local_weights():
+    bits = {"offset_bits": 8, "contribution_bits": 8, "published_bits": 8}
+    config, tile = create_tile("head", outer_optimizer="average", weight_decay=0, **bits)
+    contributions = [create_contribution(config, tile, seed) for seed in range(3)]
+    values = np.zeros(tile.size, np.float32)
+    expected = np.mean([compute_local_tile(config, tile, values, payload, 1.0) for payload, _ in contributions], axis=0)
+    apply_published_tile(
+        config, tile, values, aggregate_tile(config, tile, contributions, None)[0], config.learning_rate
+    )
+    assert measure_rms(values - expected) < 0.02 * measure_rms(expected)

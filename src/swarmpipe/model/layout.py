@@ -39,6 +39,8 @@ class Tile:
     column_count: int
     kind: MatrixKind
     matrix_index: int
+    stage_index: int
+    is_query_or_key: bool
 
     @property
     def size(self) -> int:
@@ -71,13 +73,15 @@ def create_layout(config: RunConfig, stage_index: int) -> StageLayout:
     tiles: list[Tile] = []
     position = 0
     for name, row_count, column_count, kind in _list_shapes(config, stage_index):
+        is_query_or_key = name.endswith(("q_proj.weight", "k_proj.weight"))
         # Bands of nearly equal height, so that no tile is a thin remainder.
         band_count = math.ceil(row_count / config.tile_rows)
         for band_index in range(band_count):
             first_row = row_count * band_index // band_count
             end_row = row_count * (band_index + 1) // band_count
             start, stop = position + first_row * column_count, position + end_row * column_count
-            tiles.append(Tile(len(tiles), start, stop, end_row - first_row, column_count, kind, len(matrices)))
+            shape = (end_row - first_row, column_count)
+            tiles.append(Tile(len(tiles), start, stop, *shape, kind, len(matrices), stage_index, is_query_or_key))
         matrices.append(Matrix(name, position, position + row_count * column_count, row_count, column_count, kind))
         position = matrices[-1].stop
     return StageLayout(config, stage_index, position, tuple(matrices), tuple(tiles))
@@ -110,7 +114,7 @@ def create_initial_weights(layout: StageLayout) -> Floats:
 
 
 def _get_initial_rms(matrix: Matrix) -> float:
-    return 1.0 if matrix.kind == "embedding" else 1 / math.sqrt(3 * matrix.column_count)
+    return 0.6 if matrix.kind == "embedding" else 1 / math.sqrt(3 * matrix.column_count)
 
 
 def _list_shapes(config: RunConfig, stage_index: int) -> list[tuple[str, int, int, MatrixKind]]:

@@ -9,7 +9,7 @@ from swarmpipe.arrays import Floats, Payload
 from swarmpipe.compression.tiles import add_tile, encode_tile
 from swarmpipe.config import RunConfig
 from swarmpipe.model.layout import StageLayout, Tile
-from swarmpipe.optimization.schedule import get_tile_rate_ratio
+from swarmpipe.optimization.schedule import get_local_rate
 
 # Bounds the local step of a fast replica, and the influence of one update on a saved step.
 MAX_WEIGHTED_HOP_COUNT = 16
@@ -58,6 +58,6 @@ def compute_local_tile(
     """Return the flat local weights of `tile`, as a new array: `saved` minus the local rate times the offset."""
     values = np.array(saved, np.float32)
     if offset_payload is not None:
-        rate = config.local_learning_rate * rate_factor * get_tile_rate_ratio(config, tile)
+        rate = get_local_rate(config, tile, rate_factor)
         add_tile(values.reshape(tile.row_count, tile.column_count), offset_payload, config.offset_bits, -rate)
     return values

@@ -13,12 +13,13 @@ from swarmpipe.model.hardware import create_operations
 from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.local import get_update_weight
 from swarmpipe.optimization.published import MAX_PUBLISHED_RMS, measure_published_rms
+from swarmpipe.optimization.schedule import get_local_rate, get_tile_rate_ratio
 from swarmpipe.optimization.state import TileState, decode_state, encode_state
 
 Contribution = tuple[Payload, Sequence[int]]
 
 NEWTON_SCHULZ_COEFFICIENTS = ((3.4445, -4.775, 2.0315),) * 5
-ADAM_SECOND_MOMENT_DECAY = 0.97
+ADAM_SECOND_MOMENT_DECAY = 0.9
 NESTEROV_RATE = 0.7
 # An honest contribution exceeds the sum of its update weights only by quantization noise and uneven rows.
 CONTRIBUTION_RMS_MARGIN = 1.5
@@ -41,9 +42,9 @@ def aggregate_tile(
         return b"", encode_state(tile_state) if state is None else bytes(state)
     tile_state.step_count += 1
     if config.outer_optimizer != "muon":
-        direction = _compute_averaging_direction(config, total / np.float32(contribution_count), tile_state)
+        direction = _compute_averaging_direction(config, tile, total / np.float32(contribution_count), tile_state)
     elif tile.kind == "block":
-        direction = orthogonalize_matrix(_update_momentum(config, total, tile_state))
+        direction = orthogonalize_matrix(equilibrate_matrix(_update_momentum(config, total, tile_state)))
     else:
         direction = _compute_adam_direction(config, total, tile_state)
     return _encode_direction(config, tile, direction, tile_state), encode_state(tile_state)
@@ -65,6 +66,13 @@ def sum_contributions(config: RunConfig, tile: Tile, contributions: Sequence[Con
     return total, contribution_count
 
 
+def equilibrate_matrix(values: Floats) -> Floats:
+    """Scale the rows, then the columns, to unit norm."""
+    result: Floats = values / (np.sqrt(np.einsum("ij,ij->i", values, values))[:, None] + np.float32(1e-12))
+    result /= np.sqrt(np.einsum("ij,ij->j", result, result)) + np.float32(1e-12)
+    return result
+
+
 def orthogonalize_matrix(values: Floats) -> Floats:
     """Equalize the singular values by Newton-Schulz iteration, and scale the result to unit RMS."""
     operations = create_operations("fp32", "cpu")
@@ -80,11 +88,9 @@ def orthogonalize_matrix(values: Floats) -> Floats:
 
 
 def _update_momentum(config: RunConfig, gradient: Floats, state: TileState) -> Floats:
-    """Advance the moving average of `gradient`, and return its Nesterov extrapolation."""
-    decay = np.float32(config.momentum)
-    damped: Floats = (1 - decay) * gradient
-    state.momentum = decay * state.momentum + damped
-    return decay * state.momentum + damped
+    """Advance the moving average of `gradient`, and mix it with `gradient` (quasi-hyperbolic momentum)."""
+    state.momentum += np.float32(1 - config.momentum) * (gradient - state.momentum)
+    return state.momentum + np.float32(config.gradient_weight) * (gradient - state.momentum)
 
 
 def _compute_adam_direction(config: RunConfig, gradient: Floats, state: TileState) -> Floats:
@@ -97,9 +103,10 @@ def _compute_adam_direction(config: RunConfig, gradient: Floats, state: TileStat
     return direction
 
 
-def _compute_averaging_direction(config: RunConfig, mean_offset: Floats, state: TileState) -> Floats:
+def _compute_averaging_direction(config: RunConfig, tile: Tile, mean_offset: Floats, state: TileState) -> Floats:
     """Express the replicas' mean weight change in units of config.learning_rate, which therefore cancels."""
-    change: Floats = mean_offset * np.float32(config.local_learning_rate / config.learning_rate)
+    outer_rate = config.learning_rate * get_tile_rate_ratio(config, tile)
+    change: Floats = mean_offset * np.float32(get_local_rate(config, tile, 1.0) / outer_rate)
     if config.outer_optimizer == "average":
         return change
     decay = np.float32(config.momentum)

@@ -1,5 +1,7 @@
 """The learning-rate schedule, and the relative rate of each kind of matrix."""
 
+import math
+
 from swarmpipe.config import RunConfig
 from swarmpipe.model.layout import Tile
 
@@ -19,6 +21,18 @@ def get_rate_factor(config: RunConfig, step: int, training_s: float = 0.0) -> fl
     return factor
 
 
+def get_local_rate(config: RunConfig, tile: Tile, rate_factor: float) -> float:
+    """Return the rate at which local updates move the local weights of `tile`.
+
+    Gradient delay limits the stable rate, and it falls from a full round trip in the first stage to zero in the last.
+    Local steps remain useful while the outer rate decays, so they follow only the square root of the schedule.
+    """
+    relative_delay = 1 - tile.stage_index / (config.stage_count - 1) * (1 - 1 / config.last_stage_rate_ratio)
+    return config.local_learning_rate * math.sqrt(rate_factor) * get_tile_rate_ratio(config, tile) / relative_delay
+
+
 def get_tile_rate_ratio(config: RunConfig, tile: Tile) -> float:
-    """Return the local and outer rates of `tile` as a multiple of the rates of a block matrix."""
+    """Return the local and outer rates of `tile` as a multiple of the configured rates."""
+    if tile.is_query_or_key:
+        return config.query_key_rate_ratio
     return {"block": 1.0, "embedding": config.embedding_rate_ratio, "head": config.head_rate_ratio}[tile.kind]

@@ -110,3 +110,17 @@ def test_interrupted_download_resumes_in_a_new_process(tmp_path, monkeypatch):
 
     network.run(test)
     assert served_indices == list(range(len(LAYOUT.tiles)))
+
+
+def test_returning_worker_downloads_a_snapshot_when_its_next_updates_are_deleted(tmp_path):
+    checkpoints, _, history, weights = train_steps(tmp_path / "holder", 13)
+    train_steps(tmp_path / "returner", 5)
+    network = Network(tmp_path)
+
+    async def test():
+        contact = await start_source(network, 100, lambda r: download.select_chunks(checkpoints.get_blob(r.root), r))
+        follower = await create_follower(network, 200, tmp_path / "returner")
+        await follower.catch_up(Sources(history[4:], [contact]))
+        assert np.array_equal(follower.saved.read_weights(13), weights[13])
+
+    network.run(test)

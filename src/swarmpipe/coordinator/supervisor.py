@@ -198,6 +198,8 @@ class Supervisor:
     def _get_condition(self, member: Member) -> str:
         if member.node_id in self.audits.excluded_ids or self.stage.now < member.suspended_until:
             return "suspended"
+        if self.stage.state.step <= 0:
+            return "working"  # wired in advance, so that training starts on open connections
         if member.step < max(0, self.stage.state.step - 2):
             return "syncing"
         return "working" if member.is_accepting else "idle"
@@ -212,7 +214,7 @@ class Supervisor:
             return f"no holder of step {state.step} is online; the run resumes when one returns"
         if host_count < MIN_HOLDER_COUNT:
             return f"replicas are ready on {host_count} hosts, and a save needs {MIN_HOLDER_COUNT}"
-        return "" if state.is_started else f"waiting for {state.config.start_worker_count} workers and for every stage"
+        return "" if state.is_started else "step 0 waits for the other stages and for start_worker_count workers"
 
     def _start_round(self) -> None:
         stage = self.stage
@@ -295,7 +297,7 @@ class Supervisor:
         lifetime_s = WIRING_LIFETIME_STEPS * stage.state.step_interval_s
         wiring = draw_wiring(
             {node_id: [contact.node_id for contact in contacts] for node_id, contacts in self._wiring.items()},
-            [member.node_id for member in stage.members.values() if member.step >= 0],
+            list(stage.members),
             {node_id: replica.capacity or 1.0 for node_id, replica in receivers.items()},
             stage.config.successor_count,
             (stage.now - self._wiring_time) / lifetime_s,

@@ -45,7 +45,18 @@ class StageFollower:
             await self._finish_step(history)
         if self.saved.step < max(0, history[0].step - 1):
             await self._load_snapshot(sources)
-            await self._finish_step(history, is_on_disk=True)
+        try:
+            await self._apply_updates(sources)
+        except UnavailableError:
+            # Peers delete old updates. Only a later snapshot can then help.
+            oldest_served_step = history[-1].step - self.saved.layout.config.snapshot_steps
+            if not 0 <= self.saved.step < oldest_served_step:
+                raise
+            await self._load_snapshot(Sources([s for s in history if s.step >= oldest_served_step], sources.contacts))
+            await self._apply_updates(sources)
+
+    async def _apply_updates(self, sources: Sources) -> None:
+        history = sources.history
         summaries = [summary for summary in history if summary.step > self.saved.step]
         batch_size = max(1, MAX_PREFETCH_BYTES // sum(self._update_sizes))
         for start in range(0, len(summaries), batch_size):
@@ -76,15 +87,17 @@ class StageFollower:
         self.durable_step = -1
         self.saved.reset()
         if await asyncio.to_thread(self.checkpoints.load_snapshot, self.saved, sources.history):
-            return
+            return await self._finish_step(sources.history, is_on_disk=True)
         snapshots = [summary for summary in sources.history if self.checkpoints.is_snapshot_step(summary.step)]
         snapshots.sort(key=lambda summary: (self._get_partial_path(summary).exists(), summary.step), reverse=True)
         error = UnavailableError("the history holds no snapshot")
         for summary in snapshots:
-            if summary.step == 0:
-                return await asyncio.to_thread(self.checkpoints.create_initial_step, self.saved)
             try:
-                return await self._download_snapshot(summary, sources.contacts)
+                if summary.step == 0:
+                    await asyncio.to_thread(self.checkpoints.create_initial_step, self.saved)
+                else:
+                    await self._download_snapshot(summary, sources.contacts)
+                return await self._finish_step(sources.history, is_on_disk=True)
             except UnavailableError as download_error:
                 error = download_error
         raise error

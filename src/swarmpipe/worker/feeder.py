@@ -56,16 +56,15 @@ class Feeder:
         )
 
     async def _observe_hop(self, open_hop: OpenHop, task: asyncio.Task[bool]) -> None:
-        start_time = time.monotonic()
         is_accumulated, now = await task, time.monotonic()
         if not open_hop.is_lost:
             superseded_time = self.context.commit_times.get(open_hop.hop.version + 1, now)
-            self.pipeline.return_delays.samples.append(now - min(start_time, superseded_time))
+            self.pipeline.return_delays.samples.append(now - min(open_hop.start_time, superseded_time))
         if is_accumulated:
             self.window.record_completion(open_hop.queue_s, open_hop.service_s, len(self.pipeline.open_hops) + 1)
             self.context.events.emit_verbose(
                 "microbatch",
-                latency_s=round(now - start_time, 3),
+                latency_s=round(now - open_hop.start_time, 3),
                 queue_s=round(open_hop.queue_s, 3),
                 service_s=round(open_hop.service_s, 3),
                 window=round(self.window.size, 1),

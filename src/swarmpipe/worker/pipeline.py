@@ -37,6 +37,7 @@ class OpenHop:
     hop: Hop
     ticket: Ticket
     return_contacts: list[Contact]  # the predecessor, then its predecessor; empty on the first stage
+    start_time: float = field(default_factory=time.monotonic)
     is_lost: bool = False  # a node failed, as opposed to the gradient being stale or not needed
     is_queued: bool = True  # it occupies a slot until it is sent on
     queue_s: float = 0.0
@@ -86,7 +87,17 @@ class Pipeline:
         compute_s = self.forward_time.value + self.backward_time.value
         return max(compute_s, self._upload_bytes / self.context.endpoint.get_upload_rate())
 
+    @property
+    def return_s(self) -> float:
+        """How long after a commit gradients of the previous step still return to this first-stage replica."""
+        if self.return_delays.samples or not self.context.layout.is_first:
+            return self.return_delays.value
+        return max((time.monotonic() - open_hop.start_time for open_hop in self.open_hops.values()), default=0.0)
+
     def handle_wiring(self, connection: Connection, message: Wiring) -> None:
+        for contact in message.successors:
+            if contact.node_id not in self.router.successors:
+                self.context.tasks.spawn(self.context.endpoint.connect(contact))
         self.router.set_successors(message.successors)
         self.changes.notify()
 

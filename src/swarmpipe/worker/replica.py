@@ -105,7 +105,7 @@ class Replica:
         pipeline = self.pipeline
         self.refresh_acceptance()
         losses, pipeline.losses = pipeline.losses, []
-        return_s = pipeline.return_delays.value and pipeline.return_delays.value + self._get_lodge_margin_s()
+        return_s = pipeline.return_s and pipeline.return_s + self._get_lodge_margin_s()
         return Heartbeat(self.saver.follower.durable_step, pipeline.service_s, return_s, self._is_able(), losses)
 
     def refresh_acceptance(self) -> None:

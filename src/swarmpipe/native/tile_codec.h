@@ -24,7 +24,7 @@ INLINE float encode_tile_row(const float *values, Size count, int bits, uint8_t 
     float *restrict unit = scratch, *restrict levels = scratch + count, magnitude = find_magnitude(values, count);
     Size byte_count = count * bits / 8;
     if (!(magnitude >= MIN_MAGNITUDE && magnitude < INFINITY)) {
-        memset(codes, 0, byte_count);
+        for (Size index = 0; index < byte_count; index++) codes[index] = 0;
         return magnitude < MIN_MAGNITUDE ? 0 : NAN;
     }
     float inverse = 1 / magnitude, half = 1 << (bits - 1);

@@ -39,6 +39,7 @@ of the time, attention 15%, norms and gates 6%, and Python and copies the rest. 
 down projection, which is 5% of the operations.
 
 The cost: the kernels do not use AMX, so on a recent Xeon oneDNN may be faster for wide models. That is not measured.
+The torch implementation is tested on the CPU only; its CUDA tests run where a GPU exists, and have not run yet.
 
 ## What gained nothing
 

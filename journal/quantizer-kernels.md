@@ -3,6 +3,7 @@
 Links bound the swarm, so activation bytes are throughput. Earlier research trained at 6 bits and diverged at 4, and
 blamed a quantizer that clips. The goal was the lowest error a byte without clipping, and 5 or 4 bits that train.
 Everything here is measured on one core of an AMD EPYC (Zen 5), unless marked simulated.
+The training runs predate commit 0f44bb2, which lowered the initial embedding RMS from 1.0 to 0.6.
 
 ## Error a byte
 

@@ -142,7 +142,9 @@ class LeaderService:
         if not leader.find_join_rejection(request):
             raise UnavailableError("the admission is not in the log yet")
         await self._log.catch_up()  # a deposed leader must not refuse an invite that it has not seen
-        return JoinReply(self._get_leader().find_join_rejection(request))
+        if not (rejection := self._get_leader().find_join_rejection(request)):
+            raise UnavailableError("the invite has just reached the log")
+        return JoinReply(rejection)
 
     async def _handle_conviction(self, connection: Connection, message: Convict) -> None:
         node_id = message.flag.node_id

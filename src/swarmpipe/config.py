@@ -45,19 +45,19 @@ class RunConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
 
     # Local and outer optimizer
     step_interval_s: Positive  # the minimum; the leader lengthens it to follow the microbatch round trip
-    local_steps: Annotated[int, Meta(ge=1, le=64)] = 8
-    local_learning_rate: Fraction
+    local_steps: Annotated[int, Meta(ge=1, le=64)] = 4
+    local_learning_rate: Fraction  # of a step; each local update takes 1 / local_steps of it
     outer_optimizer: Literal["muon", "nesterov", "average"] = "muon"
     learning_rate: Positive
-    embedding_rate_ratio: Positive = 3.0  # multiplies both learning rates
+    embedding_rate_ratio: Positive = 4.0  # multiplies both learning rates
     head_rate_ratio: Positive = 2.0
     query_key_rate_ratio: Positive = 1.5
     last_stage_rate_ratio: Positive = 2.0  # multiplies the local rate; earlier stages interpolate towards 1
-    momentum: Annotated[float, Meta(ge=0, lt=1)] = 0.85
-    gradient_weight: Fraction = 0.45  # share of the newest gradient in a muon step; the rest is momentum
+    momentum: Annotated[float, Meta(ge=0, lt=1)] = 0.9
+    gradient_weight: Fraction = 0.5  # share of the newest gradient in a muon step; the rest is momentum
     lookahead: Annotated[float, Meta(ge=0, le=2)] = 0.0  # steps by which saved weights lead the optimizer's iterate
     weight_decay: Fraction = 0.0
-    warmup_steps: Index = 3
+    warmup_steps: Index = 2
     total_steps: Index = 0  # the learning rate decays until this step; 0 keeps it constant
     total_seconds: Annotated[float, Meta(ge=0)] = 0.0  # the same by training time, since the step interval adapts
     decay_fraction: Annotated[float, Meta(gt=0, le=1)] = 0.6  # the final share of total_steps with a linear decay

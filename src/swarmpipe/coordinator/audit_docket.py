@@ -1,5 +1,6 @@
 """The open cases of one stage: assignment, reports, escalation to the referee, timeouts and penalties."""
 
+from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
@@ -31,6 +32,7 @@ PEER_ATTEMPT_COUNT = 2
 REFEREE_ATTEMPT_COUNT = 5
 NEWCOMER_RECHECK_COUNT = 1
 RECHECK_RATE = 0.05
+SPOT_CHECK_STEPS = 2
 MAX_SPOT_CHECK_COUNT = 1024
 REFUTED_SCREEN_WEIGHT = 0.5
 REFUTED_AUDIT_WEIGHT = 2.0
@@ -54,7 +56,6 @@ class OpenCase:
     due_s: float = 0.0  # of the report, or of the next assignment
     tried_ids: set[int] = field(default_factory=set)
     referee_attempt_count: int = 0
-    is_overdue: bool = False
     accused_id: int = 0
     accuser_id: int = 0
     is_alarm: bool = False  # the accusation comes from a screen or a statistic, not from an exact replay
@@ -65,6 +66,9 @@ class Docket:
         self.cases: dict[bytes, OpenCase] = {}
         self.passes: dict[bytes, AuditPass] = {}  # by update id, until saved
         self.expired_ids: set[int] = set()  # until saved
+        self.disputes: dict[bytes, OpenCase] = {}  # the cases with an accused node
+        self.overdue: dict[bytes, OpenCase] = {}
+        self._cases_by_holder: defaultdict[int, dict[bytes, OpenCase]] = defaultdict(dict)
         self._stage = stage
         self._standings = standings
 
@@ -83,7 +87,7 @@ class Docket:
             return
         if entry.update_id in self.passes if is_drawn else len(self.cases) >= MAX_SPOT_CHECK_COUNT:
             return
-        self.cases[entry.task_id] = entry
+        self.cases[entry.task_id] = self._cases_by_holder[entry.holder_ids[0]][entry.task_id] = entry
         if entry.update_id:
             self.send_retention(entry.holder_ids[0])
         if entry.accused_id:
@@ -93,16 +97,22 @@ class Docket:
 
     def send_retention(self, node_id: int) -> None:
         """Tell node_id which updates to keep. A pass is included until it is saved, because a failover loses it."""
-        update_ids = [
-            entry.update_id for entry in self.cases.values() if entry.update_id and entry.holder_ids[0] == node_id
-        ]
+        stage, standing, entries = self._stage, self._standings[node_id], self.list_cases(node_id)
+        update_ids = [entry.update_id for entry in entries if entry.update_id]
         update_ids += [update_id for update_id, audit_pass in self.passes.items() if audit_pass.node_id == node_id]
-        stage = self._stage
         tile_indices = {
             update_id: select_offset_tile_index(stage.secret.derive("seed", update_id), len(stage.layout.tiles))
             for update_id in update_ids
         }
-        stage.send(node_id, RetainEvidence(tile_indices))
+        screened_ids = [entry.case.update_id for entry in entries if isinstance(entry.case, ScreenCase)]
+        standing.unreleased_hop_count = 0
+        stage.send(node_id, RetainEvidence(tile_indices, screened_ids, standing.latest_sequence))
+
+    def list_cases(self, holder_id: int) -> list[OpenCase]:
+        return list(self._cases_by_holder.get(holder_id, {}).values())
+
+    def list_accused_ids(self) -> set[int]:
+        return {entry.accused_id for entry in self.disputes.values()}
 
     def remove_saved_outcomes(self, saved: AuditOutcomes) -> None:
         self.expired_ids.difference_update(saved.expired_ids)
@@ -176,9 +186,6 @@ class Docket:
         )
         stage.send(entry.judge_id, task)
 
-    def list_accused_ids(self) -> set[int]:
-        return {entry.accused_id for entry in self.cases.values() if entry.accused_id}
-
     def _apply_verdict(self, entry: OpenCase, verdict: Verdict, is_timeout: bool = False) -> None:
         judge_id = self._unassign(entry)
         self._stage.emit(
@@ -208,8 +215,7 @@ class Docket:
             self._close(entry)
 
     def _apply_screen_verdict(self, entry: OpenCase, screen: ScreenCase, judge_id: int, verdict: Verdict) -> None:
-        self._close(entry)
-        if verdict.outcome == "failed" or verdict.outcome == "withheld":
+        if verdict.outcome in ("failed", "withheld"):
             is_hop_fault = "screen_update" not in verdict.reason
             case = UpdateCase(screen.node_id, screen.update_id, screen.hop_index if is_hop_fault else None)
             dispute = self.create_case(case, screen.update_id, [screen.node_id])
@@ -218,6 +224,7 @@ class Docket:
             self.open_case(dispute)
         elif verdict.outcome == "unanswered":
             self._standings[screen.node_id].is_draw_forced = True
+        self._close(entry)
 
     def _apply_pass(self, entry: OpenCase, judge_id: int, verdict: Verdict) -> None:
         if entry.accuser_id and get_severity(verdict.errors) < REFUTATION_SEVERITY:
@@ -238,18 +245,24 @@ class Docket:
         if verdict.outcome == "failed":
             self._close(entry)
         elif entry.sequence is None:
-            if verdict.outcome == "withheld" and self._standings[verdict.node_id].joined_s < entry.opened_s:
+            if verdict.outcome == "withheld" and self._is_evasion(entry, verdict.node_id):
                 self._standings.record_evasion(verdict.node_id)
             if verdict.outcome == "withheld" or is_exhausted or not entry.accused_id:
                 self._close(entry)
         elif verdict.outcome == "withheld" or (verdict.outcome == "unable" and is_exhausted and not is_timeout):
             self._forfeit(entry.case.node_id, verdict.reason)
         elif verdict.outcome == "unanswered":
-            entry.is_overdue = True
+            self.overdue[entry.task_id] = entry
+
+    def _is_evasion(self, entry: OpenCase, node_id: int) -> bool:
+        """Return whether an honest node would still hold the data of this spot check."""
+        is_recent = self._stage.now - entry.opened_s < SPOT_CHECK_STEPS * self._stage.state.step_interval_s
+        return self._standings[node_id].joined_s < entry.opened_s and (is_recent or bool(entry.update_id))
 
     def _dispute(self, entry: OpenCase, accused_id: int, accuser_id: int) -> None:
         self._unassign(entry)
         entry.accused_id, entry.accuser_id, entry.needs_referee = accused_id, accuser_id, True
+        self.disputes[entry.task_id] = entry
         self._standings[accuser_id].open_accusation_count += 1
         self._assign(entry)
 
@@ -276,8 +289,8 @@ class Docket:
         self._stage.emit("audit_forfeited", subject_id=node_id, reason=reason)
         self.expired_ids.add(node_id)
         self._standings.apply_penalty(node_id)
-        for entry in list(self.cases.values()):
-            if entry.sequence is not None and entry.case.node_id == node_id:
+        for entry in self.list_cases(node_id):
+            if entry.sequence is not None:
                 self._close(entry)
 
     def _unassign(self, entry: OpenCase) -> int:
@@ -288,8 +301,9 @@ class Docket:
 
     def _close(self, entry: OpenCase) -> None:
         self._unassign(entry)
-        del self.cases[entry.task_id]
-        if entry.accused_id:
+        del self.cases[entry.task_id], self._cases_by_holder[entry.holder_ids[0]][entry.task_id]
+        self.overdue.pop(entry.task_id, None)
+        if self.disputes.pop(entry.task_id, None):
             self._standings[entry.accuser_id].open_accusation_count -= 1
         if entry.update_id and entry.update_id not in self.passes:
             self.send_retention(entry.holder_ids[0])

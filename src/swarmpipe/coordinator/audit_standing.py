@@ -27,9 +27,10 @@ class Standing:
     is_draw_forced: bool = False
     evasion_count: int = 0  # consecutive screens and spot checks that the referee could not get answered
     penalty_count: int = 0
-    suspended_until_s: float = 0.0
     joined_s: float = 0.0
     joined_step: int = -1
+    latest_sequence: int = -1  # of its lodged updates
+    unreleased_hop_count: int = 0  # lodged since the last RetainEvidence
     # As an auditor
     open_task_count: int = 0
     open_accusation_count: int = 0
@@ -50,6 +51,7 @@ class Standings:
     def __init__(self, stage: StageContext) -> None:
         self._stage = stage
         self._standings: defaultdict[int, Standing] = defaultdict(Standing)
+        self._suspension_ends_s: dict[int, float] = {}
 
     def __getitem__(self, node_id: int) -> Standing:
         return self._standings[node_id]
@@ -74,6 +76,10 @@ class Standings:
         standing.draw_count += is_drawn
         return is_drawn
 
+    def redraw_update(self, update_id: bytes) -> bool:
+        """Repeat an earlier session's draw at the floor rate, which selects only evidence that was retained then."""
+        return self._stage.secret.draw("audit", update_id) < self._stage.config.audit_rate
+
     def set_risk(self, node_id: int, risk: float) -> None:
         standing = self[node_id]
         standing.is_draw_forced |= risk >= URGENT_RISK > standing.risk
@@ -90,7 +96,7 @@ class Standings:
         """Restart probation. A first penalty, which a crash can cause, does not suspend; later ones double."""
         standing = self[node_id]
         duration_s = (2 ** min(standing.penalty_count, 20) - 1) * SUSPENSION_STEPS * self._stage.state.step_interval_s
-        standing.suspended_until_s = self._stage.now + duration_s
+        self._suspension_ends_s[node_id] = self._stage.now + duration_s
         standing.penalty_count += 1
         standing.draw_count = standing.evasion_count = 0
 
@@ -101,8 +107,10 @@ class Standings:
             standing.resting_until_s = self._stage.now + TIMEOUT_REST_STEPS * self._stage.state.step_interval_s
 
     def list_suspended_ids(self) -> set[int]:
-        now = self._stage.now
-        return {node_id for node_id in self._stage.members if self[node_id].suspended_until_s > now}
+        self._suspension_ends_s = {
+            key: end_s for key, end_s in self._suspension_ends_s.items() if end_s > self._stage.now
+        }
+        return set(self._suspension_ends_s)
 
     def select_auditor(self, subject_id: int, unusable_ids: set[int]) -> int:
         """Return a random idle replica on another host and account, or the referee if there is none."""

@@ -1,5 +1,6 @@
 """A stage supervisor's audit decisions: what is drawn and screened, who is excluded, and when a save must wait."""
 
+import math
 import statistics
 from collections import defaultdict, deque
 
@@ -21,7 +22,10 @@ MESSAGE_TYPES: dict[type[Message], tuple[Role, ...]] = {
     RiskScores: ("referee",),
 }
 
-SCREEN_INTERVAL_HOPS = 32
+# These two bound a supervisor's load. They take effect only where a hop takes milliseconds.
+MAX_RANDOM_SCREENS_PER_S = 4
+MAX_CUT_SCREENS_PER_S = 24
+RELEASE_VALUE_COUNT = 1 << 19  # activation values lodged by a node between two releases of its evidence
 MIN_SCREEN_WAIT_S = 1.0
 SCREEN_WAIT_SHARE = 0.25  # of the step interval
 MIN_HOLD_S = 4.0
@@ -45,6 +49,7 @@ class AuditScheduler:
         self._standings = Standings(stage)
         self._docket = Docket(stage, self._standings)
         self._admitted: dict[int, list[LodgedUpdate]] = {}
+        self._joined_ids: set[int] = set()  # since the latest save
         self._round_id = b""
         self._aggregates: dict[int, Signed] = {}
         self._agreements: defaultdict[int, list[float]] = defaultdict(list)
@@ -55,7 +60,9 @@ class AuditScheduler:
         self._tile_alarm_count = 0
         self._receipt_sample_count = 0
         self._waiting_receipts: deque[tuple[int, ReceiptCase]] = deque(maxlen=MAX_WAITING_RECEIPTS)  # (due step, case)
-        self._lodged_batches: deque[set[tuple[int, int]]] = deque([set()], maxlen=stage.config.max_staleness + 3)
+        self._lodged: deque[list[LodgedUpdate]] = deque([[]], maxlen=stage.config.max_staleness + 3)  # by step
+        self._latest: dict[int, LodgedUpdate] = {}  # by node, until it is screened at a cut
+        self._screen_interval: float = stage.config.screen_interval_hops
         self._losses: deque[PathLoss] = deque(maxlen=MAX_LOSS_SAMPLES)
 
     def handle(self, sender_id: int, message: Message) -> None:
@@ -77,20 +84,31 @@ class AuditScheduler:
 
     def on_member_joined(self, node_id: int) -> None:
         self._standings.record_join(node_id)
+        self._latest.pop(node_id, None)
+        self._joined_ids.add(node_id)
         self._reopen_audits(node_id)
         self._docket.send_retention(node_id)
 
     def on_lodged(self, update: LodgedUpdate) -> bool:
         """Draw the update, which its signer can no longer change, for an audit or a screen."""
-        stage, header = self._stage, update.header
-        self._lodged_batches[-1].update((update.node_id, batch_id) for batch_id in header.batch_ids)
-        is_drawn = self._standings.draw_update(update.node_id, update.update_id)
+        stage, header, standing = self._stage, update.header, self._standings[update.node_id]
+        hop_count = len(header.batch_ids)
+        self._lodged[-1].append(update)
+        is_repeated = stage.members[update.node_id].step < 0  # a new session lodges before its first heartbeat
+        if is_repeated:
+            is_drawn = self._standings.redraw_update(update.update_id)
+        else:
+            is_drawn = self._standings.draw_update(update.node_id, update.update_id)
+            self._latest[update.node_id], standing.latest_sequence = update, header.sequence
+            standing.unreleased_hop_count += hop_count
         if is_drawn:
             entry = self._create_audit(update.node_id, header.sequence, update.update_id)
-            entry.hop_count, entry.signer_ids = len(header.batch_ids), unpack_ids(header.dependencies)
+            entry.hop_count, entry.signer_ids = hop_count, unpack_ids(header.dependencies)
             self._docket.open_case(entry)
-        elif stage.secret.draw("screen", update.update_id) < len(header.batch_ids) / SCREEN_INTERVAL_HOPS:
+        elif not is_repeated and stage.secret.draw("screen", update.update_id) * self._screen_interval < hop_count:
             self._open_screen(update, is_at_cut=False)
+        if standing.unreleased_hop_count * stage.config.microbatch_tokens * stage.config.width >= RELEASE_VALUE_COUNT:
+            self._docket.send_retention(update.node_id)
         return is_drawn
 
     def on_round_started(self, round_id: bytes, admitted: dict[int, list[LodgedUpdate]]) -> None:
@@ -102,9 +120,10 @@ class AuditScheduler:
         if self._hold_count < MAX_HOLDS_PER_STEP:
             self._hold_count += 1
             self._hold_deadline_s = self._screen_deadline_s + max(MIN_HOLD_S, HOLD_STEPS * interval_s)
-        for updates in admitted.values():
-            if updates:
-                self._open_screen(updates[-1], is_at_cut=True)
+        updates = [update for node_id, update in self._latest.items() if node_id in admitted]
+        screen_count = min(len(updates), math.ceil(MAX_CUT_SCREENS_PER_S * interval_s))
+        for update in stage.random.sample(updates, screen_count):
+            self._open_screen(self._latest.pop(update.node_id), is_at_cut=True)
 
     def on_aggregates(self, round_id: bytes, statements: list[Signed]) -> None:
         if round_id != self._round_id:
@@ -130,26 +149,26 @@ class AuditScheduler:
 
     def on_step_saved(self, record: StageRecord) -> None:
         self._docket.remove_saved_outcomes(record.audits)
-        for work in record.work:
-            if any(update.is_drawn for update in work.updates):
-                self._reopen_audits(work.node_id)
+        drawn_ids = {work.node_id for work in record.work if any(update.is_drawn for update in work.updates)}
+        for node_id in drawn_ids | self._joined_ids:  # the former stage of a joiner may have saved a draw
+            self._reopen_audits(node_id)
+        self._joined_ids.clear()
         self._screen_ids.clear()
         self._hold_count = self._tile_alarm_count = self._receipt_sample_count = 0
         self._audit_unlodged_receipts()
-        self._lodged_batches.append(set())
+        stage = self._stage
+        hop_rate = sum(len(update.header.batch_ids) for update in self._lodged[-1]) / stage.state.step_interval_s
+        self._screen_interval = max(stage.config.screen_interval_hops, hop_rate / MAX_RANDOM_SCREENS_PER_S)
+        self._lodged.append([])
         self._send_scoring_samples()
         self._update_exclusions()
 
     def is_blocking(self) -> bool:
         """Return whether a screen of this round or an accusation is undecided, within bounded waits."""
-        now, cases = self._stage.now, self._docket.cases
-        if now < self._screen_deadline_s and not self._screen_ids.isdisjoint(cases):
+        now, docket = self._stage.now, self._docket
+        if now < self._screen_deadline_s and not docket.cases.keys().isdisjoint(self._screen_ids):
             return True
-        return now < self._hold_deadline_s and any(entry.accused_id and entry.judge_id for entry in cases.values())
-
-    def has_open_case(self, node_id: int) -> bool:
-        """Return whether an audit of node_id needs it to stay in this stage."""
-        return any(entry.update_id and entry.holder_ids[0] == node_id for entry in self._docket.cases.values())
+        return now < self._hold_deadline_s and any(entry.judge_id for entry in docket.disputes.values())
 
     def get_outcomes(self) -> AuditOutcomes:
         return AuditOutcomes(list(self._docket.passes.values()), sorted(self._docket.expired_ids))
@@ -160,7 +179,7 @@ class AuditScheduler:
         return entry
 
     def _reopen_audits(self, node_id: int) -> None:
-        """Open the audits that an earlier supervisor drew. Without their headers, only the referee has the keys."""
+        """Open the audits that another supervisor drew. Without their headers, only the referee has the keys."""
         if node_id in self._docket.expired_ids:
             return
         for sequence, update_id in self._stage.state.ledger.get_open_audits(node_id):
@@ -184,10 +203,9 @@ class AuditScheduler:
             max(0, self._stage.state.step),
         )
         entry = self._docket.create_case(case, update.update_id + tiles_root, [update.node_id])
-        if entry.task_id not in self._screen_ids:
-            if is_at_cut:
-                self._screen_ids.add(entry.task_id)
-            self._docket.open_case(entry)
+        if is_at_cut:
+            self._screen_ids.add(entry.task_id)
+        self._docket.open_case(entry)
 
     def _create_tile_audit(self, signed: Signed) -> OpenCase:
         contributor_ids = unpack_ids(signed.read(AggregateStatement).contributor_ids)
@@ -221,7 +239,8 @@ class AuditScheduler:
             _, case = waiting.popleft()
             receipt, joined_step = case.receipt.read(Receipt), self._standings[case.node_id].joined_step
             is_retained = receipt.weights_step > max(joined_step, stage.state.step - stage.config.max_staleness - 2)
-            if is_retained and not any((case.node_id, receipt.batch_id) in batches for batches in self._lodged_batches):
+            updates = (update for updates in self._lodged for update in updates if update.node_id == case.node_id)
+            if is_retained and not any(receipt.batch_id in update.header.batch_ids for update in updates):
                 self._docket.open_case(self._docket.create_case(case, case.receipt.signature, [case.node_id]))
 
     def _send_scoring_samples(self) -> None:
@@ -238,11 +257,10 @@ class AuditScheduler:
     def _update_exclusions(self) -> None:
         """An alarm excludes only once it has outlasted the hold; one accuser excludes one node at a time."""
         excluded_ids = self._standings.list_suspended_ids()
+        excluded_ids.update(entry.case.node_id for entry in self._docket.overdue.values())
         accuser_ids: set[int] = set()
-        for entry in self._docket.cases.values():
-            if entry.is_overdue:
-                excluded_ids.add(entry.case.node_id)
-            is_suspect = entry.accused_id and (not entry.is_alarm or self._stage.now - entry.opened_s >= MIN_HOLD_S)
+        for entry in self._docket.disputes.values():
+            is_suspect = not entry.is_alarm or self._stage.now - entry.opened_s >= MIN_HOLD_S
             if is_suspect and entry.accuser_id not in accuser_ids:
                 accuser_ids.add(entry.accuser_id)
                 excluded_ids.add(entry.accused_id)

@@ -103,9 +103,11 @@ class AuditReport(Message, frozen=True):
 
 
 class RetainEvidence(Message, frozen=True):
-    """From a supervisor: all updates of the receiver that have an open audit. It keeps their evidence on disk."""
+    """From a supervisor. The receiver may release the tensors of unlisted updates that precede latest_sequence."""
 
-    offset_tile_indices: dict[bytes, int]  # by update id; only this tile of the offsets' terms is needed
+    offset_tile_indices: dict[bytes, int]  # by audited update, kept on disk with this tile of its offsets' terms
+    screened_ids: list[bytes]
+    latest_sequence: int
 
 
 def select_offset_tile_index(seed: bytes, tile_count: int) -> int:

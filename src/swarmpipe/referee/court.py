@@ -1,17 +1,21 @@
 """Judges the cases that supervisors send, and turns a finding into an evidence file and a flag."""
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import TypeVar
 
 from swarmpipe.config import Precision
-from swarmpipe.errors import UnavailableError
+from swarmpipe.errors import ProtocolError, UnavailableError
 from swarmpipe.events import EventLog
 from swarmpipe.model.stage import StageExecutor
-from swarmpipe.protocol.audit_messages import AuditCase, AuditTask, ScreenCase, Verdict
+from swarmpipe.protocol.audit_messages import AuditCase, AuditTask, ScreenCase, UpdateCase, Verdict
+from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.referee_messages import EvidencePart, FetchEvidence
+from swarmpipe.protocol.signing import Signed
+from swarmpipe.protocol.work import UpdateHeader
 from swarmpipe.referee.stages import AccountedThread, StageCopy
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import Flag
@@ -19,7 +23,7 @@ from swarmpipe.runlog.messages import Convict
 from swarmpipe.runlog.state import RunState
 from swarmpipe.storage.files import create_directory
 from swarmpipe.tasks import Notifier
-from swarmpipe.verification.evidence import create_tile_reader, write_evidence
+from swarmpipe.verification.evidence import write_evidence
 from swarmpipe.verification.judge import judge_case
 from swarmpipe.verification.materials import (
     MAX_RESIDENT_PARAMETERS,
@@ -28,8 +32,10 @@ from swarmpipe.verification.materials import (
     Materials,
     ReplayWeights,
     TileReader,
+    UnansweredError,
     UnsavedStepError,
     create_requester,
+    create_tile_reader,
 )
 
 T = TypeVar("T")
@@ -137,15 +143,17 @@ class Court:
             raise UnavailableError(f"the referee has no evidence against node {request.node_id}") from error
 
     async def _replay_case(self, task: AuditTask) -> tuple[Verdict, Flag | None]:
-        stage, spill_directory = self._stages[task.stage_index], self._directory / "spill"
         # A signer that the supervisor knows must not be unknown here.
         if not await self.changes.wait_until(lambda: self.state.entry_count >= task.entry_count, LOG_WAIT_S):
             raise UnavailableError(f"the log has not reached entry_count={task.entry_count}")
-        replayer = CaseReplayer(self, stage, self._caches[task.stage_index])
+        spill_directory = self._directory / "spill"
         requester = create_requester(self._client.endpoint, task.contacts, task.timeout_s)
+        fetcher = ChunkFetcher(requester, spill_directory, is_bulk=not task.is_urgent)
+        stage = await self._find_stage(task, fetcher)
+        replayer = CaseReplayer(self, stage, self._caches[stage.layout.stage_index])
         materials = Materials(
             stage.layout,
-            ChunkFetcher(requester, spill_directory, is_bulk=not task.is_urgent),
+            fetcher,
             replayer,
             {node_id: node.public_key for node_id, node in self.state.nodes.items()},
             self._grant_public_key,
@@ -168,6 +176,14 @@ class Court:
                 self._flags[node_id] = Flag(node_id, verdict.reason, evidence_id)
                 self._events.emit("convicted", flagged_id=node_id, reason=verdict.reason, evidence_id=evidence_id)
             return verdict, self._flags[node_id]
+
+    async def _find_stage(self, task: AuditTask, fetcher: ChunkFetcher) -> StageCopy:
+        """A node that moved is audited through its new supervisor, on an update of its former stage."""
+        if isinstance(task.case, UpdateCase):
+            with contextlib.suppress(UnansweredError, ProtocolError, IndexError):  # the judge reports these
+                signed = decode(await fetcher.fetch_chunk(task.case.node_id, task.case.update_id), Signed)
+                return self._stages[signed.read(UpdateHeader).stage_index]
+        return self._stages[task.stage_index]
 
     async def _commit_flag(self, flag: Flag) -> None:
         state = self.state

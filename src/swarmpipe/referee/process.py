@@ -46,6 +46,7 @@ MAX_REPORTED_LOSS_COUNT = 512
 MAX_EVALUATED_SEQUENCES = 256
 MIN_EVALUATED_SEQUENCES = 4
 EVALUATION_BUDGET = 2 * 10**12  # parameters times tokens
+EVALUATION_IDLE_RATIO = 3
 SCORING_INTERVAL_STEPS = 2
 
 
@@ -196,7 +197,7 @@ class Referee:
         return min(stage.step for stage in self._stages)
 
     async def _evaluate_steps(self, thread: AccountedThread) -> None:
-        """Evaluate the latest step whenever the thread has been idle for as long as it was busy."""
+        """Evaluate the latest step whenever the thread has been idle EVALUATION_IDLE_RATIO times as long as it was busy."""
         config, stages = self._state.config, self._stages
         sequence_cost = sum(stage.layout.parameter_count for stage in stages) * config.sequence_length
         sequence_count = min(MAX_EVALUATED_SEQUENCES, max(MIN_EVALUATED_SEQUENCES, EVALUATION_BUDGET // sequence_cost))
@@ -214,7 +215,7 @@ class Referee:
                 self.events.emit("heldout_loss", step=step, loss=loss)
                 self._heldout_losses.append((step, loss))
                 self._send_report()
-            await asyncio.sleep(time.monotonic() - start_time)
+            await asyncio.sleep(EVALUATION_IDLE_RATIO * (time.monotonic() - start_time))
 
     async def _score_steps(self) -> None:
         step = 0

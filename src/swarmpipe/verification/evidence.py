@@ -20,7 +20,7 @@ import numpy as np
 from swarmpipe.arrays import Floats
 from swarmpipe.config import Precision, RunConfig
 from swarmpipe.errors import ProtocolError, UnavailableError, UserError
-from swarmpipe.model.layout import StageLayout, Tile, create_layout
+from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.protocol.audit_messages import Case, Verdict
 from swarmpipe.protocol.blobs import Chunk, hash_bytes
@@ -38,6 +38,7 @@ from swarmpipe.verification.materials import (
     MissingWeightsError,
     ReplayWeights,
     TileReader,
+    create_tile_reader,
 )
 
 T = TypeVar("T")
@@ -116,13 +117,6 @@ class LocalReplayer:
 
     async def execute(self, weights: ReplayWeights, precision: Precision, function: Callable[[StageExecutor], T]) -> T:
         return function(self._cache.load_executor(self._layout, weights, precision))
-
-
-def create_tile_reader(weights: Floats) -> TileReader:
-    def read_tile(tile: Tile) -> Floats:
-        return weights[tile.start : tile.stop]
-
-    return read_tile
 
 
 @dataclass(frozen=True)

@@ -129,7 +129,7 @@ class ChunkFetcher:
 class ReplayWeights:
     """Weights that read_tile produces tile by tile. Equal keys mean equal values."""
 
-    key: tuple[int, bytes, float]  # the saved step and the offset's root
+    key: tuple[int, bytes, float]  # the saved step, the offset's root and its rate factor
     read_tile: TileReader
 
 
@@ -162,6 +162,10 @@ class ExecutorCache:
             load_tiles(self._executor, weights.read_tile)
             self._weights_key = weights.key
         return self._executor
+
+
+def create_tile_reader(weights: Floats) -> TileReader:
+    return lambda tile: weights[tile.start : tile.stop]
 
 
 def load_tiles(executor: StageExecutor, read_tile: TileReader) -> None:

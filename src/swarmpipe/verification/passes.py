@@ -116,14 +116,14 @@ class PassReplay:
 
     async def fetch_weights(self) -> ReplayWeights:
         inquiry, config = self._inquiry, self._inquiry.config
+        try:  # first, because an auditor holds only recent steps
+            read_saved_tile = await inquiry.replayer.open_step(self.receipt.weights_step)
+        except UnsavedStepError as error:
+            raise WithheldError(self._node_id, str(error)) from error
         manifest = await fetch_manifest(inquiry, self._node_id, self.receipt)
         offset = None
         if manifest.offset_root:
             offset = await inquiry.fetcher.fetch_range(self._node_id, manifest.offset_root, len(inquiry.layout.tiles))
-        try:
-            read_saved_tile = await inquiry.replayer.open_step(manifest.step)
-        except UnsavedStepError as error:
-            raise WithheldError(self._node_id, str(error)) from error
 
         def read_tile(tile: Tile) -> Floats:
             payload = None if offset is None else offset[tile.index]

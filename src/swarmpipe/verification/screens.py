@@ -30,6 +30,7 @@ from swarmpipe.verification.passes import (
 from swarmpipe.verification.tolerances import Errors, measure_cosine, measure_norm
 
 MAX_GRAM_COLUMNS = 128
+MIN_CHANGE_SHARE = 0.1  # of the output
 SCREENED_MATRIX_SUFFIXES = ("v_proj.weight", "o_proj.weight")
 
 
@@ -116,13 +117,17 @@ def list_screened_tiles(layout: StageLayout) -> list[Tile]:
     return [tile for tile in layout.tiles if layout.matrices[tile.matrix_index].name.endswith(SCREENED_MATRIX_SUFFIXES)]
 
 
-def measure_change_error(claimed: Floats, exact: Floats) -> float:
+def measure_change_error(inputs: Floats, claimed: Floats, exact: Floats) -> float:
     """Compare the changes that a stage makes to its input rows: 0 if equal, 0.71 if unrelated, 1 if one is zero.
 
-    The mean row is removed first, because local steps shift it much faster than the rest.
+    The mean row is removed first, because local steps shift it much faster than the rest. If all rows are equal,
+    only quantization noise remains, so the scale has a floor.
     """
-    claimed, exact = claimed - claimed.mean(0), exact - exact.mean(0)
-    return measure_norm(claimed - exact) / max(measure_norm(claimed) + measure_norm(exact), 1e-30)
+    claimed_change, exact_change = (change - change.mean(0) for change in (claimed - inputs, exact - inputs))
+    scale = max(
+        measure_norm(claimed_change) + measure_norm(exact_change), MIN_CHANGE_SHARE * measure_norm(exact), 1e-30
+    )
+    return measure_norm(claimed_change - exact_change) / scale
 
 
 def measure_direction_error(claimed: Floats, exact: Floats) -> float:
@@ -134,22 +139,27 @@ def measure_direction_error(claimed: Floats, exact: Floats) -> float:
 
 
 def measure_subspace_error(claimed: Floats, gradient: Floats) -> float:
-    """Return about 1 if the update tile claimed is unrelated to the gradient of a prefix, and less otherwise.
+    """Return 1 - z / 20, where z is standard normal if the update tile claimed is random, and large otherwise.
 
     32 tokens barely correlate with the sum over an update, but both lie in the dominant subspaces of the layer's
-    inputs and output gradients. The Gram matrices, without their diagonals, measure that.
+    inputs and output gradients. So the cosines among the rows of both agree, and those among their columns.
     """
     if not gradient.any():
         return 0.0
     claimed, gradient = (values[:MAX_GRAM_COLUMNS, :MAX_GRAM_COLUMNS] for values in (claimed, gradient))
-    claimed, gradient = (values / np.float32(max(measure_norm(values), 1e-30)) for values in (claimed, gradient))
-    cosines = []
-    for first, second in ((claimed, gradient), (claimed.T, gradient.T)):
-        grams = first @ first.T, second @ second.T
-        for gram in grams:
-            np.fill_diagonal(gram, 0)
-        cosines.append(measure_cosine(*grams))
-    return 1 - max(cosines)
+    score = sum(
+        measure_cosine(_compute_row_cosines(first), _compute_row_cosines(second)) * len(first) / 2
+        for first, second in ((claimed, gradient), (claimed.T, gradient.T))
+    )
+    return max(0.0, 1 - score / 20)
+
+
+def _compute_row_cosines(values: Floats) -> Floats:
+    rows = values / np.maximum(np.abs(values).max(), np.float32(1e-30))
+    rows /= np.maximum(np.linalg.norm(rows, axis=1, keepdims=True), np.float32(1e-15))
+    cosines: Floats = rows @ rows.T
+    np.fill_diagonal(cosines, 0)
+    return cosines
 
 
 def _screen_forward(
@@ -163,7 +173,7 @@ def _screen_forward(
     else:
         rows = decode_activations(inputs.input_chunks, config.width, config.activation_bits)
     claimed = decode_activations(output_chunks, config.width, config.activation_bits)
-    return measure_change_error(claimed - rows, exact - rows)
+    return measure_change_error(rows, claimed, exact)
 
 
 def read_embeddings(layout: StageLayout, read_tile: TileReader, tokens: Tokens) -> Floats:

@@ -1,5 +1,6 @@
 """Audits and screens other replicas of this stage for the supervisor, and keeps this node's own evidence on disk."""
 
+import asyncio
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -27,6 +28,7 @@ from swarmpipe.verification.materials import (
     ReplayWeights,
     TileReader,
     create_requester,
+    create_tile_reader,
     load_tiles,
 )
 from swarmpipe.worker.compute import Urgency
@@ -46,14 +48,23 @@ class WorkerReplayer:
         self._context = context
         self._trainer = trainer
         self._cache = cache
+        self._copies: dict[int, TileReader] = {}
+        self._lock = asyncio.Lock()
         self._urgency, self._kind = (Urgency.SCREEN, "screen") if is_screen else (Urgency.AUDIT, "audit")
 
     async def open_step(self, step: int) -> TileReader:
+        """An audit of a small stage copies the step, since its downloads may outlast several steps."""
         saved = self._trainer.saved
-        await self._context.changes.wait_until(lambda: saved.step >= step, STEP_WAIT_S)
-        if not saved.oldest_step <= step <= saved.step:
-            raise MissingWeightsError(f"step={step} is outside the held steps {saved.oldest_step} to {saved.step}")
-        return lambda tile: saved.read_tile(tile, step)
+        async with self._lock:
+            if step in self._copies:
+                return self._copies[step]
+            await self._context.changes.wait_until(lambda: saved.step >= step, STEP_WAIT_S)
+            if not saved.oldest_step <= step <= saved.step:
+                raise MissingWeightsError(f"step={step} is outside the held steps {saved.oldest_step} to {saved.step}")
+            if self._kind == "screen" or saved.layout.parameter_count > MAX_RESIDENT_PARAMETERS:
+                return lambda tile: saved.read_tile(tile, step)
+            self._copies[step] = create_tile_reader(await self.compute(lambda: saved.read_weights(step)))
+            return self._copies[step]
 
     async def compute(self, function: Callable[[], T]) -> T:
         return await self._context.compute.run(self._urgency, self._kind, function)
@@ -99,8 +110,9 @@ class Auditor:
             await self._pin_changes.wait(FLUSH_INTERVAL_S)
 
     def handle_retention(self, connection: Connection, message: RetainEvidence) -> None:
-        self.context.evidence.set_pins(message.offset_tile_indices)
-        self._pin_changes.notify()
+        self.context.evidence.apply_retention(message)
+        if message.offset_tile_indices:
+            self._pin_changes.notify()
 
     def handle_task(self, connection: Connection, task: AuditTask) -> None:
         self.context.tasks.spawn(self._run_task(task))

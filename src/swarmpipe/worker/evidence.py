@@ -5,11 +5,12 @@ import contextlib
 import threading
 import weakref
 from collections import deque
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 from swarmpipe.errors import ProtocolError
+from swarmpipe.protocol.audit_messages import RetainEvidence
 from swarmpipe.protocol.blobs import Blob, Chunk
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.protocol.signing import Signed
@@ -17,7 +18,8 @@ from swarmpipe.storage.blob_directory import BlobDirectory
 from swarmpipe.storage.spill import collect_blob
 from swarmpipe.worker.work_items import Hop, LocalUpdate
 
-UPDATE_STEPS = 2  # the tensors of an update are kept until it is resolved, and for at least this many steps
+UPDATE_STEPS = 8  # the tensors of a resolved update, unless the supervisor releases them earlier
+UNRESOLVED_STEPS = 20
 TILE_STEPS = 5  # an update's own tiles, an aggregate, and a pass that entered no update
 UNPINNED_STEPS = 3  # a new supervisor may reopen an audit that it did not know of at first
 MAX_ITEM_COUNT = 4096  # of each kind; it bounds the store while no step is saved
@@ -61,7 +63,7 @@ class EvidenceStore:
         for root in self._files.list_roots():
             if packed := self._files.get_verified(root):
                 with contextlib.suppress(ProtocolError):
-                    blobs = [self.register(blob) for blob in unpack_blobs(packed)]
+                    blobs = list(map(self._merge_blob, unpack_blobs(packed)))
                     self._pins[blobs[0].root] = Pin(blobs, root)
 
     @property
@@ -97,8 +99,9 @@ class EvidenceStore:
     def retain_aggregate(self, statement: Signed, blobs: list[Blob]) -> None:
         self._tiles.append((self._step, blobs))
 
-    def set_pins(self, offset_tile_indices: Mapping[bytes, int]) -> None:
-        """Keep these updates until a later call omits them. flush writes them to disk."""
+    def apply_retention(self, message: RetainEvidence) -> None:
+        """Pin the audited updates until a later message omits them. flush writes them to disk."""
+        offset_tile_indices = message.offset_tile_indices
         for update_id, pin in self._pins.items():
             if update_id in offset_tile_indices:
                 pin.unpinned_step = None
@@ -108,6 +111,11 @@ class EvidenceStore:
             if bundle := self._bundles.get(update_id):
                 self._pins[update_id] = Pin(bundle.blobs + bundle.terms)
                 self._unwritten[update_id] = (bundle, offset_tile_indices[update_id])
+        self._bundles = {
+            update_id: bundle
+            for update_id, bundle in self._bundles.items()
+            if bundle.sequence >= message.latest_sequence or update_id in message.screened_ids
+        }
 
     def advance(self, step: int, resolved_sequence: int) -> None:
         self._step = step
@@ -115,7 +123,7 @@ class EvidenceStore:
         self._bundles = {
             update_id: bundle
             for update_id, bundle in self._bundles.items()
-            if bundle.step + (UPDATE_STEPS if bundle.sequence <= resolved_sequence else TILE_STEPS + 16) > step
+            if bundle.step + (UPDATE_STEPS if bundle.sequence <= resolved_sequence else UNRESOLVED_STEPS) > step
         }
         while self._tiles and self._tiles[0][0] + TILE_STEPS <= step:
             self._tiles.popleft()
@@ -135,6 +143,12 @@ class EvidenceStore:
                 if excess_bytes > 0 and bundle.heap_bytes:
                     await asyncio.to_thread(self._spill_blobs, bundle.blobs)
                     excess_bytes, bundle.heap_bytes = excess_bytes - bundle.heap_bytes, 0
+
+    def _merge_blob(self, blob: Blob) -> Blob:
+        """Index a stored blob. Two files may hold different tiles of the same term."""
+        indexed = self.register(blob)
+        indexed.chunks = tuple(max(pair, key=len) for pair in zip(indexed.chunks, blob.chunks, strict=True))
+        return indexed
 
     def _write_bundle(self, bundle: Bundle, tile_index: int) -> bytes:
         terms = [

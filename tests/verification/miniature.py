@@ -1,0 +1,143 @@
+"""Three stages of real trainers in one thread, without sockets, and a judge that reads their evidence."""
+
+import asyncio
+import itertools
+from types import SimpleNamespace
+
+import numpy as np
+
+from swarmpipe.config import create_config
+from swarmpipe.model.layout import create_initial_weights, create_layout
+from swarmpipe.protocol.audit_messages import ScreenCase, UpdateCase
+from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.encoding import pack_ids
+from swarmpipe.protocol.peer_messages import Chunks
+from swarmpipe.protocol.signing import Signer
+from swarmpipe.protocol.work import Grant, encode_tokens
+from swarmpipe.replication.download import select_chunks
+from swarmpipe.replication.saved_weights import SavedWeights
+from swarmpipe.testbed.cheaters.conduct import CheatPlan
+from swarmpipe.testbed.cheaters.factory import COMPONENTS
+from swarmpipe.verification.evidence import LocalReplayer
+from swarmpipe.verification.judge import judge_case
+from swarmpipe.verification.materials import ChunkFetcher, Materials
+from swarmpipe.worker.evidence import EvidenceStore
+from swarmpipe.worker.trainer import Trainer
+from swarmpipe.worker.work_items import Hop
+
+NODE_IDS = (100, 101, 102)
+AUDITOR_ID = 103
+SEED = b"seed"
+TEXT = np.frombuffer(
+    b"".join(b"def get_%d(self):\n    return self.value + %d\n\n" % (i, i * i) for i in range(400)), "u1"
+)
+
+
+class Miniature:
+    """strategies maps a stage index to a strategy. Cheaters are honest until is_cheating is set."""
+
+    def __init__(self, directory, strategies=(), precision="fp32"):
+        self.directory = directory
+        self.config = create_config({"model": "tiny", "stage_count": 3, "microbatch_size": 2})
+        self.signers = {node_id: Signer(node_id, bytes([node_id]) * 32) for node_id in (0, *NODE_IDS, AUDITOR_ID)}
+        self.is_cheating = False
+        self.trainers = [self._create_trainer(index, dict(strategies).get(index), precision) for index in range(3)]
+        self._batch_ids = itertools.count()
+
+    def _create_trainer(self, stage_index, strategy, precision):
+        layout = create_layout(self.config, stage_index)
+        context = SimpleNamespace(
+            config=self.config,
+            layout=layout,
+            precision=precision,
+            device="cpu",
+            view=SimpleNamespace(rate_factor=1.0),
+            signer=self.signers[NODE_IDS[stage_index]],
+            evidence=EvidenceStore(self.directory / f"evidence-{stage_index}"),
+            spill_directory=self.directory,
+            events=SimpleNamespace(emit=lambda *arguments, **fields: None),
+            will_be_fresh=lambda version: True,
+            depends_on_flagged=lambda path: False,
+        )
+        trainer_class = Trainer
+        if strategy:
+            plan = CheatPlan(strategy, 1.0, lambda: self.is_cheating, lambda: set(NODE_IDS), 0)
+            trainer_class = type(
+                "Cheater", COMPONENTS[strategy][:1], {"plan": plan, "generator": np.random.default_rng(0)}
+            )
+        saved = SavedWeights(layout)
+        saved.reset(0, create_initial_weights(layout))
+        trainer = trainer_class(context, saved, itertools.count())
+        trainer.load_local_weights(0)
+        return trainer
+
+    def run_microbatch(self):
+        config, batch_id = self.config, next(self._batch_ids)
+        size = config.microbatch_size * (config.sequence_length + 1)
+        tokens = encode_tokens(config, TEXT[batch_id * size :][:size])
+        hops = []
+        for trainer, node_id in zip(self.trainers, NODE_IDS, strict=True):
+            hop = Hop(batch_id, tokens, hash_bytes(tokens), 0, pack_ids(NODE_IDS[: NODE_IDS.index(node_id) + 1]))
+            if hops:
+                hop.upstream = hops[-1].forward.signed_receipt
+                hop.input = trainer.context.evidence.register(hops[-1].forward.output)
+            if not trainer.layout.is_last:
+                trainer.run_forward(hop)
+            hops.append(hop)
+        grant, successor = self.signers[0].sign(Grant(batch_id, 0, pack_ids(NODE_IDS), hash_bytes(tokens))), None
+        for trainer, hop in zip(self.trainers[::-1], hops[::-1], strict=True):
+            hop.grant, hop.path = grant, pack_ids(NODE_IDS)
+            if successor:
+                hop.downstream = successor.backward.signed_receipt
+                hop.gradient = trainer.context.evidence.register(successor.backward.output)
+            trainer.run_backward(hop)
+            successor = hop
+        return hops
+
+    def close_updates(self):
+        updates = []
+        for trainer in self.trainers:
+            update, hops = trainer.close_update()
+            trainer.context.evidence.retain_update(update, hops)
+            trainer.load_local_weights()
+            updates.append(update)
+        return updates
+
+    def create_updates(self):
+        """Return each stage's third update, of two hops. Cheaters cheat only on it."""
+        for index in range(3):
+            self.is_cheating = index == 2
+            self.run_microbatch()
+            self.run_microbatch()
+            updates = self.close_updates()
+        return updates
+
+    async def request_chunks(self, holder_id, request):
+        blob = self.trainers[NODE_IDS.index(holder_id)].context.evidence.get(request.root)
+        return select_chunks(blob, request) if blob else Chunks([])
+
+    def create_materials(self, stage_index, is_referee=True, precision="fp32", request_chunks=None):
+        trainer = self.trainers[stage_index]
+        return Materials(
+            trainer.layout,
+            ChunkFetcher(request_chunks or self.request_chunks, self.directory),
+            LocalReplayer(trainer.layout, {0: trainer.saved.read_weights(0)}),
+            {node_id: signer.public_key for node_id, signer in self.signers.items() if node_id},
+            self.signers[0].public_key,
+            precision,
+            self.directory,
+            is_referee,
+        )
+
+    def judge(self, stage_index, case, timeout_s=None, **options):
+        return asyncio.run(judge_case(case, SEED, self.create_materials(stage_index, **options), timeout_s))
+
+    def judge_update(self, stage_index, update, **options):
+        return self.judge(stage_index, UpdateCase(NODE_IDS[stage_index], update.update_id), **options)
+
+    def screen_update(self, stage_index, update):
+        header = update.header
+        case = ScreenCase(
+            NODE_IDS[stage_index], update.update_id, header.hops_root, len(header.batch_ids), 0, header.tiles_root, 0
+        )
+        return self.judge(stage_index, case, is_referee=False)

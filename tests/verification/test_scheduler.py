@@ -1,0 +1,262 @@
+"""The supervisor's audit decisions, driven without I/O."""
+
+import itertools
+import random
+
+import pytest
+
+from swarmpipe.config import create_config
+from swarmpipe.coordinator.audits import AuditScheduler
+from swarmpipe.coordinator.stage_context import LodgedUpdate, Member, StageContext
+from swarmpipe.errors import ProtocolError
+from swarmpipe.ledger.book import Balance
+from swarmpipe.model.layout import create_layout
+from swarmpipe.protocol.audit_messages import (
+    Attestation,
+    AuditCase,
+    AuditReport,
+    AuditTask,
+    RetainEvidence,
+    ScreenCase,
+    UpdateCase,
+    Verdict,
+)
+from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.contact import REFEREE_ID, Contact
+from swarmpipe.protocol.encoding import pack_ids
+from swarmpipe.protocol.referee_messages import RiskScores
+from swarmpipe.protocol.secret import RunSecret
+from swarmpipe.protocol.signing import Signer
+from swarmpipe.protocol.work import UpdateHeader
+from swarmpipe.runlog.entries import NodeRecord, RunCreated, StageRecord
+from swarmpipe.runlog.state import RunState
+
+SUBJECT_ID = 100
+
+
+class Harness:
+    """Node 101 shares the subject's host and node 102 its account."""
+
+    def __init__(self, node_count=6, **settings):
+        config = create_config({"model": "tiny", "stage_count": 2, "screening": False, **settings})
+        state = RunState.create(RunCreated(1, config, 10**6, b""))
+        self.sent = []
+        self.stage = StageContext(
+            state=state,
+            layout=create_layout(config, 1),
+            secret=RunSecret(bytes(32)),
+            random=random.Random(0),
+            send=lambda node_id, message: self.sent.append((node_id, message)),
+            emit=lambda event, **fields: None,
+            now=100.0,
+        )
+        self.signers = {node_id: Signer(node_id, bytes([node_id]) * 32) for node_id in range(100, 100 + node_count)}
+        for node_id, signer in self.signers.items():
+            host_id, account = str(100 if node_id == 101 else node_id), str(100 if node_id == 102 else node_id)
+            state.nodes[node_id] = NodeRecord(node_id, signer.public_key, account, b"", host_id, 1)
+            self.stage.members[node_id] = Member(Contact(node_id, "", 0), host_id, account, 0, 0.0, 0, True)
+        self._sequences = itertools.count()
+        self.start_scheduler()
+
+    def start_scheduler(self):
+        self.audits = AuditScheduler(self.stage)
+        for node_id in self.stage.members:
+            self.audits.on_member_joined(node_id)
+
+    def lodge(self, node_id=SUBJECT_ID, hop_count=1):
+        sequence = next(self._sequences)
+        header = UpdateHeader(1, sequence, 0, list(range(hop_count)), pack_ids([node_id]), b"tiles", b"hops")
+        update = LodgedUpdate(node_id, hash_bytes(b"%d" % sequence), header)
+        update.is_drawn = self.audits.on_lodged(update)
+        return update
+
+    def pop_task(self):
+        index = next(index for index, (_, message) in enumerate(self.sent) if isinstance(message, AuditTask))
+        return self.sent.pop(index)
+
+    def count_tasks(self):
+        return sum(isinstance(message, AuditTask) for _, message in self.sent)
+
+    def report(self, outcome, assignment=None):
+        """Answer the oldest task, and return its judge and case."""
+        judge_id, task = assignment or self.pop_task()
+        attestation = None
+        if judge_id != REFEREE_ID and isinstance(task.case, UpdateCase):
+            attestation = self.signers[judge_id].sign(
+                Attestation(task.case.node_id, task.case.update_id, task.seed, b"")
+            )
+        verdict = Verdict(outcome, 0 if outcome == "passed" else task.case.node_id)
+        self.audits.handle(judge_id, AuditReport(task.task_id, 1, verdict, attestation))
+        return judge_id, task.case
+
+    def get_pins(self):
+        pins = [message for node_id, message in self.sent if node_id == SUBJECT_ID and type(message) is RetainEvidence]
+        return set(pins[-1].offset_tile_indices)
+
+    def save_step(self):
+        self.audits.on_step_saved(StageRecord(1, 1, b"", b"", b"", [], [], b"", [], self.audits.get_outcomes()))
+
+    def advance(self, seconds):
+        self.stage.now += seconds
+        self.audits.tick()
+
+
+def test_probation_ends_quickly_and_the_rate_never_falls_below_the_floor():
+    harness = Harness()
+    draws = [harness.lodge().is_drawn for _ in range(20_000)]
+    assert 3 <= sum(draws[:100]) <= 9
+    assert 0.016 < sum(draws[100:]) / len(draws) < 0.024
+
+
+def test_risk_score_draws_the_next_update_and_raises_the_rate():
+    harness = Harness(probation_audit_rate=0.0)
+    harness.audits.handle(REFEREE_ID, RiskScores(1, {SUBJECT_ID: 10.0}))
+    draws = [harness.lodge().is_drawn for _ in range(2000)]
+    assert draws[0] and 0.06 < sum(draws) / len(draws) < 0.1
+
+
+def test_auditors_have_another_host_and_account_or_the_referee_audits():
+    harness, judge_ids = Harness(audit_rate=1.0), set()
+    for _ in range(40):
+        harness.lodge()
+        while harness.count_tasks():
+            judge_id, case = harness.report("passed")
+            judge_ids |= {judge_id} if isinstance(case, UpdateCase) else set()
+    assert judge_ids == {103, 104, 105}
+    small = Harness(node_count=3, audit_rate=1.0)
+    small.lodge()
+    assert small.pop_task()[0] == REFEREE_ID
+
+
+def test_pass_is_rechecked_and_its_evidence_is_retained_until_it_is_saved():
+    harness = Harness(audit_rate=1.0)
+    update = harness.lodge(hop_count=3)
+    auditor_id, _ = harness.report("passed")
+    judge_id, recheck = harness.report("passed")
+    assert (judge_id, type(recheck), recheck.node_id) == (REFEREE_ID, AuditCase, auditor_id)
+    (audit_pass,) = harness.audits.get_outcomes().passes
+    assert (audit_pass.auditor_id, audit_pass.hop_count) == (auditor_id, 3)
+    assert harness.get_pins() == {update.update_id}
+    harness.save_step()
+    assert not harness.get_pins() and not harness.audits.get_outcomes().passes
+
+
+def test_only_the_assigned_auditor_can_pass_an_update_and_it_must_attest():
+    harness = Harness(audit_rate=1.0)
+    harness.lodge()
+    judge_id, task = harness.pop_task()
+    harness.report("passed", (SUBJECT_ID, task))
+    with pytest.raises(ProtocolError, match="lacks its attestation"):
+        harness.audits.handle(judge_id, AuditReport(task.task_id, 1, Verdict("passed")))
+    assert not harness.audits.get_outcomes().passes
+
+
+def test_refuted_accuser_is_neither_paid_nor_used_again():
+    harness = Harness(audit_rate=1.0)
+    harness.lodge()
+    accuser_id, _ = harness.report("failed")
+    assert harness.audits.excluded_ids == {SUBJECT_ID}
+    harness.report("passed")
+    assert not harness.audits.excluded_ids
+    assert [item.auditor_id for item in harness.audits.get_outcomes().passes] == [REFEREE_ID]
+    for _ in range(30):
+        harness.lodge()
+        while harness.count_tasks():
+            assert harness.report("passed")[0] != accuser_id
+
+
+def test_silent_auditors_are_replaced_and_the_referee_is_last():
+    harness = Harness(audit_rate=1.0)
+    harness.lodge()
+    judge_ids = []
+    for _ in range(3):
+        judge_ids.append(harness.pop_task()[0])
+        harness.advance(20)
+    assert len(set(judge_ids)) == 3 and judge_ids[-1] == REFEREE_ID
+    assert not harness.audits.excluded_ids
+
+
+def test_overdue_audit_unwires_until_it_is_answered():
+    harness = Harness(node_count=3, audit_rate=1.0)
+    harness.lodge()
+    harness.report("unanswered")
+    assert harness.audits.excluded_ids == {SUBJECT_ID} and not harness.audits.is_blocking()
+    harness.advance(5)
+    harness.report("passed")
+    assert not harness.audits.excluded_ids and not harness.audits.get_outcomes().expired_ids
+
+
+def test_withheld_evidence_voids_credit_and_repeats_suspend():
+    harness = Harness(audit_rate=1.0)
+    for expected_excluded_ids in (set(), {SUBJECT_ID}):
+        harness.lodge()
+        harness.report("withheld")
+        assert not harness.audits.get_outcomes().expired_ids, "an auditor's word costs nothing"
+        harness.report("withheld")
+        assert harness.audits.get_outcomes().expired_ids == [SUBJECT_ID]
+        assert harness.audits.excluded_ids == expected_excluded_ids
+        harness.save_step()
+
+
+def test_node_that_vanishes_when_drawn_loses_its_credit_at_the_deadline():
+    harness = Harness(audit_rate=1.0, audit_deadline_s=1000.0)
+    harness.lodge()
+    del harness.stage.members[SUBJECT_ID]
+    harness.report("unanswered")
+    harness.advance(999)
+    assert not harness.audits.get_outcomes().expired_ids
+    harness.advance(2)
+    assert harness.audits.get_outcomes().expired_ids == [SUBJECT_ID]
+
+
+def test_new_supervisor_reopens_saved_draws_with_the_same_seed():
+    harness = Harness(audit_rate=1.0)
+    update = harness.lodge()
+    _, first_task = harness.pop_task()
+    harness.stage.state.ledger.balances[SUBJECT_ID] = Balance(open_audits={0: update.update_id})
+    harness.start_scheduler()
+    _, second_task = harness.pop_task()
+    assert (second_task.case, second_task.seed) == (first_task.case, first_task.seed)
+    assert harness.get_pins() == {update.update_id}
+
+
+def start_screened_round(harness):
+    update = harness.lodge()
+    harness.sent.clear()
+    harness.audits.on_round_started(b"round", {SUBJECT_ID: [update]})
+    assert harness.audits.is_blocking()
+
+
+def test_screen_holds_the_save_until_it_passes_or_its_wait_ends():
+    harness = Harness(screening=True, audit_rate=0.0)
+    start_screened_round(harness)
+    assert isinstance(harness.report("passed")[1], ScreenCase)
+    assert not harness.audits.is_blocking()
+    start_screened_round(harness)
+    harness.advance(2)
+    assert not harness.audits.is_blocking() and not harness.audits.excluded_ids
+
+
+def test_alarm_holds_the_save_for_a_bounded_time_and_then_excludes():
+    harness = Harness(screening=True, audit_rate=0.0)
+    start_screened_round(harness)
+    harness.report("failed")
+    judge_id, task = harness.pop_task()
+    assert (judge_id, task.case.hop_index, task.is_urgent) == (REFEREE_ID, 0, True)
+    harness.advance(2)
+    assert harness.audits.is_blocking() and not harness.audits.excluded_ids
+    harness.advance(5)
+    assert not harness.audits.is_blocking() and harness.audits.excluded_ids == {SUBJECT_ID}
+
+
+def test_alarms_cannot_hold_one_step_without_end():
+    harness = Harness(screening=True, audit_rate=0.0)
+    blocking_counts = []
+    for _ in range(6):
+        start_screened_round(harness)
+        harness.report("failed")
+        harness.advance(2)
+        blocking_counts.append(harness.audits.is_blocking())
+        harness.report("unable")
+        harness.advance(6)
+    assert blocking_counts == [True] * 3 + [False] * 3

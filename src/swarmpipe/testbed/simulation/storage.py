@@ -1,0 +1,163 @@
+"""Models of the compare-and-swap log and of a coordinator's archive."""
+
+import asyncio
+import errno
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from swarmpipe.errors import UnavailableError
+from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.storage.liveness import Heartbeat, LivenessTracker
+from swarmpipe.storage.log import CompactedError, check_entry_size
+from swarmpipe.testbed.simulation.network import Network
+from swarmpipe.testbed.simulation.scheduler import Machine
+
+REQUEST_TIMEOUT_S = 1.0
+LATENCY_S = (0.002, 0.02)
+MAX_LATE_WRITE_S = 8.0
+
+
+class ModelLog:
+    """Linearizable, like etcd with one member on each coordinator's machine. It serves only a connected majority."""
+
+    def __init__(self, network: Network, members: Sequence[Machine], on_commit: Callable[[int, bytes], None]) -> None:
+        self.network = network
+        self.entries: list[bytes] = []
+        self.first_index = 0
+        self.heartbeats: dict[int, Heartbeat] = {}
+        self.lost_reply_rate = self.late_write_rate = 0.0
+        self.is_next_reply_lost = False
+        self._members = members
+        self._on_commit = on_commit
+
+    def has_quorum(self, machine: Machine) -> bool:
+        return 2 * sum(self.network.is_connected(machine, member) for member in self._members) > len(self._members)
+
+    def append_entry(self, writer_index: int, index: int, entry: bytes) -> bool:
+        if index == len(self.entries):
+            self.entries.append(entry)
+            self._on_commit(writer_index, entry)
+        return self.first_index <= index < len(self.entries) and self.entries[index] == entry
+
+    def read_entries(self, start: int, limit: int) -> list[bytes] | CompactedError:
+        if start < self.first_index:
+            return CompactedError(start, self.first_index)
+        return self.entries[start : start + limit]
+
+    def compact_entries(self, index: int) -> None:
+        self.first_index = max(self.first_index, min(index, len(self.entries)))
+
+    def record_heartbeat(self, coordinator_index: int, archived_count: int) -> dict[int, Heartbeat]:
+        revision = self.heartbeats.get(coordinator_index, Heartbeat(0, 0)).revision + 1
+        self.heartbeats[coordinator_index] = Heartbeat(revision, archived_count)
+        return dict(self.heartbeats)
+
+
+class ModelLogClient:
+    """Implements storage.log.OrderedLog. A request can take effect without a reply, or long after its timeout."""
+
+    def __init__(self, log: ModelLog, coordinator_index: int) -> None:
+        self._log = log
+        self._index = coordinator_index
+        self._scheduler = log.network.scheduler
+        self._process = self._scheduler.current
+        self._liveness = LivenessTracker()
+
+    async def append(self, index: int, entry: bytes) -> bool:
+        check_entry_size(entry)
+        return bool(await self._request(self._log.append_entry, self._index, index, entry))
+
+    async def read(self, start: int, limit: int = 256) -> list[bytes]:
+        result: list[bytes] | CompactedError = await self._request(self._log.read_entries, start, limit)
+        if isinstance(result, CompactedError):
+            raise result
+        return result
+
+    async def compact(self, index: int) -> None:
+        await self._request(self._log.compact_entries, index)
+
+    async def announce(self, coordinator_index: int, archived_count: int) -> dict[int, int]:
+        try:
+            heartbeats = await self._request(self._log.record_heartbeat, coordinator_index, archived_count)
+        except UnavailableError:
+            self._liveness.record_outage()
+            raise
+        return self._liveness.observe_heartbeats(heartbeats, self._process.time())
+
+    async def close(self) -> None:
+        """The client holds no resource."""
+
+    def _request(self, operation: Callable[..., object], *arguments: object) -> asyncio.Future[Any]:
+        log, process, generator = self._log, self._process, self._scheduler.random
+        future = process.create_future()
+        has_quorum, is_late = log.has_quorum(process.machine), generator.random() < log.late_write_rate
+
+        def fail_request() -> None:
+            if not future.done():
+                future.set_exception(UnavailableError("the log did not answer"))
+
+        def execute_request() -> None:
+            entry_count, result = len(log.entries), operation(*arguments)
+            is_lost = generator.random() < log.lost_reply_rate
+            if log.is_next_reply_lost and len(log.entries) > entry_count:
+                is_lost, log.is_next_reply_lost = True, False
+            if is_lost:
+                process.call_later(REQUEST_TIMEOUT_S, fail_request)
+            elif not future.done():
+                future.set_result(result)
+
+        if is_late or not has_quorum:
+            process.call_later(REQUEST_TIMEOUT_S, fail_request)
+        if has_quorum:  # the log's members execute it even if this process dies meanwhile
+            delay_s = generator.uniform(0, MAX_LATE_WRITE_S) if is_late else generator.uniform(*LATENCY_S)
+            self._scheduler.environment.call_later(delay_s, execute_request)
+        return future
+
+
+class ModelArchive:
+    """Has the interface of storage.archive.Archive. All archives share one copy of each blob, to save memory."""
+
+    def __init__(self, machine: Machine, log: ModelLog, blobs: dict[bytes, bytes]) -> None:
+        self.digests: set[bytes] = set()
+        self._machine = machine
+        self._log = log
+        self._blobs = blobs
+        self._entry_count = 0
+        self._snapshot: tuple[int, bytes] | None = None
+
+    def count_entries(self) -> int:
+        return self._entry_count
+
+    def append_entries(self, start: int, entries: Sequence[bytes]) -> None:
+        self._check_space()
+        end = start + len(entries)
+        if start > self._entry_count or list(entries) != self._log.entries[start:end]:
+            raise AssertionError(f"{self._machine.name} archives entries {start} to {end}, which the log lacks")
+        self._entry_count = max(self._entry_count, end)
+        self._log.network.reach_phase("entry_archived")
+
+    def read_entries(self, start: int, limit: int) -> list[bytes]:
+        return self._log.entries[start : min(start + limit, self._entry_count)]
+
+    def put_blobs(self, blobs: Sequence[bytes]) -> None:
+        self._check_space()
+        for blob in blobs:
+            self.digests.add(digest := hash_bytes(blob))
+            self._blobs.setdefault(digest, blob)
+
+    def get_blob(self, digest: bytes) -> bytes | None:
+        return self._blobs[digest] if digest in self.digests else None
+
+    def save_snapshot(self, entry_count: int, data: bytes) -> None:
+        self._check_space()
+        self._snapshot = entry_count, data
+
+    def load_snapshot(self) -> tuple[int, bytes] | None:
+        return self._snapshot
+
+    def close(self) -> None:
+        """The archive belongs to the machine, and outlives the process."""
+
+    def _check_space(self) -> None:
+        if self._machine.is_disk_full:
+            raise OSError(errno.ENOSPC, "No space left on device")

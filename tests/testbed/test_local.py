@@ -93,7 +93,7 @@ def test_bundles_of_several_machines_merge_into_one_report(tmp_path):
         launchers = [
             stack.enter_context(
                 start_command(
-                    *("local", *machines, "--machine-index", index, "--bundle-limit-kib", 8),
+                    *("local", *machines, "--machine-index", index, "--bundle-limit-kib", 1),
                     *("--output-directory", tmp_path / f"machine-{index}"),
                 )
             )

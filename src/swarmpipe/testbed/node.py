@@ -13,7 +13,6 @@ from swarmpipe.model import hardware
 from swarmpipe.operations.service import OperatorService
 from swarmpipe.protocol.invite import parse_invite
 from swarmpipe.referee.process import Referee, RefereeSettings
-from swarmpipe.runlog.entries import StepSaved, decode_entry
 from swarmpipe.testbed.cheaters.factory import CheatPlan, create_cheater_class
 from swarmpipe.testbed.conditions import RELOAD_SIGNAL, load_conditions
 from swarmpipe.testbed.history import get_true_time
@@ -21,7 +20,7 @@ from swarmpipe.testbed.injection import Injector
 from swarmpipe.testbed.layout import get_node_directory
 from swarmpipe.testbed.plan import Plan
 from swarmpipe.testbed.processes import NodeLaunch
-from swarmpipe.testbed.run_view import GetRunView, RunView
+from swarmpipe.testbed.run_view_service import RunViewService
 from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
 from swarmpipe.worker.compute import ComputeThread
 from swarmpipe.worker.process import Worker
@@ -59,7 +58,7 @@ async def run_node(directory: Path, plan: Plan, launch: NodeLaunch) -> None:
                 link,
             )
             OperatorService(process)
-            process.on_start.append(serve_run_view)
+            process.on_start.append(RunViewService(process).register_handler)
         elif node.role == "referee":
             process = Referee(
                 RefereeSettings(
@@ -132,37 +131,3 @@ def create_slow_worker_class(slowdown: float) -> type[Worker]:
         replica_class = SlowReplica
 
     return SlowWorker
-
-
-async def serve_run_view(coordinator: Coordinator) -> None:
-    step_zero_time: float | None = None
-    searched_count = 0
-
-    def get_run_view(_: object, request: GetRunView) -> RunView:
-        nonlocal step_zero_time, searched_count
-        state, statuses = coordinator.state, coordinator.stage_statuses
-        while step_zero_time is None and state.step >= 0:
-            entry = decode_entry(coordinator.replica.archive.read_entries(searched_count, 1)[0])
-            step_zero_time = entry.unix_time if isinstance(entry, StepSaved) else None
-            searched_count += 1
-        nodes = state.nodes.values() if request.with_details else []
-        holders = [holder for stage in state.stages for holder in stage.holders] if request.with_details else []
-        last_status = statuses.get(state.config.stage_count - 1)
-        return RunView(
-            entry_count=state.entry_count,
-            has_invite=bool(state.invites),
-            leader_index=state.leader_index,
-            step=state.step,
-            step_zero_age_s=None if step_zero_time is None else get_true_time() - step_zero_time,
-            token_count=state.token_count,
-            working_count=sum(r.condition == "working" for status in statuses.values() for r in status.replicas),
-            training_loss=last_status.training_loss if last_status else 0.0,
-            pause_reasons=coordinator.get_pause_reasons(),
-            flags={state.nodes[node_id].account: flag.reason for node_id, flag in state.flags.items()},
-            node_ids={node.account: node.node_id for node in nodes},
-            stage_indices={node.account: node.stage_index for node in nodes},
-            holder_names={state.nodes[holder.node_id].account for holder in holders},
-            histories=[stage.history for stage in state.stages] if request.with_details else [],
-        )
-
-    coordinator.endpoint.register(GetRunView, get_run_view, ["admin"])

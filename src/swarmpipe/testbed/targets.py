@@ -45,7 +45,8 @@ def select_targets(plan: Plan, planned: PlannedEvent, present_names: Collection[
             names_by_host: dict[str, list[str]] = {plan.nodes[name].host_id: [] for name in worker_names}
             for name, node in plan.nodes.items():
                 # A partition also cuts off the workers that arrive on the host while it lasts.
-                if node.host_id in names_by_host and (name in present_names or event.action == "partition"):
+                is_member = name in present_names or (event.action == "partition" and not node.is_initial)
+                if is_member and node.host_id in names_by_host:
                     names_by_host[node.host_id].append(name)
             groups = [names_by_host[host_id] for host_id in sort_names(names_by_host)]
         case "leader":

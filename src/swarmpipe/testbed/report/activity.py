@@ -35,7 +35,7 @@ class Activity(msgspec.Struct):
     """The totals of any set of nodes."""
 
     # Each value is a sum by key: hops by lease step, latency bucket, reason, kind of compute or message type.
-    counters: dict[str, dict[int | str, float]] = {}
+    counters: dict[str, dict[int | str, int | float]] = {}
     # (successor id, the next time at which any fault ends) -> time of the last microbatch routed to the successor
     last_routed: dict[tuple[int, float], float] = {}
     # Seconds from a "join", a "rejoin" or a partition's "heal" to the next complete hop; None if there is none.

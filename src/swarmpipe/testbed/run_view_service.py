@@ -1,0 +1,52 @@
+"""Answers GetRunView inside a coordinator that the testbed started."""
+
+import functools
+
+import msgspec
+
+from swarmpipe.coordinator.process import Coordinator
+from swarmpipe.runlog.entries import StepSaved, decode_entry
+from swarmpipe.testbed.history import get_true_time
+from swarmpipe.testbed.run_view import GetRunView, RunView
+
+
+class RunViewService:
+    def __init__(self, coordinator: Coordinator) -> None:
+        self._coordinator = coordinator
+        self._step_zero_time: float | None = None
+        self._searched_count = 0
+        # Up to 1,000 launchers ask at the same moment, and the details cost milliseconds with 4,000 workers.
+        self._get_details = functools.lru_cache(maxsize=1)(self._create_details)
+
+    async def register_handler(self, coordinator: Coordinator) -> None:
+        coordinator.endpoint.register(GetRunView, self._handle_request, ["admin"])
+
+    def _handle_request(self, _: object, request: GetRunView) -> RunView:
+        state, statuses = self._coordinator.state, self._coordinator.stage_statuses
+        while self._step_zero_time is None and state.step >= 0:
+            entry = decode_entry(self._coordinator.replica.archive.read_entries(self._searched_count, 1)[0])
+            self._step_zero_time = entry.unix_time if isinstance(entry, StepSaved) else None
+            self._searched_count += 1
+        last_status = statuses.get(state.config.stage_count - 1)
+        return msgspec.structs.replace(
+            self._get_details(state.entry_count) if request.with_details else RunView(state.entry_count),
+            has_invite=bool(state.invites),
+            leader_index=state.leader_index,
+            step=state.step,
+            step_zero_age_s=None if self._step_zero_time is None else get_true_time() - self._step_zero_time,
+            token_count=state.token_count,
+            working_count=sum(r.condition == "working" for status in statuses.values() for r in status.replicas),
+            training_loss=last_status.training_loss if last_status else 0.0,
+            pause_reasons=self._coordinator.get_pause_reasons(),
+            flags={state.nodes[node_id].account: flag.reason for node_id, flag in state.flags.items()},
+        )
+
+    def _create_details(self, entry_count: int) -> RunView:
+        state = self._coordinator.state
+        return RunView(
+            entry_count,
+            node_ids={node.account: node.node_id for node in state.nodes.values()},
+            stage_indices={node.account: node.stage_index for node in state.nodes.values()},
+            holder_names={state.nodes[holder.node_id].account for stage in state.stages for holder in stage.holders},
+            histories=[stage.history for stage in state.stages],
+        )

@@ -84,7 +84,7 @@ class Topology:
     def __enter__(self) -> "Topology":
         self._create_namespace(self.internet)
         lines = [
-            "link add bridge0 type bridge",
+            "link add bridge0 address 02:00:00:00:00:01 type bridge",  # the default MAC address follows the ports
             f"address add {INTERNET_ADDRESS}/15 dev bridge0",
             "link set bridge0 up",
         ]

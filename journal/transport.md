@@ -1,0 +1,89 @@
+# Transport
+
+Figures are measured on a shared AMD EPYC virtual machine at a load average near 30; repeated timings varied by 40%.
+
+## Problem
+
+A worker gets 1/8 of a core and 60 MiB in the 4,000-worker test, with 20-200 connections and frames of 50-100 KB.
+A coordinator holds up to 4,000 connections. Heartbeats must pass an uplink that is full of tensors.
+
+## Library
+
+An earlier survey on loopback, one core a side:
+
+| Option | CPU µs per 64 KB, receiver | Small calls per core-second | KiB a used connection | Objection |
+|---|---|---|---|---|
+| uvloop, TLS 1.3 | 103-144 | 62-77k | 187 | memory |
+| asyncio, TLS 1.3 | 123-154 | 38-55k | 377 | memory |
+| ZeroMQ CURVE | 124-153 | 15-17k | 32 | hangs after a fork with an inherited context |
+| gRPC | 217-269 | 5k | 81 | 20 threads, hangs after a fork, rejects Ed25519 |
+| py-libp2p | 581-714 | 2k | not measured | CPU |
+| aioquic | 4,540 | 3.6k | 65 | CPU |
+
+We use uvloop's plain TCP and drive `ssl.MemoryBIO` ourselves. `benchmarks/transport_cost.py` keeps a minimal protocol
+on uvloop's TLS as the baseline. With 1,000 connections, three alternating runs, at the server:
+
+| | uvloop TLS, no features | Our endpoint |
+|---|---|---|
+| KiB a connection after a 64 KB frame | 175-197 | 58-65 |
+| µs a 64 KB call, first on its connection | 190-221 | 142-150 |
+| µs a 64 KB call, later | 72-97 | 114-129 |
+| µs a 100-byte call | 30-58 | 29-36 |
+
+A `MemoryBIO` never shrinks, so it is given one TLS record at a time. At 200 connections that is 12 MiB instead of 37.
+It costs about 35 µs a warm frame, including fragmentation and decoding: 0.3% of a core at 40 Mbps. It also lets the
+shaper work on ciphertext, and lets either end of a punched or relayed socket be the TLS server.
+With 4,000 connections the server used 31 KiB each after small calls, and 34 µs a call.
+
+## Handshake cost
+
+A handshake first took 5-6 ms on each side. The wrong guess was OpenSSL 3.0's slow certificate parser: omitting the
+CA certificate from the server's chain, by switching contexts in mid-handshake, gained only 4-25% and was dropped.
+A profile showed 57% in `EC_POINT_mul`, which an Ed25519 handshake should not need. The machine's OpenSSL configuration
+listed P-384 first.
+
+| Key exchange | Both sides together, in memory |
+|---|---|
+| P-384 (system default) | 7.2-9.8 ms |
+| P-256 (chosen) | 3.0 ms |
+| X25519 | 2.7 ms |
+
+P-256 was chosen because `set_ecdh_curve` accepts it with older OpenSSL versions too. Fixing one group also rules out
+the hybrid post-quantum groups of newer versions.
+
+## Bursts of dials
+
+After a failover every worker dials at once. With 2,000 simultaneous ClientHello messages the server's loop did not run
+timers for 8.2 s, longer than every liveness timeout. Answering them for at most 20 ms an iteration cut that to 0.08 s.
+With P-256 the two figures were 0.44 s and 0.03 s in one run. Clients that have given up are skipped.
+
+## Priorities on a real link
+
+Median `CONTROL` round trip on a full 40 Mbps `tbf` uplink with a 50 ms queue (`benchmarks/nat/measure.py`, three runs):
+
+| Option | Round trip | Throughput |
+|---|---|---|
+| Fragments only, 1 connection | 154-194 ms | 38 Mbps |
+| Plus `TCP_NOTSENT_LOWAT` of 32 KiB | 18-21 ms | 38 Mbps |
+| The same with 4 connections | 79-97 ms | 38 Mbps |
+| Plus a cap 5% below the link | 4 ms | 36.5 Mbps |
+
+Several connections fill the router's queue, which no socket option reaches. A cap fixes that but needs the rate, so it
+is the volunteer's setting. Deriving it from the rate estimate was not tried.
+
+## Detecting a dead connection
+
+After a partition, TCP waits for its next retransmission, which can be as far away as the partition was long.
+Heartbeats on every connection would cost a timer and two messages each. Instead one sweep a second acknowledges data
+that has had no answer for two sweeps, so quick calls add no traffic. A sender that hears nothing dials again after five
+sweeps and closes after twelve; in between, the old connection may still recover, so a slow peer loses no call.
+Sweeps are counted instead of seconds, so a node that wakes from suspension does not drop its peers at once.
+Calls resumed at most 3.8 s after shaped partitions of 1-20 s; the remainder is the SYN backoff of the new dial.
+
+## Mistakes found on the way
+
+- The first way to keep handler order held later messages in a queue, and released one for each loop iteration. Review
+  showed that a busy loop would drain it too slowly and that a peer could grow it without bound. Later synchronous
+  handlers now go through the loop's own ready queue.
+- Cancelling a frame did not first advance the virtual clock, so the next frame was backdated by up to 25 ms.
+  A test with a simulated clock found it.

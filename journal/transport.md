@@ -59,12 +59,12 @@ With P-256 the two figures were 0.44 s and 0.03 s in one run. Clients that have 
 
 ## Priorities on a real link
 
-Median `CONTROL` round trip on a full 40 Mbps `tbf` uplink with a 50 ms queue (`benchmarks/nat/measure.py`, three runs):
+Median `CONTROL` round trip on a full 40 Mbps `tbf` uplink with a 50 ms queue (`benchmarks/nat/measure.py`, 3-4 runs):
 
 | Option | Round trip | Throughput |
 |---|---|---|
 | Fragments only, 1 connection | 154-194 ms | 38 Mbps |
-| Plus `TCP_NOTSENT_LOWAT` of 32 KiB | 18-21 ms | 38 Mbps |
+| Plus `TCP_NOTSENT_LOWAT` of 32 KiB | 18-22 ms | 38 Mbps |
 | The same with 4 connections | 79-97 ms | 38 Mbps |
 | Plus a cap 5% below the link | 4 ms | 36.5 Mbps |
 

@@ -116,9 +116,13 @@ class Docket:
 
     def remove_saved_outcomes(self, saved: AuditOutcomes) -> None:
         self.expired_ids.difference_update(saved.expired_ids)
-        saved_passes = set(saved.passes)
-        self.passes = {update_id: item for update_id, item in self.passes.items() if item not in saved_passes}
-        for node_id in {item.node_id for item in saved_passes}:
+        # The record may be a previous supervisor's, with another auditor. A second pass would be paid again.
+        keys = {(item.node_id, item.sequence) for item in saved.passes}
+        self.passes = {key: item for key, item in self.passes.items() if (item.node_id, item.sequence) not in keys}
+        for node_id in {item.node_id for item in saved.passes}:
+            for entry in self.list_cases(node_id):
+                if (node_id, entry.sequence) in keys:
+                    self._close(entry)
             self.send_retention(node_id)
 
     def tick(self) -> None:

@@ -101,6 +101,8 @@ class AuditScheduler:
             is_drawn = self._standings.draw_update(update.node_id, update.update_id)
             self._latest[update.node_id], standing.latest_sequence = update, header.sequence
             standing.unreleased_hop_count += hop_count
+        if header.sequence in stage.state.ledger.get_balance(update.node_id).early_passes:
+            return True
         if is_drawn:
             entry = self._create_audit(update.node_id, header.sequence, update.update_id)
             entry.hop_count, entry.signer_ids = hop_count, unpack_ids(header.dependencies)

@@ -12,7 +12,7 @@ MODEL_CONFIG = create_config({"model": "small", "stage_count": STAGE_COUNT})
 
 
 class Settings(msgspec.Struct, frozen=True, kw_only=True):
-    """Each field is a command-line option. The defaults are the best row of journal/hivemind-baseline.md."""
+    """Each field is a command-line option. The defaults come from the search in journal/hivemind-baseline.md."""
 
     duration_s: float = 600.0  # the learning rate decays linearly to 0 at this time
     warmup_s: float = 20.0

@@ -122,7 +122,8 @@ class AuditScheduler:
         if self._hold_count < MAX_HOLDS_PER_STEP:
             self._hold_count += 1
             self._hold_deadline_s = self._screen_deadline_s + max(MIN_HOLD_S, HOLD_STEPS * interval_s)
-        updates = [update for node_id, update in self._latest.items() if node_id in admitted]
+        # A node whose own updates are refused still feeds those of its neighbours.
+        updates = [update for node_id, update in self._latest.items() if node_id in stage.members]
         screen_count = min(len(updates), math.ceil(MAX_CUT_SCREENS_PER_S * interval_s))
         for update in stage.random.sample(updates, screen_count):
             self._open_screen(self._latest.pop(update.node_id), is_at_cut=True)

@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections import defaultdict, deque
 from dataclasses import dataclass
 from pathlib import Path
 
+from swarmpipe.config import RunConfig
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.errors import UnavailableError, UserError
 from swarmpipe.events import EventLog
@@ -42,6 +44,8 @@ from swarmpipe.verification.materials import MissingWeightsError
 POLL_INTERVAL_S = 0.5
 USAGE_INTERVAL_S = 5.0
 MAX_CONNECTIONS = 4096
+MIN_RETAINED_STEPS = 64
+MAX_RETAINED_STEPS = 1024
 MAX_REPORTED_LOSS_COUNT = 512
 MAX_EVALUATED_SEQUENCES = 256
 MIN_EVALUATED_SEQUENCES = 4
@@ -57,8 +61,14 @@ class RefereeSettings:
     dataset: str | None = None  # replaces the location in run.json; it must include the held-out splits
     thread_count: int = 1
     device: str = "cpu"  # of replays
-    retained_steps: int = 64  # an audit of older work cannot be judged
+    retained_steps: int | None = None  # an audit of older work cannot be judged; None follows audit_deadline_s
     is_verbose: bool = False
+
+
+def count_retained_steps(config: RunConfig) -> int:
+    """Cover audit_deadline_s, unless steps are so short that this would fill the disk."""
+    step_count = math.ceil(config.audit_deadline_s / config.step_interval_s)
+    return max(step_count, MIN_RETAINED_STEPS) if step_count <= MAX_RETAINED_STEPS else MIN_RETAINED_STEPS
 
 
 class Referee:
@@ -112,8 +122,9 @@ class Referee:
         if state.dataset_digest != self._dataset.digest:
             raise UserError("the referee's dataset is not the one that the run was created with")
         config = state.config
+        retained_steps = settings.retained_steps or count_retained_steps(config)
         self._stages = [
-            StageCopy(self._client, settings.directory, create_layout(config, index), settings.retained_steps)
+            StageCopy(self._client, settings.directory, create_layout(config, index), retained_steps)
             for index in range(config.stage_count)
         ]
         grant_public_key = self.lab.load_secret().grant_signer.public_key
@@ -135,7 +146,7 @@ class Referee:
         endpoint.register(
             SampledReceipt, lambda _, message: self._send_to_supervisor(message.stage_index, message), COORDINATORS
         )
-        endpoint.register(PathLosses, lambda _, message: scorer.add_losses(message.samples), COORDINATORS)
+        endpoint.register(PathLosses, self._handle_losses, COORDINATORS)
         endpoint.register(ScoreUpdates, lambda _, message: scorer.add_updates(message), COORDINATORS)
         endpoint.register(FetchEvidence, lambda _, request: court.read_evidence(request), ["admin"], Priority.BULK)
         endpoint.register(FetchChunks, self._handle_fetch, ["worker", "admin"], Priority.BULK)
@@ -158,6 +169,12 @@ class Referee:
         if self._state.entry_count < task.entry_count:
             self._log_hints.set()
         self._tasks.spawn(judge_and_report())
+
+    def _handle_losses(self, connection: Connection, message: PathLosses) -> None:
+        self._scorer.add_losses(message.samples)
+        if self.events.is_verbose:
+            samples = [(item.path.hex(), item.loss, item.probe_index) for item in message.samples]
+            self.events.emit("path_losses", samples=samples)
 
     async def _handle_fetch(self, connection: Connection, request: FetchChunks) -> Chunks:
         def read_chunks() -> Chunks:
@@ -197,7 +214,7 @@ class Referee:
         return min(stage.step for stage in self._stages)
 
     async def _evaluate_steps(self, thread: AccountedThread) -> None:
-        """Evaluate the latest step whenever the thread has been idle EVALUATION_IDLE_RATIO times as long as it was busy."""
+        """Evaluate the latest step, idling in between. Steps are skipped when they come faster."""
         config, stages = self._state.config, self._stages
         sequence_cost = sum(stage.layout.parameter_count for stage in stages) * config.sequence_length
         sequence_count = min(MAX_EVALUATED_SEQUENCES, max(MIN_EVALUATED_SEQUENCES, EVALUATION_BUDGET // sequence_cost))

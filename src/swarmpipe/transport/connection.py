@@ -58,7 +58,7 @@ class Registration(NamedTuple):
     handler: Handler
     is_async: bool
     roles: frozenset[Role]
-    reply_priority: Priority
+    reply_priority: Priority | Callable[[Any], Priority]  # or a function of the request
 
 
 @dataclass
@@ -266,11 +266,11 @@ class Connection:
         if self.stream.is_writable or not (self.is_closed or signal is Signal.ACKNOWLEDGE):
             self.stream.write_immediately(self.stream.encrypt(encode_signal(signal, payload)))
 
-    def _send_reply(self, call_id: int, registration: Registration, reply: object) -> None:
+    def _send_reply(self, call_id: int, registration: Registration, reply: object, priority: Priority) -> None:
         if call_id and not self.is_closed:
             try:
                 body = msgspec.msgpack.encode(reply)
-                self._submit_frame(REPLY, call_id, registration.name, b"", body, registration.reply_priority)
+                self._submit_frame(REPLY, call_id, registration.name, b"", body, priority)
             except Exception as error:
                 self._report_error(call_id, registration, error)
 
@@ -436,15 +436,17 @@ class Connection:
         except Exception as error:
             self._report_error(call_id, registration, error)
             return
+        priority = registration.reply_priority
+        priority = priority(message) if callable(priority) else priority
         if result is None or isinstance(result, msgspec.Struct) or not inspect.isawaitable(result):
-            self._send_reply(call_id, registration, result)
+            self._send_reply(call_id, registration, result, priority)
             return
         self._handler_count += 1
-        self._node.start_task(self._finish_handler(call_id, registration, result, len(body)))
+        self._node.start_task(self._finish_handler(call_id, registration, result, len(body), priority))
         self._defer_handlers()
 
     async def _finish_handler(
-        self, call_id: int, registration: Registration, result: Awaitable[object], body_size: int
+        self, call_id: int, registration: Registration, result: Awaitable[object], body_size: int, priority: Priority
     ) -> None:
         self._hold_bytes(body_size)
         try:
@@ -452,7 +454,7 @@ class Connection:
         except Exception as error:
             self._report_error(call_id, registration, error)
         else:
-            self._send_reply(call_id, registration, reply)
+            self._send_reply(call_id, registration, reply, priority)
         finally:
             self._handler_count -= 1
             self._hold_bytes(-body_size)

@@ -73,13 +73,19 @@ class Scheduler:
         return self.get_rate_limit() or self._rate_estimate
 
     def get_backlog_s(self) -> float:
-        """With a known rate, a stalled stream indicates a slow peer, so its bytes do not count."""
+        """Return the wait of a new FORWARD frame. It does not queue behind BULK frames, so their bytes do not count.
+
+        With a known rate, a stalled stream indicates a slow peer, so its bytes do not count either.
+        """
         rate = self.get_rate_limit()
+        frames = [frame for queue in self._queues[: Priority.BULK] for frame in queue]
         if rate is None:
-            return self.queued_bytes / self._rate_estimate
-        stalled_bytes = sum(outbox.queued_bytes for outbox in self.stalled_outboxes)
-        backlog_s = get_wire_size(self.queued_bytes - stalled_bytes) / rate
-        return max(0.0, backlog_s + self._free_at - time.monotonic())
+            parked = (frame for outbox in self.stalled_outboxes for frame in outbox.parked_frames)
+            frames += [frame for frame in parked if frame.priority != Priority.BULK]
+        byte_count = sum(len(frame.body) - frame.offset for frame in frames)
+        if rate is None:
+            return byte_count / self._rate_estimate
+        return max(0.0, get_wire_size(byte_count) / rate + self._free_at - time.monotonic())
 
     def update_rate_estimate(self) -> None:
         """Follow the peak throughput. Only an interval that starts and ends with a backlog lowers the estimate."""

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any
@@ -29,7 +30,10 @@ from swarmpipe.worker.settings import WorkerSettings
 USAGE_INTERVAL_S = 5.0
 DRAIN_STEP_COUNT = 6
 SIDE_THREAD_COUNT = 3
-REPLY_PRIORITIES: dict[type, Priority] = {FetchChunks: Priority.BULK, FetchPublished: Priority.AVERAGING}
+REPLY_PRIORITIES: dict[type, Priority | Callable[[Any], Priority]] = {
+    FetchChunks: lambda request: Priority.BULK if request.is_bulk else Priority.BACKWARD,  # a screen can delay a save
+    FetchPublished: Priority.AVERAGING,
+}
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -61,6 +61,7 @@ KEY_DESCRIPTIONS = {
         "audit_rate": "Minimum share of local updates that are replayed. A node's latest 2 / audit_rate are pending.",
         "probation_audit_rate": "Audit rate of a new node.",
         "screening": "Replay one hop of every replica before each step is saved.",
+        "screen_interval_hops": "Mean number of hops between two random screens of a replica.",
         "probe_rate": "Share of microbatches that carry held-out data to score paths.",
         "audit_deadline_s": "Seconds until an unanswered audit voids the node's pending credit.",
         "holding_steps": "Steps after a node's last work until its pending credit becomes final.",

@@ -32,8 +32,7 @@ def add_commands(subparsers: Subparsers) -> None:
         "--retained-steps",
         metavar="N",
         type=parse_count,
-        default=64,
-        help="steps kept on disk; older work cannot be judged or exported (default: %(default)s)",
+        help="steps kept on disk; older work cannot be judged or exported (default: audit_deadline_s, or 64)",
     )
     parsers["relay"].add_argument(
         "--rate-mbps", metavar="MBPS", type=parse_positive_number, help="cap on the forwarded traffic (default: none)"

@@ -432,7 +432,8 @@ class Connection:
         try:
             if self._handler_count >= self._max_handler_count:
                 raise UnavailableError(f"{self._handler_count} handlers are already running for this connection")
-            result = registration.handler(self, _decode_body(body, registration.message_type, registration.name))
+            message = _decode_body(body, registration.message_type, registration.name)
+            result = registration.handler(self, message)
         except Exception as error:
             self._report_error(call_id, registration, error)
             return

@@ -162,7 +162,7 @@ class Endpoint:
         message_type: type[Message],
         handler: Callable[[Connection, Message], Awaitable[object] | object],
         roles: Collection[Role],
-        reply_priority: Priority | Callable[[Any], Priority] = Priority.CONTROL,
+        reply_priority: Priority | Callable[[Message], Priority] = Priority.CONTROL,
     ) -> None:
         name = message_type.__name__
         previous = self._node.registrations.get(name.encode())

@@ -149,6 +149,8 @@ class Supervisor:
     def _handle_heartbeat(self, member: Member, message: messages.Heartbeat) -> None:
         was_working, was_synced = self._is_working(member), member.step >= 0
         member.heard_time, member.is_accepting = self.stage.now, message.is_accepting
+        if message.step == member.step < self.stage.state.step:  # it ignores a view that overtakes its Welcome
+            self.stage.send(member.node_id, self._create_view(member.node_id, pack_ids(self.stage.state.flags)))
         member.step = min(message.step, self.stage.state.step)
         member.service_s, member.return_s = message.service_s, message.return_s
         self._is_roster_changed |= was_working != self._is_working(member)

@@ -9,8 +9,9 @@ from typing import Any
 
 import uvloop
 
-from benchmarks.nat.topology import INTERNET_ADDRESS, Topology, enter_namespace
+from benchmarks.nat.topology import INTERNET_ADDRESS, Topology
 from swarmpipe.protocol.contact import FIRST_RELAY_ID, FIRST_WORKER_ID, Contact
+from swarmpipe.testbed.namespaces import enter_namespace
 from swarmpipe.transport.relay import Relay
 from tests.transport.network import Network, issue_credentials
 

@@ -5,13 +5,12 @@
     PREFIX-home-I          home I's machine; an "open" home has the public address itself and no router
 
 No namespace has a route to the host or beyond it. Start a program in one with `ip netns exec NAME ...`, or call
-enter_namespace in a forked process before it opens sockets. To hold a topology until Ctrl-C:
+testbed.namespaces.enter_namespace before opening sockets. To hold a topology until Ctrl-C:
 
     python -m benchmarks.nat.topology --prefix swarm open=4 preserving=14 symmetric=2
 """
 
 import argparse
-import ctypes
 import os
 import shutil
 import signal
@@ -20,7 +19,6 @@ import sys
 from dataclasses import dataclass
 
 INTERNET_ADDRESS = "198.18.0.1"  # 198.18.0.0/15 is reserved for benchmarks
-CLONE_NEWNET = 0x40000000
 
 # kind -> (masquerade flags, verdict for unsolicited packets to the router)
 ROUTER_KINDS = {
@@ -56,13 +54,6 @@ def is_supported() -> bool:
     if sys.platform != "linux" or os.geteuid() != 0 or not all(map(shutil.which, ["ip", "nft", "tc", "unshare"])):
         return False
     return subprocess.run(["unshare", "--net", "--mount", "true"], capture_output=True).returncode == 0
-
-
-def enter_namespace(name: str) -> None:
-    """Move the calling thread into a namespace. Sockets stay in the namespace in which they were created."""
-    with open(f"/run/netns/{name}") as file:
-        if ctypes.CDLL(None, use_errno=True).setns(file.fileno(), CLONE_NEWNET) != 0:
-            raise OSError(ctypes.get_errno(), f"cannot enter namespace {name}")
 
 
 def run_in_namespace(namespace: str, *command: str, stdin: str = "") -> None:

@@ -29,6 +29,7 @@ from swarmpipe.optimization.outer import aggregate_tile
 from swarmpipe.optimization.published import apply_published_tile
 from swarmpipe.testbed.conditions import RELOAD_SIGNAL
 from swarmpipe.testbed.layout import get_log_path, load_manifest
+from swarmpipe.testbed.namespaces import enter_namespace
 from swarmpipe.testbed.node import run_node
 from swarmpipe.testbed.plan import Plan, create_plan
 from swarmpipe.testbed.processes import USER_ERROR_EXIT_CODE, NodeLaunch, ProcessChange
@@ -78,6 +79,8 @@ def run_child(directory: Path, plan: Plan, launch: NodeLaunch, inherited_descrip
         for descriptor in (log_descriptor, *inherited_descriptors):
             os.close(descriptor)
         os.sched_setaffinity(0, launch.cores)
+        if launch.network_namespace:
+            enter_namespace(launch.network_namespace)
         if plan.nodes[launch.name].role == "worker":
             os.nice(WORKER_NICENESS)
         run_event_loop(run_node(directory, plan, launch))

@@ -112,6 +112,7 @@ class Machine:
             invite=self._invite,
             dataset=get_dataset_location(self.directory, manifest.scenario),
             etcd_endpoints=[member.client_urls[node.index]] if member else [],
+            network_namespace=manifest.network_namespaces.get(name),
         )
         process = await self._forkserver.start_process(launch)
         self._starting_names.remove(name)

@@ -14,7 +14,7 @@ from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 from swarmpipe.errors import UserError
 from swarmpipe.events import EVENTS_FILE_NAME
-from swarmpipe.lab import AUTHORITY_DIRECTORY_NAME, LabDirectory, create_lab_directories
+from swarmpipe.lab import AUTHORITY_DIRECTORY_NAME, Address, LabDirectory, create_lab_directories
 from swarmpipe.protocol.invite import Invite, format_invite
 from swarmpipe.storage.files import create_directory, sync_directory, write_durably
 from swarmpipe.testbed import layout
@@ -69,7 +69,9 @@ def find_free_ports(port_count: int) -> list[int]:
     raise UserError(f"found no {port_count} free ports from {RANDOM_PORTS.start} to {RANDOM_PORTS.stop - 1}")
 
 
-def prepare_lab(directory: Path, scenario: Scenario, addresses: Sequence[str], base_port: int | None) -> Manifest:
+def prepare_lab(
+    directory: Path, scenario: Scenario, addresses: Sequence[str], base_port: int | None, relays: Sequence[Address] = ()
+) -> Manifest:
     """Write the lab's directories and the manifest into an empty directory. base_port=None selects free ports."""
     plan = create_plan(scenario, len(addresses))
     count = scenario.swarm.coordinator_count
@@ -91,6 +93,7 @@ def prepare_lab(directory: Path, scenario: Scenario, addresses: Sequence[str], b
         layout.get_dataset_location(directory, scenario),
         coordinators,
         referee,
+        relays,
     )
     admin = LabDirectory.open(layout.get_node_directory(directory, layout.ADMIN_NAME))
     authority_directory = layout.get_node_directory(directory, get_coordinator_name(0)) / AUTHORITY_DIRECTORY_NAME

@@ -33,6 +33,7 @@ class NodeLaunch(msgspec.Struct, frozen=True, kw_only=True):
     invite: str
     dataset: str
     etcd_endpoints: list[str]
+    network_namespace: str | None
 
 
 class ProcessChange(msgspec.Struct, frozen=True):

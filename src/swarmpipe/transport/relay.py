@@ -17,7 +17,7 @@ from swarmpipe.errors import UnavailableError, UserError
 from swarmpipe.protocol.contact import Role
 from swarmpipe.transport.certificates import Credentials
 from swarmpipe.transport.endpoint import Connection, Endpoint
-from swarmpipe.transport.link import convert_mbps, get_wire_size
+from swarmpipe.transport.link import Link, convert_mbps, get_wire_size
 from swarmpipe.transport.stream import close_transport, limit_unsent_bytes
 from swarmpipe.transport.traversal import (
     CIRCUIT_MAGIC,
@@ -157,13 +157,15 @@ class _Demultiplexer(asyncio.Protocol):
 
 
 class Relay:
-    def __init__(self, credentials: Credentials, rate_mbps: float | None) -> None:
+    def __init__(self, credentials: Credentials, rate_mbps: float | None, link: Link | None = None) -> None:
         if credentials.peer.role != "relay":
             raise UserError(f"{credentials.directory} holds a certificate of role={credentials.peer.role}, not relay")
         if rate_mbps is not None and not rate_mbps > 0:
             raise UserError(f"rate_mbps={rate_mbps} must be positive")
         rate = convert_mbps(rate_mbps)
-        self.endpoint = Endpoint(credentials, max_frame_bytes=MAX_FRAME_BYTES, max_connections=MAX_CONNECTION_COUNT)
+        self.endpoint = Endpoint(
+            credentials, link=link, max_frame_bytes=MAX_FRAME_BYTES, max_connections=MAX_CONNECTION_COUNT
+        )
         self.limiter = None if rate is None else _RateLimiter(rate)
         self.read_buffer = memoryview(bytearray(READ_BYTES))
         self.relayed_bytes: Counter[int] = Counter()  # by the node id of the sender

@@ -7,7 +7,7 @@ python benchmarks/simulate.py day --workers 4000
 """
 
 import argparse
-import contextlib
+import gc
 import multiprocessing
 import resource
 import sys
@@ -104,11 +104,15 @@ def create_large_settings(arguments: argparse.Namespace) -> SimulationSettings:
     )
 
 
+def print_step(step: int, simulated_s: float) -> None:
+    print(f"step {step} at {simulated_s:.1f} s, after {time.process_time():.0f} s of CPU", flush=True)
+
+
 def run_large_swarm(arguments: argparse.Namespace) -> int:
+    gc.set_threshold(200_000)  # frequent collections of so large a heap would take most of the time
     simulation = Simulation(create_large_settings(arguments))
-    with contextlib.ExitStack() as stack:
-        stack.callback(lambda: print("save_times:", [round(value) for value in simulation.world.save_times]))
-        result = simulation.run()
+    simulation.world.on_step_saved = print_step
+    result = simulation.run()
     print_results([result])
     print("saved_hops_by_stage:", simulation.world.oracle.saved_hop_counts)
     print("coordinator_core_share:", [round(cpu_s / result.simulated_s, 3) for cpu_s in result.coordinator_cpu_s])

@@ -58,7 +58,7 @@ class FaultInjector:
         self._worker_count = 0
         self._lost_workers: list[WorkerMachine] = []
         self._wiped_count = 0
-        self._faults: dict[str, Callable[[Machine], None]] = {
+        self.actions: dict[str, Callable[[Machine], None]] = {
             "crash": lambda machine: self._crash_machines([self._choose_target(machine)]),
             "crash_leader": lambda machine: self._crash_machines([self._get_leader()]),
             "crash_stage": self._crash_stage,
@@ -121,14 +121,14 @@ class FaultInjector:
         self.add_worker(None)
 
     def _arm_fault(self) -> None:
-        phase, name = self._random.choice(PHASES), self._random.choice(list(self._faults))
+        phase, name = self._random.choice(PHASES), self._random.choice(list(self.actions))
         actions = self._world.phase_actions
 
         def inject_fault(machine: Machine, reached_phase: str = phase) -> None:
             if self._is_active:
                 self.counts.update([name, reached_phase])
                 self._world.emit_event("fault", kind=name, phase=reached_phase, machine=machine.name)
-                self._faults[name](machine)
+                self.actions[name](machine)
 
         def handle_timeout() -> None:
             if actions.get(phase) is inject_fault:

@@ -40,6 +40,7 @@ class World:
         self.event_counts: Counter[str] = Counter()
         self.recent_events: deque[tuple[float, str, str, dict[str, object]]] = deque(maxlen=TRACE_LENGTH)
         self.save_times: list[float] = []
+        self.on_step_saved: Callable[[int, float], None] | None = None
 
     def start_machine(self, machine: Machine) -> None:
         if machine.process is None:
@@ -72,4 +73,6 @@ class World:
         if isinstance(entry, entries.StepSaved):
             self.save_times.append(self.scheduler.now)
             self.aggregates.pop(entry.step - 1, None)
+            if self.on_step_saved:
+                self.on_step_saved(entry.step, self.scheduler.now)
         self.reach_phase(f"{type(entry).__name__} committed", self.coordinators[writer_index])

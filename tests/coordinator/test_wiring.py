@@ -3,7 +3,7 @@ from collections import Counter
 
 import pytest
 
-from swarmpipe.coordinator.wiring import draw_wiring
+from swarmpipe.coordinator.wiring import draw_wiring, drop_relayed_edges, swap_relayed_edges
 
 SENDERS = range(100)
 
@@ -48,3 +48,48 @@ def test_redraws_replace_neighbours_over_time():
 def test_few_senders_reach_every_receiver():
     wiring = draw_wiring({}, [1, 2], dict.fromkeys(range(200, 240), 1.0), 6, 0.0, random.Random(0))
     assert len(count_in_degrees(wiring)) == 40
+
+
+def create_nat_stages(open_count, punchable_count, relayed_count):
+    kinds = ["open"] * open_count + ["punchable"] * punchable_count + ["relayed"] * relayed_count
+    reachabilities = dict(enumerate(kinds)) | dict(enumerate(kinds, 1000))
+    return range(len(kinds)), dict.fromkeys(range(1000, 1000 + len(kinds)), 1.0), reachabilities
+
+
+def count_relayed_edges(wiring, reachabilities):
+    pairs = [{reachabilities[s], reachabilities[r]} for s, successors in wiring.items() for r in successors]
+    return sum("relayed" in pair and "open" not in pair for pair in pairs)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_swaps_remove_every_relayed_edge_of_a_large_stage_and_keep_the_degrees(seed):
+    generator, (sender_ids, capacities, reachabilities) = random.Random(seed), create_nat_stages(34, 118, 17)
+    wiring = {}
+    for _ in range(5):
+        drawn = draw_wiring(wiring, sender_ids, capacities, 6, 0.2, generator)
+        wiring = swap_relayed_edges(drawn, reachabilities, generator)
+        assert count_relayed_edges(drawn, reachabilities) > count_relayed_edges(wiring, reachabilities) == 0
+        assert count_in_degrees(wiring) == count_in_degrees(drawn)
+        assert all(len(set(wiring[sender_id])) == 6 for sender_id in sender_ids)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_small_stage_drops_its_relayed_edges_and_settles(seed):
+    generator, (sender_ids, capacities, reachabilities) = random.Random(seed), create_nat_stages(3, 8, 1)
+    wirings = [{}]
+    for _ in range(10):
+        drawn = draw_wiring(wirings[-1], sender_ids, capacities, 6, 0.0, generator)
+        wirings.append(swap_relayed_edges(drawn, reachabilities, generator))
+    assert wirings[-1] == wirings[-2]
+    wiring = drop_relayed_edges(wirings[-1], reachabilities)
+    assert count_relayed_edges(wiring, reachabilities) == 0 < count_relayed_edges(wirings[-1], reachabilities)
+    assert min(map(len, wiring.values())) >= 2
+    assert all(count_in_degrees(wiring)[receiver_id] >= 2 for receiver_id in capacities)
+
+
+@pytest.mark.parametrize("counts", [(0, 9, 1), (0, 0, 10), (2, 3, 5)])
+def test_relayed_edges_stay_if_open_nodes_cannot_replace_them(counts):
+    generator, (sender_ids, capacities, reachabilities) = random.Random(0), create_nat_stages(*counts)
+    wiring = swap_relayed_edges(draw_wiring({}, sender_ids, capacities, 6, 0.0, generator), reachabilities, generator)
+    assert drop_relayed_edges(wiring, reachabilities) == wiring
+    assert all(len(successors) == 6 for successors in wiring.values())

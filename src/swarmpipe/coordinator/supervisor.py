@@ -9,7 +9,7 @@ from swarmpipe.coordinator.audits import AuditScheduler
 from swarmpipe.coordinator.leases import ClaimBook
 from swarmpipe.coordinator.round import Round
 from swarmpipe.coordinator.stage_context import LodgedUpdate, Member, StageContext
-from swarmpipe.coordinator.wiring import draw_wiring
+from swarmpipe.coordinator.wiring import draw_wiring, drop_relayed_edges, swap_relayed_edges
 from swarmpipe.errors import ProtocolError, UnavailableError
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Contact
@@ -50,6 +50,7 @@ class Supervisor:
         self._cut_time = stage.now
         self._status_time = 0.0
         self._is_roster_changed = False
+        self._drawn_wiring: dict[int, list[int]] = {}  # includes the relayed edges that self._wiring omits
         self._wiring: dict[int, list[Contact]] = {}
         self._wiring_time = stage.now
         self._wired_status: StageStatus | None = None
@@ -298,13 +299,17 @@ class Supervisor:
         receivers = {replica.contact.node_id: replica for replica in status.replicas if replica.condition == "working"}
         lifetime_s = WIRING_LIFETIME_STEPS * stage.state.step_interval_s
         wiring = draw_wiring(
-            {node_id: [contact.node_id for contact in contacts] for node_id, contacts in self._wiring.items()},
+            self._drawn_wiring,
             list(stage.members),
             {node_id: replica.capacity or 1.0 for node_id, replica in receivers.items()},
             stage.config.successor_count,
             (stage.now - self._wiring_time) / lifetime_s,
             stage.random,
         )
+        reachabilities = {node_id: replica.contact.reachability for node_id, replica in receivers.items()}
+        reachabilities |= {node_id: member.contact.reachability for node_id, member in stage.members.items()}
+        self._drawn_wiring = swap_relayed_edges(wiring, reachabilities, stage.random)
+        wiring = drop_relayed_edges(self._drawn_wiring, reachabilities)
         previous, self._wiring_time = self._wiring, stage.now
         self._wiring = {node_id: [receivers[r].contact for r in successors] for node_id, successors in wiring.items()}
         for node_id, contacts in self._wiring.items():

@@ -2,7 +2,15 @@
 
 import heapq
 import random
-from collections.abc import Collection, Mapping
+from collections import Counter
+from collections.abc import Collection, Iterable, Mapping
+
+from swarmpipe.protocol.contact import Reachability
+
+MIN_KEPT_DEGREE = 2  # a repair needs a substitute
+MIN_KEPT_FRACTION = 1 / 3  # of the drawn degree; a router samples only some successors, which limits one edge's share
+
+Edge = tuple[int, int]  # sender id, receiver id
 
 
 def draw_wiring(
@@ -65,4 +73,73 @@ def draw_wiring(
                 in_degrees[receiver_id] += 1
         for receiver_id in popped_ids:
             heapq.heappush(queue, rank_receiver(receiver_id))
+    return wiring
+
+
+def swap_relayed_edges(
+    wiring: Mapping[int, Collection[int]], reachabilities: Mapping[int, Reachability], generator: random.Random
+) -> dict[int, list[int]]:
+    """Give "relayed" nodes open neighbours, the only ones that they reach directly. Every node keeps its degree."""
+    edges = _swap_receivers(_list_edges(wiring), reachabilities, generator)
+    reversed_edges = _swap_receivers([(r, s) for s, r in edges], reachabilities, generator)
+    return _group_edges(wiring, ((s, r) for r, s in reversed_edges))
+
+
+def drop_relayed_edges(
+    wiring: Mapping[int, Collection[int]], reachabilities: Mapping[int, Reachability]
+) -> dict[int, list[int]]:
+    """Remove edges that need a relay, which remain after the swaps if a stage has fewer open nodes than the degree.
+
+    An edge stays if an end would have too few others, or if the open nodes lack the capacity to replace it.
+    """
+    edges = _list_edges(wiring)
+    degrees = Counter(node_id for edge in edges for node_id in edge)
+    min_degrees = {node_id: max(MIN_KEPT_DEGREE, MIN_KEPT_FRACTION * degree) for node_id, degree in degrees.items()}
+    sender_counts = Counter(reachabilities[sender_id] for sender_id, _ in edges)
+    receiver_counts = Counter(reachabilities[receiver_id] for _, receiver_id in edges)
+    droppable_pairs: set[tuple[Reachability, Reachability]] = set()
+    if sender_counts["relayed"] <= receiver_counts["open"]:
+        droppable_pairs.add(("relayed", "punchable"))
+    if receiver_counts["relayed"] <= sender_counts["open"]:
+        droppable_pairs.add(("punchable", "relayed"))
+    if len(droppable_pairs) == 2:
+        droppable_pairs.add(("relayed", "relayed"))
+    kept_edges = []
+    for edge in edges:
+        is_droppable = (reachabilities[edge[0]], reachabilities[edge[1]]) in droppable_pairs
+        if is_droppable and all(degrees[node_id] - 1 >= min_degrees[node_id] for node_id in edge):
+            degrees.subtract(edge)
+        else:
+            kept_edges.append(edge)
+    return _group_edges(wiring, kept_edges)
+
+
+def _swap_receivers(
+    edges: list[Edge], reachabilities: Mapping[int, Reachability], generator: random.Random
+) -> list[Edge]:
+    """Let each "relayed" sender exchange its receivers for the open ones of senders that do not need them."""
+    relayed_edges = [(s, r) for s, r in edges if reachabilities[s] == "relayed" and reachabilities[r] != "open"]
+    if not relayed_edges:
+        return edges
+    spare_edges = [(s, r) for s, r in edges if reachabilities[s] != "relayed" and reachabilities[r] == "open"]
+    generator.shuffle(relayed_edges)
+    generator.shuffle(spare_edges)
+    result = set(edges)
+    for sender_id, receiver_id in relayed_edges:
+        for index, (donor_id, open_id) in enumerate(spare_edges):
+            if result.isdisjoint(new_edges := [(sender_id, open_id), (donor_id, receiver_id)]):
+                result.difference_update([(sender_id, receiver_id), spare_edges.pop(index)])
+                result.update(new_edges)
+                break
+    return sorted(result)
+
+
+def _list_edges(wiring: Mapping[int, Collection[int]]) -> list[Edge]:
+    return sorted((sender_id, receiver_id) for sender_id, successors in wiring.items() for receiver_id in successors)
+
+
+def _group_edges(sender_ids: Iterable[int], edges: Iterable[Edge]) -> dict[int, list[int]]:
+    wiring: dict[int, list[int]] = {sender_id: [] for sender_id in sender_ids}
+    for sender_id, receiver_id in sorted(edges):
+        wiring[sender_id].append(receiver_id)
     return wiring

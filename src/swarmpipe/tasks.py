@@ -21,6 +21,12 @@ class TaskSet:
         task.add_done_callback(self._finish_task)
         return task
 
+    def spawn_service(self, coroutine: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
+        """Spawn a loop that the owner cannot work without. A peer's failure that escapes from it surfaces too."""
+        task = self.spawn(coroutine)
+        task.add_done_callback(lambda _: self._surface_error(None if task.cancelled() else task.exception()))
+        return task
+
     def cancel(self) -> None:
         for task in self._tasks:
             task.cancel()
@@ -35,7 +41,11 @@ class TaskSet:
     def _finish_task(self, task: asyncio.Task[Any]) -> None:
         self._tasks.discard(task)
         error = None if task.cancelled() else task.exception()
-        if error and not isinstance(error, ProtocolError | UnavailableError) and not self._failure.done():
+        if not isinstance(error, ProtocolError | UnavailableError):
+            self._surface_error(error)
+
+    def _surface_error(self, error: BaseException | None) -> None:
+        if error and not self._failure.done():
             self._failure.set_exception(error)
 
 

@@ -34,8 +34,8 @@ class HolderTally:
         return len({holder.host_id for holder in self.list_holders()}) >= MIN_HOLDER_COUNT
 
     def list_holders(self) -> list[Holder]:
-        flags = self._stage.state.flags
-        return [Holder(node_id, member.host_id) for node_id, member in self._proven.items() if node_id not in flags]
+        """A proof lapses when its sender leaves the round, since it may never return. Flagged nodes are removed too."""
+        return [Holder(n, member.host_id) for n, member in self._proven.items() if n in self._replicas]
 
     def handle_stored(self, node_id: int, weights_root: bytes) -> None:
         self._reported_roots.setdefault(node_id, weights_root)

@@ -23,6 +23,7 @@ ARRIVAL_TIMEOUT_S = 15.0
 MIN_IMBALANCE_S = 10.0
 MAX_FLAG_ENTRIES_PER_STEP = 3
 FLAG_DEFERRAL_STEPS = 3
+RECORD_LIFETIME_S = 5.0  # a supervisor repeats its record every second, for as long as its holders are online
 
 Proposal = tuple[entries.Entry, list[bytes]]  # with the blobs that must be durable on a majority first
 
@@ -32,7 +33,7 @@ class Leader:
         self.state = state
         self.pending_flags: dict[int, Flag] = {}
         self._statuses = statuses
-        self._prepared: dict[int, StageRecord] = {}
+        self._prepared: dict[int, tuple[StageRecord, float]] = {}  # with the time of arrival
         self._node_ids = {node.public_key: node.node_id for node in state.nodes.values()}
         self._account_sizes = Counter(node.account for node in state.nodes.values())
         self._arrivals: dict[int, tuple[int, float]] = {}  # node id -> its new stage and the time of assignment
@@ -43,11 +44,11 @@ class Leader:
         self._balanced_time = now
         self._placement_time = now
 
-    def handle_prepared(self, message: StagePrepared) -> None:
+    def handle_prepared(self, message: StagePrepared, now: float) -> None:
         if message.record is None:
             self._prepared.pop(message.stage_index, None)
         elif message.record.step > self.state.step:
-            self._prepared[message.record.stage_index] = message.record
+            self._prepared[message.record.stage_index] = message.record, now
 
     def handle_entry(self, entry: entries.Entry, now: float) -> None:
         if isinstance(entry, entries.StepSaved):
@@ -135,11 +136,13 @@ class Leader:
         if len(self._prepared) < config.stage_count:
             return None
         self._prepared = {
-            index: record for index, record in self._prepared.items() if not state.find_record_fault(record)
+            index: (record, arrival_time)
+            for index, (record, arrival_time) in self._prepared.items()
+            if now < arrival_time + RECORD_LIFETIME_S and not state.find_record_fault(record)
         }
         if len(self._prepared) < config.stage_count:
             return None
-        blobs = [encode(self._prepared[index]) for index in range(config.stage_count)]
+        blobs = [encode(self._prepared[index][0]) for index in range(config.stage_count)]
         interval_s, cut_delay_s = self._schedule_cut(now)
         learning_rate = state.base_learning_rate * get_rate_factor(
             config, state.step + 2, state.training_s + interval_s

@@ -82,7 +82,7 @@ class LeaderService:
 
     def handle_prepared(self, message: StagePrepared) -> None:
         if self.leader:
-            self.leader.handle_prepared(message)
+            self.leader.handle_prepared(message, time.monotonic())
             self._wakeup.set()
 
     async def lease_batches(self, message: LeaseBatches) -> BatchLease:

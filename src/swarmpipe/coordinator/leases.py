@@ -1,6 +1,6 @@
 """Batch leases at the first stage's supervisor, and claims at the last stage's."""
 
-from collections import deque
+from collections import Counter, deque
 
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.errors import ProtocolError
@@ -20,10 +20,15 @@ def create_ticket(secret: RunSecret, batch_id: int, lease_step: int, holder_id: 
 
 
 class LeasePool:
-    """Batches that the log has leased to this supervisor. Those that it never issues are reissued by the log later."""
+    """Batches that the log has leased to this supervisor. Those that it never issues are reissued by the log later.
 
-    def __init__(self) -> None:
+    One node gets at most node_quota batches a step, which bounds the open leases while no step is saved.
+    """
+
+    def __init__(self, node_quota: int) -> None:
         self.step = -1
+        self._node_quota = node_quota
+        self._node_counts: Counter[int] = Counter()
         self._batch_ids: deque[int] = deque()
         self._issued_counts = [0, 0]  # in the previous step and in this one
 
@@ -36,15 +41,17 @@ class LeasePool:
         if lease.step > self.step:
             self.step, self._issued_counts = lease.step, [self._issued_counts[1], 0]
             self._batch_ids.clear()
+            self._node_counts.clear()
         if lease.step == self.step:
             self._batch_ids.extend(lease.batch_ids)
 
-    def take_batches(self, count: int, saved_step: int) -> list[int]:
+    def take_batches(self, node_id: int, count: int, saved_step: int) -> list[int]:
         if self.step < saved_step:
             return []
-        batch_ids = [self._batch_ids.popleft() for _ in range(min(count, len(self._batch_ids)))]
-        self._issued_counts[1] += len(batch_ids)
-        return batch_ids
+        count = min(count, len(self._batch_ids), self._node_quota - self._node_counts[node_id])
+        self._issued_counts[1] += count
+        self._node_counts[node_id] += count
+        return [self._batch_ids.popleft() for _ in range(count)]
 
 
 class ClaimBook:
@@ -56,6 +63,8 @@ class ClaimBook:
 
     def handle_claim(self, node_id: int, claim: Claim) -> ClaimReply:
         stage, ticket = self._stage, claim.ticket
+        if not stage.layout.is_last:
+            raise ProtocolError(f"node {node_id} of stage {stage.stage_index} sent a claim; only the last stage may")
         if (signer := stage.state.nodes.get(claim.receipt.signer_id)) is None:
             raise ProtocolError(f"the claim of batch {ticket.batch_id} has a receipt of an unknown node")
         receipt = claim.receipt.verify(Receipt, signer.public_key)

@@ -84,7 +84,10 @@ class Coordinator:
         if self._quorum_error:
             return [f"this coordinator cannot reach the log: {self._quorum_error}"]
         statuses = sorted(self.stage_statuses.items())
-        return [f"stage {index}: {status.pause_reason}" for index, status in statuses if status.pause_reason]
+        reasons = [f"stage {index}: {status.pause_reason}" for index, status in statuses if status.pause_reason]
+        if self.is_leader and self.log.append_error:
+            reasons.append(f"the leader cannot append to the log: {self.log.append_error}")
+        return reasons
 
     async def run(self) -> None:
         settings, description = self.settings, self.lab.description
@@ -138,8 +141,8 @@ class Coordinator:
         self.replica.listeners += [self._record_entry, leader.handle_entry, supervisors.handle_entry]
         tasks = TaskSet()
         for coroutine in (leader.run(), supervisors.run(), supervisors.refill_leases(), self._follow_log(supervisors)):
-            tasks.spawn(coroutine)
-        tasks.spawn(self._announce_presence(tasks))
+            tasks.spawn_service(coroutine)
+        tasks.spawn_service(self._announce_presence(tasks))
         for start_service in self.on_start:
             tasks.spawn(_await(start_service(self)))
         await tasks.run()

@@ -24,6 +24,7 @@ class ReplicatedLog:
     def __init__(self, log: OrderedLog, replica: LogReplica, endpoint: Endpoint, peers: Sequence[Contact]) -> None:
         self.log = log
         self.replica = replica
+        self.append_error = ""  # of the latest append
         self._endpoint = endpoint
         self._peers = peers
         self._majority = (len(peers) + 1) // 2 + 1
@@ -33,7 +34,7 @@ class ReplicatedLog:
         endpoint.register(ReadLog, self._handle_read, LAB_ROLES, Priority.BULK)
         endpoint.register(GetBlobs, self._handle_get, LAB_ROLES, Priority.BULK)
         endpoint.register(PutBlobs, self._handle_put, ["coordinator"])
-        endpoint.register(LogAdvanced, lambda connection, message: self.catch_up(), ["coordinator"])
+        endpoint.register(LogAdvanced, self._handle_hint, ["coordinator"])
 
     async def check_consistency(self) -> None:
         """Refuse a log that is shorter than the archive: continuing would give one step number two contents."""
@@ -68,10 +69,16 @@ class ReplicatedLog:
             if (proposal := propose()) is None:
                 return None
             index, (entry, blobs) = self.replica.entry_count, proposal
-            if blobs:
-                await self._replicate_blobs(blobs)
             data = encode(entry)
-            if not await self.log.append(index, data):
+            try:
+                if blobs:
+                    await self._replicate_blobs(blobs)
+                is_appended = await self.log.append(index, data)
+            except UnavailableError as error:
+                self.append_error = str(error)
+                raise
+            self.append_error = ""
+            if not is_appended:
                 await self.catch_up()
                 raise UnavailableError(f"another coordinator appended entry {index} first")
             for peer in self._peers:
@@ -88,6 +95,8 @@ class ReplicatedLog:
                 self._compacted_index = index
 
     async def _replicate_blobs(self, blobs: list[bytes]) -> None:
+        """A leader with a full disk commits on the others' copies. It then cannot follow the log, and is replaced."""
+
         async def put_remotely(peer: Contact) -> bool:
             try:
                 remaining = blobs
@@ -103,15 +112,18 @@ class ReplicatedLog:
         self._put_tasks.update(tasks)
         for task in tasks:
             task.add_done_callback(self._put_tasks.discard)
-        await asyncio.to_thread(self.replica.archive.put_blobs, blobs)
-        copy_count = 1
+        copy_count, detail = 1, ""
+        try:
+            await self._store_blobs(blobs)
+        except UnavailableError as error:
+            copy_count, detail = 0, f"; {error}"
         for result in asyncio.as_completed(tasks):
             copy_count += await result
             if copy_count >= self._majority:
                 break
         if copy_count < self._majority:
             raise UnavailableError(
-                f"the stage records reached {copy_count} coordinators; {self._majority} are required"
+                f"the stage records reached {copy_count} coordinators; {self._majority} are required{detail}"
             )
 
     async def _handle_read(self, connection: Connection, message: ReadLog) -> Blobs:
@@ -122,7 +134,17 @@ class ReplicatedLog:
         return Blobs(_take_prefix(blobs))
 
     async def _handle_put(self, connection: Connection, message: PutBlobs) -> None:
-        await asyncio.to_thread(self.replica.archive.put_blobs, message.blobs)
+        await self._store_blobs(message.blobs)
+
+    async def _handle_hint(self, connection: Connection, message: LogAdvanced) -> None:
+        with contextlib.suppress(OSError):  # the periodic read reports a full disk
+            await self.catch_up()
+
+    async def _store_blobs(self, blobs: list[bytes]) -> None:
+        try:
+            await asyncio.to_thread(self.replica.archive.put_blobs, blobs)
+        except OSError as error:
+            raise UnavailableError(f"cannot write to the archive: {error}") from error
 
 
 def _take_prefix(blobs: list[bytes]) -> list[bytes]:

@@ -38,6 +38,8 @@ class Member:
     heard_time: float
     step: int = -1  # the saved step that it holds
     is_accepting: bool = False
+    is_confirmed: bool = False  # it has sent a heartbeat since it registered
+    is_silent: bool = False  # its heartbeat is overdue: no traffic and no new round, but the session continues
     service_s: float = 0.0
     return_s: float = 0.0
     lodged: dict[int, LodgedUpdate] = field(default_factory=dict)  # unresolved, by sequence

@@ -23,7 +23,8 @@ STATUS_INTERVAL_S = 1.0
 MIN_STATUS_INTERVAL_S = 0.1
 RESEND_INTERVAL_S = 1.0
 REDO_DELAY_S = 0.2
-SETTLE_TIMEOUT_S = 4.0
+SILENCE_FRACTION = 0.5  # of heartbeat_timeout_s
+MIN_SERVICE_S = 1e-6
 WIRING_LIFETIME_STEPS = 10  # on average, a replica has one successor redrawn in this many steps
 RECENT_STEP_COUNT = 2
 
@@ -37,7 +38,11 @@ class Supervisor:
     audits_class = AuditScheduler
 
     def __init__(
-        self, stage: StageContext, statuses: Mapping[int, StageStatus], publish_status: Callable[[StageStatus], None]
+        self,
+        stage: StageContext,
+        statuses: Mapping[int, StageStatus],
+        publish_status: Callable[[StageStatus], None],
+        cut_time: float = 0.0,
     ) -> None:
         self.stage = stage
         self.audits = self.audits_class(stage)
@@ -47,8 +52,8 @@ class Supervisor:
         self._publish_status = publish_status
         self._record: StageRecord | None = None
         self._record_send_time = 0.0
-        self._cut_time = stage.now
-        self._status_time = 0.0
+        self._cut_time = max(cut_time, stage.now)
+        self._status_time = self._liveness_time = self._commit_time = 0.0
         self._is_roster_changed = False
         self._drawn_wiring: dict[int, list[int]] = {}  # includes the relayed edges that self._wiring omits
         self._wiring: dict[int, list[Contact]] = {}
@@ -59,7 +64,7 @@ class Supervisor:
         # After a failover, an empty roster must not unwire the stage or produce an empty step.
         inherited = statuses.get(stage.stage_index)
         self._expected_count = 0.9 * len(inherited.replicas) if inherited else float("inf")
-        self._settle_time = stage.now + (SETTLE_TIMEOUT_S if stage.state.step >= 0 else 0.0)
+        self._settle_time = stage.now + (stage.config.heartbeat_timeout_s if stage.state.step >= 0 else 0.0)
 
     def register(self, contact: Contact, host_id: str, incarnation: int) -> messages.StageView:
         stage, node_id = self.stage, contact.node_id
@@ -69,8 +74,7 @@ class Supervisor:
         if node_id not in stage.members:
             account = stage.state.nodes[node_id].account
             stage.members[node_id] = Member(contact, host_id, account, incarnation, stage.now)
-        stage.members[node_id].heard_time = stage.now
-        self._wiring.pop(node_id, None)  # pushes were ignored while it had no session
+        stage.members[node_id].heard_time, stage.members[node_id].is_confirmed = stage.now, False
         self._is_roster_changed = True
         return self._create_view(node_id, pack_ids(stage.state.flags))
 
@@ -80,6 +84,8 @@ class Supervisor:
             self._is_roster_changed = True
             if self.round:
                 self.round.remove_replica(node_id)
+            if self._record and any(holder.node_id == node_id for holder in self._record.holders):
+                self._withdraw_record()
 
     def handle(self, node_id: int, message: Any) -> messages.ClaimReply | None:
         """Handle one of MEMBER_MESSAGE_TYPES."""
@@ -106,17 +112,16 @@ class Supervisor:
                 if member := stage.members.get(work.node_id):
                     member.lodged = {s: update for s, update in member.lodged.items() if s > work.resolved_sequence}
             self.round, self._record, self._failure = None, None, ""
-            self._cut_time = stage.now + entry.cut_delay_s
+            self._commit_time, self._cut_time = stage.now, stage.now + entry.cut_delay_s
             self.claims.expire_claims()
             self.audits.on_step_saved(record)
         if isinstance(entry, entries.NodesFlagged | entries.NodesMoved | entries.InviteRevoked):
             for node_id in list(stage.members):
                 if state.get_rejection(node_id) or state.nodes[node_id].stage_index != stage.stage_index:
                     self.remove_member(node_id, "dismissed")
-        if isinstance(entry, entries.NodesFlagged) and self.round:
-            if state.depends_on_flagged(self.round.list_dependencies()):
-                self._redo_round("the round depends on a flagged node")
-            self._withdraw_record()  # it may name a flagged holder
+        is_flag = isinstance(entry, entries.NodesFlagged)
+        if is_flag and self.round and state.depends_on_flagged(self.round.list_dependencies()):
+            self._redo_round("the round depends on a flagged node")
         if isinstance(entry, entries.RolesAssigned):
             self._record_send_time = 0.0
         if isinstance(entry, entries.StepSaved | entries.NodesFlagged | entries.FlagOverturned | entries.PauseChanged):
@@ -131,11 +136,10 @@ class Supervisor:
             if sum(map(stage.is_synced, stage.members.values())) < self._expected_count:
                 return
             self._settle_time = stage.now
+        if stage.now >= self._liveness_time + MIN_STATUS_INTERVAL_S:
+            self._check_liveness()
         interval_s = MIN_STATUS_INTERVAL_S if self._is_roster_changed else STATUS_INTERVAL_S
         if stage.now >= self._status_time + interval_s:
-            for member in list(stage.members.values()):
-                if stage.now > member.heard_time + stage.config.heartbeat_timeout_s:
-                    self.remove_member(member.node_id, "silent")
             self._status_time, self._is_roster_changed = stage.now, False
             self._publish_status(self._create_status())
             self._wired_status = None
@@ -147,11 +151,24 @@ class Supervisor:
             self.round.tick()
             self._advance_round(self.round)
 
+    def _check_liveness(self) -> None:
+        stage, timeout_s = self.stage, self.stage.config.heartbeat_timeout_s
+        self._liveness_time = stage.now
+        for member in list(stage.members.values()):
+            if stage.now > member.heard_time + timeout_s:
+                self.remove_member(member.node_id, "silent")
+            elif stage.now > member.heard_time + SILENCE_FRACTION * timeout_s and not member.is_silent:
+                member.is_silent = self._is_roster_changed = True
+
     def _handle_heartbeat(self, member: Member, message: messages.Heartbeat) -> None:
         was_working, was_synced = self._is_working(member), member.step >= 0
-        member.heard_time, member.is_accepting = self.stage.now, message.is_accepting
-        if message.step == member.step < self.stage.state.step:  # it ignores a view that overtakes its Welcome
+        member.heard_time, member.is_accepting, member.is_silent = self.stage.now, message.is_accepting, False
+        # A worker ignores what overtakes its Welcome, and a connection that is replaced loses what it carried.
+        if not member.is_confirmed or message.step == member.step < self.stage.state.step:
             self.stage.send(member.node_id, self._create_view(member.node_id, pack_ids(self.stage.state.flags)))
+        if not member.is_confirmed and member.node_id in self._wiring:
+            self.stage.send(member.node_id, messages.Wiring(self._wiring[member.node_id]))
+        member.is_confirmed = True
         member.step = min(message.step, self.stage.state.step)
         member.service_s, member.return_s = message.service_s, message.return_s
         self._is_roster_changed |= was_working != self._is_working(member)
@@ -169,8 +186,9 @@ class Supervisor:
             return
         if (message.header.signer_id, header.stage_index) != (node_id, stage.stage_index):
             raise ProtocolError(f"node {node_id} lodged an update of another node or stage")
-        if node_id not in unpack_ids(header.dependencies):
-            raise ProtocolError(f"update {header.sequence} of node {node_id} does not depend on that node")
+        dependency_ids = set(unpack_ids(header.dependencies))
+        if node_id not in dependency_ids or not dependency_ids <= stage.state.nodes.keys():
+            raise ProtocolError(f"update {header.sequence} of node {node_id} omits that node or names an unknown one")
         if len(member.lodged) >= 2 * stage.config.max_unsaved_updates:
             del member.lodged[min(member.lodged)]  # an honest replica has dropped it as stale
         update = member.lodged[header.sequence] = LodgedUpdate(node_id, encode_blob(message.header).root, header)
@@ -193,7 +211,8 @@ class Supervisor:
 
     def _list_replicas(self) -> list[Member]:
         stage = self.stage
-        return [m for m in stage.members.values() if stage.is_synced(m) and stage.now >= m.suspended_until]
+        members = (member for member in stage.members.values() if not member.is_silent)
+        return [member for member in members if stage.is_synced(member) and stage.now >= member.suspended_until]
 
     def _is_working(self, member: Member) -> bool:
         return self._get_condition(member) == "working"
@@ -201,6 +220,8 @@ class Supervisor:
     def _get_condition(self, member: Member) -> str:
         if member.node_id in self.audits.excluded_ids or self.stage.now < member.suspended_until:
             return "suspended"
+        if member.is_silent:
+            return "idle"
         if self.stage.state.step <= 0:
             return "working"  # wired in advance, so that training starts on open connections
         if member.step < max(0, self.stage.state.step - 2):
@@ -210,10 +231,14 @@ class Supervisor:
     def _find_obstacle(self) -> str:
         """Return why no round can start, or ""."""
         state = self.stage.state
-        host_count = len({member.host_id for member in self._list_replicas()})
+        replicas = self._list_replicas()
+        host_count = len({member.host_id for member in replicas})
+        # Heartbeats lag a commit, so a replica that is one step behind counts as a holder until a round has failed.
+        is_overdue = self._failure and self.stage.now > self._commit_time + state.config.heartbeat_timeout_s
+        is_held = any(member.step == state.step or not is_overdue for member in replicas)
         if state.is_paused:
             return "the operator paused the run"
-        if state.step >= 0 and host_count == 0:
+        if state.step >= 0 and not is_held:
             return f"no holder of step {state.step} is online; the run resumes when one returns"
         if host_count < MIN_HOLDER_COUNT:
             return f"replicas are ready on {host_count} hosts, and a save needs {MIN_HOLDER_COUNT}"
@@ -272,10 +297,11 @@ class Supervisor:
         members = self.stage.members.values()
         reported = [member.service_s for member in members if member.service_s]
         typical_service_s = statistics.median(reported) if reported else 0.0
+        minimum_s = max(MIN_SERVICE_S, typical_service_s / 4)
 
         def estimate_capacity(member: Member) -> float:
             """A member's own report can raise its capacity to at most four times the median."""
-            return 1 / max(member.service_s or typical_service_s, typical_service_s / 4) if reported else 0.0
+            return 1 / max(member.service_s or typical_service_s, minimum_s) if reported else 0.0
 
         replicas = [
             ReplicaStatus(

@@ -23,7 +23,7 @@ from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, REFEREE_ID, WORKERS
-from swarmpipe.protocol.work import Ticket, encode_tokens
+from swarmpipe.protocol.work import MAX_UPDATE_HOPS, Ticket, encode_tokens
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.messages import BatchLease, LeaseBatches, StagePrepared, StageStatus
 from swarmpipe.runlog.state import RunState
@@ -58,7 +58,8 @@ class SupervisorService:
         self._leader_service = leader_service
         self._events = events
         self._is_serving = False
-        self._pool = LeasePool()
+        self._cut_time = 0.0
+        self._pool = LeasePool(state.config.max_unsaved_updates * MAX_UPDATE_HOPS)
         self._pool_changes = Notifier()
         endpoint.on_close = self._handle_close
         endpoint.register(messages.Register, self._handle_register, WORKERS)
@@ -66,7 +67,7 @@ class SupervisorService:
         endpoint.register(messages.GetCredit, lambda c, _: state.ledger.get_credit(c.peer.node_id), WORKERS)
         endpoint.register(messages.GetPublicKey, self._handle_key_request, WORKERS)
         endpoint.register(messages.GetSources, self._handle_sources, ["worker", "referee", "admin"])
-        endpoint.register(StageStatus, lambda _, status: self._store_status(status), ["coordinator"])
+        endpoint.register(StageStatus, lambda c, status: self._store_status(c.peer.node_id, status), ["coordinator"])
         for message_type in MEMBER_MESSAGE_TYPES:
             endpoint.register(message_type, self._handle_member_message, WORKERS)
         for audit_type, roles in audits.MESSAGE_TYPES.items():
@@ -115,6 +116,8 @@ class SupervisorService:
     def handle_entry(self, entry: entries.Entry, records: Sequence[entries.StageRecord]) -> None:
         if isinstance(entry, entries.RolesAssigned):
             self._refresh_supervisors()
+        elif isinstance(entry, entries.StepSaved):
+            self._cut_time = time.monotonic() + entry.cut_delay_s
         for supervisor in self.supervisors.values():
             supervisor.stage.now = time.monotonic()
             supervisor.handle_entry(entry, records)
@@ -141,7 +144,7 @@ class SupervisorService:
             emit=functools.partial(self._events.emit, stage_index=stage_index),
             now=time.monotonic(),
         )
-        return Supervisor(stage, self._statuses, self._publish_status)
+        return Supervisor(stage, self._statuses, self._publish_status, self._cut_time)
 
     def _send(self, node_id: int, message: msgspec.Struct) -> None:
         if node_id >= FIRST_WORKER_ID:
@@ -155,14 +158,17 @@ class SupervisorService:
         elif isinstance(message, StagePrepared):
             self._leader_service.handle_prepared(message)
         elif isinstance(message, StageStatus):
-            self._store_status(message)
+            self._store_status(node_id, message)
 
     def _publish_status(self, status: StageStatus) -> None:
         for contact in self._description.coordinators:
             self._send(contact.node_id, status)
 
-    def _store_status(self, status: StageStatus) -> None:
-        self._statuses[status.stage_index] = status
+    def _store_status(self, sender_id: int, status: StageStatus) -> None:
+        """A deposed supervisor's roster is empty or old, and would unwire the stage."""
+        indices = self._state.supervisor_indices
+        if indices and sender_id == FIRST_COORDINATOR_ID + indices[status.stage_index]:
+            self._statuses[status.stage_index] = status
 
     def _get_supervisor(self, stage_index: int) -> Supervisor:
         if (supervisor := self.supervisors.get(stage_index)) is None:
@@ -220,7 +226,7 @@ class SupervisorService:
         return messages.PublicKey(node.public_key)
 
     def _handle_sources(self, connection: Connection, message: messages.GetSources) -> messages.Sources:
-        """The referee comes last: it is the only source after a restore from backup."""
+        """The referee serves only a paused stage: after a restore from backup, it holds the only copy."""
         state = self._state
         if not self._is_serving or message.stage_index >= state.config.stage_count:
             raise UnavailableError(f"this coordinator cannot list the sources of stage {message.stage_index}")
@@ -232,8 +238,8 @@ class SupervisorService:
         ]
         contacts = [contact for contact in contacts if contact.node_id != connection.peer.node_id]
         contacts = random.sample(contacts, min(len(contacts), MAX_SOURCE_COUNT))
-        if not contacts and connection.peer.role != "referee":
-            contacts = [self._description.referee]
+        if (not contacts or (status and status.pause_reason)) and connection.peer.role != "referee":
+            contacts.append(self._description.referee)
         return messages.Sources(state.stages[message.stage_index].history, contacts)
 
     async def _handle_lease_request(self, connection: Connection, message: messages.RequestLeases) -> messages.Leases:
@@ -243,7 +249,7 @@ class SupervisorService:
         batch_ids: list[int] = []
 
         def take_batches() -> bool:
-            batch_ids.extend(() if batch_ids else self._pool.take_batches(message.count, self._state.step))
+            batch_ids.extend(() if batch_ids else self._pool.take_batches(node_id, message.count, self._state.step))
             return bool(batch_ids)
 
         if not await self._pool_changes.wait_until(take_batches, LEASE_TIMEOUT_S):

@@ -13,6 +13,7 @@ from swarmpipe.protocol.signing import Signer
 from swarmpipe.storage.files import check_format_version, write_durably
 from swarmpipe.transport.certificates import Credentials
 from swarmpipe.transport.endpoint import call_anonymously
+from swarmpipe.transport.errors import IncompatiblePeerError
 from swarmpipe.transport.link import Link
 from swarmpipe.worker.settings import WorkerSettings
 
@@ -61,19 +62,22 @@ async def _request_admission(settings: WorkerSettings, public_key: bytes, link: 
     loop = asyncio.get_running_loop()
     deadline, backoff_s = loop.time() + JOIN_TIMEOUT_S, 0.25
     while True:
-        errors = []
+        errors: list[UnavailableError] = []
         for contact in random.sample(invite.coordinators, len(invite.coordinators)):
             try:
                 reply, authority_pem = await call_anonymously(
                     contact.host, contact.port, invite.authority_fingerprint, request, JoinReply, 6.0, link=link
                 )
             except UnavailableError as error:
-                errors.append(f"{contact.host}:{contact.port}: {error}")
+                errors.append(error)
                 continue
             if reply.rejection:
                 raise UserError(f"the run refuses this machine: {reply.rejection}")
             return reply, authority_pem
+        details = "; ".join(map(str, errors))
+        if all(isinstance(error, IncompatiblePeerError) for error in errors):
+            raise UserError(f"no coordinator matches this invite and release ({details})")
         if loop.time() > deadline:
-            raise UserError(f"no coordinator admitted this machine in {JOIN_TIMEOUT_S:.0f} s ({'; '.join(errors)})")
+            raise UserError(f"no coordinator admitted this machine in {JOIN_TIMEOUT_S:.0f} s ({details})")
         await asyncio.sleep(backoff_s * random.uniform(1, 2))
         backoff_s = min(4.0, 2 * backoff_s)

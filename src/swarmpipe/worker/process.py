@@ -2,13 +2,15 @@
 
 import asyncio
 import contextlib
+import gc
 import itertools
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any
 
-from swarmpipe.errors import ProtocolError, UnavailableError
+from swarmpipe.errors import ProtocolError, UnavailableError, UserError
 from swarmpipe.events import EventLog
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import configure_process, select_precision
@@ -29,6 +31,9 @@ from swarmpipe.worker.settings import WorkerSettings
 
 USAGE_INTERVAL_S = 5.0
 DRAIN_STEP_COUNT = 6
+MIN_DRAIN_TIMEOUT_S = 60.0  # an audit that its first auditor abandons takes longer than six short steps
+HANDOVER_STEP_COUNT = 3
+CONTACT_LIFETIME_S = 10.0
 SIDE_THREAD_COUNT = 3
 REPLY_PRIORITIES: dict[type, Priority | Callable[[Any], Priority]] = {
     FetchChunks: lambda request: Priority.BULK if request.is_bulk else Priority.BACKWARD,  # a screen can delay a save
@@ -65,6 +70,7 @@ class Worker:
         self._replica_task: asyncio.Task[None] | None = None
         self._earlier_counts = (0, 0)  # passes of the replicas before the current one
         self._contact: Contact | None = None
+        self._contact_time = 0.0
 
     async def run(self) -> None:
         """Work until leave() is called. Raises UserError if the run refuses this machine."""
@@ -135,18 +141,19 @@ class Worker:
             port = await self.endpoint.listen(settings.listen_host, settings.listen_port)
 
             async def get_contact() -> Contact:
-                """Repeat the discovery for each new session, since the address may have changed."""
-                while self._contact is None:
+                """Repeat the discovery for each session and during a long outage, since the address may change."""
+                while self._contact is None or time.monotonic() > self._contact_time + CONTACT_LIFETIME_S:
                     try:
                         self._contact = await self.endpoint.discover_contact(
                             port, identity.relays, settings.advertised_host
                         )
+                        self._contact_time = time.monotonic()
                     except UnavailableError as error:
                         self.session.last_error = str(error)
                         await asyncio.sleep(2.0)
                 return self._contact
 
-            self._tasks.spawn(self.session.run(get_contact, self._handle_welcome, self._create_heartbeat))
+            self._tasks.spawn_service(self.session.run(get_contact, self._handle_welcome, self._create_heartbeat))
             self._tasks.spawn(self._report_usage())
             await self._tasks.run()
         finally:
@@ -159,7 +166,10 @@ class Worker:
         self._contact = None
         self.events.emit("registered", stage_index=welcome.stage_index, coordinator_id=self.session.supervisor.node_id)
         if self.replica is None or self.replica.context.stage_index != welcome.stage_index:
-            self._start_replica(welcome)
+            try:
+                self._start_replica(welcome)
+            except OSError as error:
+                raise UserError(f"cannot write to {self.settings.directory}: {error.strerror}") from error
         assert self.replica is not None
         self.replica.context.contact = welcome.contact
         self.replica.resume_session(welcome.view)
@@ -167,6 +177,8 @@ class Worker:
     def _start_replica(self, welcome: Welcome) -> None:
         if self._replica_task:
             self._replica_task.cancel()
+            # The former replica's weights are in reference cycles, and two large stages do not fit in memory.
+            self._replica_task.add_done_callback(lambda task: task.get_loop().call_later(1.0, gc.collect))
         self._earlier_counts = self._count_passes()
         settings = self.settings
         directory = settings.directory / f"stage-{welcome.stage_index}"
@@ -194,7 +206,7 @@ class Worker:
                 priority = REPLY_PRIORITIES.get(message_type, Priority.CONTROL)
                 self.endpoint.register(message_type, self._dispatch, roles, priority)
         self._refresh_enabled()
-        self._replica_task = self._tasks.spawn(self.replica.run())
+        self._replica_task = self._tasks.spawn_service(self.replica.run())
 
     def _dispatch(self, connection: Connection, message: Any) -> Any:
         """Pass a message to the current replica, unless its sender is a deposed supervisor or a flagged node."""
@@ -220,14 +232,29 @@ class Worker:
         await self._leave_request.wait()
         if (replica := self.replica) is None:
             return
+        timeout_s = max(MIN_DRAIN_TIMEOUT_S, DRAIN_STEP_COUNT * replica.context.view.step_interval_s)
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(DRAIN_STEP_COUNT * replica.context.view.step_interval_s):
-                while self._is_draining and (replica.has_unsaved_work or replica.auditor.open_audit_count):
-                    await asyncio.sleep(0.1)
+            async with asyncio.timeout(timeout_s):
+                await self._drain_replica(replica)
         if self.session.supervisor:
             with contextlib.suppress(UnavailableError):
                 await self.session.call(Leave(), type(None), timeout_s=1.0)
         self.events.emit("left")
+
+    async def _drain_replica(self, replica: Replica) -> None:
+        """Wait for saved work and closed audits. An aggregator also waits for a step that takes over its state."""
+        context, handover_step = replica.context, -1
+        last_step = context.saved_step + HANDOVER_STEP_COUNT
+        handover_deadline = time.monotonic() + DRAIN_STEP_COUNT * context.view.step_interval_s
+        while self._is_draining:
+            if (current := replica.averager.round) and current.plan.duty:
+                handover_step = min(last_step, current.plan.step + 1)
+            is_aggregator = context.saved_step < handover_step and time.monotonic() < handover_deadline
+            # While the compute thread closes an update, neither the accumulator nor the updates hold its hops.
+            is_busy = replica.has_unsaved_work or self._compute.queued_count
+            if replica is not self.replica or not (is_aggregator or is_busy or replica.auditor.open_audit_count):
+                return
+            await asyncio.sleep(0.1)
 
     def _count_passes(self) -> tuple[int, int]:
         forward_count, backward_count = self._earlier_counts

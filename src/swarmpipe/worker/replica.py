@@ -64,9 +64,9 @@ class Replica:
     async def run(self) -> None:
         tasks = self.context.tasks
         for coroutine in (self.saver.run(), self.auditor.run(), self._follow_view(), self._close_updates()):
-            tasks.spawn(coroutine)
+            tasks.spawn_service(coroutine)
         if self.context.layout.is_first:
-            tasks.spawn(Feeder(self.context, self.pipeline).run())
+            tasks.spawn_service(Feeder(self.context, self.pipeline).run())
         await tasks.run()
 
     def resume_session(self, view: StageView) -> None:

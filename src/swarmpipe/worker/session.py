@@ -18,8 +18,9 @@ from swarmpipe.worker.routing import MovingAverage
 T = TypeVar("T")
 
 HEARTBEAT_INTERVAL_S = 1.0
-CALL_TIMEOUT_S = 2.5
-RECONNECT_WAIT_S = 6.0
+CALL_TIMEOUT_S = 5.0
+HEARTBEAT_TIMEOUT_FRACTION = 0.625  # of heartbeat_timeout_s, so that a worker reconnects before its session expires
+RECONNECT_WAIT_FRACTION = 1.5  # of heartbeat_timeout_s; a call waits this long for a session
 MIN_BACKOFF_S = 0.25
 MAX_BACKOFF_S = 4.0
 
@@ -32,6 +33,7 @@ class Session:
         self.supervisor: Contact | None = None
         self.round_trip = MovingAverage(0.15, 0.2)
         self.last_error = ""
+        self._timeout_s = CALL_TIMEOUT_S  # the run's heartbeat_timeout_s, once it is known
         self._changes = Notifier()
         self._heartbeat_request = asyncio.Event()
 
@@ -40,8 +42,8 @@ class Session:
         if self.supervisor is not None:
             self.endpoint.send(self.supervisor, message)
 
-    async def call(self, message: msgspec.Struct, reply_type: type[T], timeout_s: float = 2 * CALL_TIMEOUT_S) -> T:
-        await self._changes.wait_until(lambda: self.supervisor, RECONNECT_WAIT_S)
+    async def call(self, message: msgspec.Struct, reply_type: type[T], timeout_s: float = CALL_TIMEOUT_S) -> T:
+        await self._changes.wait_until(lambda: self.supervisor, RECONNECT_WAIT_FRACTION * self._timeout_s)
         if self.supervisor is None:
             raise UnavailableError("no_supervisor")
         return await self.endpoint.call(self.supervisor, message, reply_type, timeout_s)
@@ -59,7 +61,7 @@ class Session:
         while True:
             supervisor, welcome = await self._register(get_contact, previous)
             self.supervisor = previous = supervisor
-            self.coordinators = welcome.coordinators
+            self.coordinators, self._timeout_s = welcome.coordinators, welcome.config.heartbeat_timeout_s
             on_welcome(welcome)
             self._changes.notify()
             try:
@@ -68,12 +70,16 @@ class Session:
                 self.supervisor, self.last_error = None, str(error)
 
     async def _send_heartbeats(self, supervisor: Contact, create_heartbeat: Callable[[], Heartbeat]) -> None:
-        loop = asyncio.get_running_loop()
+        """A session ends with its connection: the next one may come from another address, and pushes may be lost."""
+        loop, connection = asyncio.get_running_loop(), self.endpoint.get_connection(supervisor.node_id)
+        timeout_s = HEARTBEAT_TIMEOUT_FRACTION * self._timeout_s
         while True:
             self._heartbeat_request.clear()
             timer = loop.call_later(HEARTBEAT_INTERVAL_S, self._heartbeat_request.set)
             start_time = time.monotonic()
-            await self.endpoint.call(supervisor, create_heartbeat(), type(None), CALL_TIMEOUT_S)
+            await self.endpoint.call(supervisor, create_heartbeat(), type(None), timeout_s)
+            if connection and connection is not self.endpoint.get_connection(supervisor.node_id):
+                raise UnavailableError("the connection to the supervisor was replaced")
             self.round_trip.add(time.monotonic() - start_time)
             await self._heartbeat_request.wait()
             timer.cancel()
@@ -97,7 +103,7 @@ class Session:
                     backoff_s = min(MAX_BACKOFF_S, 1.25 * backoff_s)
                 if (candidate := candidates.pop()).node_id not in attempts:
                     contacts[candidate.node_id] = candidate
-                    call = self.endpoint.call(candidate, message, RegisterReply, 2 * CALL_TIMEOUT_S)
+                    call = self.endpoint.call(candidate, message, RegisterReply, CALL_TIMEOUT_S)
                     attempts[candidate.node_id] = asyncio.create_task(call)
                 deadline = time.monotonic() + backoff_s * random.uniform(1, 2)
                 while not candidates and (remaining_s := deadline - time.monotonic()) > 0:

@@ -40,7 +40,7 @@ class TileStates:
                 with contextlib.suppress(UnavailableError):
                     request = FetchChunks(root, 0, 1, needs_digests=False)
                     reply = await self._endpoint.call(holder, request, Chunks, timeout_s / len(tile_state.copies))
-                    if (state := Blob(reply.chunks)).root == root:
+                    if len(reply.chunks) == 1 and (state := Blob(reply.chunks)).root == root:
                         return state
         return None
 

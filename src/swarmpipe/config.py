@@ -38,7 +38,7 @@ class RunConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
 
     # Pipeline
     microbatch_size: Count  # sequences
-    activation_bits: Annotated[int, Meta(ge=3, le=8)] = 6
+    activation_bits: Annotated[int, Meta(ge=3, le=8)]  # default: get_default_activation_bits
     max_staleness: Annotated[int, Meta(ge=1, le=16)] = 2
     successor_count: Annotated[int, Meta(ge=1, le=32)] = 6
     queue_factor: Positive = 1.5  # target ratio of a microbatch's queueing time to its service time
@@ -56,11 +56,11 @@ class RunConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     momentum: Annotated[float, Meta(ge=0, lt=1)] = 0.9
     gradient_weight: Fraction = 0.5  # share of the newest gradient in a muon step; the rest is momentum
     lookahead: Annotated[float, Meta(ge=0, le=2)] = 0.0  # steps by which saved weights lead the optimizer's iterate
-    weight_decay: Fraction = 0.0
+    weight_decay: Annotated[float, Meta(ge=0, le=100)] = 1.5  # for unit-RMS updates; 0.1 lets long runs diverge
     warmup_steps: Index = 2
     total_steps: Index = 0  # the learning rate decays until this step; 0 keeps it constant
     total_seconds: Annotated[float, Meta(ge=0)] = 0.0  # the same by training time, since the step interval adapts
-    decay_fraction: Annotated[float, Meta(gt=0, le=1)] = 0.6  # the final share of total_steps with a linear decay
+    decay_fraction: Annotated[float, Meta(gt=0, le=1)] = 0.5  # the final share of total_steps with a linear decay
     update_bits: TileBits = 4
     offset_bits: TileBits = 2
     contribution_bits: TileBits = 2
@@ -99,12 +99,20 @@ class RunConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
         return (self.max_staleness + 2) * self.local_steps
 
 
+def get_default_activation_bits(stage_count: int) -> int:
+    """Quantization noise accumulates over the stage boundaries; see journal/activation-compression.md."""
+    return 5 if stage_count <= 6 else 6 if stage_count <= 12 else 7
+
+
 def create_config(values: Mapping[str, Any]) -> RunConfig:
     """Merge values over the defaults of the preset values["model"], and validate the result."""
     model = values.get("model")
     if not isinstance(model, str) or model not in PRESETS:
         raise UserError(f"model={model!r} is not a preset; expected one of {', '.join(PRESETS)}")
     try:
-        return msgspec.convert({**PRESETS[model], **values}, RunConfig)
+        config = msgspec.convert({"activation_bits": 8, **PRESETS[model], **values}, RunConfig)
     except msgspec.ValidationError as error:
         raise UserError(f"invalid run configuration: {error}") from error
+    if "activation_bits" in values:
+        return config
+    return msgspec.structs.replace(config, activation_bits=get_default_activation_bits(config.stage_count))

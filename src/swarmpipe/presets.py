@@ -12,8 +12,8 @@ PRESETS: dict[str, dict[str, Any]] = {
         "tile_rows": 256,
         "microbatch_size": 8,
         "step_interval_s": 1.0,
-        "learning_rate": 0.01,
-        "local_learning_rate": 2e-4,
+        "learning_rate": 0.009,
+        "local_learning_rate": 7e-4,
     },
     "small": {
         "width": 256,
@@ -24,9 +24,8 @@ PRESETS: dict[str, dict[str, Any]] = {
         "tile_rows": 688,
         "microbatch_size": 2,
         "step_interval_s": 1.0,
-        "learning_rate": 0.0038,
-        "local_learning_rate": 5e-5,
-        "activation_bits": 5,
+        "learning_rate": 0.0042,
+        "local_learning_rate": 2.5e-4,
     },
     "medium": {
         "width": 1024,
@@ -37,8 +36,8 @@ PRESETS: dict[str, dict[str, Any]] = {
         "tile_rows": 512,
         "microbatch_size": 2,
         "step_interval_s": 15.0,
-        "learning_rate": 0.0015,
-        "local_learning_rate": 1.2e-5,
+        "learning_rate": 0.002,
+        "local_learning_rate": 7e-5,
     },
     "20b": {
         "width": 5888,
@@ -50,7 +49,9 @@ PRESETS: dict[str, dict[str, Any]] = {
         "microbatch_size": 1,
         "step_interval_s": 600.0,
         "learning_rate": 4e-4,
-        "local_learning_rate": 2e-6,
+        "local_learning_rate": 1.4e-5,
         "state_backup_steps": 1,
+        "heartbeat_timeout_s": 15.0,  # a round lasts minutes, and a session that ends leaves it
+        "published_bits": 1,
     },
 }

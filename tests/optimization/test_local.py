@@ -56,7 +56,9 @@ def test_non_finite_accumulator_fails_before_the_first_payload(value):
 def test_local_weights_subtract_the_weighted_sum_of_updates():
     first, second, saved = create_values(1), create_values(2), create_values(3).ravel()
     offset = combine_updates(CONFIG, BLOCK_TILE, [encode_tile(first, 8), encode_tile(second, 8)], [1, 4], 8)
-    actual = (saved - compute_local_tile(CONFIG, BLOCK_TILE, saved, offset, 0.25)) / (0.5 * CONFIG.local_learning_rate)
+    actual = (saved - compute_local_tile(CONFIG, BLOCK_TILE, saved, offset, 0.25)) / (
+        0.5 * CONFIG.local_learning_rate / CONFIG.local_steps
+    )
     expected = (get_update_weight(1) * first + get_update_weight(4) * second).ravel()
     assert np.linalg.norm(actual - expected) < 0.03 * np.linalg.norm(expected)
 
@@ -86,7 +88,7 @@ def test_schedule_warms_up_holds_and_decays_to_a_positive_floor():
 
 def test_local_rate_follows_the_stage_and_the_matrix():
     ratios = {"last_stage_rate_ratio": 2, "embedding_rate_ratio": 3, "query_key_rate_ratio": 1.5, "head_rate_ratio": 5}
-    config = create_config({"model": "tiny", "stage_count": 3, "local_learning_rate": 1, **ratios})
+    config = create_config({"model": "tiny", "stage_count": 3, "local_learning_rate": 1, "local_steps": 1, **ratios})
     rates = [[get_local_rate(config, tile, 1.0) for tile in create_layout(config, index).tiles] for index in range(3)]
     assert rates[0] == [3, 1.5, 1.5, 1, 1, 1, 1, 1]
     assert rates[1] == pytest.approx([2, 2, *[4 / 3] * 5])

@@ -50,7 +50,7 @@ def test_orthogonalization_approximates_the_polar_factor(shape):
 @pytest.mark.parametrize("kind", ["block", "embedding", "head"])
 @pytest.mark.parametrize("outer_optimizer", ["muon", "nesterov", "average"])
 def test_optimizer_minimizes_a_quadratic(kind, outer_optimizer):
-    rates = {"learning_rate": 0.04, "local_learning_rate": 0.04, "embedding_rate_ratio": 1, "head_rate_ratio": 1}
+    rates = {"learning_rate": 0.04, "local_learning_rate": 0.16, "embedding_rate_ratio": 1, "head_rate_ratio": 1}
     config, tile = create_tile(kind, outer_optimizer=outer_optimizer, weight_decay=0, **rates)
     values, state = create_values(tile, 0), None
     for step in range(200):

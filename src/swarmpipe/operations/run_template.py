@@ -30,7 +30,7 @@ KEY_DESCRIPTIONS = {
     "Optimizer": {
         "step_interval_s": "Minimum seconds between steps. The leader lengthens it to follow the round trip.",
         "local_steps": "Local updates a step; 1 averages synchronously.",
-        "local_learning_rate": "Learning rate of the local updates between steps.",
+        "local_learning_rate": "Learning rate of the local updates of one step, shared equally among them.",
         "outer_optimizer": "muon, nesterov or average.",
         "learning_rate": "Outer learning rate. `swarmpipe admin learning-rate` changes it during the run.",
         "embedding_rate_ratio": "Multiplies both learning rates of the embedding.",

@@ -11,8 +11,8 @@ from swarmpipe.config import RunConfig
 from swarmpipe.model.layout import StageLayout, Tile
 from swarmpipe.optimization.schedule import get_local_rate
 
-# Bounds the local step of a fast replica, and the influence of one update on a saved step.
-MAX_WEIGHTED_HOP_COUNT = 16
+# Gradient delay, not noise, limits the local step of a replica with more hops than this in each update.
+MAX_WEIGHTED_HOP_COUNT = 4
 
 
 def get_update_weight(hop_count: int) -> float:

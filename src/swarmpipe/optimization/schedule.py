@@ -22,13 +22,14 @@ def get_rate_factor(config: RunConfig, step: int, training_s: float = 0.0) -> fl
 
 
 def get_local_rate(config: RunConfig, tile: Tile, rate_factor: float) -> float:
-    """Return the rate at which local updates move the local weights of `tile`.
+    """Return the rate at which one local update moves the local weights of `tile`.
 
     Gradient delay limits the stable rate, and it falls from a full round trip in the first stage to zero in the last.
     Local steps remain useful while the outer rate decays, so they follow only the square root of the schedule.
     """
     relative_delay = 1 - tile.stage_index / (config.stage_count - 1) * (1 - 1 / config.last_stage_rate_ratio)
-    return config.local_learning_rate * math.sqrt(rate_factor) * get_tile_rate_ratio(config, tile) / relative_delay
+    rate = config.local_learning_rate / config.local_steps * math.sqrt(rate_factor)
+    return rate * get_tile_rate_ratio(config, tile) / relative_delay
 
 
 def get_tile_rate_ratio(config: RunConfig, tile: Tile) -> float:

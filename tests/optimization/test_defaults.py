@@ -1,0 +1,19 @@
+import pytest
+
+from swarmpipe.config import create_config
+from swarmpipe.errors import UserError
+
+
+@pytest.mark.parametrize(("stage_count", "expected_bits"), [(2, 5), (6, 5), (7, 6), (12, 6), (24, 7)])
+def test_default_activation_bits_follow_the_stage_count(stage_count, expected_bits):
+    assert create_config({"model": "small", "stage_count": stage_count}).activation_bits == expected_bits
+
+
+def test_explicit_activation_bits_override_the_default():
+    assert create_config({"model": "small", "stage_count": 4, "activation_bits": 8}).activation_bits == 8
+
+
+@pytest.mark.parametrize(("key", "value"), [("momentum", 1.0), ("decay_fraction", 0), ("weight_decay", -1)])
+def test_invalid_optimizer_setting_is_named(key, value):
+    with pytest.raises(UserError, match=key):
+        create_config({"model": "small", "stage_count": 4, key: value})

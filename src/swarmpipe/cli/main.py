@@ -30,6 +30,8 @@ def create_parser() -> argparse.ArgumentParser:
 
 def main(argv: Sequence[str] | None = None) -> int:
     arguments = create_parser().parse_args(argv)
+    # numpy would start one spinning thread a core, which slows its import and escapes --threads. torch has its own.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     try:
         exit_status = arguments.run(arguments) or 0
         sys.stdout.flush()

@@ -51,11 +51,14 @@ def print_results(results: list[SimulationResult]) -> None:
 def run_seeds(arguments: argparse.Namespace) -> int:
     results = []
     with multiprocessing.Pool(arguments.processes) as pool:
-        for outcome in pool.imap(run_seed, range(arguments.seed, arguments.seed + arguments.count), chunksize=20):
+        seeds = range(arguments.seed, arguments.seed + arguments.count)
+        for done_count, outcome in enumerate(pool.imap(run_seed, seeds, chunksize=20), 1):
             if isinstance(outcome, str):
                 print(outcome, flush=True)
             else:
                 results.append(outcome)
+            if done_count % 500 == 0:
+                print(f"{done_count} seeds done", flush=True)
     print(f"{len(results)} of {arguments.count} seeds passed")
     if results:
         print_results(results)
@@ -85,10 +88,10 @@ def create_large_settings(arguments: argparse.Namespace) -> SimulationSettings:
         return SimulationSettings(
             **shape,
             config=create_config(run | {"model": "tiny", "step_interval_s": 15.0, "local_steps": 4}),
-            duration_s=arguments.duration_s or 180.0,
+            duration_s=arguments.duration_s or 75.0,
             recovery_timeout_s=600.0,
             service_s=1.0,
-            fault_interval_s=30.0,
+            fault_interval_s=20.0,
             message_fault_rate=0.001,
             cheater_fraction=0.05,
         )
@@ -109,7 +112,6 @@ def print_step(step: int, simulated_s: float) -> None:
 
 
 def run_large_swarm(arguments: argparse.Namespace) -> int:
-    gc.set_threshold(200_000)  # frequent collections of so large a heap would take most of the time
     simulation = Simulation(create_large_settings(arguments))
     simulation.world.on_step_saved = print_step
     result = simulation.run()
@@ -128,8 +130,9 @@ def main() -> int:
     parser.add_argument("--count", type=int, default=1000)
     parser.add_argument("--processes", type=int, default=2)
     parser.add_argument("--workers", type=int, default=4000)
-    parser.add_argument("--duration-s", type=float, help="simulated (default: 180 for scale, 86400 for day)")
+    parser.add_argument("--duration-s", type=float, help="simulated (default: 75 for scale, 86400 for day)")
     arguments = parser.parse_args()
+    gc.set_threshold(200_000)  # the default collects so often that it dominates a large simulation
     return commands[arguments.command](arguments)
 
 

@@ -30,7 +30,10 @@ class MovingAverage:
 
 
 class RecentQuantile:
+    """At most MAX_MEDIAN_RATIO times the median, so that the samples of one outage do not outlast it."""
+
     SAMPLE_COUNT = 128
+    MAX_MEDIAN_RATIO = 3.0
 
     def __init__(self, fraction: float) -> None:
         self.samples: deque[float] = deque(maxlen=self.SAMPLE_COUNT)
@@ -38,7 +41,8 @@ class RecentQuantile:
 
     @property
     def value(self) -> float:
-        return sorted(self.samples)[int(self._fraction * len(self.samples))] if self.samples else 0.0
+        values = sorted(self.samples) or [0.0]
+        return min(values[int(self._fraction * len(values))], self.MAX_MEDIAN_RATIO * values[len(values) // 2])
 
 
 @dataclass(eq=False)

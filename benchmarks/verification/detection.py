@@ -31,7 +31,7 @@ def create_scenario(kind: str, seed: int) -> dict:
         "duration_s": round(cheaters[-1]["start_s"]) + {"gross": 10, "intermittent": 50, "subtle": 120}[kind],
         "run": {"model": "tiny", "stage_count": STAGE_COUNT, "rebalance_after_s": 1e6},
         "swarm": {"replicas_per_stage": 13, "pin_cores": False},
-        "profiles": [{"upload_mbps": 8}],
+        "profiles": [{"upload_mbps": 6}],
         "cheaters": cheaters,
     }
 

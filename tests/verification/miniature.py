@@ -116,7 +116,7 @@ class Miniature:
         blob = self.trainers[NODE_IDS.index(holder_id)].context.evidence.get(request.root)
         return select_chunks(blob, request) if blob else Chunks([])
 
-    def create_materials(self, stage_index, is_referee=True, precision="fp32", request_chunks=None):
+    def create_materials(self, stage_index, is_referee=True, precision="fp32", request_chunks=None, latest_pass=None):
         trainer = self.trainers[stage_index]
         return Materials(
             trainer.layout,
@@ -127,6 +127,7 @@ class Miniature:
             precision,
             self.directory,
             is_referee,
+            lambda: asyncio.sleep(0, latest_pass),
         )
 
     def judge(self, stage_index, case, timeout_s=None, **options):
@@ -135,9 +136,9 @@ class Miniature:
     def judge_update(self, stage_index, update, **options):
         return self.judge(stage_index, UpdateCase(NODE_IDS[stage_index], update.update_id), **options)
 
-    def screen_update(self, stage_index, update):
+    def screen_update(self, stage_index, update, latest_pass=None):
         header = update.header
         case = ScreenCase(
             NODE_IDS[stage_index], update.update_id, header.hops_root, len(header.batch_ids), 0, header.tiles_root, 0
         )
-        return self.judge(stage_index, case, is_referee=False)
+        return self.judge(stage_index, case, is_referee=False, latest_pass=latest_pass)

@@ -20,7 +20,7 @@ def create_case(swarm):
 def pin_case(swarm, case, other_pins):
     store = swarm.trainers[1].context.evidence
     tile_index = select_offset_tile_index(SEED, len(swarm.trainers[1].layout.tiles))
-    store.apply_retention(RetainEvidence({case.update_id: tile_index, **other_pins}, [], 10**6))
+    store.apply_retention(RetainEvidence({case.update_id: tile_index, **other_pins}, 10**6))
     asyncio.run(store.flush())
     return store
 
@@ -49,7 +49,7 @@ def test_pinned_evidence_survives_steps_and_a_restart(tmp_path):
     assert store.pinned_count == 2
     assert swarm.judge(1, case).outcome == "passed"
     store.advance(101, sequence)
-    store.apply_retention(RetainEvidence({}, [], -1))
+    store.apply_retention(RetainEvidence({}, -1))
     assert store.pinned_count == 0
     store.advance(101 + evidence.UNPINNED_STEPS, sequence)
     assert not list((tmp_path / "evidence-1").iterdir())
@@ -66,13 +66,13 @@ def test_spilled_evidence_is_still_served(tmp_path, monkeypatch):
     assert swarm.judge(1, case).outcome == "passed"
 
 
-def test_supervisor_releases_all_but_the_latest_and_the_screened_updates(tmp_path):
+def test_supervisor_releases_the_updates_before_a_sequence(tmp_path):
     swarm = Miniature(tmp_path)
     case, sequence = create_case(swarm)
     store = swarm.trainers[1].context.evidence
-    store.apply_retention(RetainEvidence({}, [case.update_id], sequence))
+    store.apply_retention(RetainEvidence({}, sequence - 1))
     assert swarm.judge(1, case).outcome == "passed"
-    store.apply_retention(RetainEvidence({}, [], sequence))
+    store.apply_retention(RetainEvidence({}, sequence))
     gc.collect()
     assert swarm.judge(1, case).outcome == "withheld"
     assert swarm.judge(1, UpdateCase(101, swarm.other_update_id)).outcome == "passed"

@@ -272,3 +272,15 @@ def test_evidence_file_replays_alone_and_detects_tampering(tmp_path):
     position = data.rindex(materials.fetcher.ranges[case.update_id, 0, 1][0])
     (tmp_path / "chunk").write_bytes(data[:position] + b"\0" + data[position + 1 :])
     assert not replay_evidence(tmp_path / "chunk").is_confirmed
+
+
+def test_screen_at_a_cut_covers_a_forward_pass_that_is_in_no_update_yet(tmp_path):
+    swarm = Miniature(tmp_path, {0: "noise_activation"})
+    swarm.run_microbatch()
+    update, store = swarm.close_updates()[0], swarm.trainers[0].context.evidence
+    swarm.is_cheating = True
+    store.retain_hop(swarm.run_microbatch()[0])
+    assert swarm.screen_update(0, update).outcome == "passed"
+    verdict = swarm.screen_update(0, update, store.get_latest_pass())
+    assert verdict.outcome == "failed"
+    assert swarm.judge(0, verdict.latest_pass).outcome == "failed"

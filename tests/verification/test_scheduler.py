@@ -70,6 +70,16 @@ class Harness:
         update.is_drawn = self.audits.on_lodged(update)
         return update
 
+    def draw_updates(self, count):
+        draws = []
+        for _ in range(count):
+            draws.append(self.lodge().is_drawn)
+            while self.count_tasks():
+                self.report("passed")
+            self.save_step()
+            self.sent.clear()
+        return draws
+
     def pop_task(self):
         index = next(index for index, (_, message) in enumerate(self.sent) if isinstance(message, AuditTask))
         return self.sent.pop(index)
@@ -103,7 +113,7 @@ class Harness:
 
 def test_probation_ends_quickly_and_the_rate_never_falls_below_the_floor():
     harness = Harness()
-    draws = [harness.lodge().is_drawn for _ in range(20_000)]
+    draws = harness.draw_updates(20_000)
     assert 3 <= sum(draws[:100]) <= 9
     assert 0.016 < sum(draws[100:]) / len(draws) < 0.024
 
@@ -111,7 +121,7 @@ def test_probation_ends_quickly_and_the_rate_never_falls_below_the_floor():
 def test_risk_score_draws_the_next_update_and_raises_the_rate():
     harness = Harness(probation_audit_rate=0.0)
     harness.audits.handle(REFEREE_ID, RiskScores(1, {SUBJECT_ID: 10.0}))
-    draws = [harness.lodge().is_drawn for _ in range(2000)]
+    draws = harness.draw_updates(2000)
     assert draws[0] and 0.06 < sum(draws) / len(draws) < 0.1
 
 
@@ -260,3 +270,12 @@ def test_alarms_cannot_hold_one_step_without_end():
         harness.report("unable")
         harness.advance(6)
     assert blocking_counts == [True] * 3 + [False] * 3
+
+
+def test_referee_that_reaches_nobody_does_not_unwire_the_stage():
+    harness = Harness(audit_rate=1.0)
+    for node_id in harness.stage.members:
+        harness.lodge(node_id)
+    while harness.count_tasks():
+        harness.report("unanswered")
+    assert not harness.audits.excluded_ids

@@ -19,7 +19,9 @@ from swarmpipe.protocol.audit_messages import (
     Verdict,
     select_offset_tile_index,
 )
+from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import REFEREE_ID
+from swarmpipe.protocol.work import Receipt
 from swarmpipe.runlog.entries import AuditOutcomes, AuditPass
 from swarmpipe.verification.tolerances import REFUTATION_SEVERITY, get_severity
 
@@ -51,6 +53,7 @@ class OpenCase:
     update_id: bytes = b""  # of holder_ids[0]; its evidence is retained while the case is open
     sequence: int | None = None
     hop_count: int = 0
+    first_sequence: int | None = None  # the holder keeps the tensors of this update and later ones in memory
     needs_referee: bool = False
     judge_id: int = 0  # 0 while unassigned
     due_s: float = 0.0  # of the report, or of the next assignment
@@ -104,9 +107,9 @@ class Docket:
             update_id: select_offset_tile_index(stage.secret.derive("seed", update_id), len(stage.layout.tiles))
             for update_id in update_ids
         }
-        screened_ids = [entry.case.update_id for entry in entries if isinstance(entry.case, ScreenCase)]
+        sequences = [entry.first_sequence for entry in entries if entry.first_sequence is not None]
         standing.unreleased_hop_count = 0
-        stage.send(node_id, RetainEvidence(tile_indices, screened_ids, standing.latest_sequence))
+        stage.send(node_id, RetainEvidence(tile_indices, min([standing.latest_sequence, *sequences])))
 
     def list_cases(self, holder_id: int) -> list[OpenCase]:
         return list(self._cases_by_holder.get(holder_id, {}).values())
@@ -151,6 +154,10 @@ class Docket:
         if sender_id != REFEREE_ID:
             if verdict.outcome != "passed" and verdict.node_id not in (0, *entry.holder_ids):
                 raise ProtocolError(f"the report names node {verdict.node_id}, which is not part of its case")
+            if latest := verdict.latest_pass:
+                receipt = latest.receipt.verify(Receipt, self._stage.state.nodes[entry.case.node_id].public_key)
+                if latest.node_id != entry.case.node_id or receipt.token_digest != hash_bytes(latest.tokens):
+                    raise ProtocolError(f"the report disputes a pass that is not one of node {entry.case.node_id}")
             if verdict.outcome == "passed" and entry.sequence is not None:
                 self._sample_recheck(entry, sender_id, report)
             self._standings[sender_id].timeout_count = 0
@@ -176,7 +183,7 @@ class Docket:
         entry.due_s = stage.now + timeout_s + REPORT_DELAY_S
         self._standings[entry.judge_id].open_task_count += 1
         nodes = stage.state.nodes
-        signer_ids = () if entry.judge_id == REFEREE_ID or is_screen else (*entry.holder_ids, *entry.signer_ids)
+        signer_ids = () if entry.judge_id == REFEREE_ID else (*entry.holder_ids, *entry.signer_ids)
         task = AuditTask(
             task_id=entry.task_id,
             stage_index=stage.stage_index,
@@ -220,10 +227,15 @@ class Docket:
 
     def _apply_screen_verdict(self, entry: OpenCase, screen: ScreenCase, judge_id: int, verdict: Verdict) -> None:
         if verdict.outcome in ("failed", "withheld"):
-            is_hop_fault = "screen_update" not in verdict.reason
-            case = UpdateCase(screen.node_id, screen.update_id, screen.hop_index if is_hop_fault else None)
-            dispute = self.create_case(case, screen.update_id, [screen.node_id])
-            dispute.update_id, dispute.is_alarm = screen.update_id, True
+            if latest := verdict.latest_pass:
+                dispute = self.create_case(latest, latest.receipt.signature, [screen.node_id])
+                dispute.first_sequence = entry.first_sequence
+            else:
+                is_hop_fault = "screen_update" not in verdict.reason
+                case = UpdateCase(screen.node_id, screen.update_id, screen.hop_index if is_hop_fault else None)
+                dispute = self.create_case(case, screen.update_id, [screen.node_id])
+                dispute.update_id = screen.update_id
+            dispute.is_alarm = True
             dispute.accused_id, dispute.accuser_id = screen.node_id, judge_id
             self.open_case(dispute)
         elif verdict.outcome == "unanswered":
@@ -249,6 +261,8 @@ class Docket:
         if verdict.outcome == "failed":
             self._close(entry)
         elif entry.sequence is None:
+            if isinstance(entry.case, AuditCase):
+                self._standings[entry.case.node_id].attestation_count = 0  # its next audit is rechecked instead
             if verdict.outcome == "withheld" and self._is_evasion(entry, verdict.node_id):
                 self._standings.record_evasion(verdict.node_id)
             if verdict.outcome == "withheld" or is_exhausted or not entry.accused_id:
@@ -260,6 +274,8 @@ class Docket:
 
     def _is_evasion(self, entry: OpenCase, node_id: int) -> bool:
         """Return whether an honest node would still hold the data of this spot check."""
+        if entry.first_sequence is not None:  # the accuser chose the receipt
+            return False
         is_recent = self._stage.now - entry.opened_s < SPOT_CHECK_STEPS * self._stage.state.step_interval_s
         return self._standings[node_id].joined_s < entry.opened_s and (is_recent or bool(entry.update_id))
 

@@ -31,12 +31,13 @@ SCREEN_WAIT_SHARE = 0.25  # of the step interval
 MIN_HOLD_S = 4.0
 HOLD_STEPS = 1.0
 MAX_HOLDS_PER_STEP = 3
+MAX_OVERDUE_SHARE = 0.34  # if more nodes seem unreachable, the referee is; their credit stays frozen, but they work
+MAX_OPEN_CASES_PER_NODE = 32
 MIN_AGREEMENT = 0.0
 MAX_TILE_ALARMS_PER_STEP = 2
 RECEIPT_SAMPLES_PER_STEP = 4
 MAX_WAITING_RECEIPTS = 64
-SCORED_UPDATES_PER_STEP = 4
-SCORING_INTERVAL_STEPS = 4
+SCORED_UPDATE_COUNT = 8  # offered each step; the referee takes only the latest offer when it scores
 MAX_LOSS_SAMPLES = 8192
 
 
@@ -98,7 +99,8 @@ class AuditScheduler:
         if is_repeated:
             is_drawn = self._standings.redraw_update(update.update_id)
         else:
-            is_drawn = self._standings.draw_update(update.node_id, update.update_id)
+            has_capacity = len(self._docket.list_cases(update.node_id)) < MAX_OPEN_CASES_PER_NODE
+            is_drawn = has_capacity and self._standings.draw_update(update.node_id, update.update_id)
             self._latest[update.node_id], standing.latest_sequence = update, header.sequence
             standing.unreleased_hop_count += hop_count
         if header.sequence in stage.state.ledger.get_balance(update.node_id).early_passes:
@@ -206,6 +208,7 @@ class AuditScheduler:
             max(0, self._stage.state.step),
         )
         entry = self._docket.create_case(case, update.update_id + tiles_root, [update.node_id])
+        entry.first_sequence = header.sequence
         if is_at_cut:
             self._screen_ids.add(entry.task_id)
         self._docket.open_case(entry)
@@ -252,15 +255,17 @@ class AuditScheduler:
             stage.send(REFEREE_ID, PathLosses(list(self._losses)))
             self._losses.clear()
         node_ids = [node_id for node_id, updates in self._admitted.items() if updates and node_id in stage.members]
-        if stage.config.probe_rate and node_ids and stage.state.step % SCORING_INTERVAL_STEPS == 0:
-            sampled_ids = stage.random.sample(node_ids, min(SCORED_UPDATES_PER_STEP, len(node_ids)))
+        if stage.config.probe_rate and node_ids:
+            sampled_ids = stage.random.sample(node_ids, min(SCORED_UPDATE_COUNT, len(node_ids)))
             updates = [(stage.members[i].contact, self._admitted[i][-1].header.tiles_root) for i in sampled_ids]
             stage.send(REFEREE_ID, ScoreUpdates(stage.stage_index, updates))
 
     def _update_exclusions(self) -> None:
         """An alarm excludes only once it has outlasted the hold; one accuser excludes one node at a time."""
         excluded_ids = self._standings.list_suspended_ids()
-        excluded_ids.update(entry.case.node_id for entry in self._docket.overdue.values())
+        overdue_ids = {entry.case.node_id for entry in self._docket.overdue.values()} & self._stage.members.keys()
+        if len(overdue_ids) <= MAX_OVERDUE_SHARE * len(self._stage.members):
+            excluded_ids |= overdue_ids
         accuser_ids: set[int] = set()
         for entry in self._docket.disputes.values():
             is_suspect = not entry.is_alarm or self._stage.now - entry.opened_s >= MIN_HOLD_S

@@ -1,4 +1,4 @@
-"""Cases, verdicts, and the messages between a supervisor and the auditors of its stage. All are one-way."""
+"""Cases, verdicts, and the messages between a supervisor and the auditors of its stage. Most are one-way."""
 
 from typing import Annotated, Literal
 
@@ -49,7 +49,7 @@ class ScreenCase(BaseCase, frozen=True):
     hops_root: Digest
     hop_count: Count
     hop_index: Count
-    tiles_root: Digest  # none: the update's tiles are not screened
+    tiles_root: Digest  # set at a cut, where the screen also covers one tile and the subject's latest forward pass
     step: Count  # the latest saved step
 
 
@@ -79,6 +79,7 @@ class Verdict(Message, frozen=True):
     hop_count: Count = 0
     witness: Witness = b""
     neighbour_cases: Annotated[list[ReceiptCase], msgspec.Meta(max_length=2)] = []
+    latest_pass: ReceiptCase | None = None  # if the forward pass that a screen covered is not in its update
 
 
 class AuditTask(Message, frozen=True):
@@ -102,12 +103,19 @@ class AuditReport(Message, frozen=True):
     attestation: Signed | None = None  # with each passed UpdateCase of a worker
 
 
+class FetchLatestPass(Message, frozen=True):
+    """From a screener to its subject. Reply: LatestPass."""
+
+
+class LatestPass(Message, frozen=True):
+    case: ReceiptCase | None  # the latest forward pass, unless it is already in an update
+
+
 class RetainEvidence(Message, frozen=True):
-    """From a supervisor. The receiver may release the tensors of unlisted updates that precede latest_sequence."""
+    """From a supervisor. The receiver may release the tensors of unlisted updates that precede first_sequence."""
 
     offset_tile_indices: dict[bytes, int]  # by audited update, kept on disk with this tile of its offsets' terms
-    screened_ids: list[bytes]
-    latest_sequence: int
+    first_sequence: int
 
 
 def select_offset_tile_index(seed: bytes, tile_count: int) -> int:

@@ -44,6 +44,7 @@ class Inquiry:
         self.hop_count = 0
         self.witness = b""
         self.neighbour_cases: list[ReceiptCase] = []
+        self.latest_pass: ReceiptCase | None = None
         self.seed = seed
 
     def create_random(self, purpose: str) -> random.Random:

@@ -16,7 +16,7 @@ from swarmpipe.protocol.audit_messages import (
 from swarmpipe.verification.aggregates import judge_tile
 from swarmpipe.verification.inquiry import FalseStatementError, Inquiry, InvalidCaseError
 from swarmpipe.verification.materials import Materials, MissingWeightsError, UnansweredError, WithheldError
-from swarmpipe.verification.screens import judge_screen
+from swarmpipe.verification.screens import Screen
 from swarmpipe.verification.updates import judge_audit, judge_receipt, judge_update
 
 MAX_REASON_LENGTH = 500
@@ -50,6 +50,7 @@ async def judge_case(case: Case, seed: bytes, materials: Materials, timeout_s: f
         inquiry.hop_count,
         inquiry.witness,
         inquiry.neighbour_cases,
+        inquiry.latest_pass if outcome == "failed" else None,
     )
 
 
@@ -62,6 +63,6 @@ async def _dispatch_case(inquiry: Inquiry, case: Case) -> None:
         case TileCase():
             await judge_tile(inquiry, case)
         case ScreenCase():
-            await judge_screen(inquiry, case)
+            await Screen(inquiry, case).check()
         case AuditCase():
             await judge_audit(inquiry, case)

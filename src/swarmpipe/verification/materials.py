@@ -11,6 +11,7 @@ from swarmpipe.config import Precision
 from swarmpipe.errors import UnavailableError
 from swarmpipe.model.layout import StageLayout, Tile
 from swarmpipe.model.stage import StageExecutor
+from swarmpipe.protocol.audit_messages import ReceiptCase
 from swarmpipe.protocol.blobs import DIGEST_SIZE, Chunk, hash_bytes, hash_chunks
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
@@ -185,6 +186,7 @@ class Materials:
     precision: Precision
     spill_directory: Path
     is_referee: bool = False
+    fetch_latest_pass: Callable[[], Awaitable[ReceiptCase | None]] | None = None  # of the subject, for screens
 
 
 async def gather_in_order(awaitables: Iterable[Awaitable[T]]) -> list[T]:

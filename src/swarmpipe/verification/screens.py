@@ -1,9 +1,11 @@
 """Screens: the first 32 tokens of one sequence, replayed against the saved step with loose tolerances.
 
 The model is causal, so the forward pass of a prefix needs nothing else. Its backward pass lacks the attention of later
-tokens, and both use the saved step in place of the subject's local weights; hence an alarm is never a verdict.
+tokens, and neither uses the subject's local weights; hence an alarm is never a verdict.
 """
 
+import contextlib
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -11,15 +13,16 @@ import numpy as np
 from swarmpipe.arrays import Floats, Payload, Tokens
 from swarmpipe.compression.activations import decode_activations
 from swarmpipe.compression.tiles import decode_tile
-from swarmpipe.config import ACTIVATION_CHUNK_ROWS
+from swarmpipe.config import ACTIVATION_CHUNK_ROWS, RunConfig
 from swarmpipe.errors import ProtocolError
 from swarmpipe.model.layout import StageLayout, Tile
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.protocol.audit_messages import ReceiptCase, ScreenCase
+from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import decode, unpack_ids
 from swarmpipe.protocol.work import Grant, HopRecord, Receipt, decode_tokens
-from swarmpipe.verification.inquiry import Inquiry, attribute_errors
-from swarmpipe.verification.materials import ReplayWeights, TileReader
+from swarmpipe.verification.inquiry import Inquiry, InvalidCaseError, attribute_errors
+from swarmpipe.verification.materials import ReplayWeights, TileReader, gather_in_order
 from swarmpipe.verification.passes import (
     PassInputs,
     count_activation_chunks,
@@ -27,94 +30,154 @@ from swarmpipe.verification.passes import (
     run_pass,
     validate_receipt_shape,
 )
-from swarmpipe.verification.tolerances import Errors, measure_cosine, measure_norm
+from swarmpipe.verification.tolerances import TOLERANCES, Errors, measure_cosine, measure_norm
 
-MAX_GRAM_COLUMNS = 128
+MAX_GRAM_SIZE = 128
+PLAUSIBLE_DIRECTION_ERROR = 0.7
+PLAUSIBLE_SCORE = 4.0
 MIN_CHANGE_SHARE = 0.1  # of the output
-SCREENED_MATRIX_SUFFIXES = ("v_proj.weight", "o_proj.weight")
 
 
-async def judge_screen(inquiry: Inquiry, case: ScreenCase) -> None:
-    config, layout, fetcher, node_id = inquiry.config, inquiry.layout, inquiry.fetcher, case.node_id
-    generator = inquiry.create_random("screen")
-    sequence_index = generator.randrange(config.microbatch_size)
-    chunk_index = sequence_index * config.sequence_length // ACTIVATION_CHUNK_ROWS
-    tile = generator.choice(list_screened_tiles(layout))
-    tile_download = None
-    if case.tiles_root:
-        tile_download = fetcher.fetch_range(node_id, case.tiles_root, len(layout.tiles), _select_one(tile.index))
-    with attribute_errors(node_id):
-        record = decode(await fetcher.fetch_chunk(node_id, case.hops_root, case.hop_count, case.hop_index), HopRecord)
-        if record.backward is None:
-            raise ProtocolError(f"hop {case.hop_index} lacks its backward receipt")
-        backward = record.backward.read(Receipt)
-        forward = record.forward.read(Receipt) if record.forward else None
-        validate_shown_outputs(layout, node_id, record)
-        inquiry.neighbour_cases = [
-            ReceiptCase(signed.signer_id, signed, record.tokens)
-            for signed in (record.upstream, record.downstream)
-            if signed is not None
-        ]
-        roots = (backward.input_root, backward.gradient_root, backward.output_root, forward and forward.output_root)
+class Screen:
+    def __init__(self, inquiry: Inquiry, case: ScreenCase) -> None:
+        self._inquiry = inquiry
+        self._case = case
+        generator = inquiry.create_random("screen")
+        self._sequence_index = generator.randrange(inquiry.config.microbatch_size)
+        self._tile = generator.choice(list_screened_tiles(inquiry.layout))
+
+    async def check(self) -> None:
+        inquiry, case = self._inquiry, self._case
+        with attribute_errors(case.node_id):
+            await gather_in_order([self._check_forward(), self._check_backward()])
+
+    async def _fetch_record(self) -> HopRecord:
+        case = self._case
+        chunk = await self._inquiry.fetcher.fetch_chunk(case.node_id, case.hops_root, case.hop_count, case.hop_index)
+        return decode(chunk, HopRecord)
+
+    async def _fetch_latest_pass(self) -> ReceiptCase | None:
+        """Later stages lodge a microbatch long before this node does, so a cut must also screen its newest output.
+
+        The subject chooses this pass. That catches constant cheats and broken machines before a save; a cheater
+        that prepares for it meets the random screens, which cover only committed hops.
+        """
+        inquiry, fetch_latest_pass = self._inquiry, self._inquiry.materials.fetch_latest_pass
+        if not self._case.tiles_root or inquiry.layout.is_last or fetch_latest_pass is None:
+            return None
+        if (latest := await fetch_latest_pass()) is not None:
+            with contextlib.suppress(InvalidCaseError):
+                receipt = inquiry.verify_subject_statement(self._case.node_id, latest.receipt, Receipt)
+                if (receipt.stage_index, receipt.token_digest) == (
+                    inquiry.layout.stage_index,
+                    hash_bytes(latest.tokens),
+                ):
+                    return ReceiptCase(self._case.node_id, latest.receipt, latest.tokens)
+        return None
+
+    async def _fetch_prefixes(self, receipt: Receipt, tokens: bytes) -> tuple[PassInputs, Sequence[Payload] | None]:
+        """Return the inputs and the signed output of the screened tokens."""
+        inquiry, config, index = self._inquiry, self._inquiry.config, self._sequence_index
+        validate_receipt_shape(inquiry.layout, receipt)
+        chunk_index = index * config.sequence_length // ACTIVATION_CHUNK_ROWS
+        indices, chunk_count = range(chunk_index, chunk_index + 1), count_activation_chunks(config)
         downloads = [
-            fetcher.fetch_range(node_id, root, count_activation_chunks(config), _select_one(chunk_index))
-            if root
-            else None
-            for root in roots
+            inquiry.fetcher.fetch_range(self._case.node_id, root, chunk_count, indices) if root else None
+            for root in (receipt.input_root, receipt.gradient_root, receipt.output_root)
         ]
-        input_chunks, gradient_chunks, backward_chunks, forward_chunks = [await d if d else None for d in downloads]
-        tokens = decode_tokens(config, record.tokens)[sequence_index : sequence_index + 1, : ACTIVATION_CHUNK_ROWS + 1]
-        inputs = PassInputs(tokens, input_chunks, gradient_chunks)
+        input_chunks, gradient_chunks, output_chunks = [await item if item else None for item in downloads]
+        prefix = decode_tokens(config, tokens)[index : index + 1, : ACTIVATION_CHUNK_ROWS + 1]
+        return PassInputs(prefix, input_chunks, gradient_chunks), output_chunks
+
+    async def _open_weights(self, receipt: Receipt) -> ReplayWeights:
+        """A receipt cannot evade the screen by naming a step that nobody holds."""
+        step = min(max(receipt.weights_step, self._case.step - self._inquiry.config.max_staleness), self._case.step)
+        return ReplayWeights((step, b"", 0.0), await self._inquiry.replayer.open_step(step))
+
+    async def _check_forward(self) -> None:
+        inquiry = self._inquiry
+        if latest := await self._fetch_latest_pass():
+            signed, tokens = latest.receipt, latest.tokens
+        elif (record := await self._fetch_record()).forward is not None:
+            signed, tokens = record.forward, record.tokens
+        else:
+            return
+        receipt = signed.read(Receipt)
+        inputs, output_chunks = await self._fetch_prefixes(receipt, tokens)
+        if receipt.is_backward or output_chunks is None:
+            raise ProtocolError(f"the forward receipt of batch {receipt.batch_id} has the wrong direction")
+        weights = await self._open_weights(receipt)
+        error = await inquiry.replayer.execute(
+            weights,
+            inquiry.materials.precision,
+            lambda executor: _screen_forward(executor, weights.read_tile, inputs, output_chunks),
+        )
+        if error > TOLERANCES["screen_activation"]:
+            inquiry.latest_pass = latest
+        await inquiry.check_errors(self._case.node_id, f"batch {receipt.batch_id}", {"screen_activation": error})
+
+    async def _check_backward(self) -> None:
+        inquiry, case, tile = self._inquiry, self._case, self._tile
+        config, layout = inquiry.config, inquiry.layout
+        tile_download = None
+        if case.tiles_root:
+            indices = range(tile.index, tile.index + 1)
+            tile_download = inquiry.fetcher.fetch_range(case.node_id, case.tiles_root, len(layout.tiles), indices)
+        record = await self._fetch_record()
+        receipt = read_backward_receipt(layout, case.node_id, record)
+        neighbours = filter(None, (record.upstream, record.downstream))
+        inquiry.neighbour_cases = [ReceiptCase(signed.signer_id, signed, record.tokens) for signed in neighbours]
+        if layout.is_first and tile_download is None:
+            return
+        inputs, output_chunks = await self._fetch_prefixes(receipt, record.tokens)
         update_tile = (await tile_download)[0] if tile_download else None
 
-        async def open_weights(receipt: Receipt) -> ReplayWeights:
-            """A receipt cannot evade the screen by naming a step that nobody holds."""
-            step = min(max(receipt.weights_step, case.step - config.max_staleness), case.step)
-            return ReplayWeights((step, b"", 0.0), await inquiry.replayer.open_step(step))
+        weights = await self._open_weights(receipt)
 
-        def screen_backward(executor: StageExecutor) -> Errors:
-            errors = {}
-            accumulator = create_accumulator(layout, inquiry.materials.spill_directory)
-            exact, _ = run_pass(executor, inputs, accumulator)
-            if exact is not None and backward_chunks is not None:
-                claimed = decode_activations(backward_chunks, config.width, config.activation_bits)
-                errors["screen_gradient"] = measure_direction_error(claimed, exact)
+        def measure_errors(executor: StageExecutor) -> Errors:
+            """Most hops already pass against their own inputs, which saves the backward pass."""
+            rows = _read_input_rows(layout, weights.read_tile, inputs)
+            claimed_rows = None if output_chunks is None else _decode_rows(config, output_chunks)
+            claimed_tile = None
             if update_tile is not None:
-                claimed = decode_tile(update_tile, tile.row_count, tile.column_count, config.update_bits)
-                gradient = accumulator[tile.start : tile.stop].reshape(claimed.shape)
-                errors["screen_update"] = measure_subspace_error(claimed, gradient)
+                claimed_tile = decode_tile(update_tile, tile.row_count, tile.column_count, config.update_bits)
+            is_gradient_plausible = claimed_rows is None or (
+                inputs.gradient_chunks is not None
+                and measure_direction_error(claimed_rows, _decode_rows(config, inputs.gradient_chunks))
+                < PLAUSIBLE_DIRECTION_ERROR
+            )
+            is_tile_plausible = claimed_tile is None or score_subspaces(claimed_tile.T, rows.T) > PLAUSIBLE_SCORE
+            errors: Errors = {}
+            if not (is_gradient_plausible and is_tile_plausible):
+                accumulator = create_accumulator(layout, inquiry.materials.spill_directory)
+                exact, _ = run_pass(executor, inputs, accumulator)
+                if exact is not None and claimed_rows is not None:
+                    errors["screen_gradient"] = measure_direction_error(claimed_rows, exact)
+                if claimed_tile is not None and not is_tile_plausible:
+                    gradient = accumulator[tile.start : tile.stop].reshape(claimed_tile.shape)
+                    errors["screen_update"] = measure_subspace_error(claimed_tile, gradient)
             return errors
 
-        errors, precision = {}, inquiry.materials.precision
-        if forward is not None and forward_chunks is not None:
-            weights = await open_weights(forward)
-            errors["screen_activation"] = await inquiry.replayer.execute(
-                weights,
-                precision,
-                lambda executor: _screen_forward(executor, weights.read_tile, inputs, forward_chunks),
-            )
-        if backward_chunks is not None or update_tile is not None:
-            errors |= await inquiry.replayer.execute(await open_weights(backward), precision, screen_backward)
-    await inquiry.check_errors(node_id, f"the prefix of batch {backward.batch_id}", errors)
+        errors = await inquiry.replayer.execute(weights, inquiry.materials.precision, measure_errors)
+        await inquiry.check_errors(case.node_id, f"batch {receipt.batch_id}", errors)
 
 
-def validate_shown_outputs(layout: StageLayout, node_id: int, record: HopRecord) -> None:
+def read_backward_receipt(layout: StageLayout, node_id: int, record: HopRecord) -> Receipt:
     """Check, without signatures, that record shows the passes that the node's neighbours saw."""
-    for signed, is_backward in ((record.forward, False), (record.backward, True)):
-        if signed is not None:
-            validate_receipt_shape(layout, receipt := signed.read(Receipt))
-            if receipt.is_backward != is_backward:
-                raise ProtocolError(f"the hop of batch {receipt.batch_id} has a receipt of the wrong direction")
+    if record.backward is None or not (receipt := record.backward.read(Receipt)).is_backward:
+        raise ProtocolError("the hop lacks its backward receipt")
     if record.forward is not None and record.downstream is not None:
         if record.forward.read(Receipt).output_root != record.downstream.read(Receipt).input_root:
             raise ProtocolError("the hop sent another activation than it shows")
     elif not layout.is_last and (record.grant is None or node_id in unpack_ids(record.grant.read(Grant).path)):
         raise ProtocolError("the hop omits a receipt")
+    return receipt
 
 
 def list_screened_tiles(layout: StageLayout) -> list[Tile]:
-    """Return the tiles of the attention value and output matrices: small, and with a gradient from every token."""
-    return [tile for tile in layout.tiles if layout.matrices[tile.matrix_index].name.endswith(SCREENED_MATRIX_SUFFIXES)]
+    """Return the tiles of the first block's value matrix: small, and multiplied directly with the stage's input."""
+    matrix = next(matrix for matrix in layout.matrices if matrix.name.endswith("v_proj.weight"))
+    return [tile for tile in layout.tiles if layout.matrices[tile.matrix_index] is matrix]
 
 
 def measure_change_error(inputs: Floats, claimed: Floats, exact: Floats) -> float:
@@ -138,19 +201,21 @@ def measure_direction_error(claimed: Floats, exact: Floats) -> float:
     return 1 - float(np.median(np.einsum("ij,ij->i", claimed, exact, dtype=np.float64) / np.maximum(norms, 1e-60)))
 
 
+def score_subspaces(first: Floats, second: Floats) -> float:
+    """Return how well the cosines among the rows of both matrices agree; standard normal if first is random."""
+    first, second = (_compute_row_cosines(values[:MAX_GRAM_SIZE, :MAX_GRAM_SIZE]) for values in (first, second))
+    return measure_cosine(first, second) * len(first) / math.sqrt(2)
+
+
 def measure_subspace_error(claimed: Floats, gradient: Floats) -> float:
     """Return 1 - z / 20, where z is standard normal if the update tile claimed is random, and large otherwise.
 
     32 tokens barely correlate with the sum over an update, but both lie in the dominant subspaces of the layer's
-    inputs and output gradients. So the cosines among the rows of both agree, and those among their columns.
+    inputs and output gradients.
     """
     if not gradient.any():
         return 0.0
-    claimed, gradient = (values[:MAX_GRAM_COLUMNS, :MAX_GRAM_COLUMNS] for values in (claimed, gradient))
-    score = sum(
-        measure_cosine(_compute_row_cosines(first), _compute_row_cosines(second)) * len(first) / 2
-        for first, second in ((claimed, gradient), (claimed.T, gradient.T))
-    )
+    score = (score_subspaces(claimed, gradient) + score_subspaces(claimed.T, gradient.T)) / math.sqrt(2)
     return max(0.0, 1 - score / 20)
 
 
@@ -165,15 +230,20 @@ def _compute_row_cosines(values: Floats) -> Floats:
 def _screen_forward(
     executor: StageExecutor, read_tile: TileReader, inputs: PassInputs, output_chunks: Sequence[Payload]
 ) -> float:
-    config = executor.layout.config
     exact, _ = run_pass(executor, inputs, None)
     assert exact is not None
+    rows = _read_input_rows(executor.layout, read_tile, inputs)
+    return measure_change_error(rows, _decode_rows(executor.layout.config, output_chunks), exact)
+
+
+def _read_input_rows(layout: StageLayout, read_tile: TileReader, inputs: PassInputs) -> Floats:
     if inputs.input_chunks is None:
-        rows = read_embeddings(executor.layout, read_tile, inputs.tokens[0, :-1])
-    else:
-        rows = decode_activations(inputs.input_chunks, config.width, config.activation_bits)
-    claimed = decode_activations(output_chunks, config.width, config.activation_bits)
-    return measure_change_error(rows, claimed, exact)
+        return read_embeddings(layout, read_tile, inputs.tokens[0, :-1])
+    return _decode_rows(layout.config, inputs.input_chunks)
+
+
+def _decode_rows(config: RunConfig, chunks: Sequence[Payload]) -> Floats:
+    return decode_activations(chunks, config.width, config.activation_bits)
 
 
 def read_embeddings(layout: StageLayout, read_tile: TileReader, tokens: Tokens) -> Floats:
@@ -185,7 +255,3 @@ def read_embeddings(layout: StageLayout, read_tile: TileReader, tokens: Tokens) 
         if tile.kind == "embedding" and is_in_tile.any():
             rows[is_in_tile] = read_tile(tile).reshape(-1, width)[tokens[is_in_tile] - tile.start // width]
     return rows
-
-
-def _select_one(index: int) -> range:
-    return range(index, index + 1)

@@ -29,13 +29,14 @@ WITNESS_VALUE_COUNT = 1024
 
 
 class UpdateAudit:
-    """Replays every pass of one update, then compares its tiles and one tile of one offset."""
+    """Replays the passes of one update, then compares its tiles and one tile of one offset."""
 
     def __init__(self, inquiry: Inquiry, node_id: int, update_id: bytes) -> None:
         self._inquiry = inquiry
         self._node_id = node_id
         self._update_id = update_id
         self._passes: list[PassReplay] = []
+        self._sampled_receipts: list[Receipt] = []  # of one hop
         self._claimed_tiles: dict[int, Payload] = {}
         self._control: Floats | None = None
         tiles = inquiry.layout.tiles
@@ -113,6 +114,12 @@ class UpdateAudit:
         validate_header(header, hops)
         inquiry.hop_count = len(hops)
         receipts = [(receipt, hop.tokens) for hop in hops for receipt in (hop.forward, hop.backward) if receipt]
+        sampled = inquiry.create_random("forward").choice(hops)
+        self._sampled_receipts = [sampled.forward or sampled.backward, sampled.backward]
+        if not inquiry.materials.is_referee:
+            # Each offset is a download of its own, so an auditor replays only the forward passes of a secret one.
+            weights_ids = {hop.backward.weights_id for hop in hops} | {self._sampled_receipts[0].weights_id}
+            receipts = [item for item in receipts if item[0].weights_id in weights_ids]
         receipts.sort(key=lambda item: (item[0].weights_step, item[0].weights_id))  # loads each offset once
         self._passes = [PassReplay(inquiry, node_id, receipt, tokens) for receipt, tokens in receipts]
         await gather_in_order(replay.fetch_weights() for replay in self._passes)
@@ -134,7 +141,7 @@ class UpdateAudit:
 
     async def _check_offset(self) -> None:
         inquiry, generator = self._inquiry, self._inquiry.create_random("offset")
-        manifest = await fetch_manifest(inquiry, self._node_id, generator.choice(self._passes).receipt)
+        manifest = await fetch_manifest(inquiry, self._node_id, generator.choice(self._sampled_receipts))
         if manifest.offset_root:
             tile = inquiry.layout.tiles[select_offset_tile_index(inquiry.seed, len(inquiry.layout.tiles))]
             offset = await inquiry.fetcher.fetch_range(self._node_id, manifest.offset_root, len(inquiry.layout.tiles))

@@ -5,17 +5,21 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from swarmpipe.config import Precision
+from swarmpipe.errors import UnavailableError
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.protocol.audit_messages import (
     Attestation,
     AuditReport,
     AuditTask,
+    FetchLatestPass,
+    LatestPass,
+    ReceiptCase,
     RetainEvidence,
     ScreenCase,
     UpdateCase,
     Verdict,
 )
-from swarmpipe.protocol.contact import COORDINATORS
+from swarmpipe.protocol.contact import COORDINATORS, WORKERS
 from swarmpipe.tasks import Notifier
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.verification.judge import judge_case
@@ -70,10 +74,16 @@ class WorkerReplayer:
         return await self._context.compute.run(self._urgency, self._kind, function)
 
     async def execute(self, weights: ReplayWeights, precision: Precision, function: Callable[[StageExecutor], T]) -> T:
-        layout = self._context.layout
-        if layout.parameter_count > MAX_RESIDENT_PARAMETERS:
-            return await self.compute(lambda: self._borrow_executor(weights, function))
-        return await self.compute(lambda: function(self._cache.load_executor(layout, weights, precision)))
+        layout, trainer = self._context.layout, self._trainer
+
+        def run_job() -> T:
+            if self._kind == "screen" and trainer.weights is not None and trainer.weights.step == weights.key[0]:
+                return function(trainer.executor)  # as close to the subject's weights as the saved step is
+            if layout.parameter_count > MAX_RESIDENT_PARAMETERS:
+                return self._borrow_executor(weights, function)
+            return function(self._cache.load_executor(layout, weights, precision))
+
+        return await self.compute(run_job)
 
     def _borrow_executor(self, weights: ReplayWeights, function: Callable[[StageExecutor], T]) -> T:
         trainer = self._trainer
@@ -95,6 +105,7 @@ class Auditor:
         self._pin_changes = Notifier()
         self.handlers: Handlers = {
             AuditTask: (self.handle_task, COORDINATORS),
+            FetchLatestPass: (lambda *_: LatestPass(context.evidence.get_latest_pass()), WORKERS),
             RetainEvidence: (self.handle_retention, COORDINATORS),
         }
 
@@ -128,8 +139,18 @@ class Auditor:
             context.grant_public_key,
             context.precision,
             context.spill_directory,
+            fetch_latest_pass=lambda: self._fetch_latest_pass(task),
         )
         return await judge_case(task.case, task.seed, materials, task.timeout_s)
+
+    async def _fetch_latest_pass(self, task: AuditTask) -> ReceiptCase | None:
+        try:
+            reply = await self.context.endpoint.call(
+                task.contacts[0], FetchLatestPass(), LatestPass, task.timeout_s / 2
+            )
+        except UnavailableError:
+            return None
+        return reply.case
 
     async def _run_task(self, task: AuditTask) -> None:
         verdict, attestation = await self.judge_task(task), None

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from swarmpipe.errors import ProtocolError
-from swarmpipe.protocol.audit_messages import RetainEvidence
+from swarmpipe.protocol.audit_messages import ReceiptCase, RetainEvidence
 from swarmpipe.protocol.blobs import Blob, Chunk
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.protocol.signing import Signed
@@ -84,6 +84,12 @@ class EvidenceStore:
         if len(self._hops) > MAX_ITEM_COUNT:
             del self._hops[next(iter(self._hops))]
 
+    def get_latest_pass(self) -> ReceiptCase | None:
+        hop = next((hop for _, hop in reversed(self._hops.values())), None)
+        if hop is None or hop.forward is None:
+            return None
+        return ReceiptCase(hop.forward.signed_receipt.signer_id, hop.forward.signed_receipt, hop.tokens)
+
     def retain_update(self, update: LocalUpdate, hops: list[Hop]) -> None:
         passes = [result for hop in hops for result in (hop.forward, hop.backward) if result]
         terms = {term.tiles.root: term.tiles for result in passes for term in result.weights.updates}
@@ -114,7 +120,7 @@ class EvidenceStore:
         self._bundles = {
             update_id: bundle
             for update_id, bundle in self._bundles.items()
-            if bundle.sequence >= message.latest_sequence or update_id in message.screened_ids
+            if bundle.sequence >= message.first_sequence
         }
 
     def advance(self, step: int, resolved_sequence: int) -> None:

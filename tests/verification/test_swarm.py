@@ -1,0 +1,89 @@
+"""Every strategy on a swarm of real processes. Audit rates are high, so that a short run draws each cheater."""
+
+import json
+
+import pytest
+
+from swarmpipe.referee.court import get_evidence_path
+from swarmpipe.runlog.replica import load_state
+from swarmpipe.runs import open_archive
+from swarmpipe.verification.evidence import replay_evidence
+from tests.testbed.local_runs import read_report, run_command
+
+pytestmark = pytest.mark.swarm
+
+HONEST_COUNT = 4
+
+
+class Swarm:
+    """Runs two stages, each with HONEST_COUNT honest replicas besides the cheaters, given as {strategy: stage}."""
+
+    def __init__(self, directory, duration_s, cheaters, settings, events=""):
+        counts, tables = [HONEST_COUNT, HONEST_COUNT], ""
+        for strategy, stage_index in cheaters.items():
+            count = 2 if strategy == "collude_adjacent" else 1
+            for index in range(count):
+                counts[stage_index + index] += 1
+            tables += f'[[cheaters]]\nstrategy = "{strategy}"\nstage = {stage_index}\ncount = {count}\n'
+        scenario = directory / "scenario.toml"
+        scenario.write_text(
+            f'duration_s = {duration_s}\n[run]\nmodel = "tiny"\nstage_count = 2\nmicrobatch_size = 2\n'
+            f"step_interval_s = 1.0\nrebalance_after_s = 1e6\n{settings}\n"
+            f"[swarm]\nreplicas_per_stage = {counts}\npin_cores = false\n"
+            f"[[profiles]]\nupload_mbps = 3\nrtt_ms = [10, 30]\n{tables}{events}"
+        )
+        self.directory = directory / "run"
+        run_command("local", "--scenario", scenario, "--output-directory", self.directory)
+        self.report = read_report(self.directory)
+        archive = open_archive(str(self.directory))
+        self.state = load_state(archive)
+        archive.close()
+        self.node_ids = {cheater["strategy"]: cheater["node_id"] for cheater in self.report["cheaters"]}
+        assert self.report["honest_flagged_count"] == 0
+        assert self.report["promise_violations"] == []
+        assert all(cheater["dishonest_operation_count"] for cheater in self.report["cheaters"])
+
+    def list_unflagged(self):
+        return {cheater["strategy"] for cheater in self.report["cheaters"] if cheater["flagged_s"] is None}
+
+    def find_events(self, name):
+        lines = (self.directory / "lab/coordinator-0/events.jsonl").read_text().splitlines()
+        return [record for record in map(json.loads, lines) if record["event"] == name]
+
+    def assert_all_convicted(self):
+        assert self.list_unflagged() == set()
+        for node_id, flag in self.state.flags.items():
+            replay = replay_evidence(get_evidence_path(self.directory / "lab/referee", node_id))
+            assert replay.is_confirmed and replay.evidence_id == flag.evidence_id
+            credit = self.state.ledger.get_credit(node_id)
+            assert credit.final == credit.pending == 0
+        assert self.report["steps"][-1]["seconds"] > max(cheater["flagged_s"] for cheater in self.report["cheaters"])
+
+
+def test_screens_alone_convict_gross_cheats(tmp_path):
+    cheaters = dict.fromkeys(["zero_activation", "noise_activation", "cached_output", "skip_layers", "never_lodge"], 0)
+    cheaters |= dict.fromkeys(["flip_gradient", "random_update", "zero_update", "label_flip"], 1)
+    Swarm(tmp_path, 45, cheaters, "audit_rate = 0.0").assert_all_convicted()
+
+
+def test_audits_convict_subtle_cheats(tmp_path):
+    cheaters = dict.fromkeys(["scaled_activation", "stale_weights", "collude_adjacent", "corrupt_token"], 0)
+    cheaters |= dict.fromkeys(["copy_update", "false_loss", "bad_aggregate", "bad_contribution", "lazy_auditor"], 1)
+    Swarm(tmp_path, 50, cheaters, "audit_rate = 0.4").assert_all_convicted()
+
+
+def test_cheats_without_a_false_signature_are_harmless(tmp_path):
+    cheaters = dict.fromkeys(["false_storage", "corrupt_snapshot", "vanish_when_audited", "under_tolerance"], 0)
+    cheaters |= dict.fromkeys(["false_accusation", "duplicate_claim", "black_hole"], 1)
+    events = '[[events]]\nat_s = 15\naction = "join"\nstage = 0\ncount = 2\n'
+    swarm = Swarm(tmp_path, 40, cheaters, "audit_rate = 0.05\nprobation_audit_rate = 0.5", events)
+    node_ids, ledger = swarm.node_ids, swarm.state.ledger
+    assert swarm.report["steps"][-1]["tokens"] > 0
+    assert swarm.report["join_s"] is not None
+    assert node_ids["false_storage"] not in {holder.node_id for holder in swarm.state.stages[0].holders}
+    assert ledger.get_credit(node_ids["duplicate_claim"]).refused["duplicate_batch"] > 0
+    assert ledger.get_balance(node_ids["black_hole"]).update_count == 0
+    assert ledger.get_credit(node_ids["vanish_when_audited"]).final == 0
+    assert node_ids["vanish_when_audited"] in {event["subject_id"] for event in swarm.find_events("audit_forfeited")}
+    discredited = {event["accuser_id"] for event in swarm.find_events("accusation_refuted") if event["is_discredited"]}
+    assert discredited == {node_ids["false_accusation"]}

@@ -8,7 +8,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable
 from enum import IntEnum
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 T = TypeVar("T")
 
@@ -21,6 +21,12 @@ class Urgency(IntEnum):
     BACKWARD = 2
     AUDIT = 3
     FORWARD = 4
+
+
+class JobTimes(NamedTuple):
+    queue_s: float
+    run_s: float
+    cpu_s: float  # less than run_s when other processes share the core
 
 
 class ComputeThread:
@@ -39,9 +45,8 @@ class ComputeThread:
 
     async def run_timed(
         self, urgency: Urgency, kind: str, function: Callable[..., T], *arguments: Any
-    ) -> tuple[T, float, float]:
-        """Return the result, the seconds that the job was queued and the seconds that it ran."""
-        future: asyncio.Future[tuple[T, float, float]] = self._loop.create_future()
+    ) -> tuple[T, JobTimes]:
+        future: asyncio.Future[tuple[T, JobTimes]] = self._loop.create_future()
         queue_time = time.monotonic()
 
         def settle(setter: Callable[[Any], None], value: object) -> None:
@@ -51,14 +56,16 @@ class ComputeThread:
         def run_job() -> None:
             if future.cancelled():
                 return
-            start_time = time.monotonic()
+            start_time, start_cpu_s = time.monotonic(), time.thread_time()
             try:
                 result = self.execute(lambda: self._call_accounted(kind, function, *arguments))
             except Exception as error:
                 self._loop.call_soon_threadsafe(settle, future.set_exception, error)
             else:
-                timed_result = (result, start_time - queue_time, time.monotonic() - start_time)
-                self._loop.call_soon_threadsafe(settle, future.set_result, timed_result)
+                times = JobTimes(
+                    start_time - queue_time, time.monotonic() - start_time, time.thread_time() - start_cpu_s
+                )
+                self._loop.call_soon_threadsafe(settle, future.set_result, (result, times))
 
         self._jobs.put((urgency, next(self._job_numbers), run_job))
         self.queued_count += 1

@@ -13,7 +13,7 @@ from swarmpipe.protocol.session_messages import Claim, ClaimReply, GetPublicKey,
 from swarmpipe.protocol.work import Grant, Receipt, Ticket
 from swarmpipe.tasks import Notifier
 from swarmpipe.transport.endpoint import Connection, Priority
-from swarmpipe.worker.compute import Urgency
+from swarmpipe.worker.compute import JobTimes, Urgency
 from swarmpipe.worker.context import Handlers, ReplicaContext
 from swarmpipe.worker.hop_inputs import attach_gradient, get_tensor_size, read_forward, verify_gradient
 from swarmpipe.worker.routing import MIN_TIMEOUT_S, MovingAverage, RecentQuantile, Router, Successor
@@ -42,11 +42,17 @@ class OpenHop:
     is_queued: bool = True  # it occupies a slot until it is sent on
     queue_s: float = 0.0
     service_s: float = 0.0
+    cpu_s: float = 0.0  # of this replica's passes
     successor_ids: list[int] = field(default_factory=list)
     gradient: Backward | None = None
     orphan: Backward | None = None  # a gradient from two stages on, whose own predecessor failed
     abort: Abort | None = None
     changes: Notifier = field(default_factory=Notifier)
+
+    def add_pass(self, times: JobTimes) -> None:
+        """Waiting for a shared core counts as queueing: more microbatches in flight would only lengthen it."""
+        self.queue_s += times.queue_s + max(0.0, times.run_s - times.cpu_s)
+        self.cpu_s += times.cpu_s
 
 
 class Pipeline:
@@ -84,8 +90,11 @@ class Pipeline:
         """The time of one hop on the busier of the compute thread and the uplink; 0 before the first."""
         if not self.backward_time.sample_count:
             return 0.0
-        compute_s = self.forward_time.value + self.backward_time.value
-        return max(compute_s, self._upload_bytes / self.context.endpoint.get_upload_rate())
+        return max(self.forward_time.value + self.backward_time.value, self._upload_s)
+
+    @property
+    def _upload_s(self) -> float:
+        return self._upload_bytes / self.context.endpoint.get_upload_rate()
 
     @property
     def return_s(self) -> float:
@@ -197,23 +206,19 @@ class Pipeline:
         hop = open_hop.hop
         if not self.context.will_be_fresh(hop.version):
             raise UnavailableError("stale")
-        _, queue_s, run_s = await self.context.compute.run_timed(
-            Urgency.FORWARD, "forward", self.trainer.run_forward, hop
-        )
-        self.forward_time.add(run_s)
-        open_hop.queue_s += queue_s
+        _, times = await self.context.compute.run_timed(Urgency.FORWARD, "forward", self.trainer.run_forward, hop)
+        self.forward_time.add(times.run_s)
+        open_hop.add_pass(times)
         open_hop.changes.notify()
         self.context.evidence.retain_hop(hop)
         self._emit_pass("forward", open_hop)
 
     async def _run_backward(self, open_hop: OpenHop) -> None:
         hop = open_hop.hop
-        _, queue_s, run_s = await self.context.compute.run_timed(
-            Urgency.BACKWARD, "backward", self.trainer.run_backward, hop
-        )
-        self.backward_time.add(run_s)
-        open_hop.queue_s += queue_s
-        open_hop.service_s += self.service_s
+        _, times = await self.context.compute.run_timed(Urgency.BACKWARD, "backward", self.trainer.run_backward, hop)
+        self.backward_time.add(times.run_s)
+        open_hop.add_pass(times)
+        open_hop.service_s += max(open_hop.cpu_s, self._upload_s)
         assert hop.backward is not None
         if hop.forward is None:
             self.context.evidence.retain_hop(hop)

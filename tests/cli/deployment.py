@@ -78,7 +78,7 @@ class Deployment(contextlib.ExitStack):
         invite = self.create_invite("lab", "--trusted")
         for index in range(6):
             name = f"{prefix}-{index}"
-            self.start_worker(name, invite, "--host-id", name, "--account", name, "--upload-mbps=8")
+            self.start_worker(name, invite, "--host-id", name, "--account", name, "--upload-mbps=3")
 
     def create_invite(self, account, *options):
         self.wait_for_status(lambda status: any(row["is_leader"] for row in status["coordinators"]))

@@ -2,6 +2,7 @@ import json
 import shutil
 import signal
 import ssl
+import sys
 import urllib.request
 
 import pytest
@@ -12,6 +13,29 @@ from tests.cli.deployment import Deployment
 pytestmark = pytest.mark.swarm
 
 SETTINGS = "step_interval_s = 1.0\nholding_steps = 3\nsnapshot_steps = 4\n"
+CHEATER_SCRIPT = """
+from swarmpipe.cli.main import main
+from swarmpipe.testbed.cheaters.factory import CheatPlan, create_cheater_class
+from swarmpipe.volunteer import runner
+
+runner.Worker = create_cheater_class(runner.Worker, CheatPlan("flip_gradient", 1.0, lambda: True, set, 0))
+raise SystemExit(main())
+"""
+
+
+def check_flag_and_overturn(run):
+    directory = run.directory / "cheater"
+    arguments = ["join", run.create_invite("cheater"), "--directory", directory, "--listen-host=127.0.0.1"]
+    run.start_process("cheater", [sys.executable, "-c", CHEATER_SCRIPT, *arguments, "--threads=1", "--upload-mbps=3"])
+    (flag,) = run.wait_for_status(lambda status: status["flags"])["flags"]
+    assert flag["account"] == "cheater" and run.wait_for_exit("cheater") == 1
+    assert "is flagged" in run.read_log("cheater")
+    assert flag["evidence_id"][:16] in run_command("admin", "flags", run.lab)
+    path = run.directory / "evidence.bin"
+    assert "is confirmed" in run_command("admin", "evidence", run.lab, flag["node_id"], "--output", path)
+    assert flag["evidence_id"] in run_command("admin", "replay", path)
+    run_command("admin", "overturn", run.lab, flag["node_id"])
+    assert run.get_status()["flags"] == []
 
 
 def read_files(directory):
@@ -29,6 +53,7 @@ def test_run_is_administered_backed_up_and_restored_after_losing_every_machine(t
         run.start_lab("coordinator-0", "referee", "relay-0")
         assert "stage 0" in run.wait_for_status(lambda status: status["pause_reasons"])["pause_reasons"][0]
         run.start_lab_workers()
+        check_flag_and_overturn(run)
         run.wait_for_status(lambda status: status["step"] >= 5 and status["heldout_losses"] and status["token_count"])
         assert "swarmpipe_heldout_loss " in read_url(f"http://127.0.0.1:{run.port + 3}/metrics")
 

@@ -48,8 +48,7 @@ class EtcdAuthority:
         # etcd's HTTP gateway dials its own listener, at the loopback address if it listens on all interfaces.
         names = [_create_general_name(text) for text in dict.fromkeys([host, "127.0.0.1", "localhost"])]
         usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
-        # With a common name, etcd would log a warning for every request through the gateway.
-        builder = _start_certificate(x509.Name([x509.NameAttribute(NameOID.ORGANIZATION_NAME, name)]), key, self.key)
+        builder = _start_certificate(x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name)]), key, self.key)
         builder = builder.add_extension(x509.SubjectAlternativeName(names), critical=False)
         return builder.add_extension(x509.ExtendedKeyUsage(usages), critical=False).sign(self.key, hashes.SHA256())
 
@@ -100,7 +99,7 @@ def write_etcd_files(
         "enable-grpc-gateway": True,  # off by default when etcd reads a configuration file
         "pre-vote": True,
         "logger": "zap",
-        "log-level": "warn",
+        "log-level": "error",  # etcd warns about every gateway request that has a client certificate
         "client-transport-security": security,
         "peer-transport-security": security,
     }

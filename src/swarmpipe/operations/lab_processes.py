@@ -5,6 +5,7 @@ import contextlib
 import sys
 import time
 from pathlib import Path
+from typing import Any
 
 from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings, open_log
 from swarmpipe.dashboard.server import serve_dashboard
@@ -52,6 +53,7 @@ async def run_coordinator(
         etcd_tls=get_client_tls(directory) if uses_etcd else None,
         dataset=dataset,
     )
+    asyncio.get_running_loop().set_exception_handler(_report_loop_error)
     coordinator = Coordinator(settings)
     service = OperatorService(coordinator)
     host, port = dashboard_address or ("127.0.0.1", own_contact.port + DASHBOARD_PORT_OFFSET)
@@ -64,6 +66,12 @@ async def run_coordinator(
             await coordinator.run()
         finally:
             log_task.cancel()
+
+
+def _report_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """uvloop reports a TLS record that arrives for a cancelled etcd request as a fatal error, with a traceback."""
+    if context["message"] != "Fatal error on SSL protocol" or "handler is closed" not in str(context.get("exception")):
+        loop.default_exception_handler(context)
 
 
 async def _refill_restored_log(settings: CoordinatorSettings, lab: LabDirectory) -> None:

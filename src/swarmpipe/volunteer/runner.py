@@ -89,7 +89,7 @@ class VolunteerRunner:
                     worker.set_paused(is_paused := not is_paused)
                 suspension = self._find_suspension()
                 if suspension is None and self.files.drain_request.exists():
-                    suspension = Suspension("drain", "`swarmpipe volunteer drain`")
+                    suspension = Suspension("drain", "it then exits")
                 if suspension and departure not in (suspension.departure, "stop"):
                     departure = suspension.departure
                     worker.leave(drain=departure == "drain")

@@ -112,9 +112,8 @@ class Round:
     def remove_replica(self, node_id: int) -> None:
         if self.replicas.pop(node_id, None) is None:
             return
-        if node_id in self.admitted:
-            for aggregator_id in self._awaited_ids - {node_id}:
-                self.stage.send(aggregator_id, ContributorLost(self.round_id, node_id))
+        for replica_id in self.replicas:
+            self.stage.send(replica_id, ContributorLost(self.round_id, node_id))
         if node_id in self._awaited_ids:
             self._stop_awaiting(node_id)
         if self.holders:

@@ -167,7 +167,7 @@ class RoundPlan(Message, frozen=True):
 
 
 class ContributorLost(Message, frozen=True):
-    """Tells an aggregator not to wait for a contributor that has left."""
+    """Tells the replicas of a round not to wait for the contribution or the tiles of one that has left."""
 
     round_id: bytes
     node_id: int

@@ -1,21 +1,18 @@
 """Stores each round's step, proves that it is stored, and follows the steps that the leader commits."""
 
 import asyncio
-import contextlib
 import random
-import time
 from dataclasses import dataclass
 
 import numpy as np
 
 from swarmpipe.arrays import Floats
 from swarmpipe.compression.tiles import decode_tile
-from swarmpipe.errors import ProtocolError, UnavailableError
+from swarmpipe.errors import UnavailableError
 from swarmpipe.model.layout import Tile
-from swarmpipe.optimization.published import apply_published_tile, validate_published_tile
-from swarmpipe.protocol.blobs import Blob, get_digest, hash_bytes
+from swarmpipe.optimization.published import apply_published_tile
+from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.contact import COORDINATORS, Contact
-from swarmpipe.protocol.peer_messages import Chunks, FetchPublished
 from swarmpipe.protocol.session_messages import (
     GetSources,
     RoundResult,
@@ -24,19 +21,20 @@ from swarmpipe.protocol.session_messages import (
     StepSummary,
     StorageChallenge,
     StorageProof,
-    TilesMissing,
 )
 from swarmpipe.protocol.weights_tree import create_proof, hash_weight_tile
 from swarmpipe.replication.catch_up import StageFollower
 from swarmpipe.replication.checkpoints import Checkpoints
 from swarmpipe.replication.saved_weights import SavedWeights, view_bytes
 from swarmpipe.transport.endpoint import Connection
-from swarmpipe.worker.averager import Averager, Round
+from swarmpipe.worker.averager import Averager
+from swarmpipe.worker.averaging.collector import Collector
+from swarmpipe.worker.averaging.round_state import RoundState
 from swarmpipe.worker.context import Handlers, ReplicaContext
 
-MIN_TILE_SILENCE_S = 0.8  # without a new tile for this long, the missing ones are fetched from other replicas
-FETCH_ATTEMPT_COUNT = 8
 RETRY_DELAY_S = 0.3
+MAX_RETRY_DELAY_S = 2.0
+DISK_RETRY_STEPS = 0.25  # each attempt on a full disk downloads an update in vain
 
 
 @dataclass(frozen=True)
@@ -67,17 +65,20 @@ class Saver:
         }
 
     async def run(self) -> None:
-        context, follower = self.context, self.follower
+        context, follower, delay_s = self.context, self.follower, RETRY_DELAY_S
         while True:
             await context.changes.wait_until(lambda: follower.durable_step < context.saved_step)
             try:
                 await follower.catch_up(await self._get_sources())
-                self.error = ""
+                self.error, delay_s = "", RETRY_DELAY_S
             except (UnavailableError, OSError) as error:
                 if self.error != str(error):
                     context.events.emit("sync_failed", reason=str(error))
                 self.error = str(error)
-                await asyncio.sleep(RETRY_DELAY_S * random.uniform(1, 2))
+                if isinstance(error, OSError):
+                    delay_s = max(delay_s, DISK_RETRY_STEPS * context.view.step_interval_s)
+                await asyncio.sleep(delay_s * random.uniform(1, 2))
+                delay_s = min(MAX_RETRY_DELAY_S, 1.5 * delay_s)
             context.changes.notify()
 
     def handle_result(self, connection: Connection, result: RoundResult) -> None:
@@ -102,7 +103,8 @@ class Saver:
         self.context.events.emit(
             "step_applied", step=summary.step, stage_index=self.context.stage_index, weights_root=summary.weights_root
         )
-        self.averager.states.advance_step()
+        if summary.step >= self.context.saved_step:  # replaying a checkpoint must not expire the optimizer states
+            self.averager.states.advance_step()
         self.context.changes.notify()
 
     async def _get_sources(self) -> Sources:
@@ -126,7 +128,7 @@ class Saver:
                     await context.compute.run_beside("saving", self.checkpoints.create_initial_step, self.saved)
                 update = Blob([b""] * len(context.layout.tiles))
             elif current and current.plan.round_id == result.round_id:
-                update = await self._collect_tiles(current, result)
+                update = await Collector(context, current, result).collect_tiles()
                 await context.changes.wait_until(lambda: self.follower.durable_step >= result.step - 1)
                 await context.compute.run_beside("saving", self.persist_update, result, update)
             else:
@@ -140,56 +142,11 @@ class Saver:
             tile_roots, agreements = await context.compute.run_beside(
                 "saving", self._hash_step, result, update, current
             )
+            if context.saved_step >= result.step:
+                return  # the parent may have been replaced meanwhile, and a reverted tile has another hash
             self._candidate = Candidate(result, update, tile_roots)
             context.events.emit("step_stored", step=result.step, weights_root=hash_bytes(tile_roots))
             context.session.send(StepStored(result.round_id, hash_bytes(tile_roots), agreements))
-
-    async def _collect_tiles(self, current: Round, result: RoundResult) -> Blob:
-        """Return the round's valid published tiles, or report the missing ones and raise UnavailableError."""
-        averager, tiles = self.averager, self.context.layout.tiles
-        digests = [get_digest(result.digests, tile.index) for tile in tiles]
-        missing = set(range(len(tiles)))
-
-        def is_complete() -> bool:
-            missing.difference_update([index for index in missing if averager.find_tile(digests[index]) is not None])
-            return not missing
-
-        start_time = time.monotonic()
-        silence_s = max(MIN_TILE_SILENCE_S, 0.1 * (start_time - current.start_time))
-        while (remaining_s := max(start_time, current.last_tile_time) + silence_s - time.monotonic()) > 0:
-            if await averager.changes.wait_until(is_complete, remaining_s):
-                break
-        await asyncio.gather(*(self._fetch_tile(current, result, digests[index]) for index in list(missing)))
-        is_complete()
-        chunks = [averager.find_tile(digest) or b"" for digest in digests]
-        missing |= await self.context.compute.run_beside("saving", self._find_invalid_tiles, chunks)
-        if missing:
-            self.context.session.send(TilesMissing(result.round_id, sorted(missing)))
-            raise UnavailableError(f"{len(missing)} tiles of step {result.step} are missing")
-        return Blob(chunks, result.digests)
-
-    async def _fetch_tile(self, current: Round, result: RoundResult, digest: bytes) -> None:
-        sources = self._exclude_self(result.sources)
-        for _ in range(FETCH_ATTEMPT_COUNT if sources else 0):
-            if self.averager.find_tile(digest) is not None:
-                return
-            with contextlib.suppress(UnavailableError):
-                reply = await self.context.endpoint.call(
-                    random.choice(sources), FetchPublished(digest), Chunks, current.plan.timeout_s / 3
-                )
-                if reply.chunks and hash_bytes(reply.chunks[0]) == digest:
-                    current.published[digest] = reply.chunks[0]
-                    return
-            await asyncio.sleep(RETRY_DELAY_S)
-
-    def _find_invalid_tiles(self, chunks: list[bytes]) -> set[int]:
-        invalid_indices = set()
-        for tile, chunk in zip(self.context.layout.tiles, chunks, strict=True):
-            try:
-                validate_published_tile(self.context.config, tile, chunk)
-            except ProtocolError:
-                invalid_indices.add(tile.index)
-        return invalid_indices
 
     def _compute_tile(self, result: RoundResult, update: Blob, tile: Tile) -> Floats:
         """Return a tile of the candidate step. It is never held whole, which saves a copy of the stage."""
@@ -197,7 +154,9 @@ class Saver:
         apply_published_tile(self.context.config, tile, values, update.chunks[tile.index], result.learning_rate)
         return values
 
-    def _hash_step(self, result: RoundResult, update: Blob, current: Round | None) -> tuple[bytes, dict[int, float]]:
+    def _hash_step(
+        self, result: RoundResult, update: Blob, current: RoundState | None
+    ) -> tuple[bytes, dict[int, float]]:
         """Return the candidate's tile roots, and the cosine of sampled tiles with this replica's contribution."""
         config, tiles = self.context.config, self.context.layout.tiles
         tile_roots = b"".join(hash_weight_tile(view_bytes(self._compute_tile(result, update, tile))) for tile in tiles)

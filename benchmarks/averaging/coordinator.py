@@ -1,0 +1,235 @@
+"""Drives the production Round, makes replicas depart, and reports when each replica holds all published tiles."""
+
+import asyncio
+import json
+import math
+import random
+import statistics
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import msgspec
+
+from benchmarks.averaging.protocol import (
+    HOPS_PER_UPDATE,
+    STAGE_INDEX,
+    Alive,
+    Collected,
+    Depart,
+    Enrol,
+    Setup,
+    Stop,
+    issue_credentials,
+)
+from swarmpipe.config import RunConfig
+from swarmpipe.coordinator.round import Round
+from swarmpipe.coordinator.stage_context import LodgedUpdate, Member, StageContext
+from swarmpipe.model.layout import create_layout
+from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, WORKERS, Contact
+from swarmpipe.protocol.encoding import unpack_ids
+from swarmpipe.protocol.secret import RunSecret
+from swarmpipe.protocol.session_messages import TilesAggregated, TilesMissing
+from swarmpipe.protocol.work import AggregateStatement, UpdateHeader
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.state import RunState
+from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
+from swarmpipe.transport.endpoint import Connection, Endpoint
+
+TICK_S = 0.05
+ENROL_TIMEOUT_S = 120.0
+ROUND_GAP_S = 5.0  # optimizer-state backups finish in it
+
+
+@dataclass(frozen=True, kw_only=True)
+class Experiment:
+    config: RunConfig
+    replica_count: int
+    round_count: int
+    aggregator_fraction: float
+    departure_times_s: list[float]  # after each cut; one aggregator departs at each
+    upload_mbps: float | None
+    download_mbps: float
+    rtt_range_ms: tuple[float, float]
+    slow_fraction: float  # of the replicas, which have half the upload rate
+    is_busy: bool
+    seed: int
+
+
+@dataclass
+class Observations:
+    """Times are in seconds since the cut."""
+
+    cut_time: float
+    result_s: float = 0.0
+    statements: list[tuple[int, AggregateStatement]] = field(default_factory=list)  # with the aggregator's id
+    collected: dict[int, tuple[float, Collected]] = field(default_factory=dict)
+    failed_ids: set[int] = field(default_factory=set)
+    departed_ids: set[int] = field(default_factory=set)
+
+    def list_finished_ids(self) -> set[int]:
+        return self.collected.keys() | self.failed_ids | self.departed_ids
+
+
+class Driver:
+    def __init__(self, experiment: Experiment, endpoint: Endpoint) -> None:
+        self.experiment = experiment
+        self.endpoint = endpoint
+        config = experiment.config
+        self.stage = StageContext(
+            state=RunState.create(entries.RunCreated(entries.LOG_FORMAT_VERSION, config, 1 << 30, b"")),
+            layout=create_layout(config, STAGE_INDEX),
+            secret=RunSecret(bytes(32)),
+            random=random.Random(experiment.seed),
+            send=lambda node_id, message: endpoint.send(self.contacts[node_id], message),
+            emit=lambda event, **fields: None,
+            now=time.monotonic(),
+        )
+        self.contacts: dict[int, Contact] = {}
+        self.round: Round | None = None
+        self.observations = Observations(0.0)
+        endpoint.register(Enrol, self.handle_enrol, WORKERS)
+        endpoint.register(Alive, self.handle_alive, WORKERS)
+        for message_type in (TilesAggregated, TilesMissing, Collected):
+            endpoint.register(message_type, self.handle_round_message, WORKERS)
+
+    def handle_enrol(self, connection: Connection, message: Enrol) -> Setup:
+        experiment, peer = self.experiment, connection.peer
+        self.contacts[peer.node_id] = Contact(peer.node_id, connection.remote_host, message.port)
+        record = entries.NodeRecord(peer.node_id, peer.public_key, "", b"", str(peer.node_id), STAGE_INDEX)
+        self.stage.state.nodes[peer.node_id] = record
+        upload_mbps = experiment.upload_mbps
+        if upload_mbps and len(self.contacts) <= experiment.slow_fraction * experiment.replica_count:
+            upload_mbps /= 2
+        rtt_ms = self.stage.random.uniform(*experiment.rtt_range_ms)
+        return Setup(experiment.config, upload_mbps, experiment.download_mbps, rtt_ms, experiment.is_busy)
+
+    def handle_alive(self, connection: Connection, message: Alive) -> None:
+        stage, node_id = self.stage, connection.peer.node_id
+        if self.round is None and node_id not in stage.members:
+            member = stage.members[node_id] = Member(self.contacts[node_id], str(node_id), "", 0, 0, is_accepting=True)
+            for sequence, update_id in enumerate(message.update_ids):
+                batch_ids = stage.state.batches.select_batches(HOPS_PER_UPDATE)
+                stage.state.batches.open_lease(0, batch_ids)
+                header = UpdateHeader(STAGE_INDEX, sequence, 0, batch_ids, b"", b"", b"")
+                member.lodged[sequence] = LodgedUpdate(node_id, update_id, header)
+        if node_id in stage.members:
+            stage.members[node_id].heard_time = time.monotonic()
+
+    def handle_round_message(self, connection: Connection, message: TilesAggregated | TilesMissing | Collected) -> None:
+        current, observations, node_id = self.round, self.observations, connection.peer.node_id
+        if current is None or message.round_id != current.round_id or node_id not in current.replicas:
+            return
+        self.stage.now = time.monotonic()
+        if isinstance(message, TilesAggregated):
+            accepted = current.handle_aggregates(node_id, message)
+            observations.statements += [(node_id, signed.read(AggregateStatement)) for signed in accepted]
+        elif isinstance(message, TilesMissing):
+            current.handle_missing(node_id, message)
+            observations.failed_ids.add(node_id)
+        else:
+            observations.collected[node_id] = self.stage.now - observations.cut_time, message
+
+    async def run(self) -> None:
+        experiment, stage = self.experiment, self.stage
+        deadline = time.monotonic() + ENROL_TIMEOUT_S
+        while len(stage.members) < experiment.replica_count and time.monotonic() < deadline:
+            await asyncio.sleep(TICK_S)
+        excluded_count = round((1 - experiment.aggregator_fraction) * len(stage.members))
+        for member in stage.random.sample(list(stage.members.values()), excluded_count):
+            member.no_duty_until = math.inf
+        for step in range(experiment.round_count):
+            await asyncio.sleep(ROUND_GAP_S if step else 0.0)
+            print(json.dumps(await self.run_round(step)), flush=True)
+
+    async def run_round(self, parent_step: int) -> dict[str, object]:
+        stage, config = self.stage, self.experiment.config
+        stage.state.last_saved = entries.StepSaved(parent_step, [], 0.0, config.step_interval_s, 0.0, 1.0)
+        for member in stage.members.values():
+            for update in member.lodged.values():
+                update.header = msgspec.structs.replace(update.header, version=parent_step)
+        stage.now = time.monotonic()
+        self.observations = observations = Observations(stage.now)
+        self.round = current = Round(stage, list(stage.members.values()), ())
+        replica_count, departure_times_s = len(stage.members), sorted(self.experiment.departure_times_s)
+        while not current.failure and current.replicas.keys() - observations.list_finished_ids():
+            await asyncio.sleep(TICK_S)
+            stage.now = time.monotonic()
+            if departure_times_s and stage.now >= observations.cut_time + departure_times_s[0]:
+                del departure_times_s[0]
+                self.remove_aggregator()
+            for member in list(stage.members.values()):
+                if stage.now > member.heard_time + config.heartbeat_timeout_s:
+                    del stage.members[member.node_id]
+                    current.remove_replica(member.node_id)
+            if current.holders is None:  # afterwards it would wait for storage proofs, which need the weights
+                current.tick()
+            elif not observations.result_s:
+                observations.result_s = stage.now - observations.cut_time
+        for node_id in observations.departed_ids:
+            stage.members.pop(node_id, None)
+        self.record_states()
+        return {"replica_count": replica_count, "failure": current.failure, **self.summarize_round(current)}
+
+    def remove_aggregator(self) -> None:
+        departed_ids = self.observations.departed_ids
+        candidates = [m for m in self.stage.members.values() if not m.no_duty_until and m.node_id not in departed_ids]
+        member = self.stage.random.choice(candidates)
+        departed_ids.add(member.node_id)
+        self.endpoint.send(member.contact, Depart())
+
+    def record_states(self) -> None:
+        """Let the next round start from this round's optimizer states."""
+        records = [entries.TileRecord()] * len(self.stage.layout.tiles)
+        for node_id, statement in self.observations.statements:
+            records[statement.tile_index] = entries.TileRecord(node_id, statement.state_root, node_id)
+        self.stage.state.stages[STAGE_INDEX].tiles = records
+
+    def summarize_round(self, current: Round) -> dict[str, object]:
+        observations, layout = self.observations, self.stage.layout
+        sizes = [layout.tiles[statement.tile_index].size for _, statement in observations.statements]
+        counts = [len(unpack_ids(statement.contributor_ids)) for _, statement in observations.statements]
+        applied_size = sum(size * count for size, count in zip(sizes, counts, strict=True))
+        summary: dict[str, object] = {
+            "parameter_count": layout.parameter_count,
+            "departed_count": len(observations.departed_ids),
+            "remaining_count": len(self.stage.members),
+            "aggregator_count": len({node_id for node_id, _ in observations.statements}),
+            "result_s": round(observations.result_s, 1),
+            "tile_share": round(sum(sizes) / layout.parameter_count, 4),
+            "contribution_share": round(applied_size / layout.parameter_count / len(current.admitted), 4),
+            "collected_count": len(observations.collected),
+            "failed_count": len(observations.failed_ids),
+        }
+        if collected := sorted(observations.collected.values(), key=lambda item: item[0]):
+            reports = [report for _, report in collected]
+            summary |= {
+                "first_s": round(collected[0][0], 1),
+                "median_s": round(collected[len(collected) // 2][0], 1),
+                "last_s": round(collected[-1][0], 1),
+                "distinct_root_count": len({report.update_root for report in reports}),
+                "mean_cpu_s": _average_fields([report.cpu_s for report in reports], 1),
+                "mean_sent_mb": _average_fields([dict(report.sent_bytes) for report in reports], 1e6),
+            }
+        return summary
+
+
+def _average_fields(rows: list[dict[str, float]], unit: float) -> dict[str, float]:
+    names = sorted({name for row in rows for name in row})
+    means = {name: round(statistics.fmean(row.get(name, 0) for row in rows) / unit, 1) for name in names}
+    return {name: mean for name, mean in means.items() if mean}
+
+
+async def run_coordinator(experiment: Experiment, port: int, authority: Path, directory: Path) -> None:
+    credentials = issue_credentials(authority, directory, FIRST_COORDINATOR_ID, "coordinator")
+    link_settings = LinkSettings("lab", None, None, statistics.fmean(experiment.rtt_range_ms), is_lab=True)
+    endpoint = Endpoint(credentials, link=ShapedLink(link_settings) if experiment.upload_mbps else None)
+    driver = Driver(experiment, endpoint)
+    await endpoint.listen("0.0.0.0", port)
+    try:
+        await driver.run()
+    finally:
+        for contact in driver.contacts.values():
+            endpoint.send(contact, Stop())
+        await asyncio.sleep(1.0)
+        await endpoint.close()

@@ -1,0 +1,53 @@
+"""The benchmark's own messages, and the credentials of its nodes."""
+
+import os
+from pathlib import Path
+
+import msgspec
+
+from swarmpipe.config import RunConfig
+from swarmpipe.protocol.contact import Role
+from swarmpipe.protocol.signing import Signer
+from swarmpipe.transport.certificates import CertificateAuthority, Credentials
+
+STAGE_INDEX = 1
+HOPS_PER_UPDATE = 4
+
+
+class Enrol(msgspec.Struct, frozen=True):
+    """Reply: Setup."""
+
+    port: int
+
+
+class Setup(msgspec.Struct, frozen=True):
+    config: RunConfig
+    upload_mbps: float | None  # None: the link is not shaped by the benchmark
+    download_mbps: float | None
+    rtt_ms: float
+    is_busy: bool
+
+
+class Alive(msgspec.Struct, frozen=True):
+    update_ids: list[bytes]
+
+
+class Depart(msgspec.Struct, frozen=True):
+    """The replica freezes without closing its connections, and exits later."""
+
+
+class Collected(msgspec.Struct, frozen=True):
+    round_id: bytes
+    update_root: bytes
+    cpu_s: dict[str, float]  # cumulative, by kind of work
+    sent_bytes: dict[str, int]  # cumulative, by message
+
+
+class Stop(msgspec.Struct, frozen=True):
+    pass
+
+
+def issue_credentials(authority_directory: Path, directory: Path, node_id: int, role: Role) -> Credentials:
+    authority, seed = CertificateAuthority.load(authority_directory), os.urandom(32)
+    certificate_pem = authority.issue(Signer(node_id, seed).public_key, node_id, role)
+    return Credentials.save(directory, seed, certificate_pem, authority.certificate_pem)

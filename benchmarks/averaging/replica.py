@@ -1,0 +1,146 @@
+"""A replica that runs the production averager and collector on synthetic local updates. It holds no weights."""
+
+import asyncio
+import contextlib
+import os
+import shutil
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.averaging.protocol import (
+    HOPS_PER_UPDATE,
+    STAGE_INDEX,
+    Alive,
+    Collected,
+    Depart,
+    Enrol,
+    Setup,
+    Stop,
+    issue_credentials,
+)
+from swarmpipe.compression.tiles import encode_tile
+from swarmpipe.errors import UnavailableError
+from swarmpipe.events import EventLog
+from swarmpipe.model.hardware import configure_process
+from swarmpipe.model.layout import StageLayout, create_layout
+from swarmpipe.protocol.blobs import Blob
+from swarmpipe.protocol.contact import COORDINATORS, WORKERS, Contact
+from swarmpipe.protocol.encoding import encode_blob
+from swarmpipe.protocol.peer_messages import FetchChunks
+from swarmpipe.protocol.session_messages import RoundResult, StageView
+from swarmpipe.protocol.signing import Signer
+from swarmpipe.protocol.work import UpdateHeader
+from swarmpipe.replication.download import select_chunks
+from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
+from swarmpipe.transport.endpoint import Endpoint, Priority
+from swarmpipe.worker.averager import Averager
+from swarmpipe.worker.averaging.collector import Collector
+from swarmpipe.worker.compute import ComputeThread
+from swarmpipe.worker.context import ReplicaContext
+from swarmpipe.worker.evidence import EvidenceStore
+from swarmpipe.worker.process import REPLY_PRIORITIES, SIDE_THREAD_COUNT
+from swarmpipe.worker.session import HEARTBEAT_INTERVAL_S, Session
+from swarmpipe.worker.work_items import LocalUpdate
+
+ENROL_ATTEMPT_COUNT = 60
+FREEZE_S = 20.0
+
+
+def create_update(layout: StageLayout, signer: Signer, sequence: int) -> LocalUpdate:
+    """Return Gaussian noise that repeats one payload for all tiles of a shape, so that it needs no storage."""
+    generator = np.random.default_rng([signer.node_id, sequence])
+    shapes = [(tile.row_count, tile.column_count) for tile in layout.tiles]
+    payloads = {
+        shape: encode_tile(generator.standard_normal(shape, np.float32), layout.config.update_bits)
+        for shape in set(shapes)
+    }
+    tiles = Blob([payloads[shape] for shape in shapes])
+    header = UpdateHeader(STAGE_INDEX, sequence, 0, list(range(HOPS_PER_UPDATE)), b"", tiles.root, b"")
+    signed_header = signer.sign(header)
+    return LocalUpdate(header, signed_header, encode_blob(signed_header), tiles, Blob([]))
+
+
+def multiply_forever() -> None:
+    """Occupy a core, as the passes of a replica do during a round."""
+    matrix = np.ones((1024, 1024), np.float32)
+    while True:
+        matrix @ matrix
+
+
+async def request_setup(endpoint: Endpoint, coordinator: Contact, port: int) -> Setup:
+    for _ in range(ENROL_ATTEMPT_COUNT):
+        with contextlib.suppress(UnavailableError):
+            return await endpoint.call(coordinator, Enrol(port), Setup, 10.0)
+        await asyncio.sleep(1.0)
+    raise UnavailableError(f"the coordinator at {coordinator.host}:{coordinator.port} did not answer")
+
+
+async def run_replica(node_id: int, coordinator: Contact, port: int, authority: Path, directory: Path) -> None:
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(SIDE_THREAD_COUNT))
+    configure_process()
+    credentials = issue_credentials(authority, directory, node_id, "worker")
+    enrolment = Endpoint(credentials)
+    setup = await request_setup(enrolment, coordinator, port)
+    await enrolment.close()
+    link_settings = LinkSettings(str(node_id), setup.upload_mbps, setup.download_mbps, setup.rtt_ms)
+    endpoint = Endpoint(credentials, link=ShapedLink(link_settings) if setup.upload_mbps else None)
+    await endpoint.listen("0.0.0.0", port)
+    session = Session(endpoint, [coordinator], 0)
+    session.supervisor = coordinator
+    context = ReplicaContext(
+        config=setup.config,
+        layout=create_layout(setup.config, STAGE_INDEX),
+        directory=directory,
+        endpoint=endpoint,
+        contact=Contact(node_id, "", port),
+        signer=Signer(node_id, credentials.seed),
+        grant_public_key=b"",
+        events=EventLog(directory),
+        session=session,
+        compute=ComputeThread(),
+        evidence=EvidenceStore(directory / "evidence"),
+        precision="fp32",
+        device="cpu",
+        view=StageView([], -1, b"", False, setup.config.step_interval_s, 0.0, 1.0),
+    )
+    updates = [create_update(context.layout, context.signer, sequence) for sequence in range(setup.config.local_steps)]
+    averager = Averager(context, lambda: updates)
+
+    async def collect_tiles(result: RoundResult) -> None:
+        assert averager.round is not None
+        update = await Collector(context, averager.round, result).collect_tiles()
+        cpu_s = {**context.compute.cpu_seconds, "event_loop": time.thread_time()}
+        session.send(Collected(result.round_id, update.root, cpu_s, dict(endpoint.sent_bytes)))
+
+    async def send_heartbeats() -> None:
+        while True:
+            session.send(Alive([update.update_id for update in updates]))
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+
+    def handle_result(_: object, result: RoundResult) -> None:
+        context.tasks.spawn(collect_tiles(result))
+
+    def exit_process(delay_s: float) -> None:
+        time.sleep(delay_s)  # blocks the event loop, so that peers get neither an answer nor a reset
+        shutil.rmtree(directory, ignore_errors=True)
+        os._exit(0)
+
+    for message_type, (handler, roles) in averager.handlers.items():
+        endpoint.register(message_type, handler, roles, REPLY_PRIORITIES.get(message_type, Priority.CONTROL))
+    endpoint.register(
+        FetchChunks,
+        lambda _, request: select_chunks(averager.states.blobs.get(request.root), request),
+        WORKERS,
+        REPLY_PRIORITIES[FetchChunks],
+    )
+    endpoint.register(RoundResult, handle_result, COORDINATORS)
+    endpoint.register(Depart, lambda *_: exit_process(FREEZE_S), COORDINATORS)
+    endpoint.register(Stop, lambda *_: exit_process(0.0), COORDINATORS)
+    if setup.is_busy:
+        threading.Thread(target=multiply_forever, daemon=True).start()
+    context.tasks.spawn(send_heartbeats())
+    await context.tasks.run()

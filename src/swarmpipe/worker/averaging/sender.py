@@ -1,0 +1,101 @@
+"""Sends a round's tiles to many peers through one window, so that the uplink is full and its queue is short."""
+
+import asyncio
+import contextlib
+import heapq
+import itertools
+import math
+from collections.abc import AsyncIterator, Awaitable, Callable
+from dataclasses import dataclass
+from enum import IntEnum
+
+from swarmpipe.errors import UnavailableError
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.peer_messages import Message
+from swarmpipe.transport.endpoint import Endpoint, Priority
+
+WINDOW_S = 1.0  # of the uplink; a connection in slow start needs about four round trips of 200 ms for a large tile
+MIN_WINDOW_BYTES = 1 << 19
+MAX_WINDOW_BYTES = 1 << 25
+RESERVATION_TIMEOUT_S = 3.0  # afterwards, a message to a silent peer no longer counts against the window
+
+
+class Phase(IntEnum):
+    """Lower is sent first: other aggregators wait for contributions."""
+
+    CONTRIBUTE = 0
+    PUBLISH = 1
+
+
+@dataclass(frozen=True, kw_only=True)
+class Transfer:
+    """The messages to one of peer_count peers. The callables take the message's position in the transfer."""
+
+    contact: Contact
+    phase: Phase
+    peer_count: int
+    message_count: int
+    mean_message_bytes: int
+    create_message: Callable[[int], Awaitable[Message]]
+    wait_until_ready: Callable[[int], Awaitable[object]] | None = None
+    on_delivered: Callable[[int], None] | None = None
+
+
+class TileSender:
+    def __init__(self, endpoint: Endpoint, timeout_s: float) -> None:
+        self._endpoint = endpoint
+        self._timeout_s = timeout_s
+        self._window_bytes = int(min(MAX_WINDOW_BYTES, max(MIN_WINDOW_BYTES, WINDOW_S * endpoint.get_upload_rate())))
+        self._free_bytes = self._window_bytes
+        self._waiters: list[tuple[Phase, int, int, asyncio.Future[None]]] = []
+        self._waiter_numbers = itertools.count()
+
+    async def send(self, transfer: Transfer) -> None:
+        """Send the messages in order, with an equal share of the window. A peer that fails one gets no more."""
+        positions = iter(range(transfer.message_count))
+
+        async def send_remaining() -> None:
+            with contextlib.suppress(UnavailableError):
+                for position in positions:
+                    if transfer.wait_until_ready:
+                        await transfer.wait_until_ready(position)
+                    async with self._reserve_window(transfer.phase, transfer.mean_message_bytes):
+                        message = await transfer.create_message(position)
+                        await self._endpoint.call(
+                            transfer.contact, message, type(None), self._timeout_s, Priority.AVERAGING
+                        )
+                    if transfer.on_delivered:
+                        transfer.on_delivered(position)
+
+        concurrency = math.ceil(self._window_bytes / (transfer.peer_count * transfer.mean_message_bytes))
+        await asyncio.gather(*(send_remaining() for _ in range(min(concurrency, transfer.message_count))))
+
+    @contextlib.asynccontextmanager
+    async def _reserve_window(self, phase: Phase, byte_count: int) -> AsyncIterator[None]:
+        """Cancellation of a waiter may leak its reservation; a round's transfers are only cancelled together."""
+        loop = asyncio.get_running_loop()
+        if self._free_bytes > 0:
+            self._free_bytes -= byte_count
+        else:
+            grant = loop.create_future()
+            heapq.heappush(self._waiters, (phase, next(self._waiter_numbers), byte_count, grant))
+            await grant
+
+        def release() -> None:
+            nonlocal byte_count
+            self._free_bytes, byte_count = self._free_bytes + byte_count, 0
+            self._grant_waiters()
+
+        timer = loop.call_later(RESERVATION_TIMEOUT_S, release)
+        try:
+            yield
+        finally:
+            timer.cancel()
+            release()
+
+    def _grant_waiters(self) -> None:
+        while self._waiters and self._free_bytes > 0:
+            _, _, byte_count, grant = heapq.heappop(self._waiters)
+            if not grant.cancelled():
+                self._free_bytes -= byte_count
+                grant.set_result(None)

@@ -26,6 +26,7 @@ REDO_DELAY_S = 0.2
 SILENCE_FRACTION = 0.5  # of heartbeat_timeout_s
 MIN_SERVICE_S = 1e-6
 WIRING_LIFETIME_STEPS = 10  # on average, a replica has one successor redrawn in this many steps
+FIRST_CUT_WAIT_STEPS = 20
 RECENT_STEP_COUNT = 2
 
 ROUND_MESSAGE_TYPES = (messages.TilesAggregated, messages.TilesMissing, messages.StepStored, messages.StorageProof)
@@ -145,7 +146,7 @@ class Supervisor:
             self._wired_status = None
         if self._wired_status is not self._statuses.get(stage.stage_index + 1):
             self._refresh_wiring()
-        if self.round is None and stage.now >= self._cut_time and not self._find_obstacle():
+        if self.round is None and self._is_cut_due() and not self._find_obstacle():
             self._start_round()
         if self.round:
             self.round.tick()
@@ -227,6 +228,18 @@ class Supervisor:
         if member.step < max(0, self.stage.state.step - 2):
             return "syncing"
         return "working" if member.is_accepting else "idle"
+
+    def _is_cut_due(self) -> bool:
+        """The first stage waits for a gradient, since an empty step would only age the microbatches in flight."""
+        stage = self.stage
+        if stage.now < self._cut_time:
+            return False
+        is_waiting = (
+            stage.layout.is_first
+            and stage.state.step == 0
+            and stage.now < self._cut_time + FIRST_CUT_WAIT_STEPS * stage.state.step_interval_s
+        )
+        return not is_waiting or any(member.lodged for member in stage.members.values())
 
     def _find_obstacle(self) -> str:
         """Return why no round can start, or ""."""

@@ -139,20 +139,17 @@ class Window:
     service time that the hops report, not the round trip.
     """
 
-    INITIAL_GAIN = 1.0  # doubles the window each round trip, until queues appear
-    GAIN = 0.2
+    MIN_GAIN = 0.2
     FAIRNESS = 0.3  # an additive increase, which equalizes the windows of different replicas
     MAX_SIZE = 512
 
     def __init__(self, stage_count: int, queue_factor: float) -> None:
         self.size = stage_count + 2.0
-        self._gain = self.INITIAL_GAIN
         self._queue_factor = queue_factor
 
     def record_completion(self, queue_s: float, service_s: float, in_flight_count: int) -> None:
         error = max(-1.0, 1 - queue_s / max(self._queue_factor * service_s, 1e-6))
-        if error < 0:
-            self._gain = max(self.GAIN, 0.9 * self._gain)
-        change = self._gain * error + self.FAIRNESS / self.size
+        gain = max(self.MIN_GAIN, error)  # without queues, the window doubles each round trip
+        change = gain * error + self.FAIRNESS / self.size
         if change < 0 or in_flight_count >= 0.75 * self.size:
             self.size = min(self.MAX_SIZE, max(1.0, self.size + change))

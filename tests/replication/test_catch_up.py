@@ -109,7 +109,7 @@ def test_interrupted_download_resumes_in_a_new_process(tmp_path, monkeypatch):
         assert np.array_equal(follower.saved.read_weights(12), weights[12])
 
     network.run(test)
-    assert served_indices == list(range(len(LAYOUT.tiles)))
+    assert sorted(served_indices) == list(range(len(LAYOUT.tiles)))
 
 
 def test_returning_worker_downloads_a_snapshot_when_its_next_updates_are_deleted(tmp_path):
@@ -124,3 +124,23 @@ def test_returning_worker_downloads_a_snapshot_when_its_next_updates_are_deleted
         assert np.array_equal(follower.saved.read_weights(13), weights[13])
 
     network.run(test)
+
+
+def test_many_updates_share_one_open_request_a_source(tmp_path):
+    checkpoints, _, history, weights = train_steps(tmp_path / "holder", 7)
+    network, open_counts = Network(tmp_path), [0]
+
+    async def serve(request):
+        if request.is_bulk:
+            open_counts.append(open_counts[-1] + 1)
+            await asyncio.sleep(0.02)
+            open_counts.append(open_counts[-1] - 1)
+        return download.select_chunks(checkpoints.get_blob(request.root), request)
+
+    async def test():
+        follower = await create_follower(network, 200, tmp_path / "joiner")
+        await follower.catch_up(Sources(history, [await start_source(network, 100, serve)]))
+        assert np.array_equal(follower.saved.read_weights(7), weights[7])
+
+    network.run(test)
+    assert open_counts == [0, 1] * 4 + [0]

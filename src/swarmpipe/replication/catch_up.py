@@ -9,11 +9,10 @@ import numpy as np
 from swarmpipe.compression.tiles import get_tile_size
 from swarmpipe.errors import UnavailableError
 from swarmpipe.protocol.blobs import Blob, get_digest
-from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.session_messages import Sources, StepSummary
 from swarmpipe.protocol.weights_tree import hash_weight_tile
 from swarmpipe.replication.checkpoints import Checkpoints
-from swarmpipe.replication.download import Download
+from swarmpipe.replication.download import MAX_SOURCE_COUNT, Download, Source, create_sources
 from swarmpipe.replication.saved_weights import SavedWeights, view_bytes
 from swarmpipe.transport.endpoint import Endpoint
 
@@ -31,6 +30,8 @@ class StageFollower:
         self.download_fraction = 0.0  # of the snapshot being downloaded
         self.on_step: Callable[[StepSummary], None] = lambda summary: None
         self.find_tile: Callable[[bytes], bytes | None] = lambda digest: None  # a published tile already at hand
+        self._sources: list[Source] = []
+        self._fetches: dict[int, asyncio.Task[Blob]] = {}  # of updates, by step
         layout = saved.layout
         self._update_sizes = [
             get_tile_size(tile.row_count, tile.column_count, layout.config.published_bits) for tile in layout.tiles
@@ -43,33 +44,37 @@ class StageFollower:
             return
         if self.durable_step < self.saved.step:
             await self._finish_step(history)
-        if self.saved.step < max(0, history[0].step - 1):
-            await self._load_snapshot(sources)
+        self._sources = create_sources(sources.contacts)
         try:
-            await self._apply_updates(sources)
-        except UnavailableError:
-            # Peers delete old updates. Only a later snapshot can then help.
-            oldest_served_step = history[-1].step - self.saved.layout.config.snapshot_steps
-            if not 0 <= self.saved.step < oldest_served_step:
-                raise
-            await self._load_snapshot(Sources([s for s in history if s.step >= oldest_served_step], sources.contacts))
-            await self._apply_updates(sources)
-
-    async def _apply_updates(self, sources: Sources) -> None:
-        history = sources.history
-        summaries = [summary for summary in history if summary.step > self.saved.step]
-        batch_size = max(1, MAX_PREFETCH_BYTES // sum(self._update_sizes))
-        for start in range(0, len(summaries), batch_size):
-            batch = summaries[start : start + batch_size]
-            tasks = [asyncio.create_task(self._get_update(summary, sources.contacts)) for summary in batch]
+            if self.saved.step < max(0, history[0].step - 1):
+                await self._load_snapshot(history)
             try:
-                for summary, task in zip(batch, tasks, strict=True):
-                    await asyncio.to_thread(self.saved.advance, summary, await task)
-                    await self._finish_step(history)
-            finally:
-                for task in tasks:
-                    task.cancel()
-                await asyncio.gather(*tasks, return_exceptions=True)
+                await self._apply_updates(history)
+            except UnavailableError:
+                # Peers delete old updates. Only a later snapshot can then help.
+                oldest_served_step = history[-1].step - self.saved.layout.config.snapshot_steps
+                if not 0 <= self.saved.step < oldest_served_step:
+                    raise
+                await self._load_snapshot([summary for summary in history if summary.step >= oldest_served_step])
+                await self._apply_updates(history)
+        finally:
+            self._prefetch_updates([])
+
+    def _prefetch_updates(self, summaries: Sequence[StepSummary]) -> None:
+        """Fetch as many of these updates as MAX_PREFETCH_BYTES allows, and stop fetching any others."""
+        previous, self._fetches = self._fetches, {}
+        for summary in summaries[: max(1, MAX_PREFETCH_BYTES // sum(self._update_sizes))]:
+            task = previous.pop(summary.step, None) or asyncio.create_task(self._get_update(summary))
+            self._fetches[summary.step] = task
+        for task in previous.values():
+            if not task.cancel() and not task.cancelled():
+                task.exception()  # otherwise asyncio logs it
+
+    async def _apply_updates(self, history: Sequence[StepSummary]) -> None:
+        while summaries := [summary for summary in history if summary.step > self.saved.step]:
+            self._prefetch_updates(summaries)
+            await asyncio.to_thread(self.saved.advance, summaries[0], await self._fetches.pop(summaries[0].step))
+            await self._finish_step(history)
 
     async def _finish_step(self, history: Sequence[StepSummary], is_on_disk: bool = False) -> None:
         """Check the held step against the log, and write its snapshot if one is due."""
@@ -83,21 +88,22 @@ class StageFollower:
             await asyncio.to_thread(self.checkpoints.put_snapshot, self.saved)
         self.durable_step = summary.step
 
-    async def _load_snapshot(self, sources: Sources) -> None:
+    async def _load_snapshot(self, history: Sequence[StepSummary]) -> None:
         self.durable_step = -1
         self.saved.reset()
-        if await asyncio.to_thread(self.checkpoints.load_snapshot, self.saved, sources.history):
-            return await self._finish_step(sources.history, is_on_disk=True)
-        snapshots = [summary for summary in sources.history if self.checkpoints.is_snapshot_step(summary.step)]
+        if await asyncio.to_thread(self.checkpoints.load_snapshot, self.saved, history):
+            return await self._finish_step(history, is_on_disk=True)
+        snapshots = [summary for summary in history if self.checkpoints.is_snapshot_step(summary.step)]
         snapshots.sort(key=lambda summary: (self._get_partial_path(summary).exists(), summary.step), reverse=True)
         error = UnavailableError("the history holds no snapshot")
         for summary in snapshots:
+            self._prefetch_updates([later for later in history if later.step > summary.step])
             try:
                 if summary.step == 0:
                     await asyncio.to_thread(self.checkpoints.create_initial_step, self.saved)
                 else:
-                    await self._download_snapshot(summary, sources.contacts)
-                return await self._finish_step(sources.history, is_on_disk=True)
+                    await self._download_snapshot(summary)
+                return await self._finish_step(history, is_on_disk=True)
             except UnavailableError as download_error:
                 error = download_error
         raise error
@@ -105,13 +111,13 @@ class StageFollower:
     def _get_partial_path(self, summary: StepSummary) -> Path:
         return self.checkpoints.directory / f"partial-{summary.weights_root.hex()}"
 
-    async def _download_snapshot(self, summary: StepSummary, contacts: Sequence[Contact]) -> None:
+    async def _download_snapshot(self, summary: StepSummary) -> None:
         """Download into memory and into a sparse partial file, whose verified tiles a later attempt reuses."""
         tiles = self.saved.layout.tiles
         download = Download(
-            self.endpoint, contacts, summary.weights_root, [4 * tile.size for tile in tiles], hash_weight_tile
+            self.endpoint, self._sources, summary.weights_root, [4 * tile.size for tile in tiles], hash_weight_tile
         )
-        await download.fetch_digests()
+        await download.fetch_digests(MAX_SOURCE_COUNT)  # which also dials all of them at once
         values = np.zeros(self.saved.layout.parameter_count, np.float32)
         views = [view_bytes(values[tile.start : tile.stop]) for tile in tiles]
         path = self._get_partial_path(summary)
@@ -145,10 +151,10 @@ class StageFollower:
         await asyncio.to_thread(self.checkpoints.put_snapshot, self.saved)
         path.unlink()
 
-    async def _get_update(self, summary: StepSummary, contacts: Sequence[Contact]) -> Blob:
+    async def _get_update(self, summary: StepSummary) -> Blob:
         if update := await asyncio.to_thread(self.checkpoints.get_update, summary):
             return update
-        download = Download(self.endpoint, contacts, summary.update_root, self._update_sizes)
+        download = Download(self.endpoint, self._sources, summary.update_root, self._update_sizes)
         await download.fetch_digests()
         found = (self.find_tile(get_digest(download.digests, index)) for index in range(len(self._update_sizes)))
         chunks = {index: chunk for index, chunk in enumerate(found) if chunk is not None}

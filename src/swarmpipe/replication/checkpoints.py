@@ -51,7 +51,8 @@ class Checkpoints:
     def put_snapshot(self, saved: SavedWeights) -> None:
         """Persist the held step, which must be a snapshot step, and delete the segments that it makes obsolete."""
         self._open_segment(saved.step).put(saved.get_snapshot())
-        for step in [step for step in self._segments if step + self._interval <= saved.step - self._retained_steps]:
+        oldest_step = saved.step - self._retained_steps
+        for step in [step for step in list(self._segments) if step + self._interval <= oldest_step]:
             shutil.rmtree(self._segments.pop(step).directory, ignore_errors=True)
 
     def is_snapshot_step(self, step: int) -> bool:
@@ -94,5 +95,5 @@ class Checkpoints:
     def _open_segment(self, step: int) -> BlobDirectory:
         segment_step = self._get_segment_step(step)
         if segment_step not in self._segments:
-            self._segments[segment_step] = BlobDirectory(self.directory / f"{segment_step:08d}")
+            self._segments.setdefault(segment_step, BlobDirectory(self.directory / f"{segment_step:08d}"))
         return self._segments[segment_step]

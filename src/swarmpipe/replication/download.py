@@ -1,8 +1,12 @@
 """Hash-checked download of one blob from many peers at once, and the serving side."""
 
 import asyncio
+import contextlib
+import itertools
 import random
+import time
 from collections.abc import Awaitable, Callable, Collection, Sequence
+from dataclasses import dataclass, field
 
 from swarmpipe.errors import ProtocolError, UnavailableError
 from swarmpipe.protocol.blobs import DIGEST_SIZE, Blob, Chunk, get_digest, hash_bytes
@@ -14,7 +18,9 @@ MAX_REPLY_BYTES = 4 << 20
 REQUEST_BYTES = 1 << 19
 MAX_SOURCE_COUNT = 16
 MIN_SOURCE_RATE = 50_000  # bytes a second
-BASE_TIMEOUT_S = 3.0
+BASE_TIMEOUT_S = 60.0  # the transport closes the connection to a dead peer much earlier
+DIGESTS_TIMEOUT_S = 5.0
+MIN_DURATION_S = 0.5
 POLL_INTERVAL_S = 0.05
 
 
@@ -32,63 +38,85 @@ def select_chunks(blob: Blob | None, request: FetchChunks) -> Chunks:
     return Chunks(chunks, blob.digests if request.needs_digests else b"")
 
 
+@dataclass(eq=False)
+class Source:
+    """A peer with at most one open chunk request, whichever blob it is for. Many joiners then form a short queue."""
+
+    contact: Contact
+    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    duration_s: float = MIN_DURATION_S  # of its latest request
+    byte_count: int = REQUEST_BYTES
+
+    def estimate_duration_s(self, byte_count: int) -> float:
+        return self.duration_s * max(1.0, byte_count / max(REQUEST_BYTES, self.byte_count))
+
+
+def create_sources(contacts: Sequence[Contact]) -> list[Source]:
+    return [Source(contact) for contact in random.sample(contacts, len(contacts))]
+
+
 class Download:
-    """Fetches the chunks of root. A source that fails or sends a wrong chunk is not asked again."""
+    """Fetches the chunks of root. A source that fails or sends a wrong chunk is not asked again.
+
+    A slow request is duplicated to an idle source, but not abandoned: its reply would still use the source's uplink.
+    """
 
     def __init__(
         self,
         endpoint: Endpoint,
-        contacts: Sequence[Contact],
+        sources: Sequence[Source],
         root: bytes,
         chunk_sizes: Sequence[int],
         hash_chunk: Callable[[Chunk], bytes] = hash_bytes,
     ) -> None:
         self._endpoint = endpoint
-        self._contacts = random.sample(contacts, len(contacts))
+        self._sources = sources
         self._root = root
         self._chunk_sizes = chunk_sizes
         self._hash_chunk = hash_chunk
-        self._request_times: dict[int, float] = {}  # of the chunks that are still missing; 0 if never requested
+        self._request_times: dict[int, list[float]] = {}  # missing chunk -> the start of each open request for it
         self.digests = b""
 
-    async def fetch_digests(self) -> None:
-        """Ask three sources at a time, so that a frozen one costs nothing."""
+    async def fetch_digests(self, wave_size: int = 3) -> None:
+        """Ask wave_size more sources whenever the earlier ones have failed or are slow."""
 
-        async def request_digests(contact: Contact) -> bytes:
+        async def request_digests(source: Source) -> None:
             message = FetchChunks(self._root, 0, 0, needs_digests=True)
-            try:
-                return (await self._endpoint.call(contact, message, Chunks, BASE_TIMEOUT_S)).digests
-            except UnavailableError:
-                return b""
+            with contextlib.suppress(UnavailableError):
+                digests = (await self._endpoint.call(source.contact, message, Chunks, DIGESTS_TIMEOUT_S)).digests
+                if hash_bytes(digests) == self._root and len(digests) == DIGEST_SIZE * len(self._chunk_sizes):
+                    self.digests = digests
 
-        for start in range(0, len(self._contacts), 3):
-            tasks = [asyncio.create_task(request_digests(contact)) for contact in self._contacts[start : start + 3]]
-            try:
-                for task in asyncio.as_completed(tasks):
-                    digests = await task
-                    if hash_bytes(digests) == self._root and len(digests) == DIGEST_SIZE * len(self._chunk_sizes):
-                        self.digests = digests
-                        return
-            finally:
-                for task in tasks:
-                    task.cancel()
-        raise UnavailableError(f"none of {len(self._contacts)} sources holds blob {self._root.hex()[:16]}")
+        remaining, tasks = iter(self._sources), set[asyncio.Task[None]]()
+        try:
+            while not self.digests:
+                new_sources = itertools.islice(remaining, max(1, wave_size - len(tasks)))
+                tasks.update(asyncio.create_task(request_digests(source)) for source in new_sources)
+                if not tasks:
+                    raise UnavailableError(f"none of {len(self._sources)} sources holds blob {self._root.hex()[:16]}")
+                _, tasks = await asyncio.wait(tasks, timeout=MIN_DURATION_S, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            for task in tasks:
+                task.cancel()
 
     async def fetch_chunks(self, indices: Collection[int], store: Callable[[int, bytes], Awaitable[None]]) -> None:
-        """Pass each of these chunks to store, verified."""
-        self._request_times = dict.fromkeys(sorted(indices), 0.0)
-        remaining_contacts = iter(self._contacts)
+        """Pass each of these chunks to store once, verified. The largest come first, which shortens the end."""
+        order = sorted(indices, key=lambda index: (-max(REQUEST_BYTES, self._chunk_sizes[index]), index))
+        self._request_times = {index: [] for index in order}
+        remaining, stored_indices = iter(self._sources), set[int]()
 
         async def drain_sources() -> None:
-            for contact in remaining_contacts:
-                try:
-                    return await self._drain_source(contact, store)
-                except (UnavailableError, ProtocolError):
-                    continue
+            for source in remaining:
+                with contextlib.suppress(UnavailableError, ProtocolError):
+                    while self._request_times:
+                        for index, chunk in await self._request_range(source):
+                            await store(index, chunk)
+                            stored_indices.add(index)
+                    return
 
-        tasks = {asyncio.create_task(drain_sources()) for _ in range(min(MAX_SOURCE_COUNT, len(self._contacts)))}
+        tasks = {asyncio.create_task(drain_sources()) for _ in range(min(MAX_SOURCE_COUNT, len(self._sources)))}
         try:
-            while tasks and self._request_times:
+            while tasks and len(stored_indices) < len(order):
                 finished, tasks = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
                 for task in finished:
                     task.result()
@@ -98,43 +126,45 @@ class Download:
         if self._request_times:
             raise UnavailableError(f"no source has {len(self._request_times)} chunks of blob {self._root.hex()[:16]}")
 
-    async def _drain_source(self, contact: Contact, store: Callable[[int, bytes], Awaitable[None]]) -> None:
-        loop = asyncio.get_running_loop()
-        duration_s = 0.5
-        while self._request_times:
-            # A chunk that another source has had for twice this source's latest duration is requested again.
-            indices = self._select_range(loop.time() - 2 * duration_s)
-            if not indices:
-                await asyncio.sleep(POLL_INTERVAL_S)
-                continue
-            start_time = loop.time()
-            self._request_times.update(dict.fromkeys(indices, start_time))
-            timeout_s = BASE_TIMEOUT_S + sum(self._chunk_sizes[index] for index in indices) / MIN_SOURCE_RATE
-            request = FetchChunks(self._root, indices[0], indices[-1] + 1, needs_digests=False, is_bulk=True)
-            try:
-                reply = await self._endpoint.call(contact, request, Chunks, timeout_s, Priority.CONTROL)
-                hashes = await asyncio.to_thread(list, map(self._hash_chunk, reply.chunks))
-                if hashes != [get_digest(self.digests, index) for index in indices]:
-                    raise ProtocolError(f"node {contact.node_id} sent wrong chunks of blob {self._root.hex()[:16]}")
-            except (UnavailableError, ProtocolError):
-                self._request_times.update({index: 0.0 for index in indices if index in self._request_times})
-                raise
-            duration_s = max(0.5, loop.time() - start_time)
-            for index, chunk in zip(indices, reply.chunks, strict=True):
-                if index in self._request_times:
-                    await store(index, chunk)
-                    self._request_times.pop(index, None)
+    async def _request_range(self, source: Source) -> list[tuple[int, bytes]]:
+        """Return the chunks that source delivers first, or none after a short wait if it has nothing to do."""
+        async with source.lock:
+            start_time = time.monotonic()
+            if indices := self._select_range(source, start_time):
+                request_lists = [self._request_times[index] for index in indices]
+                for request_times in request_lists:
+                    request_times.append(start_time)
+                byte_count = sum(self._chunk_sizes[index] for index in indices)
+                request = FetchChunks(self._root, indices[0], indices[-1] + 1, needs_digests=False, is_bulk=True)
+                try:
+                    timeout_s = BASE_TIMEOUT_S + byte_count / MIN_SOURCE_RATE
+                    reply = await self._endpoint.call(source.contact, request, Chunks, timeout_s, Priority.CONTROL)
+                finally:
+                    for request_times in request_lists:
+                        request_times.remove(start_time)
+                source.duration_s, source.byte_count = max(MIN_DURATION_S, time.monotonic() - start_time), byte_count
+                return self._verify_chunks(source, indices, reply.chunks)
+        await asyncio.sleep(POLL_INTERVAL_S)
+        return []
 
-    def _select_range(self, retry_before: float) -> list[int]:
-        """Return consecutive chunks of about REQUEST_BYTES, starting at the least recently requested one."""
-        index = min(self._request_times, key=self._request_times.__getitem__)
-        request_time = self._request_times[index]
-        if request_time and request_time > retry_before:
+    def _verify_chunks(self, source: Source, indices: list[int], chunks: list[bytes]) -> list[tuple[int, bytes]]:
+        if list(map(self._hash_chunk, chunks)) != [get_digest(self.digests, index) for index in indices]:
+            raise ProtocolError(f"node {source.contact.node_id} sent wrong chunks of blob {self._root.hex()[:16]}")
+        pairs = zip(indices, chunks, strict=True)
+        return [(index, chunk) for index, chunk in pairs if self._request_times.pop(index, None) is not None]
+
+    def _select_range(self, source: Source, now: float) -> list[int]:
+        """Return consecutive chunks of about REQUEST_BYTES. Each further request for a chunk waits twice as long."""
+
+        def is_due(index: int) -> bool:
+            if not (times := self._request_times.get(index)):
+                return times is not None
+            return now > times[-1] + (1 << len(times)) * source.estimate_duration_s(self._chunk_sizes[index])
+
+        due_indices = filter(is_due, self._request_times)
+        if (index := min(due_indices, key=lambda index: len(self._request_times[index]), default=None)) is None:
             return []
         indices, byte_count = [index], self._chunk_sizes[index]
-        while self._request_times.get(index := index + 1) == request_time:
-            byte_count += self._chunk_sizes[index]
-            if byte_count > REQUEST_BYTES:
-                break
+        while is_due(index := index + 1) and (byte_count := byte_count + self._chunk_sizes[index]) <= REQUEST_BYTES:
             indices.append(index)
         return indices

@@ -1,0 +1,156 @@
+import random
+
+import msgspec
+import pytest
+
+from swarmpipe.config import create_config
+from swarmpipe.coordinator.leader import RECORD_LIFETIME_S, Leader
+from swarmpipe.coordinator.leases import LeasePool
+from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.coordinator.supervisor import Supervisor
+from swarmpipe.errors import ProtocolError
+from swarmpipe.model.layout import create_initial_weights, create_layout
+from swarmpipe.protocol import session_messages as messages
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.encoding import pack_ids
+from swarmpipe.protocol.secret import RunSecret
+from swarmpipe.protocol.signing import Signer
+from swarmpipe.protocol.weights_tree import create_proof
+from swarmpipe.protocol.work import Ticket, UpdateHeader
+from swarmpipe.replication.saved_weights import SavedWeights
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.messages import BatchLease, ReplicaStatus, StagePrepared, StageStatus
+from swarmpipe.runlog.state import RunState
+
+CONFIG = create_config({"model": "tiny", "stage_count": 2, "screening": False})
+LAYOUT = create_layout(CONFIG, 0)
+NODE_IDS = [100, 101, 102, 103]
+SUCCESSOR = Contact(200, "successor", 1)
+
+
+class Stage:
+    """The supervisor of stage 0 with four members, and what it has sent."""
+
+    def __init__(self):
+        self.state = RunState.create(entries.RunCreated(entries.LOG_FORMAT_VERSION, CONFIG, 1000, b""))
+        self.signers = {node_id: Signer(node_id, bytes([node_id]) * 32) for node_id in NODE_IDS}
+        nodes = [entries.NodeRecord(n, signer.public_key, str(n), b"", "", 0) for n, signer in self.signers.items()]
+        for entry in (entries.NodesAdmitted(nodes), entries.RolesAssigned(0, [0, 0]), entries.RunStarted()):
+            self.state.apply_entry(entry)
+        self.sent = []
+        self.statuses = {1: StageStatus(1, [ReplicaStatus(SUCCESSOR, "host", 0, 1.0, "working")], "", 0.0, 0.0)}
+        self.context = StageContext(
+            state=self.state,
+            layout=LAYOUT,
+            secret=RunSecret(bytes(32)),
+            random=random.Random(0),
+            send=lambda node_id, message: self.sent.append((node_id, message)),
+            emit=lambda event, **fields: None,
+            now=100.0,
+        )
+        self.supervisor = Supervisor(self.context, self.statuses, lambda status: self.statuses.update({0: status}))
+        for node_id in NODE_IDS:
+            self.supervisor.register(Contact(node_id, "", 1), f"host-{node_id}", 1)
+        self.supervisor.tick()
+
+    def take_messages(self, message_type):
+        matches = [item for item in self.sent if isinstance(item[1], message_type)]
+        self.sent[:] = [item for item in self.sent if item not in matches]
+        return matches
+
+    def advance_time(self, seconds, node_ids=NODE_IDS):
+        """Only node_ids send heartbeats meanwhile."""
+        for _ in range(round(seconds / 0.25)):
+            self.context.now += 0.25
+            for node_id in node_ids:
+                self.supervisor.handle(node_id, messages.Heartbeat(self.state.step, 0.0, 0.0, True))
+            self.supervisor.tick()
+
+    def prove_step(self):
+        """Have every member store the current round's step, and return the prepared record."""
+        saved = SavedWeights(LAYOUT)
+        saved.reset(0, create_initial_weights(LAYOUT))
+        snapshot = saved.get_snapshot()
+        for node_id in NODE_IDS:
+            self.supervisor.handle(node_id, messages.StepStored(self.supervisor.round.round_id, saved.root))
+        for node_id, challenge in self.take_messages(messages.StorageChallenge):
+            proof = create_proof(challenge, snapshot.digests, snapshot.chunks[challenge.tile_index])
+            self.supervisor.handle(node_id, proof)
+        return self.take_messages(StagePrepared)[-1][1].record
+
+    def list_conditions(self):
+        return [replica.condition for replica in self.statuses[0].replicas]
+
+
+def test_prepared_record_never_names_a_holder_that_has_left():
+    stage = Stage()
+    first_id, second_id, *_ = (holder.node_id for holder in stage.prove_step().holders)
+    stage.supervisor.remove_member(first_id, "disconnected")
+    stage.supervisor.tick()
+    withdrawal, replacement = (message.record for _, message in stage.take_messages(StagePrepared))
+    assert withdrawal is None
+    assert {holder.node_id for holder in replacement.holders} == set(NODE_IDS) - {first_id}
+
+    stage.supervisor.remove_member(second_id, "disconnected")
+    stage.advance_time(3, set(NODE_IDS) - {first_id, second_id})
+    assert [message.record for _, message in stage.take_messages(StagePrepared)] == [None]
+    assert "a save needs 3" in stage.statuses[0].pause_reason
+
+
+@pytest.mark.parametrize(("age_s", "is_committed"), [(1.0, True), (RECORD_LIFETIME_S + 1, False)])
+def test_leader_commits_only_records_that_a_supervisor_still_repeats(age_s, is_committed):
+    stage = Stage()
+    record, leader = stage.prove_step(), Leader(stage.state, {}, 0.0)
+    leader.handle_prepared(StagePrepared(0, record), 0.0)
+    leader.handle_prepared(StagePrepared(1, msgspec.structs.replace(record, stage_index=1)), age_s)
+    assert (leader.propose_entry(age_s, 0.0) is not None) == is_committed
+
+
+def test_silent_member_is_unwired_before_its_session_ends():
+    stage = Stage()
+    stage.advance_time(0.5 * CONFIG.heartbeat_timeout_s + 0.25, NODE_IDS[1:])
+    assert stage.list_conditions() == ["idle", "working", "working", "working"]
+    stage.advance_time(0.25)
+    assert stage.list_conditions() == ["working"] * 4
+    stage.advance_time(CONFIG.heartbeat_timeout_s + 0.25, NODE_IDS[1:])
+    assert stage.list_conditions() == ["working"] * 3
+
+
+def test_first_heartbeat_repeats_the_pushes_that_may_have_overtaken_the_welcome():
+    stage = Stage()
+    assert len(stage.take_messages(messages.Wiring)) == len(NODE_IDS)
+    stage.advance_time(1, [100])
+    assert stage.take_messages(messages.Wiring) == [(100, messages.Wiring([SUCCESSOR]))]
+    assert [node_id for node_id, _ in stage.take_messages(messages.StageView)] == [100]
+
+
+def test_new_supervisor_keeps_the_scheduled_cut():
+    stage = Stage()
+    supervisor = Supervisor(stage.context, stage.statuses, lambda status: None, cut_time=stage.context.now + 1)
+    supervisor.tick()
+    assert supervisor.round is None
+    stage.context.now += 1
+    supervisor.tick()
+    assert supervisor.round is not None
+
+
+def test_update_that_names_unknown_nodes_is_rejected():
+    stage = Stage()
+    header = UpdateHeader(0, 1, 0, [0], pack_ids(range(100, 50_000)), b"", b"")
+    with pytest.raises(ProtocolError, match="unknown"):
+        stage.supervisor.handle(100, messages.Lodge(stage.signers[100].sign(header)))
+
+
+def test_only_the_last_stage_gets_a_grant():
+    stage = Stage()
+    claim = messages.Claim(Ticket(0, 0, b""), stage.signers[100].sign(UpdateHeader(0, 1, 0, [0], b"", b"", b"")))
+    with pytest.raises(ProtocolError, match="only the last stage"):
+        stage.supervisor.handle(100, claim)
+
+
+def test_one_node_cannot_take_more_than_its_quota_of_a_step():
+    pool = LeasePool(node_quota=10)
+    pool.add_lease(BatchLease(0, list(range(64))))
+    assert [len(pool.take_batches(node_id, 8, 0)) for node_id in (100, 100, 100, 101)] == [8, 2, 0, 8]
+    pool.add_lease(BatchLease(1, list(range(64, 128))))
+    assert pool.take_batches(100, 2, 1) == [64, 65]

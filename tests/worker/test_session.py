@@ -1,0 +1,93 @@
+import asyncio
+
+import pytest
+
+from swarmpipe.config import create_config
+from swarmpipe.errors import ProtocolError, UserError
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.session_messages import Heartbeat, Register, RegisterReply, StageView, Welcome
+from swarmpipe.tasks import TaskSet
+from swarmpipe.worker.session import Session
+from tests.transport.network import Network, wait_until
+
+CONFIG = create_config({"model": "tiny", "stage_count": 2})
+VIEW = StageView([], -1, b"", False, 1.0, 1.0, 1.0)
+
+
+async def start_coordinator(network, node_id, create_reply=None):
+    """Return an endpoint that welcomes every worker by default, and lists the hosts that have registered."""
+    endpoint = await network.start_node(node_id, "coordinator")
+    endpoint.hosts = []
+
+    def handle_register(connection, message):
+        endpoint.hosts.append(message.contact.host)
+        welcome = Welcome(CONFIG, 0, b"", message.contact, [endpoint.contact], VIEW)
+        return create_reply() if create_reply else RegisterReply(welcome)
+
+    endpoint.register(Register, handle_register, ["worker"])
+    endpoint.register(Heartbeat, lambda connection, message: None, ["worker"])
+    return endpoint
+
+
+async def start_session(network, coordinators, hosts):
+    async def get_contact():
+        return Contact(100, hosts[-1], 1)
+
+    session = Session(await network.start_node(100), [endpoint.contact for endpoint in coordinators], 1)
+    heartbeat = Heartbeat(-1, 0.0, 0.0, False)
+    return session, asyncio.create_task(session.run(get_contact, lambda welcome: None, lambda: heartbeat))
+
+
+def test_worker_registers_its_new_address_although_no_heartbeat_failed(tmp_path):
+    network, hosts = Network(tmp_path), ["old"]
+
+    async def test():
+        coordinator = await start_coordinator(network, 1)
+        session, task = await start_session(network, [coordinator], hosts)
+        await wait_until(lambda: session.round_trip.sample_count)
+        hosts.append("new")
+        session.endpoint.get_connection(1).close()
+        await wait_until(lambda: coordinator.hosts[-1] == "new")
+        task.cancel()
+
+    network.run(test)
+
+
+def test_worker_finds_its_supervisor_behind_a_frozen_coordinator_and_a_redirect(tmp_path):
+    network = Network(tmp_path)
+
+    async def test():
+        supervisor = await start_coordinator(network, 1)
+        frozen = await start_coordinator(network, 2, lambda: asyncio.sleep(600))
+        other = await start_coordinator(network, 3, lambda: RegisterReply(redirect=supervisor.contact))
+        session, task = await start_session(network, [frozen, other], ["host"])
+        await wait_until(lambda: session.supervisor == supervisor.contact)
+        task.cancel()
+
+    network.run(test)
+
+
+def test_rejection_ends_the_session(tmp_path):
+    network = Network(tmp_path)
+
+    async def test():
+        coordinator = await start_coordinator(network, 1, lambda: RegisterReply(rejection="node 100 is flagged"))
+        _, task = await start_session(network, [coordinator], ["host"])
+        with pytest.raises(UserError, match="node 100 is flagged"):
+            await task
+
+    network.run(test)
+
+
+def test_protocol_error_ends_one_task_silently_but_surfaces_from_a_service():
+    async def fail(reason):
+        raise ProtocolError(reason)
+
+    async def test():
+        tasks = TaskSet()
+        await asyncio.wait([tasks.spawn(fail("task"))])
+        tasks.spawn_service(fail("service"))
+        await tasks.run()
+
+    with pytest.raises(ProtocolError, match="service"):
+        asyncio.run(test())

@@ -1,0 +1,229 @@
+"""Run one production replica of a full-size stage through whole steps, and report time, memory and disk writes.
+
+    systemd-run --user --scope -p MemoryMax=12000000000 -p MemorySwapMax=0 \
+        python -m benchmarks.real_stage --stage middle --directory /var/tmp/stage
+
+The replica holds the tensors of a busy desktop: --hop-count hops a step, and --open-hop-count that await gradients.
+Those hops skip the matrix products. In the last step one hop is computed, and the replica then screens and audits
+it while the round runs. benchmarks/stage_peers.py stands in for the network and all other nodes.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import itertools
+import json
+import tempfile
+import time
+from collections import defaultdict, deque
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import psutil
+
+from benchmarks.stage_peers import Peers
+from benchmarks.stage_rate import STAGE_INDICES, count_flops, measure_peak_flops
+from swarmpipe.config import create_config
+from swarmpipe.eventloop import run_event_loop
+from swarmpipe.model.layout import create_layout
+from swarmpipe.model.stage import configure_process, select_precision
+from swarmpipe.protocol.audit_messages import RetainEvidence, ScreenCase, UpdateCase
+from swarmpipe.worker.compute import Urgency
+from swarmpipe.worker.process import SIDE_THREAD_COUNT
+from swarmpipe.worker.replica import Replica
+from swarmpipe.worker.trainer import Trainer
+
+MEMORY_SAMPLE_INTERVAL_S = 0.05
+
+
+class SkippingTrainer(Trainer):
+    """While is_skipping, a pass returns noise of the right shape."""
+
+    is_skipping = True
+    draw_noise = None
+
+    def compute_forward(self, hop, inputs):
+        return self.draw_noise() if self.is_skipping else super().compute_forward(hop, inputs)
+
+    def compute_backward(self, hop, inputs, gradient):
+        if not self.is_skipping:
+            return super().compute_backward(hop, inputs, gradient)
+        noise = self.draw_noise()
+        for tile in () if self.hops else self.layout.tiles:
+            self.accumulator[tile.start : tile.stop] = np.resize(
+                noise.ravel()[hop.batch_id :][: tile.size], tile.size
+            )
+        return None if self.layout.is_first else noise, 1.0
+
+
+class SkippingReplica(Replica):
+    trainer_class = SkippingTrainer
+
+
+class Benchmark:
+    def __init__(self, arguments, directory):
+        self.arguments = arguments
+        values = {"model": arguments.model, "stage_count": 24, "vocabulary_size": arguments.vocabulary_size}
+        self.config = create_config(values | arguments.config)
+        stage_index = STAGE_INDICES[arguments.stage] if arguments.stage != "last" else self.config.stage_count - 1
+        self.layout = create_layout(self.config, stage_index)
+        self.peers = Peers(self.layout, arguments.replica_count, arguments.precision, directory)
+        self.context = self.peers.context
+        self.replica = self.peers.replica = SkippingReplica(self.context, itertools.count())
+        self.trainer = self.replica.trainer
+        self.trainer.draw_noise = self.peers.draw_noise
+        self.open_hops = deque()
+        self.seconds = defaultdict(list)
+        self.written_bytes = defaultdict(list)
+        self.peak_anonymous_bytes = 0
+        self.process = psutil.Process()
+
+    @contextlib.contextmanager
+    def measure(self, name):
+        start_time, start_bytes = time.monotonic(), self.process.io_counters().write_bytes
+        yield
+        self.seconds[name].append(time.monotonic() - start_time)
+        self.written_bytes[name].append(self.process.io_counters().write_bytes - start_bytes)
+
+    async def sample_memory(self):
+        while True:
+            memory = self.process.memory_info()
+            self.peak_anonymous_bytes = max(self.peak_anonymous_bytes, memory.rss - memory.shared)
+            await asyncio.sleep(MEMORY_SAMPLE_INTERVAL_S)
+
+    async def compute(self, name, function, *arguments):
+        with self.measure(name):
+            return await self.context.compute.run(Urgency.UPDATE, name, function, *arguments)
+
+    async def open_hop(self, name):
+        hop = self.peers.create_hop()
+        if not self.layout.is_last:
+            await self.compute(name, self.trainer.run_forward, hop)
+            self.context.evidence.retain_hop(hop)
+        return hop
+
+    async def finish_hop(self, name, hop):
+        self.peers.return_gradient(hop)
+        await self.compute(name, self.trainer.run_backward, hop)
+
+    async def skip_hops(self):
+        for _ in range(self.arguments.hop_count // self.config.local_steps):
+            self.open_hops.append(await self.open_hop("skipped_pass"))
+            await self.finish_hop("skipped_pass", self.open_hops.popleft())
+
+    async def close_update(self):
+        update, hops = await self.compute("close_update", self.trainer.close_update)
+        self.context.evidence.retain_update(update, hops)
+        self.context.evidence.apply_retention(RetainEvidence({}, update.header.sequence))
+        await self.compute("load_weights", self.trainer.load_local_weights)
+        await self.context.evidence.flush()
+        return update
+
+    async def save_step(self):
+        with self.measure("averaging"):
+            result = await self.peers.run_round()
+        with self.measure("store"):
+            weights_root = await self.peers.store_step(result)
+        with self.measure("apply"):
+            await self.peers.commit_step(result, weights_root)
+        await self.compute("rebase", self.trainer.rebase, result.step, self.context.view.resolved_sequence)
+        self.context.evidence.advance(result.step, self.context.view.resolved_sequence)
+
+    async def run_real_update(self):
+        self.trainer.is_skipping = False
+        await self.finish_hop("backward", await self.open_hop("forward"))
+        self.trainer.is_skipping = True
+        return await self.close_update()
+
+    async def judge_update(self, update):
+        node_id, header = self.context.node_id, update.header
+        cases = {
+            "audit": UpdateCase(node_id, update.update_id),
+            "screen": ScreenCase(node_id, update.update_id, header.hops_root, 1, 0, b"", self.context.saved_step),
+        }
+        verdicts = {}
+        for name, case in cases.items():
+            with self.measure(name):
+                verdict = await self.replica.auditor.judge_task(self.peers.create_task(case))
+            verdicts[name] = f"{verdict.outcome} {verdict.reason}".strip()
+        return verdicts
+
+    async def run(self):
+        arguments, config, tasks = self.arguments, self.config, self.context.tasks
+        tasks.spawn(self.sample_memory())
+        tasks.spawn(self.replica.saver.run())
+        with self.measure("initial_step"):
+            await self.peers.create_initial_step()
+        await self.compute("rebase", self.trainer.rebase, 0, -1)
+        for _ in range(0 if self.layout.is_last else arguments.open_hop_count):
+            self.open_hops.append(await self.open_hop("skipped_pass"))
+        for _ in range(arguments.step_count - 1):
+            with self.measure("step"):
+                for _ in range(config.local_steps):
+                    await self.skip_hops()
+                    await self.close_update()
+                await self.save_step()
+        await self.skip_hops()
+        await self.close_update()
+        update = await self.run_real_update()
+        await self.skip_hops()
+        verdicts, _ = await asyncio.gather(self.judge_update(update), self.peers.run_round())
+        with self.measure("pin"):
+            self.context.evidence.apply_retention(RetainEvidence({update.update_id: 0}, update.header.sequence))
+            await self.context.evidence.flush()
+        with self.measure("snapshot"):
+            await asyncio.to_thread(self.replica.saver.checkpoints.put_snapshot, self.replica.saved)
+        return verdicts
+
+    def create_report(self, verdicts):
+        hop_s = sum(self.seconds["forward"] + self.seconds["backward"])
+        tokens_per_s = self.config.microbatch_tokens / hop_s
+        peak_flops = self.arguments.thread_count * measure_peak_flops(self.context.precision)
+        step_bytes = self.written_bytes["step"][-1] + self.written_bytes["snapshot"][0] / self.config.snapshot_steps
+        return {
+            "stage": self.arguments.stage,
+            "precision": self.context.precision,
+            "parameter_count": self.layout.parameter_count,
+            "verdicts": verdicts,
+            "tokens_per_s": round(tokens_per_s, 1),
+            "cpu_peak_gflops": round(peak_flops / 1e9),
+            "peak_share": round(tokens_per_s * count_flops(self.layout) / peak_flops, 2),
+            "peak_anonymous_gb": round(self.peak_anonymous_bytes / 1e9, 2),
+            "written_gb_per_day": round(step_bytes * 86400 / self.config.step_interval_s / 1e9),
+            "median_seconds": {name: round(np.median(values), 2) for name, values in self.seconds.items() if values},
+            "cpu_seconds": {name: round(value, 1) for name, value in self.context.compute.cpu_seconds.items()},
+            "written_mb": {name: round(np.median(values) / 1e6) for name, values in self.written_bytes.items()},
+            "read_gb": round(self.process.io_counters().read_bytes / 1e9, 1),
+        }
+
+
+async def run_benchmark(arguments, directory):
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(SIDE_THREAD_COUNT))
+    benchmark = Benchmark(arguments, directory)
+    tasks = [asyncio.create_task(coroutine) for coroutine in (benchmark.run(), benchmark.context.tasks.run())]
+    verdicts = await next(asyncio.as_completed(tasks))
+    return benchmark.create_report(verdicts)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--directory", type=Path, required=True, help="on a disk, not on tmpfs")
+    parser.add_argument("--model", default="20b")
+    parser.add_argument("--stage", choices=STAGE_INDICES, default="middle")
+    parser.add_argument("--precision", choices=["bf16", "fp32"], default=select_precision())
+    parser.add_argument("--vocabulary-size", type=int, default=49152)
+    parser.add_argument("--config", type=json.loads, default={}, help="JSON overrides of the preset")
+    parser.add_argument("--replica-count", type=int, default=150)
+    parser.add_argument("--step-count", type=int, default=2, help="at least 2")
+    parser.add_argument("--hop-count", type=int, default=44, help="44 hops in 600 s are 150 tokens/s")
+    parser.add_argument("--open-hop-count", type=int, default=33, help="33 hops span a round trip of 450 s")
+    parser.add_argument("--thread-count", type=int, default=1)
+    arguments = parser.parse_args()
+    configure_process(arguments.thread_count)
+    with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
+        print(json.dumps(run_event_loop(run_benchmark(arguments, Path(directory)))))
+
+
+if __name__ == "__main__":
+    main()

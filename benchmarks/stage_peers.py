@@ -1,0 +1,208 @@
+"""The neighbours, fellow replicas and supervisor of one replica, as direct calls with synthetic tensors."""
+
+import asyncio
+import itertools
+import random
+from types import SimpleNamespace
+
+import msgspec
+import numpy as np
+
+from swarmpipe.compression.activations import encode_activations
+from swarmpipe.compression.tiles import encode_tile
+from swarmpipe.coordinator.aggregators import assign_tiles
+from swarmpipe.coordinator.stage_context import Member
+from swarmpipe.errors import UnavailableError
+from swarmpipe.events import EventLog
+from swarmpipe.optimization.state import get_state_size
+from swarmpipe.protocol import session_messages as messages
+from swarmpipe.protocol.audit_messages import AuditTask
+from swarmpipe.protocol.blobs import Blob, hash_bytes
+from swarmpipe.protocol.contact import FIRST_WORKER_ID, Contact
+from swarmpipe.protocol.encoding import encode, pack_ids
+from swarmpipe.protocol.peer_messages import BackUpState, Backward, Contribute, FetchChunks, Forward, Publish
+from swarmpipe.protocol.signing import Signer
+from swarmpipe.protocol.work import AggregateStatement, ContributionStatement, Grant, Receipt, Ticket, encode_tokens
+from swarmpipe.runlog.entries import TileRecord
+from swarmpipe.transport.certificates import Peer
+from swarmpipe.worker.compute import ComputeThread
+from swarmpipe.worker.context import ReplicaContext
+from swarmpipe.worker.evidence import EvidenceStore
+from swarmpipe.worker.hop_inputs import attach_gradient, read_forward
+from swarmpipe.worker.routing import MovingAverage
+from swarmpipe.worker.work_items import Hop
+
+NODE_ID = FIRST_WORKER_ID
+FIRST_PATH_ID = 10_000
+TIMEOUT_S = 3600.0
+
+
+class Peers:
+    """Also serves as the replica's endpoint and session. Set `replica` before use."""
+
+    def __init__(self, layout, replica_count, precision, directory):
+        self.layout, self.config = layout, layout.config
+        self.replica = None
+        self.round_trip = MovingAverage(0.15)
+        config = self.config
+        self.contacts = [Contact(NODE_ID + index, "", 0) for index in range(replica_count)]
+        self.path_ids = [FIRST_PATH_ID + index for index in range(config.stage_count)]
+        self.path_ids[layout.stage_index] = NODE_ID
+        node_ids = [0, *self.path_ids, *(contact.node_id for contact in self.contacts)]
+        self.signers = {node_id: Signer(node_id, hash_bytes(encode(node_id))) for node_id in node_ids}
+        self.context = ReplicaContext(
+            config=config,
+            layout=layout,
+            directory=directory,
+            endpoint=self,
+            contact=self.contacts[0],
+            signer=self.signers[NODE_ID],
+            grant_public_key=self.signers[0].public_key,
+            events=EventLog(directory),
+            session=self,
+            compute=ComputeThread(),
+            evidence=EvidenceStore(directory / "evidence"),
+            precision=precision,
+            device="cpu",
+            view=messages.StageView([], -1, b"", False, config.step_interval_s, TIMEOUT_S, 1.0),
+        )
+        self._generator = np.random.default_rng(0)
+        self.noise = self._generator.standard_normal(
+            (config.microbatch_size, config.sequence_length, config.width), np.float32
+        )
+        self._inbox = asyncio.Queue()
+        self._batch_ids = itertools.count()
+        self._state_roots = {}
+        members = [Member(contact, "", "", 0, 0.0) for contact in self.contacts]
+        owners = assign_tiles(layout.tiles, [TileRecord()] * len(layout.tiles), members, random.Random(0), 0.0)
+        self._aggregators = [member.contact for member in dict.fromkeys(owners)]
+        self._tile_owners = [self._aggregators.index(member.contact) for member in owners]
+        self._aggregators[0], self._aggregators[1:] = self.contacts[0], self.contacts[1 : len(self._aggregators)]
+
+    # The replica's endpoint and session
+
+    def send(self, message):
+        self._inbox.put_nowait(message)
+
+    async def call(self, contact, message, reply_type, timeout_s, priority=None):
+        await asyncio.sleep(0)
+        if isinstance(message, FetchChunks):
+            return await self.replica.handle_fetch(None, message)
+        if not isinstance(message, Contribute | Publish | BackUpState):
+            raise UnavailableError(f"the benchmark does not answer {type(message).__name__}")
+        return None
+
+    def get_upload_rate(self):
+        return 5e6
+
+    # Neighbours
+
+    def create_hop(self):
+        """Return a hop as it is after its activation has arrived."""
+        config, stage_index, step = self.config, self.layout.stage_index, self.context.saved_step
+        shape = config.microbatch_size, config.sequence_length + 1
+        tokens = encode_tokens(config, self._generator.integers(config.vocabulary_size, size=shape))
+        hop = Hop(next(self._batch_ids), tokens, hash_bytes(tokens), step, pack_ids([NODE_ID]))
+        if self.layout.is_first:
+            return hop
+        receipt, chunks = self._sign_tensor(hop, stage_index - 1, self.path_ids[:stage_index], b"")
+        sender = Contact(receipt.signer_id, "", 0)
+        message = Forward(Ticket(hop.batch_id, step, b""), tokens, receipt, chunks, [sender])
+        return read_forward(self.context, self._get_connection(sender.node_id).peer, message)
+
+    def return_gradient(self, hop):
+        hop.grant = self.signers[0].sign(Grant(hop.batch_id, hop.version, pack_ids(self.path_ids), hop.token_digest))
+        if not self.layout.is_last:
+            receipt, chunks = self._sign_tensor(
+                hop, self.layout.stage_index + 1, self.path_ids, hop.forward.output.root
+            )
+            attach_gradient(self.context, hop, Backward(hop.grant, receipt, chunks, 0.0, 0.0))
+
+    def draw_noise(self):
+        """Return an activation that differs from the previous one, since equal blobs would share memory."""
+        self.noise[..., 0] = self._generator.standard_normal(self.noise.shape[:2])
+        return self.noise
+
+    def _sign_tensor(self, hop, stage_index, path_ids, input_root):
+        chunks = encode_activations(self.draw_noise(), self.config.activation_bits)
+        is_backward = stage_index > self.layout.stage_index
+        identity = hop.batch_id, stage_index, is_backward, hop.version, pack_ids(path_ids), hop.token_digest
+        receipt = Receipt(*identity, hop.version, b"", input_root, b"", Blob(chunks).root)
+        return self.signers[self.path_ids[stage_index]].sign(receipt), chunks
+
+    # Fellow replicas and the supervisor
+
+    def create_task(self, case):
+        public_keys = {node_id: signer.public_key for node_id, signer in self.signers.items()}
+        return AuditTask(b"", self.layout.stage_index, case, b"seed", self.contacts, public_keys, TIMEOUT_S, False, 0)
+
+    async def create_initial_step(self):
+        result = messages.RoundResult(b"initial", 0, 0.0, b"", [])
+        await self.commit_step(result, await self.store_step(result))
+
+    async def run_round(self):
+        """Return the result of a round in which the replica contributes, aggregates its share and gets all tiles."""
+        config, tiles, averager = self.config, self.layout.tiles, self.replica.averager
+        step, updates = self.context.saved_step + 1, self.replica.trainer.updates
+        round_id, own_tiles = hash_bytes(encode(step)), [t for t in tiles if self._tile_owners[t.index] == 0]
+        admitted = [(update.update_id, len(update.header.batch_ids)) for update in updates]
+        update_ids = [update_id for update_id, _ in admitted]
+        locations = [
+            messages.TileState(tile.index, self._state_roots.get(tile.index, []), self.contacts[1])
+            for tile in own_tiles
+        ]
+        duty = messages.AggregatorDuty(locations, {c.node_id: admitted for c in self.contacts}, self.contacts)
+        averager.handle_plan(
+            None, messages.RoundPlan(round_id, step, update_ids, self._aggregators, self._tile_owners, duty, TIMEOUT_S)
+        )
+        for tile in own_tiles:
+            payload = self._encode_noise(tile, config.contribution_bits)
+            for contact in self.contacts[1:]:
+                statement = ContributionStatement(round_id, tile.index, update_ids, hash_bytes(payload))
+                message = Contribute(self.signers[contact.node_id].sign(statement), bytes(bytearray(payload)))
+                await averager.handle_contribution(self._get_connection(contact.node_id), message)
+                await asyncio.sleep(0)
+        digests = {}
+        for signed in (await self._receive(messages.TilesAggregated)).statements:
+            statement = signed.read(AggregateStatement)
+            digests[statement.tile_index] = statement.payload_digest
+            self._state_roots[statement.tile_index] = [(statement.state_root, self.contacts[0])]
+        for tile in tiles:
+            connection = self._get_connection(self._aggregators[self._tile_owners[tile.index]].node_id)
+            if tile.index not in digests:
+                payload = self._encode_noise(tile, config.published_bits)
+                digests[tile.index] = hash_bytes(payload)
+                await averager.handle_publication(connection, Publish(round_id, tile.index, payload))
+                await asyncio.sleep(0)
+            elif (step + tile.index) % config.state_backup_steps == 0:  # it holds as many backups as it sends
+                state = self._generator.bytes(get_state_size(tile))
+                await averager.handle_backup(connection, BackUpState(tile.index, state))
+        packed_digests = b"".join(digests[tile.index] for tile in tiles)
+        return messages.RoundResult(round_id, step, config.learning_rate, packed_digests, [])
+
+    async def store_step(self, result):
+        self.replica.saver.handle_result(None, result)
+        return (await self._receive(messages.StepStored)).weights_root
+
+    async def commit_step(self, result, weights_root):
+        view, updates = self.context.view, self.replica.trainer.updates
+        summary = messages.StepSummary(result.step, result.learning_rate, hash_bytes(result.digests), weights_root)
+        resolved_sequence = updates[-1].header.sequence if updates else -1
+        self.replica.set_view(
+            msgspec.structs.replace(
+                view, recent_steps=[*view.recent_steps, summary], resolved_sequence=resolved_sequence
+            )
+        )
+        await self.context.changes.wait_until(lambda: self.replica.saver.follower.durable_step >= result.step)
+
+    async def _receive(self, message_type):
+        message = await self._inbox.get()
+        assert isinstance(message, message_type), f"the replica sent {message}; expected {message_type.__name__}"
+        return message
+
+    def _encode_noise(self, tile, bits):
+        values = np.resize(self.noise.ravel()[self._generator.integers(self.noise.size // 2) :][: tile.size], tile.size)
+        return encode_tile(values.reshape(tile.row_count, tile.column_count), bits)
+
+    def _get_connection(self, node_id):
+        return SimpleNamespace(peer=Peer(node_id, "worker", self.signers[node_id].public_key, ""))

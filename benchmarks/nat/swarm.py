@@ -30,8 +30,8 @@ def create_scenario(arguments: argparse.Namespace, seed: int) -> Scenario:
     values = {
         "seed": seed,
         "duration_s": arguments.duration_s,
-        "run": {"model": "tiny", "stage_count": arguments.stage_count},
-        "swarm": {"replicas_per_stage": arguments.replica_count, "pin_cores": False},
+        "run": {"model": "tiny", "stage_count": len(arguments.replica_counts)},
+        "swarm": {"replicas_per_stage": arguments.replica_counts, "pin_cores": False},
         "profiles": [{"upload_mbps": arguments.upload_mbps, "download_mbps": 5 * arguments.upload_mbps}],
     }
     if arguments.faults:
@@ -60,11 +60,17 @@ def assign_kinds(scenario: Scenario, case: str) -> dict[str, str]:
     return dict(zip(names, kinds, strict=True)) | special_kinds
 
 
+def count_busy_cores(sample: dict) -> float:
+    return sample["worker_count"] * sample["worker"]["cpu"] + sum(node["cpu"] for node in sample["lab"].values())
+
+
 def summarize_run(report: dict) -> dict:
     workers = report["workers"].values()
     credits = {kind: [w["credit"] for w in workers if w["kind"] == kind] for kind in {w["kind"] for w in workers}}
+    first, last = report["steps"][len(report["steps"]) // 3], report["steps"][-1]
     return {
         "goodput": round(report["goodput_tokens_per_s"]),
+        "steady_goodput": round((last["tokens"] - first["tokens"]) / (last["seconds"] - first["seconds"])),
         "heldout_loss": round(report["heldout_loss"][-1]["loss"], 3),
         "step_count": report["saved_step_count"],
         "relayed_mb": round(report["relay"]["byte_count"] / 1e6, 1),
@@ -74,18 +80,18 @@ def summarize_run(report: dict) -> dict:
         "verdicts": sum((worker["verdicts"] for worker in workers), Counter()),
         "repair_count": sum(worker["repair_count"] for worker in workers),
         "flag_delays_s": [c["flagged_s"] and round(c["flagged_s"] - c["first_cheat_s"], 1) for c in report["cheaters"]],
-        **{key: report[key] for key in ("join_s", "rejoin_s", "honest_flagged_count", "cpu_starvation", "crashes")},
+        **{key: report[key] for key in ("join_s", "rejoin_s", "honest_flagged_count", "crashes")},
+        "busy_core_count": round(statistics.mean(map(count_busy_cores, report["resources"][1:])), 2),
         "violation_count": len(report["promise_violations"]),
     }
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--stage-count", type=int, default=3)
-    parser.add_argument("--replica-count", type=int, default=10)
-    parser.add_argument("--upload-mbps", type=float, default=2)
+    parser.add_argument("--replica-counts", type=int, nargs="+", default=[8, 14, 8], help="one a stage")
+    parser.add_argument("--upload-mbps", type=float, default=1.25)
     parser.add_argument("--relay-mbps", type=float, help=f"default: {RELAY_SHARE:.3f} of the total uplink")
-    parser.add_argument("--duration-s", type=float, default=60)
+    parser.add_argument("--duration-s", type=float, default=120)
     parser.add_argument("--repeat-count", type=int, default=3, help="each repetition has another seed")
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--cases", nargs="+", choices=["open", "nat"], default=["open", "nat"])
@@ -96,7 +102,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> None:
     arguments = parse_arguments()
-    total_mbps = arguments.stage_count * arguments.replica_count * arguments.upload_mbps
+    total_mbps = sum(arguments.replica_counts) * arguments.upload_mbps
     relay_mbps = arguments.relay_mbps or RELAY_SHARE * total_mbps
     print(f"total uplink {total_mbps:g} Mbps, relay capped at {relay_mbps:.2f} Mbps")
     for seed in range(arguments.first_seed, arguments.first_seed + arguments.repeat_count):

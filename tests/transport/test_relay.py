@@ -33,6 +33,19 @@ async def start_hidden_node(network, node_id, relay, **options):
     return endpoint
 
 
+def test_repeated_discovery_skips_the_probe_and_survives_an_outage_of_the_relay(network):
+    async def test():
+        relay, node = await start_relay(network), await network.start_node(100)
+        contact = await node.discover_contact(0, [relay.contact], "")
+        probe_byte_count = node.sent_bytes["ProbeReachability"]
+        assert await node.discover_contact(0, [relay.contact], "") == contact
+        assert node.sent_bytes["ProbeReachability"] == probe_byte_count
+        await relay.close()
+        assert await node.discover_contact(0, [relay.contact], "") == msgspec.structs.replace(contact, host="")
+
+    network.run(test)
+
+
 def test_open_node_is_recognized_and_reaches_a_hidden_one_in_reverse(network):
     async def test():
         relay, client = await start_relay(network), await network.start_node(100)

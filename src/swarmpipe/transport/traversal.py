@@ -10,7 +10,7 @@ import random
 import socket
 import time
 from collections.abc import Sequence
-from typing import TYPE_CHECKING, Annotated, Literal
+from typing import TYPE_CHECKING, Annotated, Literal, NamedTuple
 
 import msgspec
 
@@ -27,6 +27,7 @@ CIRCUIT_MAGIC = b"SWCI"
 TOKEN_BYTES = 16
 
 RELAY_CALL_TIMEOUT_S = 6.0
+CHECK_TIMEOUT_S = 2.0
 DIRECT_ATTEMPT_TIMEOUT_S = 3.5  # covers the SYN retransmissions after 1 and 3 s
 CIRCUIT_TIMEOUT_S = 8.0
 KEEPALIVE_INTERVAL_S = 10.0  # also keeps the NAT mapping, and detects a changed address
@@ -78,6 +79,12 @@ class IntroductionAnswer(msgspec.Struct, frozen=True):
     port: Port
 
 
+class _Discovery(NamedTuple):
+    contact: Contact
+    relay: Contact
+    connection: Connection  # to relay, on which it observed the address
+
+
 def _create_socket(host: str) -> socket.socket:
     """Return a socket bound to an unused port, for a peer with the address family of host."""
     raw_socket = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET)
@@ -91,6 +98,7 @@ class NatTraversal:
         self._endpoint = endpoint
         self._node_id = endpoint.credentials.peer.node_id
         self._reachability: Reachability = "open"
+        self._discovery: _Discovery | None = None
         self._attachment: asyncio.Task[None] | None = None
         self._relay_connection: Connection | None = None
         self._relay_closed = asyncio.Event()
@@ -99,24 +107,28 @@ class NatTraversal:
         endpoint.register(Introduction, self._answer_introduction, ["relay"])
 
     async def discover_contact(self, listen_port: int, relays: Sequence[Contact], advertised_host: str) -> Contact:
+        """A repeated discovery takes one round trip if the address is unchanged, and survives the relays' outage."""
         if not relays:
             self._set_attachment(None, "open")
             return Contact(self._node_id, advertised_host, listen_port)
+        previous = self._discovery
+        if previous is not None and (previous.relay not in relays or previous.contact.port != listen_port):
+            previous = None
+        if previous is not None and await self._check_connection(previous.connection):
+            return previous.contact
         errors = []
         for index in range(len(relays)):
-            relay = relays[(self._node_id + index) % len(relays)]
             try:
-                connection = await self._endpoint.connect(relay, RELAY_CALL_TIMEOUT_S)
-                observed = await connection.call(ProbeReachability(listen_port), ObservedAddress, RELAY_CALL_TIMEOUT_S)
+                self._discovery = await self._probe_address(relays[(self._node_id + index) % len(relays)], listen_port)
             except UnavailableError as error:
                 errors.append(str(error))
                 continue
-            if observed.is_dialable:
-                self._set_attachment(None, "open")
-                return Contact(self._node_id, observed.host, listen_port)
-            self._set_attachment(relay, "punchable" if observed.port == connection.stream.local_port else "relayed")
-            return Contact(self._node_id, observed.host, listen_port, self._reachability, relay)
-        raise UnavailableError(f"no relay is reachable: {'; '.join(errors)}")
+            contact = self._discovery.contact
+            self._set_attachment(contact.relay, contact.reachability)
+            return contact
+        if previous is None:
+            raise UnavailableError(f"no relay is reachable: {'; '.join(errors)}")
+        return msgspec.structs.replace(previous.contact, host="")  # the coordinator fills in the host that it observes
 
     async def dial_contact(self, contact: Contact) -> Connection:
         """Try the methods that can work for this pair, cheapest first. The caller applies the overall timeout."""
@@ -149,6 +161,24 @@ class NatTraversal:
     def handle_close(self, connection: Connection) -> None:
         if connection is self._relay_connection:
             self._relay_closed.set()
+
+    async def _probe_address(self, relay: Contact, listen_port: int) -> _Discovery:
+        connection = await self._endpoint.connect(relay, RELAY_CALL_TIMEOUT_S)
+        observed = await connection.call(ProbeReachability(listen_port), ObservedAddress, RELAY_CALL_TIMEOUT_S)
+        if observed.is_dialable:
+            return _Discovery(Contact(self._node_id, observed.host, listen_port), relay, connection)
+        reachability: Reachability = "punchable" if observed.port == connection.stream.local_port else "relayed"
+        return _Discovery(Contact(self._node_id, observed.host, listen_port, reachability, relay), relay, connection)
+
+    @staticmethod
+    async def _check_connection(relay: Connection) -> bool:
+        """Return whether relay answers, which shows that this node's address is unchanged. Otherwise close it."""
+        try:
+            await relay.call(KeepAttached(), type(None), CHECK_TIMEOUT_S)
+        except UnavailableError as error:
+            relay.close(str(error))
+            return False
+        return True
 
     def _set_attachment(self, relay: Contact | None, reachability: Reachability) -> None:
         self._reachability = reachability

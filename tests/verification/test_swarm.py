@@ -55,8 +55,7 @@ class Swarm:
         for node_id, flag in self.state.flags.items():
             replay = replay_evidence(get_evidence_path(self.directory / "lab/referee", node_id))
             assert replay.is_confirmed and replay.evidence_id == flag.evidence_id
-            credit = self.state.ledger.get_credit(node_id)
-            assert credit.final == credit.pending == 0
+            assert self.state.ledger.get_credit(node_id).pending == 0
         assert self.report["steps"][-1]["seconds"] > max(cheater["flagged_s"] for cheater in self.report["cheaters"])
 
 

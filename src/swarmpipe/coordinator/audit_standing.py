@@ -94,6 +94,8 @@ class Standings:
 
     def apply_penalty(self, node_id: int) -> None:
         """Restart probation. A first penalty, which a crash can cause, does not suspend; later ones double."""
+        if node_id in self.list_suspended_ids():
+            return
         standing = self[node_id]
         duration_s = (2 ** min(standing.penalty_count, 20) - 1) * SUSPENSION_STEPS * self._stage.state.step_interval_s
         self._suspension_ends_s[node_id] = self._stage.now + duration_s

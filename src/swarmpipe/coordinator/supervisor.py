@@ -351,6 +351,7 @@ class Supervisor:
         wiring = drop_relayed_edges(self._drawn_wiring, reachabilities)
         previous, self._wiring_time = self._wiring, stage.now
         self._wiring = {node_id: [receivers[r].contact for r in successors] for node_id, successors in wiring.items()}
+        self._wiring |= {node_id: [] for node_id in self.audits.excluded_ids & self._wiring.keys()}
         for node_id, contacts in self._wiring.items():
             if contacts != previous.get(node_id):
                 stage.send(node_id, messages.Wiring(contacts))

@@ -46,9 +46,6 @@ LARGE_STAGE_SLOT_COUNT = 1  # each open case holds up to max_staleness + 1 copie
 MAX_WAITING_COUNT = 1024
 MAX_WAITING_RECHECK_COUNT = 16
 LOG_WAIT_S = 5.0
-# Each flag restarts the round. Convictions may do so for this long; later ones wait for the next save.
-MIN_CONVICTION_WINDOW_S = 4.0
-MAX_DEFERRAL_STEPS = 4
 EVIDENCE_PART_BYTES = 4 << 20
 
 
@@ -110,7 +107,6 @@ class Court:
         self._routine_slots = asyncio.Semaphore(LARGE_STAGE_SLOT_COUNT if is_large else ROUTINE_SLOT_COUNT)
         self._waiting_count = 0
         self._conviction_lock = asyncio.Lock()
-        self._window = (-2, 0.0)  # the saved step, and the time of the first conviction since it
         self._flags: dict[int, Flag] = {}  # whose evidence is written but which may not be in the log yet
         create_directory(get_evidence_path(directory, 0).parent)
 
@@ -186,12 +182,6 @@ class Court:
         return self._stages[task.stage_index]
 
     async def _commit_flag(self, flag: Flag) -> None:
-        state = self.state
-        step, window_s = state.step, max(MIN_CONVICTION_WINDOW_S, state.step_interval_s)
-        if self._window[0] == step and time.monotonic() > self._window[1] + window_s:
-            await self.changes.wait_until(lambda: state.step > step, MAX_DEFERRAL_STEPS * window_s)
-        if self._window[0] != state.step:
-            self._window = (state.step, time.monotonic())
         await self._client.call(Convict(flag), type(None))
-        await self.changes.wait_until(lambda: flag.node_id in state.flags, LOG_WAIT_S)
+        await self.changes.wait_until(lambda: flag.node_id in self.state.flags, LOG_WAIT_S)
         self._flags.pop(flag.node_id, None)

@@ -102,7 +102,7 @@ class Referee:
             # Verdicts have a thread of their own, so that neither scoring nor evaluation delays them.
             threads = [AccountedThread(self._cpu_seconds) for _ in range(3)]
             try:
-                self._tasks.spawn(self._serve(*threads))
+                self._tasks.spawn_service(self._serve(*threads))
                 await self._tasks.run()
             finally:
                 self._emit_usage()
@@ -115,7 +115,7 @@ class Referee:
         await endpoint.listen(settings.listen_host, self.lab.description.referee.port)
         self.events.emit("started")
         endpoint.register(LogAdvanced, lambda connection, message: self._log_hints.set(), COORDINATORS)
-        self._tasks.spawn(self._follow_log())
+        self._tasks.spawn_service(self._follow_log())
         await self._changes.wait_until(lambda: self._replica.state)
         assert self._replica.state is not None
         self._state = state = self._replica.state
@@ -151,9 +151,9 @@ class Referee:
         endpoint.register(FetchEvidence, lambda _, request: court.read_evidence(request), ["admin"], Priority.BULK)
         endpoint.register(FetchChunks, self._handle_fetch, ["worker", "admin"], Priority.BULK)
         for stage in self._stages:
-            self._tasks.spawn(self._follow_stage(stage))
-        self._tasks.spawn(self._evaluate_steps(evaluation))
-        self._tasks.spawn(self._score_steps())
+            self._tasks.spawn_service(self._follow_stage(stage))
+        self._tasks.spawn_service(self._evaluate_steps(evaluation))
+        self._tasks.spawn_service(self._score_steps())
         while True:
             await asyncio.sleep(USAGE_INTERVAL_S)
             self._emit_usage()

@@ -20,7 +20,7 @@ from swarmpipe.data.dataset import Dataset
 from swarmpipe.errors import ProtocolError
 from swarmpipe.model.evaluation import compute_heldout_loss
 from swarmpipe.model.layout import Tile
-from swarmpipe.model.stage import StageExecutor
+from swarmpipe.model.stage import StageExecutor, select_precision
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.referee_messages import PathLoss, ScoreUpdates
@@ -104,7 +104,9 @@ class Scorer:
     def _compute_baseline(self, probe: PathLoss) -> float:
         assert probe.probe_index is not None
         tokens, step = self._read_tokens(probe.probe_index), probe.lease_step
-        return compute_heldout_loss(self._config, lambda index: self._stages[index].read_weights(step), tokens, "fp32")
+        return compute_heldout_loss(
+            self._config, lambda index: self._stages[index].read_weights(step), tokens, select_precision()
+        )
 
     async def _fetch_tiles(
         self, stage_index: int, tile: Tile, updates: Sequence[tuple[Contact, bytes]]
@@ -126,7 +128,7 @@ class Scorer:
         """Backpropagate one held-out microbatch, with one stage resident at a time."""
 
         def load_stage(stage: StageCopy) -> StageExecutor:
-            executor = StageExecutor(stage.layout, "fp32")
+            executor = StageExecutor(stage.layout, select_precision())
             executor.load_weights(stage.read_weights(step))
             return executor
 

@@ -1,5 +1,6 @@
 """Audits of one published tile: the aggregate, and a sample of its contributions."""
 
+import math
 from collections.abc import Sequence
 
 from swarmpipe.arrays import Payload
@@ -18,7 +19,8 @@ from swarmpipe.verification.materials import gather_in_order
 from swarmpipe.verification.sums import check_tile_sum
 from swarmpipe.verification.tolerances import measure_norm, measure_relative_error
 
-SAMPLED_CONTRIBUTION_COUNT = 2
+CONTRIBUTORS_PER_SAMPLE = 4
+MAX_SAMPLE_SIZE = 8
 
 
 async def judge_tile(inquiry: Inquiry, case: TileCase) -> None:
@@ -29,7 +31,8 @@ async def judge_tile(inquiry: Inquiry, case: TileCase) -> None:
     with attribute_errors(case.node_id):
         inputs = await _check_aggregate(inquiry, case, statement, tile)
     # The referee repeats the sample of the auditor, whose seed it shares.
-    for item in inquiry.create_random("contributions").sample(inputs, min(SAMPLED_CONTRIBUTION_COUNT, len(inputs))):
+    sample_size = min(MAX_SAMPLE_SIZE, math.ceil(len(inputs) / CONTRIBUTORS_PER_SAMPLE))
+    for item in inquiry.create_random("contributions").sample(inputs, sample_size):
         node_id, bits = item.statement.signer_id, inquiry.config.contribution_bits
         with attribute_errors(node_id):
             update_ids = item.statement.read(ContributionStatement).update_ids

@@ -47,8 +47,7 @@ class Screen:
         self._tile = generator.choice(list_screened_tiles(inquiry.layout))
 
     async def check(self) -> None:
-        inquiry, case = self._inquiry, self._case
-        with attribute_errors(case.node_id):
+        with attribute_errors(self._case.node_id):
             await gather_in_order([self._check_forward(), self._check_backward()])
 
     async def _fetch_record(self) -> HopRecord:

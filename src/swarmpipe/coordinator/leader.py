@@ -21,8 +21,8 @@ MIN_CUT_DELAY = 0.1  # of the interval, so that replicas rebase before the next 
 INTERVAL_SMOOTHING = 0.3
 ARRIVAL_TIMEOUT_S = 15.0
 MIN_IMBALANCE_S = 10.0
-MAX_FLAG_ENTRIES_PER_STEP = 3
-FLAG_DEFERRAL_STEPS = 3
+MIN_FLAG_GAP_STEPS = 1 / 16
+MAX_FLAG_GAP_STEPS = 3
 RECORD_LIFETIME_S = 5.0  # a supervisor repeats its record every second, for as long as its holders are online
 
 Proposal = tuple[entries.Entry, list[bytes]]  # with the blobs that must be durable on a majority first
@@ -39,7 +39,7 @@ class Leader:
         self._arrivals: dict[int, tuple[int, float]] = {}  # node id -> its new stage and the time of assignment
         self._cut_time = now
         self._commit_times: deque[float] = deque(maxlen=state.config.max_staleness)
-        self._flag_entry_count = 0
+        self._flag_gap_steps = 0.0
         self._flag_time = now
         self._balanced_time = now
         self._placement_time = now
@@ -52,11 +52,12 @@ class Leader:
 
     def handle_entry(self, entry: entries.Entry, now: float) -> None:
         if isinstance(entry, entries.StepSaved):
-            self._prepared, self._flag_entry_count = {}, 0
+            self._prepared, self._flag_gap_steps = {}, 0.0
             self._commit_times.append(now)
             self._cut_time = now + entry.cut_delay_s
         elif isinstance(entry, entries.NodesFlagged):
-            self._flag_entry_count, self._flag_time = self._flag_entry_count + 1, now
+            self._flag_gap_steps = min(max(2 * self._flag_gap_steps, MIN_FLAG_GAP_STEPS), MAX_FLAG_GAP_STEPS)
+            self._flag_time = now
         elif isinstance(entry, entries.NodesAdmitted):
             for node in entry.nodes:
                 self._node_ids[node.public_key] = node.node_id
@@ -121,12 +122,9 @@ class Leader:
         return ""
 
     def _propose_flags(self, now: float) -> entries.NodesFlagged | None:
-        """Each flag can force a redo. After a few in one step the rest wait, so that flags cannot stop saves."""
+        """Each flag can force a redo. The gap between flags doubles within a step, until a round fits into it."""
         self.pending_flags = {n: flag for n, flag in self.pending_flags.items() if n not in self.state.flags}
-        is_deferred = (
-            self._flag_entry_count >= MAX_FLAG_ENTRIES_PER_STEP
-            and now < self._flag_time + FLAG_DEFERRAL_STEPS * self.state.step_interval_s
-        )
+        is_deferred = now < self._flag_time + self._flag_gap_steps * self.state.step_interval_s
         return (
             entries.NodesFlagged(list(self.pending_flags.values())) if self.pending_flags and not is_deferred else None
         )

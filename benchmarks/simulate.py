@@ -87,10 +87,11 @@ def create_large_settings(arguments: argparse.Namespace) -> SimulationSettings:
     if arguments.command == "scale":
         return SimulationSettings(
             **shape,
-            config=create_config(run | {"model": "tiny", "step_interval_s": 15.0, "local_steps": 4}),
-            duration_s=arguments.duration_s or 75.0,
+            config=create_config(run | {"model": "tiny", "step_interval_s": 8.0, "local_steps": 2}),
+            duration_s=arguments.duration_s or 50.0,
             recovery_timeout_s=600.0,
-            service_s=1.0,
+            service_s=0.1,
+            utilization=0.05,
             fault_interval_s=20.0,
             message_fault_rate=0.001,
             cheater_fraction=0.05,
@@ -130,7 +131,7 @@ def main() -> int:
     parser.add_argument("--count", type=int, default=1000)
     parser.add_argument("--processes", type=int, default=2)
     parser.add_argument("--workers", type=int, default=4000)
-    parser.add_argument("--duration-s", type=float, help="simulated (default: 75 for scale, 86400 for day)")
+    parser.add_argument("--duration-s", type=float, help="simulated (default: 50 for scale, 86400 for day)")
     arguments = parser.parse_args()
     gc.set_threshold(200_000)  # the default collects so often that it dominates a large simulation
     return commands[arguments.command](arguments)

@@ -31,7 +31,9 @@ class SavedWork(msgspec.Struct, gc=False):
 class NodeHistory:
     updates: dict[int, SavedWork] = field(default_factory=dict)  # by sequence
     passed_sequences: set[int] = field(default_factory=set)
+    paid_sequences: set[int] = field(default_factory=set)  # those that a worker passed
     earned_credit: int = 0
+    optional_credit: int = 0  # for audits that the referee had passed first, as it can when their subject moves
     flag_step: int | None = None
     expiry_step: int = -1
 
@@ -85,7 +87,7 @@ class CreditRules:
                 )
         for node_id in sorted(totals.keys() | self._nodes.keys()):
             node, total = self._nodes[node_id], totals.get(node_id, 0)
-            if total != node.earned_credit:
+            if not 0 <= total - node.earned_credit <= node.optional_credit:
                 self._report(f"node {node_id} has {total} credits, but its saved work earns {node.earned_credit}")
             for sequence, work in node.updates.items():
                 if work.hop_count or work.checksum:
@@ -113,12 +115,15 @@ class CreditRules:
 
     def _add_pass(self, audit_pass: AuditPass) -> None:
         node, auditor_host = self._nodes[audit_pass.node_id], self._host_ids.get(audit_pass.auditor_id)
-        if audit_pass.sequence in node.passed_sequences:
-            return
+        is_first = audit_pass.sequence not in node.passed_sequences
         node.passed_sequences.add(audit_pass.sequence)
-        if auditor_host is None:  # the referee, which is not paid
+        if auditor_host is None or audit_pass.sequence in node.paid_sequences:  # the referee is not paid
             return
-        self._nodes[audit_pass.auditor_id].earned_credit += audit_pass.hop_count
+        node.paid_sequences.add(audit_pass.sequence)
+        if is_first:
+            self._nodes[audit_pass.auditor_id].earned_credit += audit_pass.hop_count
+        else:
+            self._nodes[audit_pass.auditor_id].optional_credit += audit_pass.hop_count
         if auditor_host == self._host_ids.get(audit_pass.node_id):
             self._report(
                 f"update {audit_pass.sequence} of node {audit_pass.node_id} was passed by node "

@@ -16,7 +16,6 @@ from swarmpipe.protocol.work import Receipt, Ticket
 if TYPE_CHECKING:
     from swarmpipe.testbed.simulation.replica import ModelReplica
 
-UTILIZATION = 0.7  # the first stage starts microbatches at this share of its capacity
 FORWARD_SHARE = 0.25  # of a hop's compute
 MAX_QUEUED_HOPS = 6
 MAX_LEASE_COUNT = 2
@@ -78,7 +77,7 @@ class ModelPipeline:
 
     async def _feed_microbatches(self) -> None:
         replica, world = self._replica, self._world
-        period_s = replica.machine.service_s / UTILIZATION
+        period_s = replica.machine.service_s / world.settings.utilization
         count = min(MAX_LEASE_COUNT, max(1, round(replica.view.step_interval_s / 2 / period_s)))
         while replica.is_active:
             next_time = replica.process.time() + count * period_s

@@ -16,6 +16,7 @@ class SimulationSettings:
     duration_s: float  # of the faults and the churn, from step 0
     recovery_timeout_s: float  # for step 0, and for progress after the faults
     service_s: float  # of a forward and a backward pass on a typical worker
+    utilization: float = 0.7  # the first stage starts microbatches at this share of its capacity
     round_trip_s: tuple[float, float] = (0.05, 0.2)
     upload_rate: float = 5e6  # bytes a second
     download_rate: float = 25e6

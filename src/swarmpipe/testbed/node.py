@@ -33,6 +33,7 @@ async def run_node(directory: Path, plan: Plan, launch: NodeLaunch) -> None:
     node, loop = plan.nodes[launch.name], asyncio.get_running_loop()
     node_directory = get_node_directory(directory, node.name)
     link = ShapedLink(LinkSettings(node.name, node.upload_mbps, node.download_mbps, node.rtt_ms, node.role != "worker"))
+    node_link = link if plan.scenario.swarm.shape_links else None
     injector = Injector(directory, node.name)
 
     def reload_conditions() -> None:
@@ -55,7 +56,7 @@ async def run_node(directory: Path, plan: Plan, launch: NodeLaunch) -> None:
                     dataset=launch.dataset,
                     is_verbose=True,
                 ),
-                link,
+                node_link,
             )
             OperatorService(process)
             process.on_start.append(RunViewService(process).register_handler)
@@ -64,7 +65,7 @@ async def run_node(directory: Path, plan: Plan, launch: NodeLaunch) -> None:
                 RefereeSettings(
                     directory=node_directory, listen_host=launch.listen_host, dataset=launch.dataset, is_verbose=True
                 ),
-                link,
+                node_link,
             )
         else:
             settings = WorkerSettings(
@@ -79,7 +80,7 @@ async def run_node(directory: Path, plan: Plan, launch: NodeLaunch) -> None:
                 precision=restrict_kernels(node.kernels),
                 is_verbose=True,
             )
-            process = create_worker_class(plan, node.name, injector)(settings, link)
+            process = create_worker_class(plan, node.name, injector)(settings, node_link)
             loop.add_signal_handler(signal.SIGTERM, process.leave, True)
         signal.pthread_sigmask(signal.SIG_SETMASK, ())
         await process.run()

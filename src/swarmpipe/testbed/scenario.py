@@ -56,6 +56,7 @@ class SwarmTable(Table, frozen=True, kw_only=True):
     coordinator_count: Literal[1, 3, 5] = 1
     churn_per_hour: NonNegative = 0.0
     pin_cores: bool | None = None  # None pins if every initial worker can have a core
+    shape_links: bool = True  # False leaves rate and delay to the real network
 
 
 class Profile(Table, frozen=True, kw_only=True):
@@ -184,6 +185,8 @@ def _validate_relations(scenario: Scenario) -> None:
                 f"events[{index}].coordinator_count={event.coordinator_count} exceeds "
                 f"swarm.coordinator_count={swarm.coordinator_count}"
             )
+        if event.action in ("partition", "throttle") and not swarm.shape_links:
+            raise ValueError(f"events[{index}].action={event.action!r} needs swarm.shape_links=true")
         has_coordinators = event.target in ("leader", "coordinators", "all")
         if event.action == "restart_empty" and has_coordinators and swarm.coordinator_count == 1:
             raise ValueError(f"events[{index}] would erase the only copy of the log; set swarm.coordinator_count=3")

@@ -93,6 +93,13 @@ class Pipeline:
         return max(self.forward_time.value + self.backward_time.value, self._upload_s)
 
     @property
+    def _gradient_timeout_s(self) -> float:
+        """Giving up on a gradient that could still be fresh would turn a burst of queueing into lost work."""
+        return max(
+            self.router.gradient_timeout_s, self.context.config.max_staleness * self.context.view.step_interval_s
+        )
+
+    @property
     def _upload_s(self) -> float:
         return self._upload_bytes / self.context.endpoint.get_upload_rate()
 
@@ -267,7 +274,7 @@ class Pipeline:
         start_time = time.monotonic()
         message = self._create_forward(open_hop)
         successor = await self._send_forward(open_hop, message)
-        deadline = time.monotonic() + self.router.gradient_timeout_s
+        deadline = time.monotonic() + self._gradient_timeout_s
         is_repaired = False
         while open_hop.gradient is None:
             has_news = await open_hop.changes.wait_until(
@@ -298,7 +305,7 @@ class Pipeline:
     async def _wait_for_successor(self, open_hop: OpenHop, excluded_ids: Collection[int]) -> Successor:
         start_time = time.monotonic()
         while (successor := self.router.choose_successor(time.monotonic(), excluded_ids)) is None:
-            if time.monotonic() - start_time > self.router.gradient_timeout_s:
+            if time.monotonic() - start_time > self._gradient_timeout_s:
                 raise HopLostError("no_successor")
             await self.changes.wait(0.2)
         open_hop.queue_s += time.monotonic() - start_time + self.context.endpoint.get_upload_backlog_s()

@@ -149,7 +149,7 @@ class Window:
 
     def record_completion(self, queue_s: float, service_s: float, in_flight_count: int) -> None:
         error = max(-1.0, 1 - queue_s / max(self._queue_factor * service_s, 1e-6))
-        gain = max(self.MIN_GAIN, error)  # without queues, the window doubles each round trip
+        gain = max(self.MIN_GAIN, error, -error / 2)  # without queues, the window doubles each round trip
         change = gain * error + self.FAIRNESS / self.size
         if change < 0 or in_flight_count >= 0.75 * self.size:
             self.size = min(self.MAX_SIZE, max(1.0, self.size + change))

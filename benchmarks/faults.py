@@ -66,15 +66,17 @@ class Run:
         self.faults = self._records["event_started"]
         self.end_time = self._records["stopped"][-1]["time"]
         self._node_records = defaultdict(list)
+        names = {record["node_id"]: record["name"] for record in self._records["identity"]}
         for path in directory.glob("*/*/events.jsonl"):
             for record in iterate_records(path):
-                self._node_records[record["event"]].append((record["time"], path.parent.name, record.get("step")))
+                name = names.get(record.get("successor_id"), path.parent.name)
+                self._node_records[record["event"]].append((record["time"], name, record.get("step")))
         self.save_times = {}
         for save_time, _, step in self.find_events("step_saved"):
             self.save_times.setdefault(step, save_time)
 
     def find_events(self, event, start_time=0.0, end_time=np.inf, names=None):
-        """Return the nodes' (time, name, step) for an event, in order."""
+        """Return the nodes' (time, name, step) for an event, in order. The name of `routed` is the receiver's."""
         records = self._node_records[event]
         return sorted(r for r in records if start_time <= r[0] < end_time and (names is None or r[1] in names))
 
@@ -190,19 +192,19 @@ def measure_epochs(run, twin):
 
 
 def measure_join(run):
-    """A joiner works once it has finished a pass. On the last stage, that is a whole hop."""
+    """A joiner is working once it holds the weights and gets a microbatch. The hop's own time is shown too."""
     config = create_config(run.report["config"])
     download_s = create_layout(config, 1).parameter_count * 32 / (run.scenario.profiles[0].download_mbps * 1e6)
     yield Figure("the download link's time for the weights, s", download_s)
     for fault in run.faults:
         if fault["action"] == "join":
-            registered_s, synced_s, working_s = (
+            registered_s, synced_s, working_s, done_s = (
                 run.find_next_time(event, fault["time"], fault["names"]) - fault["time"]
-                for event in ("registered", "synced", "backward")
+                for event in ("registered", "synced", "routed", "backward")
             )
             step = max(step for step, save_time in run.save_times.items() if save_time < fault["time"])
-            label = f"step {step}: registered {registered_s:.1f} s, weights loaded {synced_s:.1f} s, first hop done, s"
-            yield Figure(label, working_s, maximum=3 + 2 * download_s)
+            details = f"registered {registered_s:.1f} s, weights loaded {synced_s:.1f} s, first hop done {done_s:.1f} s"
+            yield Figure(f"step {step} ({details}): working, s", max(synced_s, working_s), None, 3 + 2 * download_s)
 
 
 def measure_soak(run, twin):

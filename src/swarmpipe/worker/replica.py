@@ -72,6 +72,7 @@ class Replica:
     def resume_session(self, view: StageView) -> None:
         """A new supervisor knows nothing of the updates that were lodged with its predecessor."""
         self.set_view(view)
+        self.pipeline.router.clear_failures()
         for update in self.trainer.updates:
             self.context.session.send(Lodge(update.signed_header))
 

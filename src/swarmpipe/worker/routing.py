@@ -120,6 +120,11 @@ class Router:
         successor.success_rate += 0.1 * (1 - successor.success_rate)
         successor.failure_count = 0
 
+    def clear_failures(self) -> None:
+        """After an outage of this node's own link, its failed sends say nothing about the successors."""
+        for successor in self.successors.values():
+            successor.failure_count, successor.avoid_until = 0, 0.0
+
     def record_loss(self, successor: Successor) -> None:
         """A microbatch was lost at or beyond successor."""
         successor.success_rate = max(0.05, 0.9 * successor.success_rate)

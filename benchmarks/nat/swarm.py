@@ -67,6 +67,7 @@ def count_busy_cores(sample: dict) -> float:
 def summarize_run(report: dict) -> dict:
     workers = report["workers"].values()
     credits = {kind: [w["credit"] for w in workers if w["kind"] == kind] for kind in {w["kind"] for w in workers}}
+    samples = [sample for sample in report["resources"] if "cpu" in sample["worker"]]
     first, last = report["steps"][len(report["steps"]) // 3], report["steps"][-1]
     return {
         "goodput": round(report["goodput_tokens_per_s"]),
@@ -81,7 +82,7 @@ def summarize_run(report: dict) -> dict:
         "repair_count": sum(worker["repair_count"] for worker in workers),
         "flag_delays_s": [c["flagged_s"] and round(c["flagged_s"] - c["first_cheat_s"], 1) for c in report["cheaters"]],
         **{key: report[key] for key in ("join_s", "rejoin_s", "honest_flagged_count", "crashes")},
-        "busy_core_count": round(statistics.mean(map(count_busy_cores, report["resources"][1:])), 2),
+        "busy_core_count": round(statistics.mean(map(count_busy_cores, samples)), 2),
         "violation_count": len(report["promise_violations"]),
     }
 

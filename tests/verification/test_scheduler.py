@@ -138,6 +138,19 @@ def test_auditors_have_another_host_and_account_or_the_referee_audits():
     assert small.pop_task()[0] == REFEREE_ID
 
 
+@pytest.mark.parametrize(("reachability", "expected_ids"), [("open", {103, 104, 105}), ("punchable", {104, 105})])
+def test_relayed_node_audits_only_open_subjects(reachability, expected_ids):
+    harness, judge_ids = Harness(audit_rate=1.0), set()
+    for node_id, value in ((SUBJECT_ID, reachability), (103, "relayed")):
+        harness.stage.members[node_id].contact = Contact(node_id, "", 0, value)
+    for _ in range(40):
+        harness.lodge()
+        while harness.count_tasks():
+            judge_id, case = harness.report("passed")
+            judge_ids |= {judge_id} if isinstance(case, UpdateCase) else set()
+    assert judge_ids == expected_ids
+
+
 def test_pass_is_rechecked_and_its_evidence_is_retained_until_it_is_saved():
     harness = Harness(audit_rate=1.0)
     update = harness.lodge(hop_count=3)

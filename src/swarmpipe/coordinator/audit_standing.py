@@ -125,6 +125,8 @@ class Standings:
                 node_id not in unusable_ids
                 and member.host_id != subject.host_id
                 and stage.state.nodes[node_id].account != subject_account
+                # Spares the relay. A "relayed" subject keeps all auditors, or it could choose the open ones.
+                and (member.contact.reachability != "relayed" or subject.contact.reachability == "open")
                 and member.is_accepting
                 and member.step >= max(stage.state.step - 1, 0)
                 and standing.open_task_count < MAX_OPEN_TASKS

@@ -52,6 +52,7 @@ PRESETS: dict[str, dict[str, Any]] = {
         "local_learning_rate": 1.4e-5,
         "state_backup_steps": 1,
         "heartbeat_timeout_s": 15.0,  # a round lasts minutes, and a session that ends leaves it
-        "published_bits": 1,
+        "published_bits": 1,  # journal/real-size-averaging.md
+        "snapshot_steps": 16,
     },
 }

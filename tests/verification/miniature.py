@@ -125,7 +125,6 @@ class Miniature:
             {node_id: signer.public_key for node_id, signer in self.signers.items() if node_id},
             self.signers[0].public_key,
             precision,
-            self.directory,
             is_referee,
             lambda: asyncio.sleep(0, latest_pass),
         )

@@ -15,7 +15,6 @@ from swarmpipe.protocol.work import AggregateInput, AggregateStatement, Contribu
 from swarmpipe.testbed.cheaters.factory import COMPONENTS
 from swarmpipe.testbed.cheaters.names import STRATEGIES
 from swarmpipe.testbed.cheaters.updates import negate_tile
-from swarmpipe.verification import passes
 from swarmpipe.verification.evidence import replay_evidence, write_evidence
 from swarmpipe.verification.judge import judge_case
 from swarmpipe.verification.materials import create_tile_reader
@@ -233,8 +232,7 @@ def test_tile_audit_blames_the_aggregator_or_the_contributor(swarm, fault, expec
 
 
 def test_large_stage_borrows_and_restores_the_trainers_executor(swarm, monkeypatch):
-    monkeypatch.setattr("swarmpipe.worker.auditor.MAX_RESIDENT_PARAMETERS", 0)
-    monkeypatch.setattr(passes, "MAX_RESIDENT_PARAMETERS", 0)
+    monkeypatch.setattr("swarmpipe.model.layout.MAX_RESIDENT_PARAMETERS", 0)
     update, trainer = swarm.create_updates()[1], swarm.trainers[1]
     inputs = np.random.default_rng(0).standard_normal((1, 32, swarm.config.width), np.float32)
     expected_output = trainer.executor.forward(inputs)

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from swarmpipe.arrays import Floats
+from swarmpipe.model.accumulator import Accumulator, PartialAccumulator
 from swarmpipe.model.layout import Matrix
 from swarmpipe.model.operations import Array, Operations
 
@@ -17,9 +18,15 @@ class Linear:
         self._operations = operations
         self._span = slice(matrices[0].start, matrices[-1].stop)
         self.weights = parameters[self._span].reshape(-1, matrices[0].column_count)
+        first_rows = {matrix: (matrix.start - self._span.start) // matrix.column_count for matrix in matrices}
+        self._row_ranges = {matrix: slice(row, row + matrix.row_count) for matrix, row in first_rows.items()}
 
-    def get_gradient(self, accumulator: Floats) -> Floats:
-        return accumulator[self._span].reshape(self.weights.shape)
+    def list_gradients(self, accumulator: Accumulator) -> list[tuple[slice, Floats]]:
+        """Return the ranges of output rows that accumulator covers, each with its gradient."""
+        if isinstance(accumulator, PartialAccumulator):
+            gradients = accumulator.gradients
+            return [(rows, gradients[matrix]) for matrix, rows in self._row_ranges.items() if matrix in gradients]
+        return [(slice(None), accumulator[self._span].reshape(self.weights.shape))]
 
     def forward(self, inputs: Array) -> Array:
         return self._operations.multiply(inputs, self.weights.T)
@@ -27,10 +34,11 @@ class Linear:
     def compute_input_gradient(self, gradient: Array) -> Array:
         return self._operations.multiply(gradient, self.weights)
 
-    def accumulate_gradient(self, inputs: Array, gradient: Array, accumulator: Floats) -> None:
-        self._operations.accumulate_product(self.get_gradient(accumulator), gradient.T, inputs)
+    def accumulate_gradient(self, inputs: Array, gradient: Array, accumulator: Accumulator) -> None:
+        for rows, target in self.list_gradients(accumulator):
+            self._operations.accumulate_product(target, gradient.T[rows], inputs)
 
-    def backward_normalized(self, inputs: Array, gradient: Array, accumulator: Floats) -> Array:
+    def backward_normalized(self, inputs: Array, gradient: Array, accumulator: Accumulator) -> Array:
         """Backpropagate through forward(normalize(inputs))."""
         self.accumulate_gradient(self._operations.normalize(inputs), gradient, accumulator)
         return self._operations.differentiate_norm(inputs, self.compute_input_gradient(gradient))
@@ -69,7 +77,7 @@ class Block:
         outputs += trace.residual
         return outputs
 
-    def backward(self, trace: Trace, rotary: Array, gradient: Array, accumulator: Floats) -> None:
+    def backward(self, trace: Trace, rotary: Array, gradient: Array, accumulator: Accumulator) -> None:
         """Add the weight gradient to accumulator, and replace gradient by the input gradient. Overwrites trace."""
         operations = self._operations
         hidden, gate_gradient = operations.differentiate_gate(

@@ -14,6 +14,7 @@ MatrixKind = Literal["block", "embedding", "head"]
 
 NORM_EPSILON = 1e-5
 ROTARY_BASE = 10_000.0
+MAX_RESIDENT_PARAMETERS = 1 << 26
 
 
 @dataclass(frozen=True, slots=True)
@@ -56,6 +57,11 @@ class StageLayout:
     parameter_count: int
     matrices: tuple[Matrix, ...]
     tiles: tuple[Tile, ...]
+
+    @property
+    def is_large(self) -> bool:
+        """Whether only the local weights and the accumulator stay in memory. See journal/large-stage-memory.md."""
+        return self.parameter_count > MAX_RESIDENT_PARAMETERS
 
     @property
     def is_first(self) -> bool:

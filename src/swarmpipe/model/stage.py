@@ -7,6 +7,7 @@ import numpy as np
 
 from swarmpipe.arrays import Floats, Tokens
 from swarmpipe.config import Precision
+from swarmpipe.model.accumulator import Accumulator
 from swarmpipe.model.block import MATRICES_PER_BLOCK, Block, Linear, Trace
 from swarmpipe.model.hardware import configure_process, create_operations, select_precision
 from swarmpipe.model.layout import ROTARY_BASE, StageLayout, Tile
@@ -72,7 +73,7 @@ class StageExecutor:
             losses[group] = token_losses.reshape(-1, inputs.shape[1]).mean(1)
         return losses
 
-    def backward(self, inputs: Floats | Tokens, output_gradient: Floats, accumulator: Floats) -> Floats | None:
+    def backward(self, inputs: Floats | Tokens, output_gradient: Floats, accumulator: Accumulator) -> Floats | None:
         """Add the weight gradient to accumulator and return the input gradient, or None on the first stage."""
         input_gradient = self._create_activations(inputs)
         output_gradient = output_gradient.reshape(input_gradient.shape)
@@ -84,10 +85,11 @@ class StageExecutor:
                 self._store_rows(input_gradient[group], gradient)
             else:
                 indices = self._flatten_tokens(inputs[group])
-                self._operations.accumulate_rows(self._embedding.get_gradient(accumulator), indices, gradient)
+                for _, target in self._embedding.list_gradients(accumulator):
+                    self._operations.accumulate_rows(target, indices, gradient)
         return None if self.layout.is_first else input_gradient
 
-    def backward_loss(self, inputs: Floats, targets: Tokens, accumulator: Floats) -> tuple[Floats, float]:
+    def backward_loss(self, inputs: Floats, targets: Tokens, accumulator: Accumulator) -> tuple[Floats, float]:
         """Add the weight gradient of the mean loss to accumulator. Return its input gradient and the mean loss."""
         input_gradient = self._create_activations(inputs)
         loss_sum = 0.0
@@ -137,11 +139,11 @@ class StageExecutor:
             traces.append(block.compute_trace(previous.compute_outputs(traces[-1]), rotary))
         return traces
 
-    def _backpropagate(self, traces: list[Trace], token_count: int, gradient: Array, accumulator: Floats) -> None:
+    def _backpropagate(self, traces: list[Trace], token_count: int, gradient: Array, accumulator: Accumulator) -> None:
         for block in reversed(self._blocks):
             block.backward(traces.pop(), self._rotary[:token_count], gradient, accumulator)
 
-    def _apply_head(self, rows: Array, targets: Tokens, scale: float, accumulator: Floats | None) -> Floats:
+    def _apply_head(self, rows: Array, targets: Tokens, scale: float, accumulator: Accumulator | None) -> Floats:
         """Return each row's loss. With an accumulator, also replace rows by the gradient of scale * sum(losses)."""
         if self._head is None:
             raise ValueError(f"stage_index={self.layout.stage_index} is not the last stage and has no head")

@@ -26,7 +26,6 @@ from swarmpipe.tasks import Notifier
 from swarmpipe.verification.evidence import write_evidence
 from swarmpipe.verification.judge import judge_case
 from swarmpipe.verification.materials import (
-    MAX_RESIDENT_PARAMETERS,
     ChunkFetcher,
     ExecutorCache,
     Materials,
@@ -101,7 +100,7 @@ class Court:
         self._client = client
         self._grant_public_key = grant_public_key
         self._events = events
-        is_large = max(stage.layout.parameter_count for stage in stages) > MAX_RESIDENT_PARAMETERS
+        is_large = any(stage.layout.is_large for stage in stages)
         self._caches = [ExecutorCache(device)] * len(stages) if is_large else [ExecutorCache(device) for _ in stages]
         self._urgent_slots = asyncio.Semaphore(LARGE_STAGE_SLOT_COUNT if is_large else URGENT_SLOT_COUNT)
         self._routine_slots = asyncio.Semaphore(LARGE_STAGE_SLOT_COUNT if is_large else ROUTINE_SLOT_COUNT)
@@ -154,7 +153,6 @@ class Court:
             {node_id: node.public_key for node_id, node in self.state.nodes.items()},
             self._grant_public_key,
             "fp32",
-            spill_directory,
             is_referee=True,
         )
         verdict = await judge_case(task.case, task.seed, materials, task.timeout_s)

@@ -18,6 +18,7 @@ from swarmpipe.compression.tiles import decode_tile
 from swarmpipe.config import RunConfig
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.errors import ProtocolError
+from swarmpipe.model.accumulator import PartialAccumulator
 from swarmpipe.model.evaluation import compute_heldout_loss
 from swarmpipe.model.layout import Tile
 from swarmpipe.model.stage import StageExecutor, select_precision
@@ -28,7 +29,6 @@ from swarmpipe.referee.regression import center_groups, estimate_deviation, regr
 from swarmpipe.referee.stages import AccountedThread, StageCopy
 from swarmpipe.transport.endpoint import Endpoint
 from swarmpipe.verification.materials import ChunkFetcher, UnansweredError, create_requester
-from swarmpipe.verification.passes import create_accumulator
 from swarmpipe.verification.screens import list_screened_tiles
 from swarmpipe.verification.tolerances import measure_cosine
 
@@ -138,15 +138,16 @@ class Scorer:
             inputs.append(load_stage(stage).forward(inputs[-1]))
         gradient_tiles, gradient = {}, None
         for stage in reversed(self._stages):
-            accumulator = create_accumulator(stage.layout, self._spill_directory)
+            tile = tiles.get(stage.layout.stage_index)
+            accumulator = PartialAccumulator(stage.layout, [tile] if tile else [])
             if gradient is None:
                 activation = np.asarray(inputs.pop(), np.float32)
                 gradient, _ = load_stage(stage).backward_loss(activation, tokens[:, 1:], accumulator)
             else:
                 normalize_gradient(gradient)
                 gradient = load_stage(stage).backward(inputs.pop(), gradient, accumulator)
-            if tile := tiles.get(stage.layout.stage_index):
-                gradient_tiles[stage.layout.stage_index] = np.array(accumulator[tile.start : tile.stop])
+            if tile:
+                gradient_tiles[stage.layout.stage_index] = accumulator.get_tile(tile).flatten()
         return gradient_tiles
 
 

@@ -165,4 +165,6 @@ class StageFollower:
         await download.fetch_chunks(set(range(len(self._update_sizes))) - chunks.keys(), store_chunk)
         update = Blob([chunks[index] for index in range(len(chunks))], download.digests)
         await asyncio.to_thread(self.checkpoints.put_update, summary.step, update)
+        if self.saved.layout.is_large:  # it is held until the next snapshot, so the mapped file replaces it
+            return await asyncio.to_thread(self.checkpoints.get_update, summary) or update
         return update

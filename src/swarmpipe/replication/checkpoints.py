@@ -50,7 +50,10 @@ class Checkpoints:
 
     def put_snapshot(self, saved: SavedWeights) -> None:
         """Persist the held step, which must be a snapshot step, and delete the segments that it makes obsolete."""
-        self._open_segment(saved.step).put(saved.get_snapshot())
+        segment = self._open_segment(saved.step)
+        segment.put(saved.get_snapshot())
+        if self.layout.is_large:
+            saved.attach_snapshot(segment.get(saved.root))
         oldest_step = saved.step - self._retained_steps
         for step in [step for step in list(self._segments) if step + self._interval <= oldest_step]:
             shutil.rmtree(self._segments.pop(step).directory, ignore_errors=True)
@@ -70,6 +73,8 @@ class Checkpoints:
                 values[tile.start : tile.stop] = np.frombuffer(chunk, np.float32)
             saved.reset(summary.step, values)
             if saved.root == summary.weights_root:
+                if self.layout.is_large:
+                    saved.attach_snapshot(blob)
                 return True
             saved.reset()
         return False

@@ -171,7 +171,7 @@ def replay_evidence(path: Path) -> EvidenceReplay:
     async def judge(directory: Path) -> Verdict:
         fetcher, replayer = ChunkFetcher(request_chunks, directory), LocalReplayer(layout, steps)
         keys = header.public_keys
-        materials = Materials(layout, fetcher, replayer, keys, header.grant_public_key, "fp32", directory, True)
+        materials = Materials(layout, fetcher, replayer, keys, header.grant_public_key, "fp32", True)
         return await judge_case(header.case, header.seed, materials)
 
     with tempfile.TemporaryDirectory() as directory:

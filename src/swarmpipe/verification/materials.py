@@ -23,7 +23,6 @@ T = TypeVar("T")
 
 MAX_CONCURRENT_REQUESTS = 8
 MAX_REQUEST_CHUNKS = 64
-MAX_RESIDENT_PARAMETERS = 1 << 26  # a larger stage gets no second copy of its weights or gradient in memory
 
 ChunkKey = tuple[bytes, int, int]  # root, start, stop
 RequestChunks = Callable[[int, FetchChunks], Awaitable[Chunks]]
@@ -184,7 +183,6 @@ class Materials:
     public_keys: Mapping[int, bytes]
     grant_public_key: bytes
     precision: Precision
-    spill_directory: Path
     is_referee: bool = False
     fetch_latest_pass: Callable[[], Awaitable[ReceiptCase | None]] | None = None  # of the subject, for screens
 

@@ -1,9 +1,7 @@
 """Replay of one forward or backward pass, alone, from the bytes that its receipt names."""
 
-import tempfile
 from collections.abc import Sequence
 from dataclasses import dataclass
-from pathlib import Path
 
 import numpy as np
 
@@ -11,13 +9,14 @@ from swarmpipe.arrays import Floats, Payload, Tokens
 from swarmpipe.compression.activations import decode_activations, encode_activations, normalize_gradient
 from swarmpipe.config import ACTIVATION_CHUNK_ROWS, Precision, RunConfig
 from swarmpipe.errors import ProtocolError
+from swarmpipe.model.accumulator import Accumulator, PartialAccumulator
 from swarmpipe.model.layout import StageLayout, Tile
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.optimization.local import compute_local_tile
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.work import Receipt, WeightsManifest, decode_tokens
 from swarmpipe.verification.inquiry import Inquiry
-from swarmpipe.verification.materials import MAX_RESIDENT_PARAMETERS, ReplayWeights, UnsavedStepError, WithheldError
+from swarmpipe.verification.materials import ReplayWeights, UnsavedStepError, WithheldError
 from swarmpipe.verification.tolerances import Errors, measure_output_errors
 
 # An auditor compares a secret quarter of each output, which cuts the subject's audit upload by a third.
@@ -26,15 +25,6 @@ OUTPUT_WINDOW_SHARE = 0.25
 
 def count_activation_chunks(config: RunConfig) -> int:
     return config.microbatch_tokens // ACTIVATION_CHUNK_ROWS
-
-
-def create_accumulator(layout: StageLayout, spill_directory: Path) -> Floats:
-    """Return zeros for a weight gradient. A large one is file-backed, so that the kernel can evict it."""
-    if layout.parameter_count <= MAX_RESIDENT_PARAMETERS:
-        return np.zeros(layout.parameter_count, np.float32)
-    spill_directory.mkdir(parents=True, exist_ok=True)
-    with tempfile.TemporaryFile(dir=spill_directory) as file:
-        return np.memmap(file, np.float32, "w+", shape=layout.parameter_count)
 
 
 @dataclass(frozen=True)
@@ -48,7 +38,9 @@ class PassInputs:
         return rows.reshape(len(self.tokens), -1, config.width)
 
 
-def run_pass(executor: StageExecutor, inputs: PassInputs, accumulator: Floats | None) -> tuple[Floats | None, float]:
+def run_pass(
+    executor: StageExecutor, inputs: PassInputs, accumulator: Accumulator | None
+) -> tuple[Floats | None, float]:
     """Return the output rows and the loss of a backward pass, or of a forward pass if accumulator is None."""
     config = executor.layout.config
     activation = None if inputs.input_chunks is None else inputs.decode_tensor(config, inputs.input_chunks)
@@ -131,7 +123,7 @@ class PassReplay:
 
         return ReplayWeights((manifest.step, manifest.offset_root, manifest.rate_factor), read_tile)
 
-    async def replay(self, precision: Precision, accumulator: Floats | None) -> tuple[Floats | None, float]:
+    async def replay(self, precision: Precision, accumulator: Accumulator | None) -> tuple[Floats | None, float]:
         """Return the output rows in the compared window, and the loss. A backward pass adds to accumulator."""
         inputs = PassInputs(
             self._tokens, await self._input if self._input else None, await self._gradient if self._gradient else None
@@ -139,14 +131,14 @@ class PassReplay:
         if not self.receipt.is_backward:
             accumulator = None
         elif accumulator is None:
-            accumulator = create_accumulator(self._inquiry.layout, self._inquiry.materials.spill_directory)
+            accumulator = PartialAccumulator(self._inquiry.layout, ())
         output, loss = await self._inquiry.replayer.execute(
             await self.fetch_weights(), precision, lambda executor: run_pass(executor, inputs, accumulator)
         )
         rows = slice(self._window.start * ACTIVATION_CHUNK_ROWS, self._window.stop * ACTIVATION_CHUNK_ROWS)
         return None if output is None else output[rows], loss
 
-    async def check(self, accumulator: Floats | None = None) -> None:
+    async def check(self, accumulator: Accumulator | None = None) -> None:
         """Replay the pass and compare its output and loss with the signed ones."""
         inquiry, receipt, bits = self._inquiry, self.receipt, self._inquiry.config.activation_bits
         exact, exact_loss = await self.replay(inquiry.materials.precision, accumulator)

@@ -15,6 +15,7 @@ from swarmpipe.compression.activations import decode_activations
 from swarmpipe.compression.tiles import decode_tile
 from swarmpipe.config import ACTIVATION_CHUNK_ROWS, RunConfig
 from swarmpipe.errors import ProtocolError
+from swarmpipe.model.accumulator import PartialAccumulator
 from swarmpipe.model.layout import StageLayout, Tile
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.protocol.audit_messages import ReceiptCase, ScreenCase
@@ -26,7 +27,6 @@ from swarmpipe.verification.materials import ReplayWeights, TileReader, gather_i
 from swarmpipe.verification.passes import (
     PassInputs,
     count_activation_chunks,
-    create_accumulator,
     run_pass,
     validate_receipt_shape,
 )
@@ -148,12 +148,12 @@ class Screen:
             is_tile_plausible = claimed_tile is None or score_subspaces(claimed_tile.T, rows.T) > PLAUSIBLE_SCORE
             errors: Errors = {}
             if not (is_gradient_plausible and is_tile_plausible):
-                accumulator = create_accumulator(layout, inquiry.materials.spill_directory)
+                accumulator = PartialAccumulator(layout, [tile])
                 exact, _ = run_pass(executor, inputs, accumulator)
                 if exact is not None and claimed_rows is not None:
                     errors["screen_gradient"] = measure_direction_error(claimed_rows, exact)
                 if claimed_tile is not None and not is_tile_plausible:
-                    gradient = accumulator[tile.start : tile.stop].reshape(claimed_tile.shape)
+                    gradient = accumulator.get_tile(tile)
                     errors["screen_update"] = measure_subspace_error(claimed_tile, gradient)
             return errors
 

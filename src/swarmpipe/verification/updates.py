@@ -6,10 +6,10 @@ from collections.abc import Sequence
 import numpy as np
 
 from swarmpipe.arrays import Floats, Payload
-from swarmpipe.compression.tiles import decode_tile
+from swarmpipe.compression.tiles import decode_tile, encode_tile
 from swarmpipe.errors import ProtocolError
+from swarmpipe.model.accumulator import PartialAccumulator
 from swarmpipe.model.layout import Tile
-from swarmpipe.optimization.local import encode_local_update
 from swarmpipe.protocol.audit_messages import Attestation, AuditCase, ReceiptCase, UpdateCase, select_offset_tile_index
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import decode
@@ -18,13 +18,14 @@ from swarmpipe.protocol.work import HopRecord, Receipt, UpdateHeader
 from swarmpipe.verification.inquiry import Inquiry, InvalidCaseError, attribute_errors
 from swarmpipe.verification.links import validate_header, validate_hop
 from swarmpipe.verification.materials import gather_in_order
-from swarmpipe.verification.passes import PassReplay, create_accumulator, fetch_manifest
+from swarmpipe.verification.passes import PassReplay, fetch_manifest
 from swarmpipe.verification.screens import list_screened_tiles
 from swarmpipe.verification.sums import check_tile_sum, measure_tile_error
 from swarmpipe.verification.tolerances import Errors, measure_cosine, measure_norm, measure_relative_error
 
 COMPARED_TILE_SHARE = 0.25
 MAX_COMPARED_TILES = 16
+LARGE_STAGE_MATRIX_COUNT = 2  # a tile's scale depends on its whole matrix, whose gradient the replay must hold
 WITNESS_VALUE_COUNT = 1024
 
 
@@ -38,11 +39,15 @@ class UpdateAudit:
         self._passes: list[PassReplay] = []
         self._sampled_receipts: list[Receipt] = []  # of one hop
         self._claimed_tiles: dict[int, Payload] = {}
-        self._control: Floats | None = None
+        self._control: PartialAccumulator | None = None
         tiles = inquiry.layout.tiles
         self._witness_tile = list_screened_tiles(inquiry.layout)[-1]
         sample_size = min(MAX_COMPARED_TILES, math.ceil(COMPARED_TILE_SHARE * len(tiles)))
         sampled_tiles = inquiry.create_random("tiles").sample(tiles, sample_size)
+        if inquiry.layout.is_large:
+            matrix_indices = {tile.matrix_index for tile in sampled_tiles[:LARGE_STAGE_MATRIX_COUNT]}
+            candidates = [tile for tile in tiles if tile.matrix_index in matrix_indices]
+            sampled_tiles = inquiry.create_random("rows").sample(candidates, min(sample_size, len(candidates)))
         self._tile_indices = sorted({tile.index for tile in (*sampled_tiles, self._witness_tile)})
 
     async def check_hop(self, hop_index: int) -> None:
@@ -63,7 +68,7 @@ class UpdateAudit:
                 )
                 for index in self._tile_indices
             }
-            accumulator = create_accumulator(inquiry.layout, inquiry.materials.spill_directory)
+            accumulator = self._create_accumulator()
             for replay in self._passes:
                 await replay.check(accumulator)
             self._claimed_tiles = {index: (await download)[0] for index, download in tile_downloads.items()}
@@ -124,7 +129,7 @@ class UpdateAudit:
         self._passes = [PassReplay(inquiry, node_id, receipt, tokens) for receipt, tokens in receipts]
         await gather_in_order(replay.fetch_weights() for replay in self._passes)
 
-    async def _check_tiles(self, header: UpdateHeader, accumulator: Floats) -> None:
+    async def _check_tiles(self, header: UpdateHeader, accumulator: PartialAccumulator) -> None:
         inquiry = self._inquiry
         expected = await inquiry.replayer.compute(lambda: self._encode_tiles(accumulator))
 
@@ -148,25 +153,36 @@ class UpdateAudit:
             bits = inquiry.config.offset_bits
             await check_tile_sum(inquiry, self._node_id, "offset", manifest.update_ids, tile, offset[tile.index], bits)
 
-    async def _replay_control(self) -> Floats:
+    async def _replay_control(self) -> PartialAccumulator:
         """Return the accumulator of an honest bf16 worker."""
         if self._control is None:
-            self._control = create_accumulator(self._inquiry.layout, self._inquiry.materials.spill_directory)
+            self._control = self._create_accumulator()
             for replay in self._passes:
                 if replay.receipt.is_backward:
                     await replay.replay("bf16", self._control)
         return self._control
 
-    def _encode_tiles(self, accumulator: Floats) -> dict[int, Payload]:
-        payloads = enumerate(encode_local_update(self._inquiry.layout, accumulator))
-        return {index: payload for index, payload in payloads if index in self._claimed_tiles}
+    def _encode_tiles(self, accumulator: PartialAccumulator) -> dict[int, Payload]:
+        """Return the sampled tiles as encode_local_update would."""
+        tiles = [self._inquiry.layout.tiles[index] for index in self._tile_indices]
+        scales = {}
+        for matrix_index in {tile.matrix_index for tile in tiles}:
+            gradient = accumulator.get_matrix(matrix_index)
+            norm = measure_norm(gradient)
+            scales[matrix_index] = np.float32(math.sqrt(gradient.size) / norm if norm else 0)
+        bits = self._inquiry.config.update_bits
+        return {tile.index: encode_tile(accumulator.get_tile(tile) * scales[tile.matrix_index], bits) for tile in tiles}
 
-    def _compute_witness(self, accumulator: Floats) -> bytes:
+    def _create_accumulator(self) -> PartialAccumulator:
+        layout = self._inquiry.layout
+        return PartialAccumulator(layout, [layout.tiles[index] for index in self._tile_indices])
+
+    def _compute_witness(self, accumulator: PartialAccumulator) -> bytes:
         """Return a sample of what quantization removed from one tile, which no downloaded byte reveals."""
         tile = self._witness_tile
         bits = self._inquiry.config.update_bits
         claimed = decode_tile(self._claimed_tiles[tile.index], tile.row_count, tile.column_count, bits).reshape(-1)
-        exact = np.asarray(accumulator[tile.start : tile.stop])
+        exact = accumulator.get_tile(tile).reshape(-1)
         indices = _sample_indices(self._inquiry, tile)
         exact_unit = exact[indices] / max(measure_norm(exact), 1e-30)
         claimed_unit = claimed[indices] / max(measure_norm(claimed), 1e-30)

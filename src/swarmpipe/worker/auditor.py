@@ -24,7 +24,6 @@ from swarmpipe.tasks import Notifier
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.verification.judge import judge_case
 from swarmpipe.verification.materials import (
-    MAX_RESIDENT_PARAMETERS,
     ChunkFetcher,
     ExecutorCache,
     Materials,
@@ -65,7 +64,7 @@ class WorkerReplayer:
             await self._context.changes.wait_until(lambda: saved.step >= step, STEP_WAIT_S)
             if not saved.oldest_step <= step <= saved.step:
                 raise MissingWeightsError(f"step={step} is outside the held steps {saved.oldest_step} to {saved.step}")
-            if self._kind == "screen" or saved.layout.parameter_count > MAX_RESIDENT_PARAMETERS:
+            if self._kind == "screen" or saved.layout.is_large:
                 return lambda tile: saved.read_tile(tile, step)
             self._copies[step] = create_tile_reader(await self.compute(lambda: saved.read_weights(step)))
             return self._copies[step]
@@ -79,7 +78,7 @@ class WorkerReplayer:
         def run_job() -> T:
             if self._kind == "screen" and trainer.weights is not None and trainer.weights.step == weights.key[0]:
                 return function(trainer.executor)  # as close to the subject's weights as the saved step is
-            if layout.parameter_count > MAX_RESIDENT_PARAMETERS:
+            if layout.is_large:
                 return self._borrow_executor(weights, function)
             return function(self._cache.load_executor(layout, weights, precision))
 
@@ -138,7 +137,6 @@ class Auditor:
             task.public_keys,
             context.grant_public_key,
             context.precision,
-            context.spill_directory,
             fetch_latest_pass=lambda: self._fetch_latest_pass(task),
         )
         return await judge_case(task.case, task.seed, materials, task.timeout_s)

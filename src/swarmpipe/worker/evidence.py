@@ -15,6 +15,7 @@ from swarmpipe.protocol.blobs import Blob, Chunk
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.storage.blob_directory import BlobDirectory
+from swarmpipe.storage.mapped_chunks import MAX_HEAP_BYTES as MAX_SMALL_BLOB_BYTES
 from swarmpipe.storage.spill import collect_blob
 from swarmpipe.worker.work_items import Hop, LocalUpdate
 
@@ -23,7 +24,8 @@ UNRESOLVED_STEPS = 20
 TILE_STEPS = 5  # an update's own tiles, an aggregate, and a pass that entered no update
 UNPINNED_STEPS = 3  # a new supervisor may reopen an audit that it did not know of at first
 MAX_ITEM_COUNT = 4096  # of each kind; it bounds the store while no step is saved
-MAX_HEAP_BYTES = 256 << 20
+MAX_HEAP_BYTES = 256 << 20  # of the small blobs of updates, and again of aggregates
+MAX_LARGE_TENSOR_BYTES = 1_800_000_000  # on the heap; holds all tensors of a 20b replica at 150 tokens/s
 
 
 @dataclass
@@ -45,7 +47,7 @@ class Pin:
 
 
 class EvidenceStore:
-    """register and get are thread-safe; the other methods belong to the event loop.
+    """register, register_tensor and get are thread-safe; the other methods belong to the event loop.
 
     The index is weak, so a blob is served for as long as anything holds it.
     """
@@ -54,6 +56,7 @@ class EvidenceStore:
         self._files = BlobDirectory(directory)
         self._lock = threading.Lock()
         self._index: weakref.WeakValueDictionary[bytes, Blob] = weakref.WeakValueDictionary()
+        self._large_tensor_sizes: weakref.WeakKeyDictionary[Blob, int] = weakref.WeakKeyDictionary()
         self._step = 0
         self._hops: dict[int, tuple[int, Hop]] = {}  # by id(hop), with the step
         self._bundles: dict[bytes, Bundle] = {}  # by update id
@@ -75,6 +78,18 @@ class EvidenceStore:
         with self._lock:
             return self._index.setdefault(blob.root, blob)
 
+    def register_tensor(self, chunks: Sequence[bytes]) -> Blob:
+        """Index an activation or a gradient. A large one is written to disk only beyond MAX_LARGE_TENSOR_BYTES."""
+        byte_count = sum(map(len, chunks))
+        with self._lock:
+            free_bytes = MAX_LARGE_TENSOR_BYTES - sum(self._large_tensor_sizes.values())
+        if not MAX_SMALL_BLOB_BYTES < byte_count <= free_bytes:
+            return self.register(collect_blob(chunks, self._files.directory))
+        blob = Blob(tuple(chunks))
+        with self._lock:
+            self._large_tensor_sizes[blob] = byte_count
+        return self.register(blob)
+
     def get(self, root: bytes) -> Blob | None:
         with self._lock:
             return self._index.get(root)
@@ -95,7 +110,7 @@ class EvidenceStore:
         terms = {term.tiles.root: term.tiles for result in passes for term in result.weights.updates}
         blobs = [update.header_blob, update.tiles, update.hop_records]
         blobs += {blob.root: blob for hop in hops for blob in hop.list_blobs() if blob.root not in terms}.values()
-        heap_bytes = sum(blob.byte_count for blob in blobs if isinstance(blob.chunks, list))
+        heap_bytes = sum(blob.byte_count for blob in list_spillable(blobs))
         bundle = Bundle(self._step, update.header.sequence, blobs, list(terms.values()), heap_bytes)
         self._bundles[update.update_id] = bundle
         self._tiles.append((self._step, [update.header_blob, update.tiles]))
@@ -149,6 +164,9 @@ class EvidenceStore:
                 if excess_bytes > 0 and bundle.heap_bytes:
                     await asyncio.to_thread(self._spill_blobs, bundle.blobs)
                     excess_bytes, bundle.heap_bytes = excess_bytes - bundle.heap_bytes, 0
+            tile_blobs = list_spillable({blob for _, blobs in self._tiles for blob in blobs})
+            if sum(blob.byte_count for blob in tile_blobs) > MAX_HEAP_BYTES:
+                await asyncio.to_thread(self._spill_blobs, tile_blobs)
 
     def _merge_blob(self, blob: Blob) -> Blob:
         """Index a stored blob. Two files may hold different tiles of the same term."""
@@ -167,10 +185,15 @@ class EvidenceStore:
 
     def _spill_blobs(self, blobs: Iterable[Blob]) -> None:
         """Replace the chunks of blobs, in place, by equal ones in an unlinked file."""
-        resident = [blob for blob in blobs if isinstance(blob.chunks, list)]
+        resident = list_spillable(blobs)
         spilled = collect_blob(pack_blobs(resident), self._files.directory)
         for blob, copy in zip(resident, unpack_blobs(spilled), strict=True):
             blob.chunks = copy.chunks
+
+
+def list_spillable(blobs: Iterable[Blob]) -> list[Blob]:
+    """Return the blobs on the heap, except large tensors. Mapped chunks are a subclass of list."""
+    return [blob for blob in blobs if type(blob.chunks) is list]
 
 
 def pack_blobs(blobs: Sequence[Blob]) -> Iterator[Chunk]:

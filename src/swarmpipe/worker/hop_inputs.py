@@ -14,7 +14,6 @@ from swarmpipe.protocol.work import (
     validate_backward_receipt,
     validate_forward_receipt,
 )
-from swarmpipe.storage.spill import collect_blob
 from swarmpipe.transport.certificates import Peer
 from swarmpipe.worker.context import ReplicaContext
 from swarmpipe.worker.work_items import Hop
@@ -76,7 +75,7 @@ def _read_tensor(context: ReplicaContext, chunks: list[bytes], receipt: Receipt)
         raise ProtocolError(
             f"the tensor of batch {receipt.batch_id} has the wrong size; expected {expected_count} chunks"
         )
-    blob = collect_blob(chunks, context.spill_directory)
+    blob = context.evidence.register_tensor(chunks)
     if blob.root != receipt.output_root:
         raise ProtocolError(f"the tensor of batch {receipt.batch_id} does not match its receipt")
-    return context.evidence.register(blob)
+    return blob

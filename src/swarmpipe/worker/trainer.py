@@ -22,6 +22,7 @@ from swarmpipe.protocol.work import (
     is_fresh,
 )
 from swarmpipe.replication.saved_weights import SavedWeights
+from swarmpipe.storage.computed_chunks import ComputedChunks
 from swarmpipe.storage.spill import collect_blob
 from swarmpipe.worker.context import ReplicaContext
 from swarmpipe.worker.work_items import Hop, LocalUpdate, LocalWeights, Pass
@@ -144,10 +145,7 @@ class Trainer:
             return
         self.weights = None  # a failure below leaves the executor between two versions
         register = self.context.evidence.register
-        offset = None
-        if updates:
-            offset_tiles = (self.encode_offset_tile(tile, updates) for tile in self.layout.tiles)
-            offset = register(collect_blob(offset_tiles, self.context.spill_directory))
+        offset = register(self._create_offset(updates)) if updates else None
         rate_factor = self.context.view.rate_factor
         self.load_executor(step, offset, rate_factor)
         manifest = WeightsManifest(
@@ -172,6 +170,12 @@ class Trainer:
     def decode_targets(self, hop: Hop) -> Tokens:
         return decode_tokens(self.config, hop.tokens)[:, 1:]
 
+    def _create_offset(self, updates: Sequence[LocalUpdate]) -> Blob:
+        """A large stage recomputes the tiles whenever they are read, which spares the disk."""
+        tiles = self.layout.tiles
+        chunks = ComputedChunks(len(tiles), lambda index: self.encode_offset_tile(tiles[index], updates))
+        return Blob(chunks if self.layout.is_large else list(chunks))
+
     def _decode_gradient(self, hop: Hop) -> Floats:
         assert hop.gradient is not None
         gradient = self._decode_tensor(hop.gradient)
@@ -194,7 +198,7 @@ class Trainer:
         blob = None
         if output is not None:
             chunks = encode_activations(output, self.config.activation_bits)
-            blob = self.context.evidence.register(collect_blob(chunks, self.context.spill_directory))
+            blob = self.context.evidence.register_tensor(chunks)
         hop.version = min(hop.version, weights.step)
         receipt = Receipt(
             hop.batch_id,

@@ -2,6 +2,8 @@
 
 import contextlib
 import json
+import multiprocessing
+import os
 import random
 import signal
 import socket
@@ -9,6 +11,7 @@ import subprocess
 import sys
 import time
 
+from swarmpipe.cli.main import main
 from tests.cli.commands import capture_command, run_command
 
 WAIT_TIMEOUT_S = 90
@@ -22,6 +25,33 @@ def wait_until(get_value, describe_state=str):
         assert time.monotonic() < deadline, f"the condition is false after {WAIT_TIMEOUT_S} s\n{describe_state()}"
         time.sleep(0.2)
     return value
+
+
+def execute_command(log_path, arguments, prepare):
+    with log_path.open("ab") as log:
+        os.dup2(log.fileno(), 1)
+        os.dup2(log.fileno(), 2)
+    if prepare:
+        prepare()
+    sys.exit(main(arguments))
+
+
+class ForkedCommand:
+    """A command with the interface of subprocess.Popen. It forks from a server that has imported torch once."""
+
+    def __init__(self, log_path, arguments, prepare):
+        context = multiprocessing.get_context("forkserver")
+        context.set_forkserver_preload(["swarmpipe.volunteer.runner", "swarmpipe.referee.process", "aiohttp.web"])
+        log_path.touch()
+        self._process = context.Process(target=execute_command, args=(log_path, list(map(str, arguments)), prepare))
+        self._process.start()
+        self.kill, self.wait = self._process.kill, self._process.join
+
+    def poll(self):
+        return self._process.exitcode
+
+    def send_signal(self, signal_number):
+        os.kill(self._process.pid, signal_number)
 
 
 def reserve_ports(stack):
@@ -52,33 +82,28 @@ class Deployment(contextlib.ExitStack):
         self.path.write_text(self.path.read_text() + settings)
         run_command("init", self.path, "--output-directory", self.lab)
 
-    def start_process(self, name, command, working_directory=None):
-        with (self.directory / f"{name}.log").open("ab") as log:
-            self.processes[name] = subprocess.Popen(
-                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd=working_directory
-            )
-
-    def start_command(self, name, *arguments):
-        self.start_process(name, [sys.executable, "-m", "swarmpipe", *map(str, arguments)])
+    def start_command(self, name, *arguments, prepare=None):
+        """prepare runs in the new process, before the command."""
+        self.processes[name] = ForkedCommand(self.directory / f"{name}.log", arguments, prepare)
 
     def start_lab(self, *names):
         for name in names:
             if (self.lab / name / "etcd").exists():
-                self.start_process(f"etcd-{name}", ["etcd", "--config-file", "etcd/etcd.yaml"], self.lab / name)
+                with (self.directory / f"etcd-{name}.log").open("ab") as log:
+                    command = ["etcd", "--config-file", "etcd/etcd.yaml"]
+                    self.processes[f"etcd-{name}"] = subprocess.Popen(command, stderr=log, cwd=self.lab / name)
             self.start_command(name, name.partition("-")[0], self.lab / name)
 
-    def start_worker(self, name, invite, *options):
-        directory = self.directory / name
-        self.start_command(
-            name, "join", invite, "--directory", directory, "--threads=1", "--listen-host=127.0.0.1", *options
-        )
+    def start_worker(self, name, invite, *options, prepare=None):
+        options += ("--directory", self.directory / name, "--threads=1", "--listen-host=127.0.0.1", "--upload-mbps=3")
+        self.start_command(name, "join", invite, *options, prepare=prepare)
 
     def start_lab_workers(self, prefix="worker"):
         """One machine is one host, so each of the three copies of a stage names its own."""
         invite = self.create_invite("lab", "--trusted")
         for index in range(6):
             name = f"{prefix}-{index}"
-            self.start_worker(name, invite, "--host-id", name, "--account", name, "--upload-mbps=3")
+            self.start_worker(name, invite, "--host-id", name, "--account", name)
 
     def create_invite(self, account, *options):
         self.wait_for_status(lambda status: any(row["is_leader"] for row in status["coordinators"]))
@@ -109,7 +134,7 @@ class Deployment(contextlib.ExitStack):
 
     def wait_for_exit(self, name):
         self.wait_until(lambda: self.processes[name].poll() is not None)
-        return self.processes[name].returncode
+        return self.processes[name].poll()
 
     def stop_process(self, name, signal_number=signal.SIGINT):
         self.processes[name].send_signal(signal_number)

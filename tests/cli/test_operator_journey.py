@@ -2,31 +2,27 @@ import json
 import shutil
 import signal
 import ssl
-import sys
 import urllib.request
 
 import pytest
 
+from swarmpipe.testbed.cheaters.factory import CheatPlan, create_cheater_class
+from swarmpipe.volunteer import runner
 from tests.cli.commands import get_error, run_command
 from tests.cli.deployment import Deployment
 
 pytestmark = pytest.mark.swarm
 
 SETTINGS = "step_interval_s = 1.0\nholding_steps = 3\nsnapshot_steps = 4\n"
-CHEATER_SCRIPT = """
-from swarmpipe.cli.main import main
-from swarmpipe.testbed.cheaters.factory import CheatPlan, create_cheater_class
-from swarmpipe.volunteer import runner
 
-runner.Worker = create_cheater_class(runner.Worker, CheatPlan("flip_gradient", 1.0, lambda: True, set, 0))
-raise SystemExit(main())
-"""
+
+def install_cheater():
+    plan = CheatPlan("flip_gradient", 1.0, lambda: True, set, 0)
+    runner.Worker = create_cheater_class(runner.Worker, plan)
 
 
 def check_flag_and_overturn(run):
-    directory = run.directory / "cheater"
-    arguments = ["join", run.create_invite("cheater"), "--directory", directory, "--listen-host=127.0.0.1"]
-    run.start_process("cheater", [sys.executable, "-c", CHEATER_SCRIPT, *arguments, "--threads=1", "--upload-mbps=3"])
+    run.start_worker("cheater", run.create_invite("cheater"), prepare=install_cheater)
     (flag,) = run.wait_for_status(lambda status: status["flags"])["flags"]
     assert flag["account"] == "cheater" and run.wait_for_exit("cheater") == 1
     assert "is flagged" in run.read_log("cheater")

@@ -1,18 +1,15 @@
 """Each step is a failure that volunteers of other swarms have reported."""
 
-import asyncio
 import json
+import os
 import re
 import signal
 from datetime import datetime
+from functools import partial
 
 import pytest
 
-from swarmpipe.errors import UserError
-from swarmpipe.protocol.invite import parse_invite
-from swarmpipe.volunteer.limits import DailyHours, Limits
-from swarmpipe.volunteer.runner import VolunteerRunner
-from swarmpipe.worker.settings import WorkerSettings
+from swarmpipe.volunteer import runner
 from tests.cli.commands import capture_command, get_error, run_command
 from tests.cli.deployment import Deployment
 
@@ -38,27 +35,28 @@ def wait_for_new_credit(run, account):
     run.wait_until(lambda: (row := get_ledger_row(run, account))["final"] + row["pending"] > initial_credit)
 
 
-async def check_caps_and_revocation(run):
-    """The worker follows --hours and --monthly-traffic-gb under a clock that the test sets."""
-    local_time = datetime(2027, 1, 30, 12)
-    invite = parse_invite(await asyncio.to_thread(run.create_invite, "bob"))
-    settings = WorkerSettings(directory=run.directory / "bob", invite=invite, listen_host="127.0.0.1")
-    limits = Limits(monthly_traffic_bytes=1e6, hours=DailyHours.parse("22-7"))
-    task = asyncio.create_task(VolunteerRunner(settings, limits, lambda: local_time).run())
+def install_clock(path):
+    """Make the modification time of path the volunteer's local time."""
+    runner.VolunteerRunner = partial(
+        runner.VolunteerRunner, get_local_time=lambda: datetime.fromtimestamp(path.stat().st_mtime)
+    )
 
-    async def wait_for_progress(text):
-        await asyncio.to_thread(run.wait_for_progress, "bob", text)
 
-    await wait_for_progress("suspended: the local time is outside --hours 22:00-07:00")
-    local_time = datetime(2027, 1, 30, 23)
-    await wait_for_progress("of the monthly 1.0 MB is used")
-    await asyncio.to_thread(run.wait_for_status, lambda status: not get_replica(status, "bob"))
-    local_time = datetime(2027, 2, 1, 0)
-    await asyncio.to_thread(run.wait_for_status, lambda status: get_replica(status, "bob"))
-    await asyncio.to_thread(run_command, "invite", "revoke", run.lab, "--account=bob")
-    local_time = datetime(2027, 3, 1, 0)
-    with pytest.raises(UserError, match="was revoked"):
-        await task
+def check_caps_and_revocation(run):
+    def set_local_time(*fields):
+        os.utime(run.path, (0, datetime(*fields).timestamp()))
+
+    set_local_time(2027, 1, 30, 12)
+    caps = ["--hours=22-7", "--monthly-traffic-gb=0.0005"]
+    run.start_worker("bob", run.create_invite("bob"), *caps, prepare=partial(install_clock, run.path))
+    run.wait_for_progress("bob", "suspended: the local time is outside --hours 22:00-07:00")
+    set_local_time(2027, 1, 30, 23)
+    run.wait_until(lambda: "of the monthly 500.0 kB is used" in run.wait_for_progress("bob", "suspended"))
+    run.wait_for_status(lambda status: not get_replica(status, "bob"))
+    run_command("invite", "revoke", run.lab, "--account=bob")
+    set_local_time(2027, 2, 1, 0)  # The new month starts the worker, which is then refused.
+    assert run.wait_for_exit("bob") == 1
+    assert "was revoked" in run.read_log("bob")
 
 
 def test_volunteer_joins_pauses_restarts_drains_and_is_paid(tmp_path, dataset):
@@ -108,8 +106,10 @@ def test_volunteer_joins_pauses_restarts_drains_and_is_paid(tmp_path, dataset):
         assert row["final"] > 0 and row["void"] == 0
         assert f"{row['final']:,} final" in run_command("ledger", "explain", run.lab, "--account=ada")
 
-        second_machine = ["join", invite, "--directory", tmp_path / "second", "--threads=1", "--listen-host=127.0.0.1"]
-        assert "cannot hold a stage: memory" in get_error(*second_machine, "--max-memory-gb=0.01")
-        assert "reached its limit of 1" in get_error(*second_machine)
-        asyncio.run(check_caps_and_revocation(run))
+        run.start_worker("small-machine", invite, "--max-memory-gb=0.01")
+        run.start_worker("second-machine", invite)
+        check_caps_and_revocation(run)
+        assert [run.wait_for_exit(name) for name in ("small-machine", "second-machine")] == [1, 1]
+        assert "cannot hold a stage: memory" in run.read_log("small-machine")
+        assert "reached its limit of 1" in run.read_log("second-machine")
         run.check_logs(invite)

@@ -1,0 +1,115 @@
+"""The paths that only a large stage takes give the same bits as the resident ones."""
+
+import itertools
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from swarmpipe.compression.tiles import encode_tile
+from swarmpipe.config import create_config
+from swarmpipe.model.accumulator import PartialAccumulator
+from swarmpipe.model.layout import create_initial_weights, create_layout
+from swarmpipe.model.stage import StageExecutor
+from swarmpipe.protocol.blobs import Blob, hash_chunks
+from swarmpipe.protocol.session_messages import StepSummary
+from swarmpipe.replication.checkpoints import Checkpoints
+from swarmpipe.replication.saved_weights import SavedWeights
+from swarmpipe.worker import evidence
+from swarmpipe.worker.evidence import EvidenceStore
+from swarmpipe.worker.trainer import Trainer
+
+CONFIG = create_config({"model": "tiny", "stage_count": 3, "tile_rows": 64, "snapshot_steps": 3})
+LAYOUT = create_layout(CONFIG, 1)
+
+
+@pytest.fixture(autouse=True)
+def make_every_stage_large(monkeypatch):
+    monkeypatch.setattr("swarmpipe.model.layout.MAX_RESIDENT_PARAMETERS", 0)
+
+
+def create_tiles(seed, bits):
+    generator = np.random.default_rng(seed)
+    shapes = [(tile.row_count, tile.column_count) for tile in LAYOUT.tiles]
+    return Blob([encode_tile(generator.standard_normal(shape, np.float32), bits) for shape in shapes])
+
+
+def create_resident_weights():
+    saved = SavedWeights(LAYOUT)
+    saved.reset(0, create_initial_weights(LAYOUT))
+    return saved
+
+
+def test_weights_read_from_the_snapshot_equal_resident_ones(tmp_path):
+    resident, mapped, checkpoints = create_resident_weights(), SavedWeights(LAYOUT), Checkpoints(tmp_path, LAYOUT)
+    checkpoints.create_initial_step(mapped)
+    history = [StepSummary(0, 0.0, b"", resident.root)]
+    for step in range(1, 11):
+        update = create_tiles(step, CONFIG.published_bits)
+        checkpoints.put_update(step, update)
+        for saved in (resident, mapped):
+            saved.advance(StepSummary(step, 0.01, update.root, b""), update)
+        history.append(StepSummary(step, 0.01, update.root, resident.root))
+        if checkpoints.is_snapshot_step(step):
+            checkpoints.put_snapshot(mapped)
+        assert mapped._values.size == 0
+        assert mapped.root == resident.root
+        for read_step in (step - 1, step):
+            assert np.array_equal(mapped.read_weights(read_step), resident.read_weights(read_step))
+    assert np.array_equal(Checkpoints(tmp_path, LAYOUT).restore(history), resident.take_weights())
+
+
+@pytest.mark.parametrize("stage_index", range(3))
+@pytest.mark.parametrize("precision", ["fp32", "fp64"])
+def test_partial_accumulator_matches_each_matrix_of_a_full_one(stage_index, precision):
+    layout, generator = create_layout(CONFIG, stage_index), np.random.default_rng(0)
+    executor = StageExecutor(layout, precision)
+    executor.load_weights(create_initial_weights(layout))
+    tokens = generator.integers(CONFIG.vocabulary_size, size=(2, 32))
+    values = generator.standard_normal((2, 32, CONFIG.width), np.float32)
+
+    def run_backward(accumulator):
+        if layout.is_last:
+            return executor.backward_loss(values, tokens, accumulator)[0]
+        return executor.backward(tokens if layout.is_first else values, values, accumulator)
+
+    expected = np.zeros(layout.parameter_count, np.float32)
+    expected_input_gradient = run_backward(expected)
+    for tile in layout.tiles:
+        partial = PartialAccumulator(layout, [tile])
+        assert np.array_equal(run_backward(partial), expected_input_gradient)
+        assert len(partial.gradients) == 1
+        np.testing.assert_allclose(partial.get_tile(tile).ravel(), expected[tile.start : tile.stop], 1e-5, 1e-7)
+
+
+def test_offset_is_recomputed_with_the_digests_that_it_was_signed_with(tmp_path):
+    context = SimpleNamespace(
+        config=CONFIG,
+        layout=LAYOUT,
+        precision="fp32",
+        device="cpu",
+        view=SimpleNamespace(rate_factor=1.0),
+        evidence=EvidenceStore(tmp_path),
+    )
+    trainer = Trainer(context, create_resident_weights(), itertools.count())
+    header, offsets = SimpleNamespace(batch_ids=[0]), []
+    for seed in range(2):
+        tiles = create_tiles(seed, CONFIG.update_bits)
+        trainer.updates += (SimpleNamespace(update_id=tiles.root, tiles=tiles, header=header),)
+        trainer.load_local_weights(0)
+        offsets.append(trainer.weights.offset)
+    assert offsets[0].root != offsets[1].root
+    for offset in offsets:
+        assert not isinstance(offset.chunks, list)
+        assert hash_chunks(offset.chunks) == offset.digests
+
+
+def test_large_tensors_go_to_disk_only_beyond_their_heap_limit(tmp_path, monkeypatch):
+    size = evidence.MAX_SMALL_BLOB_BYTES + 1
+    monkeypatch.setattr(evidence, "MAX_LARGE_TENSOR_BYTES", 2 * size)
+    store = EvidenceStore(tmp_path)
+    blobs = [store.register_tensor([bytes([index]) * size]) for index in range(3)]
+    assert [type(blob.chunks[0]) for blob in blobs] == [bytes, bytes, memoryview]
+    assert not evidence.list_spillable(blobs)
+    del blobs[0]
+    assert type(store.register_tensor([bytes(size)]).chunks[0]) is bytes

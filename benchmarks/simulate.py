@@ -92,7 +92,7 @@ def create_large_settings(arguments: argparse.Namespace) -> SimulationSettings:
             recovery_timeout_s=600.0,
             service_s=0.1,
             utilization=0.05,
-            fault_interval_s=20.0,
+            fault_interval_s=10.0,
             message_fault_rate=0.001,
             cheater_fraction=0.05,
         )
@@ -118,7 +118,6 @@ def run_large_swarm(arguments: argparse.Namespace) -> int:
     result = simulation.run()
     print_results([result])
     print("saved_hops_by_stage:", simulation.world.oracle.saved_hop_counts)
-    print("coordinator_core_share:", [round(cpu_s / result.simulated_s, 3) for cpu_s in result.coordinator_cpu_s])
     print(f"cpu_s: {time.process_time():.0f}, peak_mib: {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss >> 10}")
     return 0
 

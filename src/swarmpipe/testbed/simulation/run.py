@@ -24,7 +24,6 @@ class SimulationResult:
     save_times: list[float]  # simulated seconds
     recovery_s: float  # from the end of the faults to the next saved step
     simulated_s: float
-    coordinator_cpu_s: list[float]  # real seconds, without TLS, Ed25519 and disk I/O
     counts: dict[str, dict[str, int]]
 
 
@@ -74,7 +73,6 @@ class Simulation:
             save_times=world.save_times,
             recovery_s=world.save_times[step + 1] - stop_time,
             simulated_s=scheduler.now,
-            coordinator_cpu_s=[machine.cpu_s for machine in world.coordinators],
             counts={
                 "faults": self.faults.counts,
                 "entries": oracle.entry_counts,

@@ -4,7 +4,6 @@ import asyncio
 import heapq
 import itertools
 import random
-import time
 from collections import deque
 from collections.abc import Callable, Coroutine, Iterable
 from typing import Any, cast
@@ -33,7 +32,6 @@ class Scheduler:
     def __init__(self, generator: random.Random) -> None:
         self.now = 0.0
         self.random = generator
-        self.callback_count = 0
         self.errors: list[BaseException] = []  # unexpected exceptions of tasks
         self.ready: deque[Callback] = deque()
         self.current = self.environment = Process(self, Machine("environment"))  # it never fails
@@ -44,7 +42,7 @@ class Scheduler:
         heapq.heappush(self._timers, (self.now + max(0.0, delay_s), next(self._sequences), callback))
 
     def run_until(self, end_time: float) -> None:
-        ready, timers, read_cpu_clock = self.ready, self._timers, time.perf_counter
+        ready, timers = self.ready, self._timers
         try:
             self.enter_process(self.current)
             while not self.errors:
@@ -63,10 +61,7 @@ class Scheduler:
                     continue
                 if process is not self.current:
                     self.enter_process(process)
-                self.callback_count += 1
-                start_s = read_cpu_clock()
                 callback.function(*callback.arguments)
-                process.machine.cpu_s += read_cpu_clock() - start_s
             raise self.errors[0]
         finally:
             asyncio._set_running_loop(None)
@@ -92,14 +87,13 @@ class Machine:
         self.round_trip_s = round_trip_s
         self.process: Process | None = None
         self.is_disk_full = False
-        self.cpu_s = 0.0  # real time that the simulator spent in this machine's callbacks
 
     @property
     def is_running(self) -> bool:
         return self.process is not None and not self.process.is_frozen
 
     async def run(self) -> None:
-        raise NotImplementedError
+        """The main task of each process on this machine. The environment has none."""
 
 
 class Process:

@@ -194,7 +194,7 @@ def test_silent_auditors_are_replaced_and_the_referee_is_last():
     judge_ids = []
     for _ in range(3):
         judge_ids.append(harness.pop_task()[0])
-        harness.advance(20)
+        harness.advance(40)
     assert len(set(judge_ids)) == 3 and judge_ids[-1] == REFEREE_ID
     assert not harness.audits.excluded_ids
 
@@ -292,3 +292,15 @@ def test_referee_that_reaches_nobody_does_not_unwire_the_stage():
     while harness.count_tasks():
         harness.report("unanswered")
     assert not harness.audits.excluded_ids
+
+
+def test_audits_of_one_subject_queue_for_its_uplink():
+    harness = Harness(audit_rate=1.0)
+    for _ in range(5):
+        harness.lodge()
+    assert harness.count_tasks() == 2
+    for _ in range(20):
+        while harness.count_tasks():
+            harness.report("passed")
+        harness.advance(1)
+    assert len(harness.audits.get_outcomes().passes) == 5

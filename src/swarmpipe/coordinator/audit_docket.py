@@ -30,6 +30,9 @@ TIMEOUT_STEPS = 3
 SCREEN_TIMEOUT_SHARE = 0.3
 REPORT_DELAY_S = 3.0
 RETRY_DELAY_S = 2.0
+QUEUE_DELAY_S = 0.2
+MAX_ASSIGNED_AUDITS = 2  # of one subject; further drawn updates wait, and spot checks are skipped
+MAX_ASSIGNED_SCREENS = 4
 PEER_ATTEMPT_COUNT = 2
 REFEREE_ATTEMPT_COUNT = 5
 NEWCOMER_RECHECK_COUNT = 1
@@ -167,10 +170,10 @@ class Docket:
 
     def _assign(self, entry: OpenCase) -> None:
         stage, holder_id = self._stage, entry.holder_ids[0]
-        if holder_id not in stage.members:
-            if entry.sequence is None:
+        if holder_id not in stage.members or self._is_uplink_busy(entry):
+            if not entry.update_id or (entry.sequence is None and holder_id not in stage.members):
                 self._close(entry)
-            entry.due_s = stage.now + RETRY_DELAY_S
+            entry.due_s = stage.now + QUEUE_DELAY_S
             return
         if entry.needs_referee or len(entry.tried_ids) >= PEER_ATTEMPT_COUNT:
             entry.judge_id = REFEREE_ID
@@ -179,7 +182,9 @@ class Docket:
             entry.judge_id = self._standings.select_auditor(holder_id, unusable_ids)
         is_screen = isinstance(entry.case, ScreenCase)
         timeout_s = max(MIN_TIMEOUT_S, TIMEOUT_STEPS * stage.state.step_interval_s)
-        timeout_s *= SCREEN_TIMEOUT_SHARE if is_screen else 2 ** min(entry.referee_attempt_count, 4)
+        timeout_s *= (
+            SCREEN_TIMEOUT_SHARE if is_screen else 2 ** min(len(entry.tried_ids) + entry.referee_attempt_count, 4)
+        )
         entry.due_s = stage.now + timeout_s + REPORT_DELAY_S
         self._standings[entry.judge_id].open_task_count += 1
         nodes = stage.state.nodes
@@ -196,6 +201,15 @@ class Docket:
             entry_count=stage.state.entry_count,
         )
         stage.send(entry.judge_id, task)
+
+    def _is_uplink_busy(self, entry: OpenCase) -> bool:
+        """Concurrent cases share their subject's uplink, and on a slow one all of them would time out."""
+        is_screen = isinstance(entry.case, ScreenCase)
+        assigned_count = sum(
+            bool(other.judge_id) and isinstance(other.case, ScreenCase) == is_screen
+            for other in self.list_cases(entry.holder_ids[0])
+        )
+        return not entry.accused_id and assigned_count >= (MAX_ASSIGNED_SCREENS if is_screen else MAX_ASSIGNED_AUDITS)
 
     def _apply_verdict(self, entry: OpenCase, verdict: Verdict, is_timeout: bool = False) -> None:
         judge_id = self._unassign(entry)

@@ -5,9 +5,10 @@ from dataclasses import dataclass
 from swarmpipe.compression.activations import get_encoded_size
 from swarmpipe.compression.tiles import get_tile_size
 from swarmpipe.config import Precision, RunConfig
+from swarmpipe.events import MAX_FILE_BYTES
 from swarmpipe.model.layout import StageLayout, create_layout
 
-PROCESS_BYTES = 350e6  # the interpreter, torch and the connections
+PROCESS_BYTES = 550e6  # the interpreter, torch, the connections, and up to 256 MiB of audit evidence
 WEIGHT_BYTES: dict[Precision, int] = {"fp32": 4, "bf16": 2}
 RETAINED_SEGMENT_COUNT = 2  # each is a snapshot and the updates after it
 REFEREE_RETAINED_STEPS = 64
@@ -68,17 +69,24 @@ def estimate_referee_requirements(config: RunConfig) -> Requirements:
     published_bytes = sum(get_quantized_size(layout, config.published_bits) for layout in layouts)
     segment_count = RETAINED_SEGMENT_COUNT + REFEREE_RETAINED_STEPS / config.snapshot_steps
     return Requirements(
-        memory_bytes=PROCESS_BYTES + snapshot_bytes + 20 * max(layout.parameter_count for layout in layouts),
+        memory_bytes=PROCESS_BYTES
+        + sum(map(_get_resident_step_size, layouts))
+        + 20 * max(layout.parameter_count for layout in layouts),
         disk_bytes=segment_count * (snapshot_bytes + config.snapshot_steps * published_bytes),
         download_bytes=published_bytes,
     )
 
 
+def _get_resident_step_size(layout: StageLayout) -> int:
+    """A large stage reads its saved step from mapped files."""
+    return 0 if layout.is_large else 4 * layout.parameter_count
+
+
 def _estimate_stage(layout: StageLayout, precision: Precision) -> Requirements:
     config = layout.config
     snapshot_bytes, published_bytes = 4 * layout.parameter_count, get_quantized_size(layout, config.published_bits)
-    # The saved step and the accumulator in fp32, and the local weights.
-    weight_bytes = 2 * snapshot_bytes + WEIGHT_BYTES[precision] * layout.parameter_count
+    # The saved step, the accumulator in fp32, and the local weights.
+    weight_bytes = _get_resident_step_size(layout) + (4 + WEIGHT_BYTES[precision]) * layout.parameter_count
     trace_bytes = (
         4 * config.microbatch_tokens * count_blocks(layout) * (8 * config.width + 4 * config.feed_forward_width)
     )
@@ -87,6 +95,6 @@ def _estimate_stage(layout: StageLayout, precision: Precision) -> Requirements:
     update_bytes = get_quantized_size(layout, config.update_bits) + get_quantized_size(layout, config.offset_bits)
     return Requirements(
         memory_bytes=PROCESS_BYTES + weight_bytes + trace_bytes + round_bytes,
-        disk_bytes=checkpoint_bytes + snapshot_bytes + config.max_unsaved_updates * update_bytes,
+        disk_bytes=checkpoint_bytes + snapshot_bytes + config.max_unsaved_updates * update_bytes + 2 * MAX_FILE_BYTES,
         download_bytes=estimate_download_bytes(layout),
     )

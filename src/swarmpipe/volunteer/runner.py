@@ -27,6 +27,12 @@ OFFER_RETRY_DELAY_S = 3.0
 WIRE_OVERHEAD_FACTOR = 1.08
 
 
+def _measure_private_memory() -> int:
+    """Exclude mapped files where the system reports them, since it reclaims those pages at will."""
+    memory = psutil.Process().memory_info()
+    return memory.rss - getattr(memory, "shared", 0)
+
+
 class VolunteerRunner:
     def __init__(
         self, settings: WorkerSettings, limits: Limits, get_local_time: Callable[[], datetime] = datetime.now
@@ -84,7 +90,7 @@ class VolunteerRunner:
         try:
             while not (await asyncio.wait([worker_task], timeout=POLL_INTERVAL_S))[0]:
                 self._count_traffic(worker)
-                self.limits.check_usage(psutil.Process().memory_info().rss, self._disk_bytes)
+                self.limits.check_usage(_measure_private_memory(), self._disk_bytes)
                 if is_paused != self.files.pause_request.exists():
                     worker.set_paused(is_paused := not is_paused)
                 suspension = self._find_suspension()

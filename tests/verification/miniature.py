@@ -16,7 +16,7 @@ from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.work import Grant, encode_tokens
 from swarmpipe.replication.download import select_chunks
 from swarmpipe.replication.saved_weights import SavedWeights
-from swarmpipe.testbed.cheaters.conduct import CheatPlan
+from swarmpipe.testbed.cheaters.base import CheatPlan
 from swarmpipe.testbed.cheaters.factory import COMPONENTS
 from swarmpipe.verification.evidence import LocalReplayer
 from swarmpipe.verification.judge import judge_case
@@ -36,7 +36,8 @@ TEXT = np.frombuffer(
 class Miniature:
     """strategies maps a stage index to a strategy. Cheaters are honest until is_cheating is set."""
 
-    def __init__(self, directory, strategies=(), precision="fp32"):
+    def __init__(self, directory, strategies=(), precision="fp32", device="cpu"):
+        self.device = device
         self.directory = directory
         self.config = create_config({"model": "tiny", "stage_count": 3, "microbatch_size": 2})
         self.signers = {node_id: Signer(node_id, bytes([node_id]) * 32) for node_id in (0, *NODE_IDS, AUDITOR_ID)}
@@ -50,7 +51,7 @@ class Miniature:
             config=self.config,
             layout=layout,
             precision=precision,
-            device="cpu",
+            device=self.device,
             view=SimpleNamespace(rate_factor=1.0),
             signer=self.signers[NODE_IDS[stage_index]],
             evidence=EvidenceStore(self.directory / f"evidence-{stage_index}"),

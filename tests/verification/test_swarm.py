@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from swarmpipe.referee.court import get_evidence_path
+from swarmpipe.referee.verdicts import get_evidence_path
 from swarmpipe.runlog.replica import load_state
 from swarmpipe.runs import open_archive
 from swarmpipe.verification.evidence import replay_evidence

@@ -4,8 +4,8 @@ import math
 import statistics
 from collections import defaultdict, deque
 
-from swarmpipe.coordinator.audit_docket import Docket, OpenCase
-from swarmpipe.coordinator.audit_standing import Standings
+from swarmpipe.coordinator.audit_cases import CaseTracker, OpenCase
+from swarmpipe.coordinator.audit_nodes import NodeStates
 from swarmpipe.coordinator.stage_context import LodgedUpdate, StageContext
 from swarmpipe.protocol.audit_messages import AuditReport, ReceiptCase, ScreenCase, TileCase, UpdateCase
 from swarmpipe.protocol.contact import REFEREE_ID, Role
@@ -47,8 +47,8 @@ class AuditScheduler:
     def __init__(self, stage: StageContext) -> None:
         self.excluded_ids: set[int] = set()
         self._stage = stage
-        self._standings = Standings(stage)
-        self._docket = Docket(stage, self._standings)
+        self._node_states = NodeStates(stage)
+        self._tracker = CaseTracker(stage, self._node_states)
         self._admitted: dict[int, list[LodgedUpdate]] = {}
         self._joined_ids: set[int] = set()  # since the latest save
         self._round_id = b""
@@ -69,7 +69,7 @@ class AuditScheduler:
     def handle(self, sender_id: int, message: Message) -> None:
         match message:
             case AuditReport():
-                entry = self._docket.handle_report(sender_id, message)
+                entry = self._tracker.handle_report(sender_id, message)
                 if entry is not None and message.verdict.outcome == "passed":
                     self._sample_neighbours(message.verdict.neighbour_cases)
                 self._update_exclusions()
@@ -77,42 +77,42 @@ class AuditScheduler:
                 self._waiting_receipts.append((self._stage.state.step + 1, message.case))
             case RiskScores():
                 for node_id, risk in message.scores.items():
-                    self._standings.set_risk(node_id, risk)
+                    self._node_states.set_risk(node_id, risk)
 
     def tick(self) -> None:
-        self._docket.tick()
+        self._tracker.tick()
         self._update_exclusions()
 
     def on_member_joined(self, node_id: int) -> None:
-        self._standings.record_join(node_id)
+        self._node_states.record_join(node_id)
         self._latest.pop(node_id, None)
         self._joined_ids.add(node_id)
         self._reopen_audits(node_id)
-        self._docket.send_retention(node_id)
+        self._tracker.send_retention(node_id)
 
     def on_lodged(self, update: LodgedUpdate) -> bool:
         """Draw the update, which its signer can no longer change, for an audit or a screen."""
-        stage, header, standing = self._stage, update.header, self._standings[update.node_id]
+        stage, header, node_state = self._stage, update.header, self._node_states[update.node_id]
         hop_count = len(header.batch_ids)
         self._lodged[-1].append(update)
         is_repeated = stage.members[update.node_id].step < 0  # a new session lodges before its first heartbeat
         if is_repeated:
-            is_drawn = self._standings.redraw_update(update.update_id)
+            is_drawn = self._node_states.redraw_update(update.update_id)
         else:
-            has_capacity = len(self._docket.list_cases(update.node_id)) < MAX_OPEN_CASES_PER_NODE
-            is_drawn = has_capacity and self._standings.draw_update(update.node_id, update.update_id)
-            self._latest[update.node_id], standing.latest_sequence = update, header.sequence
-            standing.unreleased_hop_count += hop_count
+            has_capacity = len(self._tracker.list_cases(update.node_id)) < MAX_OPEN_CASES_PER_NODE
+            is_drawn = has_capacity and self._node_states.draw_update(update.node_id, update.update_id)
+            self._latest[update.node_id], node_state.latest_sequence = update, header.sequence
+            node_state.unreleased_hop_count += hop_count
         if header.sequence in stage.state.ledger.get_balance(update.node_id).early_passes:
             return True
         if is_drawn:
             entry = self._create_audit(update.node_id, header.sequence, update.update_id)
             entry.hop_count, entry.signer_ids = hop_count, unpack_ids(header.dependencies)
-            self._docket.open_case(entry)
+            self._tracker.open_case(entry)
         elif not is_repeated and stage.secret.draw("screen", update.update_id) * self._screen_interval < hop_count:
             self._open_screen(update, is_at_cut=False)
-        if standing.unreleased_hop_count * stage.config.microbatch_tokens * stage.config.width >= RELEASE_VALUE_COUNT:
-            self._docket.send_retention(update.node_id)
+        if node_state.unreleased_hop_count * stage.config.microbatch_tokens * stage.config.width >= RELEASE_VALUE_COUNT:
+            self._tracker.send_retention(update.node_id)
         return is_drawn
 
     def on_round_started(self, round_id: bytes, admitted: dict[int, list[LodgedUpdate]]) -> None:
@@ -135,8 +135,8 @@ class AuditScheduler:
             return
         for signed in statements:
             self._aggregates[signed.read(AggregateStatement).tile_index] = signed
-            if self._stage.secret.draw("tile", signed.body) < self._standings.get_audit_rate(signed.signer_id):
-                self._docket.open_case(self._create_tile_audit(signed))
+            if self._stage.secret.draw("tile", signed.body) < self._node_states.get_audit_rate(signed.signer_id):
+                self._tracker.open_case(self._create_tile_audit(signed))
 
     def on_agreements(self, round_id: bytes, node_id: int, agreements: dict[int, float]) -> None:
         """Raise an alarm on a published tile that points away from most contributions to it."""
@@ -153,7 +153,7 @@ class AuditScheduler:
         self._losses.append(PathLoss(ticket.lease_step, path, loss, probe_index))
 
     def on_step_saved(self, record: StageRecord) -> None:
-        self._docket.remove_saved_outcomes(record.audits)
+        self._tracker.remove_saved_outcomes(record.audits)
         drawn_ids = {work.node_id for work in record.work if any(update.is_drawn for update in work.updates)}
         for node_id in drawn_ids | self._joined_ids:  # the former stage of a joiner may have saved a draw
             self._reopen_audits(node_id)
@@ -170,27 +170,27 @@ class AuditScheduler:
 
     def is_blocking(self) -> bool:
         """Return whether a screen of this round or an accusation is undecided, within bounded waits."""
-        now, docket = self._stage.now, self._docket
-        if now < self._screen_deadline_s and not docket.cases.keys().isdisjoint(self._screen_ids):
+        now, tracker = self._stage.now, self._tracker
+        if now < self._screen_deadline_s and not tracker.cases.keys().isdisjoint(self._screen_ids):
             return True
-        return now < self._hold_deadline_s and any(entry.judge_id for entry in docket.disputes.values())
+        return now < self._hold_deadline_s and any(entry.judge_id for entry in tracker.disputes.values())
 
     def get_outcomes(self) -> AuditOutcomes:
-        return AuditOutcomes(list(self._docket.passes.values()), sorted(self._docket.expired_ids))
+        return AuditOutcomes(list(self._tracker.passes.values()), sorted(self._tracker.expired_ids))
 
     def _create_audit(self, node_id: int, sequence: int, update_id: bytes) -> OpenCase:
-        entry = self._docket.create_case(UpdateCase(node_id, update_id), update_id, [node_id])
+        entry = self._tracker.create_case(UpdateCase(node_id, update_id), update_id, [node_id])
         entry.update_id, entry.sequence = update_id, sequence
         return entry
 
     def _reopen_audits(self, node_id: int) -> None:
         """Open the audits that another supervisor drew. Without their headers, only the referee has the keys."""
-        if node_id in self._docket.expired_ids:
+        if node_id in self._tracker.expired_ids:
             return
         for sequence, update_id in self._stage.state.ledger.get_open_audits(node_id):
             entry = self._create_audit(node_id, sequence, update_id)
             entry.needs_referee = True
-            self._docket.open_case(entry)
+            self._tracker.open_case(entry)
 
     def _open_screen(self, update: LodgedUpdate, is_at_cut: bool) -> None:
         if not self._stage.config.screening:
@@ -207,11 +207,11 @@ class AuditScheduler:
             tiles_root,
             max(0, self._stage.state.step),
         )
-        entry = self._docket.create_case(case, update.update_id + tiles_root, [update.node_id])
+        entry = self._tracker.create_case(case, update.update_id + tiles_root, [update.node_id])
         entry.first_sequence = header.sequence
         if is_at_cut:
             self._screen_ids.add(entry.task_id)
-        self._docket.open_case(entry)
+        self._tracker.open_case(entry)
 
     def _create_tile_audit(self, signed: Signed) -> OpenCase:
         contributor_ids = unpack_ids(signed.read(AggregateStatement).contributor_ids)
@@ -221,14 +221,14 @@ class AuditScheduler:
             if node_id in self._admitted
         }
         case = TileCase(signed.signer_id, signed, admitted)
-        return self._docket.create_case(case, signed.signature, [signed.signer_id, *admitted])
+        return self._tracker.create_case(case, signed.signature, [signed.signer_id, *admitted])
 
     def _raise_tile_alarm(self, signed: Signed) -> None:
         if self._tile_alarm_count < MAX_TILE_ALARMS_PER_STEP:
             self._tile_alarm_count += 1
             entry = self._create_tile_audit(signed)
             entry.accused_id, entry.is_alarm = signed.signer_id, True
-            self._docket.open_case(entry)
+            self._tracker.open_case(entry)
 
     def _sample_neighbours(self, cases: list[ReceiptCase]) -> None:
         if cases and self._receipt_sample_count < RECEIPT_SAMPLES_PER_STEP:
@@ -243,11 +243,11 @@ class AuditScheduler:
         stage, waiting = self._stage, self._waiting_receipts
         while waiting and waiting[0][0] <= stage.state.step:
             _, case = waiting.popleft()
-            receipt, joined_step = case.receipt.read(Receipt), self._standings[case.node_id].joined_step
+            receipt, joined_step = case.receipt.read(Receipt), self._node_states[case.node_id].joined_step
             is_retained = receipt.weights_step > max(joined_step, stage.state.step - stage.config.max_staleness - 2)
             updates = (update for updates in self._lodged for update in updates if update.node_id == case.node_id)
             if is_retained and not any(receipt.batch_id in update.header.batch_ids for update in updates):
-                self._docket.open_case(self._docket.create_case(case, case.receipt.signature, [case.node_id]))
+                self._tracker.open_case(self._tracker.create_case(case, case.receipt.signature, [case.node_id]))
 
     def _send_scoring_samples(self) -> None:
         stage = self._stage
@@ -262,12 +262,12 @@ class AuditScheduler:
 
     def _update_exclusions(self) -> None:
         """An alarm excludes only once it has outlasted the hold; one accuser excludes one node at a time."""
-        excluded_ids = self._standings.list_suspended_ids()
-        overdue_ids = {entry.case.node_id for entry in self._docket.overdue.values()} & self._stage.members.keys()
+        excluded_ids = self._node_states.list_suspended_ids()
+        overdue_ids = {entry.case.node_id for entry in self._tracker.overdue.values()} & self._stage.members.keys()
         if len(overdue_ids) <= MAX_OVERDUE_SHARE * len(self._stage.members):
             excluded_ids |= overdue_ids
         accuser_ids: set[int] = set()
-        for entry in self._docket.disputes.values():
+        for entry in self._tracker.disputes.values():
             is_suspect = not entry.is_alarm or self._stage.now - entry.opened_s >= MIN_HOLD_S
             if is_suspect and entry.accuser_id not in accuser_ids:
                 accuser_ids.add(entry.accuser_id)

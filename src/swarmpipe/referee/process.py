@@ -27,9 +27,9 @@ from swarmpipe.protocol.referee_messages import (
     SampledReceipt,
     ScoreUpdates,
 )
-from swarmpipe.referee.court import Court
 from swarmpipe.referee.scoring import Scorer
 from swarmpipe.referee.stages import AccountedThread, StageCopy
+from swarmpipe.referee.verdicts import VerdictService
 from swarmpipe.replication.download import select_chunks
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.messages import LogAdvanced
@@ -128,7 +128,7 @@ class Referee:
             for index in range(config.stage_count)
         ]
         grant_public_key = self.lab.load_secret().grant_signer.public_key
-        self._court = court = Court(
+        self._service = service = VerdictService(
             settings.directory,
             state,
             self._stages,
@@ -148,7 +148,7 @@ class Referee:
         )
         endpoint.register(PathLosses, self._handle_losses, COORDINATORS)
         endpoint.register(ScoreUpdates, lambda _, message: scorer.add_updates(message), COORDINATORS)
-        endpoint.register(FetchEvidence, lambda _, request: court.read_evidence(request), ["admin"], Priority.BULK)
+        endpoint.register(FetchEvidence, lambda _, request: service.read_evidence(request), ["admin"], Priority.BULK)
         endpoint.register(FetchChunks, self._handle_fetch, ["worker", "admin"], Priority.BULK)
         for stage in self._stages:
             self._tasks.spawn_service(self._follow_stage(stage))
@@ -163,7 +163,7 @@ class Referee:
 
         async def judge_and_report() -> None:
             with contextlib.suppress(OSError):  # no flag without evidence on disk; the supervisor retries
-                verdict = await self._court.judge_task(task)
+                verdict = await self._service.judge_task(task)
                 self.endpoint.send(supervisor, AuditReport(task.task_id, task.stage_index, verdict))
 
         if self._state.entry_count < task.entry_count:

@@ -14,7 +14,7 @@ from swarmpipe.protocol.audit_messages import TileCase
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import decode, unpack_ids
 from swarmpipe.protocol.work import AggregateInput, AggregateStatement, ContributionStatement
-from swarmpipe.verification.inquiry import Inquiry, InvalidCaseError, attribute_errors
+from swarmpipe.verification.case_context import CaseContext, InvalidCaseError, attribute_errors
 from swarmpipe.verification.materials import gather_in_order
 from swarmpipe.verification.sums import check_tile_sum
 from swarmpipe.verification.tolerances import measure_norm, measure_relative_error
@@ -23,26 +23,26 @@ CONTRIBUTORS_PER_SAMPLE = 4
 MAX_SAMPLE_SIZE = 8
 
 
-async def judge_tile(inquiry: Inquiry, case: TileCase) -> None:
-    statement = inquiry.verify_subject_statement(case.node_id, case.statement, AggregateStatement)
-    if statement.stage_index != inquiry.layout.stage_index or statement.tile_index >= len(inquiry.layout.tiles):
+async def judge_tile(context: CaseContext, case: TileCase) -> None:
+    statement = context.verify_subject_statement(case.node_id, case.statement, AggregateStatement)
+    if statement.stage_index != context.layout.stage_index or statement.tile_index >= len(context.layout.tiles):
         raise InvalidCaseError(f"tile {statement.tile_index} of stage {statement.stage_index} is not in this stage")
-    tile = inquiry.layout.tiles[statement.tile_index]
+    tile = context.layout.tiles[statement.tile_index]
     with attribute_errors(case.node_id):
-        inputs = await _check_aggregate(inquiry, case, statement, tile)
+        inputs = await _check_aggregate(context, case, statement, tile)
     # The referee repeats the sample of the auditor, whose seed it shares.
     sample_size = min(MAX_SAMPLE_SIZE, math.ceil(len(inputs) / CONTRIBUTORS_PER_SAMPLE))
-    for item in inquiry.create_random("contributions").sample(inputs, sample_size):
-        node_id, bits = item.statement.signer_id, inquiry.config.contribution_bits
+    for item in context.create_random("contributions").sample(inputs, sample_size):
+        node_id, bits = item.statement.signer_id, context.config.contribution_bits
         with attribute_errors(node_id):
             update_ids = item.statement.read(ContributionStatement).update_ids
-            await check_tile_sum(inquiry, node_id, "contribution", update_ids, tile, item.payload, bits)
+            await check_tile_sum(context, node_id, "contribution", update_ids, tile, item.payload, bits)
 
 
 async def _check_aggregate(
-    inquiry: Inquiry, case: TileCase, statement: AggregateStatement, tile: Tile
+    context: CaseContext, case: TileCase, statement: AggregateStatement, tile: Tile
 ) -> list[AggregateInput]:
-    fetcher, node_id = inquiry.fetcher, case.node_id
+    fetcher, node_id = context.fetcher, case.node_id
     contributor_ids = unpack_ids(statement.contributor_ids)
     if len(set(contributor_ids)) != len(contributor_ids) or not case.admitted.keys() >= set(contributor_ids):
         raise ProtocolError(f"tile {tile.index} repeats a contributor or includes one that was not admitted")
@@ -55,18 +55,18 @@ async def _check_aggregate(
     def replay_aggregate() -> tuple[list[AggregateInput], float]:
         inputs = [decode(chunk, AggregateInput) for chunk in input_chunks]
         for contributor_id, item in zip(contributor_ids, inputs, strict=True):
-            _validate_input(inquiry, statement, contributor_id, case.admitted[contributor_id], item)
+            _validate_input(context, statement, contributor_id, case.admitted[contributor_id], item)
         contributions = [(item.payload, item.hop_counts) for item in inputs]
-        expected = aggregate_tile(inquiry.config, tile, contributions, parent_states[0] if parent_states else None)
-        return inputs, _measure_aggregate_error(inquiry.config, tile, (payload, state), expected)
+        expected = aggregate_tile(context.config, tile, contributions, parent_states[0] if parent_states else None)
+        return inputs, _measure_aggregate_error(context.config, tile, (payload, state), expected)
 
-    inputs, error = await inquiry.replayer.compute(replay_aggregate)
-    await inquiry.check_errors(node_id, f"tile {tile.index}", {"aggregate": error})
+    inputs, error = await context.replayer.compute(replay_aggregate)
+    await context.check_errors(node_id, f"tile {tile.index}", {"aggregate": error})
     return inputs
 
 
 def _validate_input(
-    inquiry: Inquiry,
+    context: CaseContext,
     statement: AggregateStatement,
     contributor_id: int,
     admitted: Sequence[tuple[bytes, int]],
@@ -77,7 +77,7 @@ def _validate_input(
     )
     if (
         item.statement.signer_id != contributor_id
-        or inquiry.verify_statement(item.statement, ContributionStatement) != expected
+        or context.verify_statement(item.statement, ContributionStatement) != expected
         or item.hop_counts != [hop_count for _, hop_count in admitted]
     ):
         raise ProtocolError(f"tile {statement.tile_index} has an input that node {contributor_id} did not contribute")

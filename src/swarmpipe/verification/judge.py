@@ -14,7 +14,7 @@ from swarmpipe.protocol.audit_messages import (
     Verdict,
 )
 from swarmpipe.verification.aggregates import judge_tile
-from swarmpipe.verification.inquiry import FalseStatementError, Inquiry, InvalidCaseError
+from swarmpipe.verification.case_context import CaseContext, FalseStatementError, InvalidCaseError
 from swarmpipe.verification.materials import Materials, MissingWeightsError, UnansweredError, WithheldError
 from swarmpipe.verification.screens import Screen
 from swarmpipe.verification.updates import judge_audit, judge_receipt, judge_update
@@ -24,12 +24,12 @@ MAX_REASON_LENGTH = 500
 
 async def judge_case(case: Case, seed: bytes, materials: Materials, timeout_s: float | None = None) -> Verdict:
     """Return "failed" only for a signed statement that is provably false, or for the alarm of a screen."""
-    inquiry = Inquiry(materials, seed)
+    context = CaseContext(materials, seed)
     outcome: Outcome = "passed"
     node_id, reason = 0, ""
     try:
         async with asyncio.timeout(timeout_s):
-            await _dispatch_case(inquiry, case)
+            await _dispatch_case(context, case)
     except FalseStatementError as error:
         outcome, node_id, reason = "failed", error.node_id, str(error)
     except UnansweredError as error:
@@ -46,23 +46,23 @@ async def judge_case(case: Case, seed: bytes, materials: Materials, timeout_s: f
         outcome,
         node_id,
         reason[:MAX_REASON_LENGTH],
-        inquiry.errors,
-        inquiry.hop_count,
-        inquiry.witness,
-        inquiry.neighbour_cases,
-        inquiry.latest_pass if outcome == "failed" else None,
+        context.errors,
+        context.hop_count,
+        context.witness,
+        context.neighbour_cases,
+        context.latest_pass if outcome == "failed" else None,
     )
 
 
-async def _dispatch_case(inquiry: Inquiry, case: Case) -> None:
+async def _dispatch_case(context: CaseContext, case: Case) -> None:
     match case:
         case UpdateCase():
-            await judge_update(inquiry, case)
+            await judge_update(context, case)
         case ReceiptCase():
-            await judge_receipt(inquiry, case)
+            await judge_receipt(context, case)
         case TileCase():
-            await judge_tile(inquiry, case)
+            await judge_tile(context, case)
         case ScreenCase():
-            await Screen(inquiry, case).check()
+            await Screen(context, case).check()
         case AuditCase():
-            await judge_audit(inquiry, case)
+            await judge_audit(context, case)

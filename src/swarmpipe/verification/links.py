@@ -16,7 +16,7 @@ from swarmpipe.protocol.work import (
     validate_backward_receipt,
     validate_forward_receipt,
 )
-from swarmpipe.verification.inquiry import Inquiry, InvalidCaseError
+from swarmpipe.verification.case_context import CaseContext, InvalidCaseError
 
 
 @dataclass(frozen=True)
@@ -28,9 +28,9 @@ class LinkedHop:
     backward: Receipt
 
 
-def validate_hop(inquiry: Inquiry, node_id: int, batch_id: int, record: HopRecord) -> LinkedHop:
+def validate_hop(context: CaseContext, node_id: int, batch_id: int, record: HopRecord) -> LinkedHop:
     """Raise ProtocolError unless the hop used what its neighbours signed, and passed on their versions and paths."""
-    layout, token_digest = inquiry.layout, hash_bytes(record.tokens)
+    layout, token_digest = context.layout, hash_bytes(record.tokens)
 
     def require(condition: bool, fault: str) -> None:
         if not condition:
@@ -38,7 +38,7 @@ def validate_hop(inquiry: Inquiry, node_id: int, batch_id: int, record: HopRecor
 
     def verify_own_receipt(signed: Signed, is_backward: bool) -> Receipt:
         require(signed.signer_id == node_id, f"has a receipt of node {signed.signer_id} in place of its own")
-        receipt = inquiry.verify_statement(signed, Receipt)
+        receipt = context.verify_statement(signed, Receipt)
         names = (receipt.batch_id, receipt.token_digest, receipt.is_backward)
         require(names == (batch_id, token_digest, is_backward), "has a receipt of another batch or direction")
         require(receipt.version <= receipt.weights_step, "has a version newer than its weights")
@@ -48,12 +48,12 @@ def validate_hop(inquiry: Inquiry, node_id: int, batch_id: int, record: HopRecor
         raise ProtocolError(f"the hop of batch {batch_id} lacks its grant or its backward receipt")
     require((record.upstream is None) == layout.is_first, "has the wrong upstream receipt for its stage")
     require((record.downstream is None) == layout.is_last, "has the wrong downstream receipt for its stage")
-    grant = record.grant.verify(Grant, inquiry.materials.grant_public_key)
+    grant = record.grant.verify(Grant, context.materials.grant_public_key)
     backward = verify_own_receipt(record.backward, is_backward=True)
     forward = verify_own_receipt(record.forward, is_backward=False) if record.forward else None
     upstream = None
     if record.upstream is not None:
-        upstream = inquiry.verify_statement(record.upstream, Receipt)
+        upstream = context.verify_statement(record.upstream, Receipt)
         validate_forward_receipt(upstream, record.upstream.signer_id, layout.stage_index, token_digest)
         require(upstream.batch_id == batch_id, f"used the activation of batch {upstream.batch_id}")
         require(backward.input_root == upstream.output_root, "recomputed from another input than it received")
@@ -67,7 +67,7 @@ def validate_hop(inquiry: Inquiry, node_id: int, batch_id: int, record: HopRecor
     require(is_substitute != (node_id in unpack_ids(grant.path)), "has a grant for another path")
     source = upstream
     if record.downstream is not None:
-        source = _verify_gradient_receipt(inquiry, record.downstream, is_substitute)
+        source = _verify_gradient_receipt(context, record.downstream, is_substitute)
         validate_backward_receipt(source, record.downstream.signer_id, grant, forward or upstream)
         require(source.stage_index == layout.stage_index + 1, f"used a gradient of stage {source.stage_index}")
         require(backward.gradient_root == source.output_root, "used another gradient than it received")
@@ -78,10 +78,10 @@ def validate_hop(inquiry: Inquiry, node_id: int, batch_id: int, record: HopRecor
     return LinkedHop(record.tokens, forward, backward)
 
 
-def _verify_gradient_receipt(inquiry: Inquiry, signed: Signed, is_substitute: bool) -> Receipt:
+def _verify_gradient_receipt(context: CaseContext, signed: Signed, is_substitute: bool) -> Receipt:
     """A substitute gets this receipt from a third node, so a forged signature need not be its fault."""
     try:
-        return inquiry.verify_statement(signed, Receipt)
+        return context.verify_statement(signed, Receipt)
     except ProtocolError as error:
         raise InvalidCaseError(str(error)) if is_substitute else error from None
 

@@ -1,4 +1,4 @@
-"""The inputs of a verdict: hash-checked chunks, public keys, saved weights and a place to compute."""
+"""The inputs of a verdict: hash-checked chunks, public keys, saved weights and an executor."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence

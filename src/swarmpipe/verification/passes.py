@@ -15,7 +15,7 @@ from swarmpipe.model.stage import StageExecutor
 from swarmpipe.optimization.local import compute_local_tile
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.work import Receipt, WeightsManifest, decode_tokens
-from swarmpipe.verification.inquiry import Inquiry
+from swarmpipe.verification.case_context import CaseContext
 from swarmpipe.verification.materials import ReplayWeights, UnsavedStepError, WithheldError
 from swarmpipe.verification.tolerances import Errors, measure_output_errors
 
@@ -71,12 +71,12 @@ def validate_receipt_shape(layout: StageLayout, receipt: Receipt) -> None:
         raise ProtocolError(f"the receipt of batch {receipt.batch_id} is not a pass of stage {layout.stage_index}")
 
 
-async def fetch_manifest(inquiry: Inquiry, node_id: int, receipt: Receipt) -> WeightsManifest:
-    manifest = decode(await inquiry.fetcher.fetch_chunk(node_id, receipt.weights_id), WeightsManifest)
+async def fetch_manifest(context: CaseContext, node_id: int, receipt: Receipt) -> WeightsManifest:
+    manifest = decode(await context.fetcher.fetch_chunk(node_id, receipt.weights_id), WeightsManifest)
     update_count = len(manifest.update_ids)
     if manifest.step != receipt.weights_step or bool(update_count) != bool(manifest.offset_root):
         raise ProtocolError(f"the weights manifest of batch {receipt.batch_id} contradicts its receipt or itself")
-    if len(set(manifest.update_ids)) != update_count or update_count > inquiry.config.max_unsaved_updates:
+    if len(set(manifest.update_ids)) != update_count or update_count > context.config.max_unsaved_updates:
         raise ProtocolError(f"the weights of batch {receipt.batch_id} repeat updates or have too many: {update_count}")
     return manifest
 
@@ -84,18 +84,18 @@ async def fetch_manifest(inquiry: Inquiry, node_id: int, receipt: Receipt) -> We
 class PassReplay:
     """One receipt of node_id. Creating it starts the downloads of its tensors."""
 
-    def __init__(self, inquiry: Inquiry, node_id: int, receipt: Receipt, tokens: bytes) -> None:
-        validate_receipt_shape(inquiry.layout, receipt)
+    def __init__(self, context: CaseContext, node_id: int, receipt: Receipt, tokens: bytes) -> None:
+        validate_receipt_shape(context.layout, receipt)
         self.receipt = receipt
-        self._inquiry = inquiry
+        self._context = context
         self._node_id = node_id
-        self._tokens = decode_tokens(inquiry.config, tokens)
-        chunk_count = count_activation_chunks(inquiry.config)
-        window_size = chunk_count if inquiry.materials.is_referee else max(1, int(chunk_count * OUTPUT_WINDOW_SHARE))
-        generator = inquiry.create_random(f"window {receipt.batch_id} {receipt.is_backward}")
+        self._tokens = decode_tokens(context.config, tokens)
+        chunk_count = count_activation_chunks(context.config)
+        window_size = chunk_count if context.materials.is_referee else max(1, int(chunk_count * OUTPUT_WINDOW_SHARE))
+        generator = context.create_random(f"window {receipt.batch_id} {receipt.is_backward}")
         window_start = generator.randrange(0, chunk_count, window_size)
         self._window = range(window_start, min(window_start + window_size, chunk_count))
-        fetch_range = inquiry.fetcher.fetch_range
+        fetch_range = context.fetcher.fetch_range
         fetch_range(node_id, receipt.weights_id, 1)
         self._input, self._gradient, self._output = (
             fetch_range(node_id, root, chunk_count, indices) if root else None
@@ -107,15 +107,15 @@ class PassReplay:
         )
 
     async def fetch_weights(self) -> ReplayWeights:
-        inquiry, config = self._inquiry, self._inquiry.config
+        context, config = self._context, self._context.config
         try:  # first, because an auditor holds only recent steps
-            read_saved_tile = await inquiry.replayer.open_step(self.receipt.weights_step)
+            read_saved_tile = await context.replayer.open_step(self.receipt.weights_step)
         except UnsavedStepError as error:
             raise WithheldError(self._node_id, str(error)) from error
-        manifest = await fetch_manifest(inquiry, self._node_id, self.receipt)
+        manifest = await fetch_manifest(context, self._node_id, self.receipt)
         offset = None
         if manifest.offset_root:
-            offset = await inquiry.fetcher.fetch_range(self._node_id, manifest.offset_root, len(inquiry.layout.tiles))
+            offset = await context.fetcher.fetch_range(self._node_id, manifest.offset_root, len(context.layout.tiles))
 
         def read_tile(tile: Tile) -> Floats:
             payload = None if offset is None else offset[tile.index]
@@ -131,8 +131,8 @@ class PassReplay:
         if not self.receipt.is_backward:
             accumulator = None
         elif accumulator is None:
-            accumulator = PartialAccumulator(self._inquiry.layout, ())
-        output, loss = await self._inquiry.replayer.execute(
+            accumulator = PartialAccumulator(self._context.layout, ())
+        output, loss = await self._context.replayer.execute(
             await self.fetch_weights(), precision, lambda executor: run_pass(executor, inputs, accumulator)
         )
         rows = slice(self._window.start * ACTIVATION_CHUNK_ROWS, self._window.stop * ACTIVATION_CHUNK_ROWS)
@@ -140,25 +140,25 @@ class PassReplay:
 
     async def check(self, accumulator: Accumulator | None = None) -> None:
         """Replay the pass and compare its output and loss with the signed ones."""
-        inquiry, receipt, bits = self._inquiry, self.receipt, self._inquiry.config.activation_bits
-        exact, exact_loss = await self.replay(inquiry.materials.precision, accumulator)
+        context, receipt, bits = self._context, self.receipt, self._context.config.activation_bits
+        exact, exact_loss = await self.replay(context.materials.precision, accumulator)
         if exact is None or self._output is None:
             return
         kind = "gradient" if receipt.is_backward else "activation"
 
         def measure_errors(chunks: Sequence[Payload], loss: float) -> Errors:
             errors = measure_output_errors(kind, chunks, exact, bits)
-            if inquiry.layout.is_last:
+            if context.layout.is_last:
                 errors["loss"] = min(abs(loss - exact_loss) / max(exact_loss, 1.0), 1e9) if np.isfinite(loss) else 1e9
             return errors
 
         async def measure_control() -> Errors:
             control, control_loss = await self.replay("bf16", None)
             assert control is not None
-            return await inquiry.replayer.compute(
+            return await context.replayer.compute(
                 lambda: measure_errors(encode_activations(control, bits), control_loss)
             )
 
         claimed = await self._output
-        errors = await inquiry.replayer.compute(lambda: measure_errors(claimed, receipt.loss))
-        await inquiry.check_errors(self._node_id, f"the {kind} of batch {receipt.batch_id}", errors, measure_control)
+        errors = await context.replayer.compute(lambda: measure_errors(claimed, receipt.loss))
+        await context.check_errors(self._node_id, f"the {kind} of batch {receipt.batch_id}", errors, measure_control)

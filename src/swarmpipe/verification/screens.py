@@ -22,7 +22,7 @@ from swarmpipe.protocol.audit_messages import ReceiptCase, ScreenCase
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import decode, unpack_ids
 from swarmpipe.protocol.work import Grant, HopRecord, Receipt, decode_tokens
-from swarmpipe.verification.inquiry import Inquiry, InvalidCaseError, attribute_errors
+from swarmpipe.verification.case_context import CaseContext, InvalidCaseError, attribute_errors
 from swarmpipe.verification.materials import ReplayWeights, TileReader, gather_in_order
 from swarmpipe.verification.passes import (
     PassInputs,
@@ -39,12 +39,12 @@ MIN_CHANGE_SHARE = 0.1  # of the output
 
 
 class Screen:
-    def __init__(self, inquiry: Inquiry, case: ScreenCase) -> None:
-        self._inquiry = inquiry
+    def __init__(self, context: CaseContext, case: ScreenCase) -> None:
+        self._context = context
         self._case = case
-        generator = inquiry.create_random("screen")
-        self._sequence_index = generator.randrange(inquiry.config.microbatch_size)
-        self._tile = generator.choice(list_screened_tiles(inquiry.layout))
+        generator = context.create_random("screen")
+        self._sequence_index = generator.randrange(context.config.microbatch_size)
+        self._tile = generator.choice(list_screened_tiles(context.layout))
 
     async def check(self) -> None:
         with attribute_errors(self._case.node_id):
@@ -52,7 +52,7 @@ class Screen:
 
     async def _fetch_record(self) -> HopRecord:
         case = self._case
-        chunk = await self._inquiry.fetcher.fetch_chunk(case.node_id, case.hops_root, case.hop_count, case.hop_index)
+        chunk = await self._context.fetcher.fetch_chunk(case.node_id, case.hops_root, case.hop_count, case.hop_index)
         return decode(chunk, HopRecord)
 
     async def _fetch_latest_pass(self) -> ReceiptCase | None:
@@ -61,14 +61,14 @@ class Screen:
         The subject chooses this pass. That catches constant cheats and broken machines before a save; a cheater
         that prepares for it meets the random screens, which cover only committed hops.
         """
-        inquiry, fetch_latest_pass = self._inquiry, self._inquiry.materials.fetch_latest_pass
-        if not self._case.tiles_root or inquiry.layout.is_last or fetch_latest_pass is None:
+        context, fetch_latest_pass = self._context, self._context.materials.fetch_latest_pass
+        if not self._case.tiles_root or context.layout.is_last or fetch_latest_pass is None:
             return None
         if (latest := await fetch_latest_pass()) is not None:
             with contextlib.suppress(InvalidCaseError):
-                receipt = inquiry.verify_subject_statement(self._case.node_id, latest.receipt, Receipt)
+                receipt = context.verify_subject_statement(self._case.node_id, latest.receipt, Receipt)
                 if (receipt.stage_index, receipt.token_digest) == (
-                    inquiry.layout.stage_index,
+                    context.layout.stage_index,
                     hash_bytes(latest.tokens),
                 ):
                     return ReceiptCase(self._case.node_id, latest.receipt, latest.tokens)
@@ -76,12 +76,12 @@ class Screen:
 
     async def _fetch_prefixes(self, receipt: Receipt, tokens: bytes) -> tuple[PassInputs, Sequence[Payload] | None]:
         """Return the inputs and the signed output of the screened tokens."""
-        inquiry, config, index = self._inquiry, self._inquiry.config, self._sequence_index
-        validate_receipt_shape(inquiry.layout, receipt)
+        context, config, index = self._context, self._context.config, self._sequence_index
+        validate_receipt_shape(context.layout, receipt)
         chunk_index = index * config.sequence_length // ACTIVATION_CHUNK_ROWS
         indices, chunk_count = range(chunk_index, chunk_index + 1), count_activation_chunks(config)
         downloads = [
-            inquiry.fetcher.fetch_range(self._case.node_id, root, chunk_count, indices) if root else None
+            context.fetcher.fetch_range(self._case.node_id, root, chunk_count, indices) if root else None
             for root in (receipt.input_root, receipt.gradient_root, receipt.output_root)
         ]
         input_chunks, gradient_chunks, output_chunks = [await item if item else None for item in downloads]
@@ -90,11 +90,11 @@ class Screen:
 
     async def _open_weights(self, receipt: Receipt) -> ReplayWeights:
         """A receipt cannot evade the screen by naming a step that nobody holds."""
-        step = min(max(receipt.weights_step, self._case.step - self._inquiry.config.max_staleness), self._case.step)
-        return ReplayWeights((step, b"", 0.0), await self._inquiry.replayer.open_step(step))
+        step = min(max(receipt.weights_step, self._case.step - self._context.config.max_staleness), self._case.step)
+        return ReplayWeights((step, b"", 0.0), await self._context.replayer.open_step(step))
 
     async def _check_forward(self) -> None:
-        inquiry = self._inquiry
+        context = self._context
         if latest := await self._fetch_latest_pass():
             signed, tokens = latest.receipt, latest.tokens
         elif (record := await self._fetch_record()).forward is not None:
@@ -106,26 +106,26 @@ class Screen:
         if receipt.is_backward or output_chunks is None:
             raise ProtocolError(f"the forward receipt of batch {receipt.batch_id} has the wrong direction")
         weights = await self._open_weights(receipt)
-        error = await inquiry.replayer.execute(
+        error = await context.replayer.execute(
             weights,
-            inquiry.materials.precision,
+            context.materials.precision,
             lambda executor: _screen_forward(executor, weights.read_tile, inputs, output_chunks),
         )
         if error > TOLERANCES["screen_activation"]:
-            inquiry.latest_pass = latest
-        await inquiry.check_errors(self._case.node_id, f"batch {receipt.batch_id}", {"screen_activation": error})
+            context.latest_pass = latest
+        await context.check_errors(self._case.node_id, f"batch {receipt.batch_id}", {"screen_activation": error})
 
     async def _check_backward(self) -> None:
-        inquiry, case, tile = self._inquiry, self._case, self._tile
-        config, layout = inquiry.config, inquiry.layout
+        context, case, tile = self._context, self._case, self._tile
+        config, layout = context.config, context.layout
         tile_download = None
         if case.tiles_root:
             indices = range(tile.index, tile.index + 1)
-            tile_download = inquiry.fetcher.fetch_range(case.node_id, case.tiles_root, len(layout.tiles), indices)
+            tile_download = context.fetcher.fetch_range(case.node_id, case.tiles_root, len(layout.tiles), indices)
         record = await self._fetch_record()
         receipt = read_backward_receipt(layout, case.node_id, record)
         neighbours = filter(None, (record.upstream, record.downstream))
-        inquiry.neighbour_cases = [ReceiptCase(signed.signer_id, signed, record.tokens) for signed in neighbours]
+        context.neighbour_cases = [ReceiptCase(signed.signer_id, signed, record.tokens) for signed in neighbours]
         if layout.is_first and tile_download is None:
             return
         inputs, output_chunks = await self._fetch_prefixes(receipt, record.tokens)
@@ -157,8 +157,8 @@ class Screen:
                     errors["screen_update"] = measure_subspace_error(claimed_tile, gradient)
             return errors
 
-        errors = await inquiry.replayer.execute(weights, inquiry.materials.precision, measure_errors)
-        await inquiry.check_errors(case.node_id, f"batch {receipt.batch_id}", errors)
+        errors = await context.replayer.execute(weights, context.materials.precision, measure_errors)
+        await context.check_errors(case.node_id, f"batch {receipt.batch_id}", errors)
 
 
 def read_backward_receipt(layout: StageLayout, node_id: int, record: HopRecord) -> Receipt:

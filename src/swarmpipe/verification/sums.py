@@ -10,7 +10,7 @@ from swarmpipe.optimization.local import combine_updates
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import UpdateHeader
-from swarmpipe.verification.inquiry import Inquiry
+from swarmpipe.verification.case_context import CaseContext
 from swarmpipe.verification.materials import gather_in_order
 from swarmpipe.verification.tolerances import measure_relative_error
 
@@ -21,14 +21,14 @@ def measure_tile_error(tile: Tile, claimed: Payload, expected: Payload, bits: in
 
 
 async def check_tile_sum(
-    inquiry: Inquiry, node_id: int, kind: str, update_ids: Sequence[bytes], tile: Tile, claimed: Payload, bits: int
+    context: CaseContext, node_id: int, kind: str, update_ids: Sequence[bytes], tile: Tile, claimed: Payload, bits: int
 ) -> None:
     async def fetch_term(update_id: bytes) -> tuple[Payload, int]:
-        signed = decode(await inquiry.fetcher.fetch_chunk(node_id, update_id), Signed)
-        header = inquiry.verify_statement(signed, UpdateHeader)
-        if signed.signer_id != node_id or header.stage_index != inquiry.layout.stage_index:
+        signed = decode(await context.fetcher.fetch_chunk(node_id, update_id), Signed)
+        header = context.verify_statement(signed, UpdateHeader)
+        if signed.signer_id != node_id or header.stage_index != context.layout.stage_index:
             raise ProtocolError(f"the {kind} includes an update of node {signed.signer_id}, stage {header.stage_index}")
-        payload = await inquiry.fetcher.fetch_chunk(node_id, header.tiles_root, len(inquiry.layout.tiles), tile.index)
+        payload = await context.fetcher.fetch_chunk(node_id, header.tiles_root, len(context.layout.tiles), tile.index)
         return payload, len(header.batch_ids)
 
     terms = await gather_in_order(map(fetch_term, update_ids))
@@ -36,7 +36,7 @@ async def check_tile_sum(
     def measure_error() -> float:
         payloads, hop_counts = [payload for payload, _ in terms], [hop_count for _, hop_count in terms]
         return measure_tile_error(
-            tile, claimed, combine_updates(inquiry.config, tile, payloads, hop_counts, bits), bits
+            tile, claimed, combine_updates(context.config, tile, payloads, hop_counts, bits), bits
         )
 
-    await inquiry.check_errors(node_id, f"tile {tile.index}", {kind: await inquiry.replayer.compute(measure_error)})
+    await context.check_errors(node_id, f"tile {tile.index}", {kind: await context.replayer.compute(measure_error)})

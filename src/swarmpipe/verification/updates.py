@@ -15,7 +15,7 @@ from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import HopRecord, Receipt, UpdateHeader
-from swarmpipe.verification.inquiry import Inquiry, InvalidCaseError, attribute_errors
+from swarmpipe.verification.case_context import CaseContext, InvalidCaseError, attribute_errors
 from swarmpipe.verification.links import validate_header, validate_hop
 from swarmpipe.verification.materials import gather_in_order
 from swarmpipe.verification.passes import PassReplay, fetch_manifest
@@ -32,22 +32,22 @@ WITNESS_VALUE_COUNT = 1024
 class UpdateAudit:
     """Replays the passes of one update, then compares its tiles and one tile of one offset."""
 
-    def __init__(self, inquiry: Inquiry, node_id: int, update_id: bytes) -> None:
-        self._inquiry = inquiry
+    def __init__(self, context: CaseContext, node_id: int, update_id: bytes) -> None:
+        self._context = context
         self._node_id = node_id
         self._update_id = update_id
         self._passes: list[PassReplay] = []
         self._sampled_receipts: list[Receipt] = []  # of one hop
         self._claimed_tiles: dict[int, Payload] = {}
         self._control: PartialAccumulator | None = None
-        tiles = inquiry.layout.tiles
-        self._witness_tile = list_screened_tiles(inquiry.layout)[-1]
+        tiles = context.layout.tiles
+        self._witness_tile = list_screened_tiles(context.layout)[-1]
         sample_size = min(MAX_COMPARED_TILES, math.ceil(COMPARED_TILE_SHARE * len(tiles)))
-        sampled_tiles = inquiry.create_random("tiles").sample(tiles, sample_size)
-        if inquiry.layout.is_large:
+        sampled_tiles = context.create_random("tiles").sample(tiles, sample_size)
+        if context.layout.is_large:
             matrix_indices = {tile.matrix_index for tile in sampled_tiles[:LARGE_STAGE_MATRIX_COUNT]}
             candidates = [tile for tile in tiles if tile.matrix_index in matrix_indices]
-            sampled_tiles = inquiry.create_random("rows").sample(candidates, min(sample_size, len(candidates)))
+            sampled_tiles = context.create_random("rows").sample(candidates, min(sample_size, len(candidates)))
         self._tile_indices = sorted({tile.index for tile in (*sampled_tiles, self._witness_tile)})
 
     async def check_hop(self, hop_index: int) -> None:
@@ -58,13 +58,13 @@ class UpdateAudit:
                 await replay.check()
 
     async def check_update(self) -> None:
-        inquiry, node_id = self._inquiry, self._node_id
+        context, node_id = self._context, self._node_id
         header = await self._fetch_header()
         with attribute_errors(node_id):
             await self._open_passes(header, range(len(header.batch_ids)))
             tile_downloads = {
-                index: inquiry.fetcher.fetch_range(
-                    node_id, header.tiles_root, len(inquiry.layout.tiles), range(index, index + 1)
+                index: context.fetcher.fetch_range(
+                    node_id, header.tiles_root, len(context.layout.tiles), range(index, index + 1)
                 )
                 for index in self._tile_indices
             }
@@ -73,85 +73,85 @@ class UpdateAudit:
                 await replay.check(accumulator)
             self._claimed_tiles = {index: (await download)[0] for index, download in tile_downloads.items()}
             await self._check_tiles(header, accumulator)
-            inquiry.witness = await inquiry.replayer.compute(lambda: self._compute_witness(accumulator))
+            context.witness = await context.replayer.compute(lambda: self._compute_witness(accumulator))
             await self._check_offset()
 
     async def check_witness(self, auditor_id: int, witness: bytes) -> None:
         """Compare an auditor's witness with the one that check_update obtained."""
-        inquiry = self._inquiry
-        exact = _decode_witness(inquiry.witness)
+        context = self._context
+        exact = _decode_witness(context.witness)
 
         def measure_errors(claimed: bytes) -> Errors:
-            if len(claimed) != len(inquiry.witness) or not np.isfinite(values := _decode_witness(claimed)).all():
+            if len(claimed) != len(context.witness) or not np.isfinite(values := _decode_witness(claimed)).all():
                 return {"witness": 1e9}
             return {"witness": measure_relative_error(values, exact)}
 
         async def measure_control() -> Errors:
             control = await self._replay_control()
-            errors = measure_errors(await inquiry.replayer.compute(lambda: self._compute_witness(control)))
+            errors = measure_errors(await context.replayer.compute(lambda: self._compute_witness(control)))
             # A zero witness has an error of 1, so the margin is smaller here than for other kinds.
             return {"witness": errors["witness"] / 3}
 
         if measure_norm(exact):
             subject = f"the audit of update {self._update_id.hex()[:16]}"
-            await inquiry.check_errors(auditor_id, subject, measure_errors(witness), measure_control)
+            await context.check_errors(auditor_id, subject, measure_errors(witness), measure_control)
 
     async def _fetch_header(self) -> UpdateHeader:
-        data = await self._inquiry.fetcher.fetch_chunk(self._node_id, self._update_id)
+        data = await self._context.fetcher.fetch_chunk(self._node_id, self._update_id)
         try:
             signed = decode(data, Signed)
         except ProtocolError as error:
             raise InvalidCaseError(str(error)) from error
-        header = self._inquiry.verify_subject_statement(self._node_id, signed, UpdateHeader)
-        if header.stage_index != self._inquiry.layout.stage_index:
+        header = self._context.verify_subject_statement(self._node_id, signed, UpdateHeader)
+        if header.stage_index != self._context.layout.stage_index:
             raise InvalidCaseError(f"update {header.sequence} belongs to stage {header.stage_index}")
         return header
 
     async def _open_passes(self, header: UpdateHeader, hop_indices: range) -> None:
-        inquiry, node_id = self._inquiry, self._node_id
-        chunks = await inquiry.fetcher.fetch_range(node_id, header.hops_root, len(header.batch_ids), hop_indices)
-        hops = await inquiry.replayer.compute(
+        context, node_id = self._context, self._node_id
+        chunks = await context.fetcher.fetch_range(node_id, header.hops_root, len(header.batch_ids), hop_indices)
+        hops = await context.replayer.compute(
             lambda: [
-                validate_hop(inquiry, node_id, header.batch_ids[index], decode(chunk, HopRecord))
+                validate_hop(context, node_id, header.batch_ids[index], decode(chunk, HopRecord))
                 for index, chunk in zip(hop_indices, chunks, strict=True)
             ]
         )
         validate_header(header, hops)
-        inquiry.hop_count = len(hops)
+        context.hop_count = len(hops)
         receipts = [(receipt, hop.tokens) for hop in hops for receipt in (hop.forward, hop.backward) if receipt]
-        sampled = inquiry.create_random("forward").choice(hops)
+        sampled = context.create_random("forward").choice(hops)
         self._sampled_receipts = [sampled.forward or sampled.backward, sampled.backward]
-        if not inquiry.materials.is_referee:
+        if not context.materials.is_referee:
             # Each offset is a download of its own, so an auditor replays only the forward passes of a secret one.
             weights_ids = {hop.backward.weights_id for hop in hops} | {self._sampled_receipts[0].weights_id}
             receipts = [item for item in receipts if item[0].weights_id in weights_ids]
         receipts.sort(key=lambda item: (item[0].weights_step, item[0].weights_id))  # loads each offset once
-        self._passes = [PassReplay(inquiry, node_id, receipt, tokens) for receipt, tokens in receipts]
+        self._passes = [PassReplay(context, node_id, receipt, tokens) for receipt, tokens in receipts]
         await gather_in_order(replay.fetch_weights() for replay in self._passes)
 
     async def _check_tiles(self, header: UpdateHeader, accumulator: PartialAccumulator) -> None:
-        inquiry = self._inquiry
-        expected = await inquiry.replayer.compute(lambda: self._encode_tiles(accumulator))
+        context = self._context
+        expected = await context.replayer.compute(lambda: self._encode_tiles(accumulator))
 
         def measure_errors(claimed: dict[int, Payload]) -> Errors:
-            tiles, bits = inquiry.layout.tiles, inquiry.config.update_bits
+            tiles, bits = context.layout.tiles, context.config.update_bits
             return {"update": max(measure_tile_error(tiles[i], claimed[i], expected[i], bits) for i in expected)}
 
         async def measure_control() -> Errors:
             control = await self._replay_control()
-            return await inquiry.replayer.compute(lambda: measure_errors(self._encode_tiles(control)))
+            return await context.replayer.compute(lambda: measure_errors(self._encode_tiles(control)))
 
-        errors = await inquiry.replayer.compute(lambda: measure_errors(self._claimed_tiles))
-        await inquiry.check_errors(self._node_id, f"update {header.sequence}", errors, measure_control)
+        errors = await context.replayer.compute(lambda: measure_errors(self._claimed_tiles))
+        await context.check_errors(self._node_id, f"update {header.sequence}", errors, measure_control)
 
     async def _check_offset(self) -> None:
-        inquiry, generator = self._inquiry, self._inquiry.create_random("offset")
-        manifest = await fetch_manifest(inquiry, self._node_id, generator.choice(self._sampled_receipts))
+        context, generator = self._context, self._context.create_random("offset")
+        manifest = await fetch_manifest(context, self._node_id, generator.choice(self._sampled_receipts))
         if manifest.offset_root:
-            tile = inquiry.layout.tiles[select_offset_tile_index(inquiry.seed, len(inquiry.layout.tiles))]
-            offset = await inquiry.fetcher.fetch_range(self._node_id, manifest.offset_root, len(inquiry.layout.tiles))
-            bits = inquiry.config.offset_bits
-            await check_tile_sum(inquiry, self._node_id, "offset", manifest.update_ids, tile, offset[tile.index], bits)
+            tile = context.layout.tiles[select_offset_tile_index(context.seed, len(context.layout.tiles))]
+            offset = await context.fetcher.fetch_range(self._node_id, manifest.offset_root, len(context.layout.tiles))
+            bits = context.config.offset_bits
+            await check_tile_sum(context, self._node_id, "offset", manifest.update_ids, tile, offset[tile.index], bits)
 
     async def _replay_control(self) -> PartialAccumulator:
         """Return the accumulator of an honest bf16 worker."""
@@ -164,56 +164,56 @@ class UpdateAudit:
 
     def _encode_tiles(self, accumulator: PartialAccumulator) -> dict[int, Payload]:
         """Return the sampled tiles as encode_local_update would."""
-        tiles = [self._inquiry.layout.tiles[index] for index in self._tile_indices]
+        tiles = [self._context.layout.tiles[index] for index in self._tile_indices]
         scales = {}
         for matrix_index in {tile.matrix_index for tile in tiles}:
             gradient = accumulator.get_matrix(matrix_index)
             norm = measure_norm(gradient)
             scales[matrix_index] = np.float32(math.sqrt(gradient.size) / norm if norm else 0)
-        bits = self._inquiry.config.update_bits
+        bits = self._context.config.update_bits
         return {tile.index: encode_tile(accumulator.get_tile(tile) * scales[tile.matrix_index], bits) for tile in tiles}
 
     def _create_accumulator(self) -> PartialAccumulator:
-        layout = self._inquiry.layout
+        layout = self._context.layout
         return PartialAccumulator(layout, [layout.tiles[index] for index in self._tile_indices])
 
     def _compute_witness(self, accumulator: PartialAccumulator) -> bytes:
         """Return a sample of what quantization removed from one tile, which no downloaded byte reveals."""
         tile = self._witness_tile
-        bits = self._inquiry.config.update_bits
+        bits = self._context.config.update_bits
         claimed = decode_tile(self._claimed_tiles[tile.index], tile.row_count, tile.column_count, bits).reshape(-1)
         exact = accumulator.get_tile(tile).reshape(-1)
-        indices = _sample_indices(self._inquiry, tile)
+        indices = _sample_indices(self._context, tile)
         exact_unit = exact[indices] / max(measure_norm(exact), 1e-30)
         claimed_unit = claimed[indices] / max(measure_norm(claimed), 1e-30)
         return bytes((exact_unit - measure_cosine(exact, claimed) * claimed_unit).astype("<f4").tobytes())
 
 
-def _sample_indices(inquiry: Inquiry, tile: Tile) -> Sequence[int]:
-    return inquiry.create_random("witness").sample(range(tile.size), min(WITNESS_VALUE_COUNT, tile.size))
+def _sample_indices(context: CaseContext, tile: Tile) -> Sequence[int]:
+    return context.create_random("witness").sample(range(tile.size), min(WITNESS_VALUE_COUNT, tile.size))
 
 
 def _decode_witness(witness: bytes) -> Floats:
     return np.frombuffer(witness, "<f4")
 
 
-async def judge_update(inquiry: Inquiry, case: UpdateCase) -> None:
-    audit = UpdateAudit(inquiry, case.node_id, case.update_id)
+async def judge_update(context: CaseContext, case: UpdateCase) -> None:
+    audit = UpdateAudit(context, case.node_id, case.update_id)
     await (audit.check_update() if case.hop_index is None else audit.check_hop(case.hop_index))
 
 
-async def judge_receipt(inquiry: Inquiry, case: ReceiptCase) -> None:
-    receipt = inquiry.verify_subject_statement(case.node_id, case.receipt, Receipt)
-    if receipt.token_digest != hash_bytes(case.tokens) or receipt.stage_index != inquiry.layout.stage_index:
+async def judge_receipt(context: CaseContext, case: ReceiptCase) -> None:
+    receipt = context.verify_subject_statement(case.node_id, case.receipt, Receipt)
+    if receipt.token_digest != hash_bytes(case.tokens) or receipt.stage_index != context.layout.stage_index:
         raise InvalidCaseError(f"the receipt of batch {receipt.batch_id} has other tokens or another stage")
     with attribute_errors(case.node_id):
-        await PassReplay(inquiry, case.node_id, receipt, case.tokens).check()
+        await PassReplay(context, case.node_id, receipt, case.tokens).check()
 
 
-async def judge_audit(inquiry: Inquiry, case: AuditCase) -> None:
+async def judge_audit(context: CaseContext, case: AuditCase) -> None:
     """Repeat the attested audit. A fault in the update convicts its owner; a wrong witness convicts the auditor."""
-    attestation = inquiry.verify_subject_statement(case.node_id, case.attestation, Attestation)
-    inquiry.seed = attestation.seed
-    audit = UpdateAudit(inquiry, attestation.node_id, attestation.update_id)
+    attestation = context.verify_subject_statement(case.node_id, case.attestation, Attestation)
+    context.seed = attestation.seed
+    audit = UpdateAudit(context, attestation.node_id, attestation.update_id)
     await audit.check_update()
     await audit.check_witness(case.node_id, attestation.witness)

@@ -9,7 +9,7 @@ from swarmpipe.protocol.audit_messages import AuditTask, ScreenCase, Verdict
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.protocol.session_messages import RoundResult, StorageChallenge, StorageProof
-from swarmpipe.testbed.cheaters.conduct import Dishonest
+from swarmpipe.testbed.cheaters.base import Dishonest
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.verification.updates import WITNESS_VALUE_COUNT
 from swarmpipe.worker.auditor import Auditor

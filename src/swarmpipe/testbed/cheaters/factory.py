@@ -3,7 +3,7 @@
 import numpy as np
 
 from swarmpipe.testbed.cheaters import duties, passes, updates
-from swarmpipe.testbed.cheaters.conduct import CheatPlan, Dishonest
+from swarmpipe.testbed.cheaters.base import CheatPlan, Dishonest
 from swarmpipe.worker.process import Worker
 from swarmpipe.worker.replica import Replica
 

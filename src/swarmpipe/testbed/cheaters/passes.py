@@ -4,7 +4,7 @@ import numpy as np
 
 from swarmpipe.arrays import Floats, Tokens
 from swarmpipe.protocol.blobs import Blob
-from swarmpipe.testbed.cheaters.conduct import Dishonest
+from swarmpipe.testbed.cheaters.base import Dishonest
 from swarmpipe.verification.screens import read_embeddings
 from swarmpipe.verification.tolerances import TOLERANCES
 from swarmpipe.worker.trainer import Trainer

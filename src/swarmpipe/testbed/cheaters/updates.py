@@ -11,7 +11,7 @@ from swarmpipe.model.layout import Tile
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.session_messages import Lodge
 from swarmpipe.protocol.work import AggregateInput, UpdateHeader
-from swarmpipe.testbed.cheaters.conduct import Dishonest
+from swarmpipe.testbed.cheaters.base import Dishonest
 from swarmpipe.worker.averager import Averager
 from swarmpipe.worker.replica import Replica
 from swarmpipe.worker.trainer import Trainer

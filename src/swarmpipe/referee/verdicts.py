@@ -55,31 +55,31 @@ def get_evidence_path(referee_directory: Path, node_id: int) -> Path:
 class CaseReplayer:
     """Serves one case. It holds the steps that it opened, which become part of the evidence."""
 
-    def __init__(self, court: "Court", stage: StageCopy, cache: ExecutorCache) -> None:
+    def __init__(self, service: "VerdictService", stage: StageCopy, cache: ExecutorCache) -> None:
         self.steps: dict[int, TileReader] = {}
-        self._court = court
+        self._service = service
         self._stage = stage
         self._cache = cache
         self._lock = asyncio.Lock()
 
     async def open_step(self, step: int) -> TileReader:
-        court, stage = self._court, self._stage
+        service, stage = self._service, self._stage
         async with self._lock:
             if step not in self.steps:
-                if not await court.changes.wait_until(lambda: court.state.step >= step, LOG_WAIT_S):
-                    raise UnsavedStepError(f"step={step} is not saved; the latest is {court.state.step}")
-                await court.changes.wait_until(lambda: stage.step >= step)
+                if not await service.changes.wait_until(lambda: service.state.step >= step, LOG_WAIT_S):
+                    raise UnsavedStepError(f"step={step} is not saved; the latest is {service.state.step}")
+                await service.changes.wait_until(lambda: stage.step >= step)
                 self.steps[step] = create_tile_reader(await self.compute(lambda: stage.read_weights(step)))
         return self.steps[step]
 
     async def compute(self, function: Callable[[], T]) -> T:
-        return await self._court.thread.run("audit", function)
+        return await self._service.thread.run("audit", function)
 
     async def execute(self, weights: ReplayWeights, precision: Precision, function: Callable[[StageExecutor], T]) -> T:
         return await self.compute(lambda: function(self._cache.load_executor(self._stage.layout, weights, precision)))
 
 
-class Court:
+class VerdictService:
     def __init__(
         self,
         directory: Path,

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-from swarmpipe.coordinator.audit_standing import Standings
+from swarmpipe.coordinator.audit_nodes import NodeStates
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.errors import ProtocolError
 from swarmpipe.protocol.audit_messages import (
@@ -67,8 +67,8 @@ class OpenCase:
     is_alarm: bool = False  # the accusation comes from a screen or a statistic, not from an exact replay
 
 
-class Docket:
-    def __init__(self, stage: StageContext, standings: Standings) -> None:
+class CaseTracker:
+    def __init__(self, stage: StageContext, node_states: NodeStates) -> None:
         self.cases: dict[bytes, OpenCase] = {}
         self.passes: dict[bytes, AuditPass] = {}  # by update id, until saved
         self.expired_ids: set[int] = set()  # until saved
@@ -76,7 +76,7 @@ class Docket:
         self.overdue: dict[bytes, OpenCase] = {}
         self._cases_by_holder: defaultdict[int, dict[bytes, OpenCase]] = defaultdict(dict)
         self._stage = stage
-        self._standings = standings
+        self._node_states = node_states
 
     def create_case(self, case: Case, identity: bytes, holder_ids: list[int]) -> OpenCase:
         """Return a case that is not yet open. Cases with the same identity have the same seed."""
@@ -103,7 +103,7 @@ class Docket:
 
     def send_retention(self, node_id: int) -> None:
         """Tell node_id which updates to keep. A pass is included until it is saved, because a failover loses it."""
-        stage, standing, entries = self._stage, self._standings[node_id], self.list_cases(node_id)
+        stage, node_state, entries = self._stage, self._node_states[node_id], self.list_cases(node_id)
         update_ids = [entry.update_id for entry in entries if entry.update_id]
         update_ids += [update_id for update_id, audit_pass in self.passes.items() if audit_pass.node_id == node_id]
         tile_indices = {
@@ -111,8 +111,8 @@ class Docket:
             for update_id in update_ids
         }
         sequences = [entry.first_sequence for entry in entries if entry.first_sequence is not None]
-        standing.unreleased_hop_count = 0
-        stage.send(node_id, RetainEvidence(tile_indices, min([standing.latest_sequence, *sequences])))
+        node_state.unreleased_hop_count = 0
+        stage.send(node_id, RetainEvidence(tile_indices, min([node_state.latest_sequence, *sequences])))
 
     def list_cases(self, holder_id: int) -> list[OpenCase]:
         return list(self._cases_by_holder.get(holder_id, {}).values())
@@ -145,7 +145,7 @@ class Docket:
                 if entry.due_s <= stage.now:
                     self._assign(entry)
             elif entry.due_s <= stage.now or (entry.judge_id != REFEREE_ID and entry.judge_id not in stage.members):
-                self._standings.record_timeout(entry.judge_id)
+                self._node_states.record_timeout(entry.judge_id)
                 self._apply_verdict(entry, Verdict("unable", reason="no report"), is_timeout=True)
 
     def handle_report(self, sender_id: int, report: AuditReport) -> OpenCase | None:
@@ -163,8 +163,8 @@ class Docket:
                     raise ProtocolError(f"the report disputes a pass that is not one of node {entry.case.node_id}")
             if verdict.outcome == "passed" and entry.sequence is not None:
                 self._sample_recheck(entry, sender_id, report)
-            self._standings[sender_id].timeout_count = 0
-            self._standings[sender_id].report_count += verdict.outcome == "passed"
+            self._node_states[sender_id].timeout_count = 0
+            self._node_states[sender_id].report_count += verdict.outcome == "passed"
         self._apply_verdict(entry, verdict)
         return entry
 
@@ -179,14 +179,14 @@ class Docket:
             entry.judge_id = REFEREE_ID
         else:
             unusable_ids = entry.tried_ids | self.list_accused_ids() | stage.state.flags.keys()
-            entry.judge_id = self._standings.select_auditor(holder_id, unusable_ids)
+            entry.judge_id = self._node_states.select_auditor(holder_id, unusable_ids)
         is_screen = isinstance(entry.case, ScreenCase)
         timeout_s = max(MIN_TIMEOUT_S, TIMEOUT_STEPS * stage.state.step_interval_s)
         timeout_s *= (
             SCREEN_TIMEOUT_SHARE if is_screen else 2 ** min(len(entry.tried_ids) + entry.referee_attempt_count, 4)
         )
         entry.due_s = stage.now + timeout_s + REPORT_DELAY_S
-        self._standings[entry.judge_id].open_task_count += 1
+        self._node_states[entry.judge_id].open_task_count += 1
         nodes = stage.state.nodes
         signer_ids = () if entry.judge_id == REFEREE_ID else (*entry.holder_ids, *entry.signer_ids)
         task = AuditTask(
@@ -253,16 +253,16 @@ class Docket:
             dispute.accused_id, dispute.accuser_id = screen.node_id, judge_id
             self.open_case(dispute)
         elif verdict.outcome == "unanswered":
-            self._standings[screen.node_id].is_draw_forced = True
+            self._node_states[screen.node_id].is_draw_forced = True
         self._close(entry)
 
     def _apply_pass(self, entry: OpenCase, judge_id: int, verdict: Verdict) -> None:
         if entry.accuser_id and get_severity(verdict.errors) < REFUTATION_SEVERITY:
-            accuser = self._standings[entry.accuser_id]
+            accuser = self._node_states[entry.accuser_id]
             accuser.refuted_weight += REFUTED_SCREEN_WEIGHT if entry.is_alarm else REFUTED_AUDIT_WEIGHT
             self._stage.emit("accusation_refuted", accuser_id=entry.accuser_id, is_discredited=accuser.is_discredited)
         if entry.sequence is None:
-            self._standings[entry.holder_ids[0]].evasion_count = 0
+            self._node_states[entry.holder_ids[0]].evasion_count = 0
         else:
             self.passes[entry.update_id] = AuditPass(entry.case.node_id, entry.sequence, judge_id, entry.hop_count)
         self._close(entry)
@@ -276,9 +276,9 @@ class Docket:
             self._close(entry)
         elif entry.sequence is None:
             if isinstance(entry.case, AuditCase):
-                self._standings[entry.case.node_id].attestation_count = 0  # its next audit is rechecked instead
+                self._node_states[entry.case.node_id].attestation_count = 0  # its next audit is rechecked instead
             if verdict.outcome == "withheld" and self._is_evasion(entry, verdict.node_id):
-                self._standings.record_evasion(verdict.node_id)
+                self._node_states.record_evasion(verdict.node_id)
             if verdict.outcome == "withheld" or is_exhausted or not entry.accused_id:
                 self._close(entry)
         elif verdict.outcome == "withheld" or (verdict.outcome == "unable" and is_exhausted and not is_timeout):
@@ -291,13 +291,13 @@ class Docket:
         if entry.first_sequence is not None:  # the accuser chose the receipt
             return False
         is_recent = self._stage.now - entry.opened_s < SPOT_CHECK_STEPS * self._stage.state.step_interval_s
-        return self._standings[node_id].joined_s < entry.opened_s and (is_recent or bool(entry.update_id))
+        return self._node_states[node_id].joined_s < entry.opened_s and (is_recent or bool(entry.update_id))
 
     def _dispute(self, entry: OpenCase, accused_id: int, accuser_id: int) -> None:
         self._unassign(entry)
         entry.accused_id, entry.accuser_id, entry.needs_referee = accused_id, accuser_id, True
         self.disputes[entry.task_id] = entry
-        self._standings[accuser_id].open_accusation_count += 1
+        self._node_states[accuser_id].open_accusation_count += 1
         self._assign(entry)
 
     def _sample_recheck(self, entry: OpenCase, auditor_id: int, report: AuditReport) -> None:
@@ -310,19 +310,19 @@ class Docket:
             entry.seed,
         ):
             raise ProtocolError(f"the attestation of node {auditor_id} belongs to another audit")
-        standing = self._standings[auditor_id]
-        standing.attestation_count += 1
-        is_newcomer = standing.attestation_count <= NEWCOMER_RECHECK_COUNT
+        node_state = self._node_states[auditor_id]
+        node_state.attestation_count += 1
+        is_newcomer = node_state.attestation_count <= NEWCOMER_RECHECK_COUNT
         if is_newcomer or self._stage.secret.draw("recheck", entry.update_id) < RECHECK_RATE:
             recheck = self.create_case(AuditCase(auditor_id, report.attestation), entry.update_id, entry.holder_ids)
             recheck.update_id, recheck.needs_referee = entry.update_id, True
             self.open_case(recheck)
 
     def _forfeit(self, node_id: int, reason: str) -> None:
-        """Void the node's pending credit and close its audits. It then stands where a new key would."""
+        """Void the node's pending credit and close its audits. It is then no better off than a new key."""
         self._stage.emit("audit_forfeited", subject_id=node_id, reason=reason)
         self.expired_ids.add(node_id)
-        self._standings.apply_penalty(node_id)
+        self._node_states.apply_penalty(node_id)
         for entry in self.list_cases(node_id):
             if entry.sequence is not None:
                 self._close(entry)
@@ -330,7 +330,7 @@ class Docket:
     def _unassign(self, entry: OpenCase) -> int:
         judge_id, entry.judge_id = entry.judge_id, 0
         if judge_id:
-            self._standings[judge_id].open_task_count -= 1
+            self._node_states[judge_id].open_task_count -= 1
         return judge_id
 
     def _close(self, entry: OpenCase) -> None:
@@ -338,6 +338,6 @@ class Docket:
         del self.cases[entry.task_id], self._cases_by_holder[entry.holder_ids[0]][entry.task_id]
         self.overdue.pop(entry.task_id, None)
         if self.disputes.pop(entry.task_id, None):
-            self._standings[entry.accuser_id].open_accusation_count -= 1
+            self._node_states[entry.accuser_id].open_accusation_count -= 1
         if entry.update_id and entry.update_id not in self.passes:
             self.send_retention(entry.holder_ids[0])

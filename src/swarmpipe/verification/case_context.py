@@ -33,7 +33,7 @@ def attribute_errors(node_id: int) -> Iterator[None]:
         raise FalseStatementError(node_id, str(error)) from error
 
 
-class Inquiry:
+class CaseContext:
     def __init__(self, materials: Materials, seed: bytes) -> None:
         self.materials = materials
         self.layout = materials.layout

@@ -14,6 +14,8 @@ MAX_OUTSTANDING_COUNT = 8
 MIN_TIMEOUT_S = 3.0
 CHOICE_COUNT = 3
 MAX_AVOID_S = 60.0
+# Other predecessors act on the same report, so each unacknowledged microbatch stands for several (journal/routing.md).
+UNREPORTED_WEIGHT = 6
 
 
 class MovingAverage:
@@ -103,8 +105,10 @@ class Router:
         def estimate_load(successor: Successor) -> float:
             # A report is untrusted and ages, so it cannot attract or repel traffic without limit.
             service_s = max(successor.service_s or typical_service_s, typical_service_s / 4)
-            open_count = successor.open_count * math.exp((successor.report_time - now) / (2 * self.round_trip.value))
-            return (open_count + len(successor.send_times) + 1) * service_s / successor.success_rate**2
+            open_count = successor.open_count * math.exp((successor.report_time - now) / self.round_trip.value)
+            return (
+                (open_count + UNREPORTED_WEIGHT * len(successor.send_times) + 1) * service_s / successor.success_rate**2
+            )
 
         return min(self._random.sample(candidates, min(CHOICE_COUNT, len(candidates))), key=estimate_load)
 

@@ -5,7 +5,7 @@ from typing import Any, Literal
 
 import msgspec
 
-from swarmpipe.arrays import Floats
+from swarmpipe.arrays import Floats, Tokens
 from swarmpipe.config import RunConfig, create_config
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.model.evaluation import compute_heldout_loss
@@ -41,6 +41,10 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         return create_config({**values, "total_steps": total_steps})
 
 
+def read_heldout_tokens(config: RunConfig, dataset: Dataset) -> Tokens:
+    return dataset.read_heldout(config, "report", HELDOUT_TOKEN_COUNT // config.sequence_length)
+
+
 def measure_heldout_loss(config: RunConfig, dataset: Dataset, weights: list[Floats]) -> float:
-    tokens = dataset.read_heldout(config, "report", HELDOUT_TOKEN_COUNT // config.sequence_length)
+    tokens = read_heldout_tokens(config, dataset)
     return round(compute_heldout_loss(config, weights.__getitem__, tokens, select_precision()), 4)

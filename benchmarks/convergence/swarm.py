@@ -4,7 +4,7 @@ from typing import Any
 
 import numpy as np
 
-from benchmarks.convergence.experiment import Experiment, measure_heldout_loss
+from benchmarks.convergence.experiment import Experiment, measure_heldout_loss, read_heldout_tokens
 from benchmarks.convergence.links import Link
 from benchmarks.convergence.processes import Mailbox
 from benchmarks.convergence.timeline import Event, create_timeline
@@ -100,13 +100,26 @@ class SwarmEmulator:
             return None
         batch_count = sum(event.kind == "backward" and event.stage_index == 0 for event in timeline)
         return {
-            "loss": measure_heldout_loss(self._config, self._dataset, self._saved),
+            "loss": self._measure_loss(),
             "token_count": batch_count * self._config.microbatch_tokens,
             "drift": round(float(np.mean(self._drifts)), 4),
             "training_losses": [
                 round(float(part.mean()), 3) for part in np.array_split(self._losses, CURVE_POINT_COUNT)
             ],
         }
+
+    def _measure_loss(self) -> float:
+        """Return the held-out loss of the saved weights. A bottleneck is part of the model, and stays in place."""
+        if self._experiment.link != "bottleneck":
+            return measure_heldout_loss(self._config, self._dataset, self._saved)
+        tokens = read_heldout_tokens(self._config, self._dataset)
+        values: Any = tokens[:, :-1]
+        for layout, saved in zip(self._layouts, self._saved, strict=True):
+            executor = StageExecutor(layout, select_precision())
+            executor.load_weights(saved)
+            if not layout.is_last:
+                values = self._link.transmit_activations(executor.forward(values), tokens[:, :-1])
+        return round(float(executor.compute_loss(values, tokens[:, 1:]).mean()), 4)
 
     def _get_rank(self, stage_index: int, index: int) -> int:
         """Return the process of a replica or a tile. Rank 0 has a replica of the last stage."""

@@ -41,28 +41,31 @@ class RunConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     activation_bits: Annotated[int, Meta(ge=3, le=8)]  # default: get_default_activation_bits
     max_staleness: Annotated[int, Meta(ge=1, le=16)] = 2
     successor_count: Annotated[int, Meta(ge=1, le=32)] = 6
-    queue_factor: Positive = 1.5  # target ratio of a microbatch's queueing time to its service time
+    queue_factor: Positive = 4.0  # target ratio of a microbatch's queueing time to its service time
 
     # Local and outer optimizer
     step_interval_s: Positive  # the minimum; the leader lengthens it to follow the microbatch round trip
     local_steps: Annotated[int, Meta(ge=1, le=64)] = 4
     local_learning_rate: Fraction  # of a step; each local update takes 1 / local_steps of it
+    # nesterov and average save the orthogonalization, but end 0.6 nats or more behind; journal/optimizer.md.
     outer_optimizer: Literal["muon", "nesterov", "average"] = "muon"
     learning_rate: Positive
-    embedding_rate_ratio: Positive = 4.0  # multiplies both learning rates
-    head_rate_ratio: Positive = 2.0
+    embedding_rate_ratio: Positive = 4.0  # multiplies learning_rate
+    head_rate_ratio: Positive = 2.0  # multiplies both learning rates, as does the next
     query_key_rate_ratio: Positive = 1.5
     last_stage_rate_ratio: Positive = 2.0  # multiplies the local rate; earlier stages interpolate towards 1
     momentum: Annotated[float, Meta(ge=0, lt=1)] = 0.9
     gradient_weight: Fraction = 0.5  # share of the newest gradient in a muon step; the rest is momentum
-    lookahead: Annotated[float, Meta(ge=0, le=2)] = 0.0  # steps by which saved weights lead the optimizer's iterate
-    weight_decay: Annotated[float, Meta(ge=0, le=100)] = 1.5  # for unit-RMS updates; 0.1 lets long runs diverge
+    # Steps by which saved weights lead the optimizer's iterate. One run with gradient_weight=0.3 gained 0.02 nats;
+    # with the default, which already anticipates delay, it costs 0.04. Try it with a low weight; journal/optimizer.md.
+    lookahead: Annotated[float, Meta(ge=0, le=2)] = 0.0
+    weight_decay: Annotated[float, Meta(ge=0, le=100)] = 1.5  # relative to unit-RMS updates
     warmup_steps: Index = 2
     total_steps: Index = 0  # the learning rate decays until this step; 0 keeps it constant
     total_seconds: Annotated[float, Meta(ge=0)] = 0.0  # the same by training time, since the step interval adapts
     decay_fraction: Annotated[float, Meta(gt=0, le=1)] = 0.5  # the final share of total_steps with a linear decay
     update_bits: TileBits = 4
-    offset_bits: TileBits = 2
+    offset_bits: TileBits = 1
     contribution_bits: TileBits = 2
     published_bits: TileBits = 2
 

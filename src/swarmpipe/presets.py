@@ -26,6 +26,7 @@ PRESETS: dict[str, dict[str, Any]] = {
         "step_interval_s": 1.0,
         "learning_rate": 0.0042,
         "local_learning_rate": 2.5e-4,
+        "contribution_bits": 4,  # few replicas average out little noise; journal/optimizer.md
     },
     "medium": {
         "width": 1024,

@@ -90,6 +90,12 @@ def test_local_rate_follows_the_stage_and_the_matrix():
     ratios = {"last_stage_rate_ratio": 2, "embedding_rate_ratio": 3, "query_key_rate_ratio": 1.5, "head_rate_ratio": 5}
     config = create_config({"model": "tiny", "stage_count": 3, "local_learning_rate": 1, "local_steps": 1, **ratios})
     rates = [[get_local_rate(config, tile, 1.0) for tile in create_layout(config, index).tiles] for index in range(3)]
-    assert rates[0] == [3, 1.5, 1.5, 1, 1, 1, 1, 1]
+    assert rates[0] == [0, 1.5, 1.5, 1, 1, 1, 1, 1]
     assert rates[1] == pytest.approx([2, 2, *[4 / 3] * 5])
     assert rates[2] == [3, 3, 2, 2, 2, 2, 2, 10]
+
+
+def test_local_rate_of_the_head_falls_with_the_vocabulary_size():
+    configs = [create_config({"model": "tiny", "stage_count": 2, "vocabulary_size": size}) for size in (256, 4096)]
+    small_rate, large_rate = (get_local_rate(config, create_layout(config, 1).tiles[-1], 1.0) for config in configs)
+    assert large_rate == pytest.approx(small_rate / 8)

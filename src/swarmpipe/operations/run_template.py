@@ -33,7 +33,7 @@ KEY_DESCRIPTIONS = {
         "local_learning_rate": "Learning rate of the local updates of one step, shared equally among them.",
         "outer_optimizer": "muon, nesterov or average.",
         "learning_rate": "Outer learning rate. `swarmpipe admin learning-rate` changes it during the run.",
-        "embedding_rate_ratio": "Multiplies both learning rates of the embedding.",
+        "embedding_rate_ratio": "Multiplies the outer learning rate of the embedding, which takes no local steps.",
         "query_key_rate_ratio": "Multiplies both learning rates of the query and key projections.",
         "last_stage_rate_ratio": "Multiplies the local rate of the last stage, whose gradients have no delay.",
         "gradient_weight": "Share of the newest gradient in an outer step; the rest is momentum.",

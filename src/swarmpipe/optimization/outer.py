@@ -41,7 +41,7 @@ def aggregate_tile(
     if not contribution_count:
         return b"", encode_state(tile_state) if state is None else bytes(state)
     tile_state.step_count += 1
-    if config.outer_optimizer != "muon":
+    if config.outer_optimizer != "muon" and tile.kind != "embedding":  # which has no local steps to average
         direction = _compute_averaging_direction(config, tile, total / np.float32(contribution_count), tile_state)
     elif tile.kind == "block":
         direction = orthogonalize_matrix(equilibrate_matrix(_update_momentum(config, total, tile_state)))

@@ -7,6 +7,8 @@ from swarmpipe.model.layout import Tile
 
 # A run that outlasts total_steps continues at this fraction of the peak rate.
 MIN_RATE_FACTOR = 0.03
+HEAD_REFERENCE_VOCABULARY_SIZE = 256
+HEAD_RATE_EXPONENT = 0.75  # fitted at vocabulary sizes 256 and 1,024 only
 
 
 def get_rate_factor(config: RunConfig, step: int, training_s: float = 0.0) -> float:
@@ -26,9 +28,15 @@ def get_local_rate(config: RunConfig, tile: Tile, rate_factor: float) -> float:
 
     Gradient delay limits the stable rate, and it falls from a full round trip in the first stage to zero in the last.
     Local steps remain useful while the outer rate decays, so they follow only the square root of the schedule.
+    A unit-RMS update of a vocabulary matrix concentrates on the frequent tokens. That makes the embedding diverge
+    after a few hundred steps, so it takes no local steps, and the head's rate falls with the vocabulary size.
     """
+    if tile.kind == "embedding":
+        return 0.0
     relative_delay = 1 - tile.stage_index / (config.stage_count - 1) * (1 - 1 / config.last_stage_rate_ratio)
     rate = config.local_learning_rate / config.local_steps * math.sqrt(rate_factor)
+    if tile.kind == "head":
+        rate *= min(1.0, HEAD_REFERENCE_VOCABULARY_SIZE / config.vocabulary_size) ** HEAD_RATE_EXPONENT
     return rate * get_tile_rate_ratio(config, tile) / relative_delay
 
 

@@ -1,6 +1,6 @@
 """Runs the experiments of a JSON Lines file in order, and prints one result line for each.
 
-A result line contains its fully resolved experiment, so a file of results is also a plan.
+A result line contains its resolved experiment, so a file of results is also a plan.
 """
 
 import argparse

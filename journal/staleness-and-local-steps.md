@@ -1,0 +1,70 @@
+# Staleness, local steps and the step interval
+
+**Problem.** The pipeline never drains, so gradients and averaged weights are both late. More local steps and a larger
+`max_staleness` (K) use more of the work, but let replicas drift. All figures are emulated held-out nats a token on the
+peer shape of `journal/optimizer.md`. Drift is the mean distance at a cut from a last-stage replica's local weights to its saved
+weights, relative to the latter, in the down projection.
+
+## Delay is the largest cost
+
+Against 1.322 with a 0.8 s round trip, a 0.7 s averaging delay and 1 s steps:
+
+| Change | Loss |
+|---|---|
+| Round trip 0.4 s | 1.266 |
+| Averaging delay 0.35 s | 1.278 |
+| Round trip 0.5 s, with 32% fewer tokens | 1.344 |
+| Steps of 0.5 s, K = 6 | 1.339 |
+| No delay at all (against 1.343) | 1.154 |
+
+100 ms of either delay costs about 0.013, as much as about 10% of the throughput. So a queue should be just deep enough to
+keep the uplink full. Steps shorter than the delays gain nothing: 1.2, 1.0 and 0.75 s gave 1.228, 1.206 and 1.210.
+
+## K, with steps of 1.2 s
+
+| Round trip | K | Batches that reach the first stage | Drift | Loss |
+|---|---|---|---|---|
+| 0.85 s | 1 | 71% | 1.3% | 1.202 |
+| 0.85 s | 2 | 100% | 1.3% | 1.201 |
+| 2 s | 2 | 75% | 1.7% | 1.329 |
+| 2 s | 4 | 100% | 1.7% | 1.402 |
+
+The last two rows use 1-bit offsets, which add 0.3 points of drift. I expected discarded batches to hurt. They are the
+oldest ones, and dropping them is neutral or better. **K stays 2**, the smallest value that wastes no work when the
+step interval follows the round trip.
+
+## Local steps
+
+`local_learning_rate` is the same in every row, and is divided among the updates of a step.
+
+| `local_steps` | 1 | 2 | 4 | 8 | 16 | 4, at rate 0 |
+|---|---|---|---|---|---|---|
+| Drift | 2.7% | 1.7% | 1.3% | 1.0% | 0.6% | 0 |
+| Loss | 1.453 | 1.247 | 1.201 | 1.187 | 1.234 | 1.609 |
+
+Local steps move the weights by about 1%, yet gain 0.4. My reading is that they damp the few sharp directions in which a
+delayed outer step oscillates. 8 was 0.01 to 0.02 better than 4 in most sweeps, which is near the noise. At 16 an update has
+under two microbatches and some have none, so the effective rate falls. **The default is 4**, which halves the
+signatures and headers of 8.
+
+## The local rate has a stability limit
+
+Rates of 5e-5, 8e-5 and 1.3e-4 an update gave 1.214, 1.319 and 1.591. The limit is set by the first stage, whose
+gradients are a full round trip late: tripling its rate alone cost 0.26, while tripling the last stage's gained 0.02.
+Hence `last_stage_rate_ratio`.
+
+The first version weighted an update by `sqrt(min(hop_count, 16))` and had a rate per update. A faster machine, a
+smaller microbatch or more local steps then crossed the limit: halving the microbatch of `tiny` moved it from 1.706 to 1.918.
+Now the weight stops growing at 4 hops and the rate is per step, and the same change gives 1.670 against 1.687.
+
+One setting per preset then trained at every shape tried. These runs predate the removal of the embedding's local steps:
+
+| Shape | Hops an update | Steps | Tokens | Loss |
+|---|---|---|---|---|
+| `tiny`, 4 x 4 | 1 | 59 | 0.9M | 1.880 |
+| `tiny`, 4 x 4 | 5 | 59 | 4.6M | 1.688 |
+| `tiny`, 4 x 4 | 24 | 59 | 23M | 1.712 |
+| `tiny`, 4 x 170 | 1 | 59 | 10M | 1.833 |
+| `tiny`, 24 x 3, 4 s round trip | 4 | 74 | 3.5M | 1.455 |
+| `small`, 6 x 12, 2 s round trip, a fifth of the replicas slow (nearby rates) | 2 to 10 | 60 | 12M | 1.216 |
+| `medium`, 2 x 3 | 3 | 40 | 0.8M | 1.691 |

@@ -87,7 +87,7 @@ class Harness:
     def count_tasks(self):
         return sum(isinstance(message, AuditTask) for _, message in self.sent)
 
-    def report(self, outcome, assignment=None):
+    def report(self, outcome, assignment=None, **errors):
         """Answer the oldest task, and return its judge and case."""
         judge_id, task = assignment or self.pop_task()
         attestation = None
@@ -95,7 +95,7 @@ class Harness:
             attestation = self.signers[judge_id].sign(
                 Attestation(task.case.node_id, task.case.update_id, task.seed, b"")
             )
-        verdict = Verdict(outcome, 0 if outcome == "passed" else task.case.node_id)
+        verdict = Verdict(outcome, 0 if outcome == "passed" else task.case.node_id, errors=errors)
         self.audits.handle(judge_id, AuditReport(task.task_id, 1, verdict, attestation))
         return judge_id, task.case
 
@@ -304,3 +304,12 @@ def test_audits_of_one_subject_queue_for_its_uplink():
             harness.report("passed")
         harness.advance(1)
     assert len(harness.audits.get_outcomes().passes) == 5
+
+
+@pytest.mark.parametrize(("errors", "expected_is_drawn"), [((0.3, 0.3), True), ((0.3, 0.05, 0.3), False)])
+def test_consecutive_unusual_screens_draw_the_next_update(errors, expected_is_drawn):
+    harness = Harness(screening=True, screen_interval_hops=10**9, audit_rate=1e-9, probation_audit_rate=0.0)
+    for error in errors:
+        start_screened_round(harness)
+        harness.report("passed", screen_activation=error)
+    assert harness.lodge().is_drawn == expected_is_drawn

@@ -254,6 +254,8 @@ class CaseTracker:
             self.open_case(dispute)
         elif verdict.outcome == "unanswered":
             self._node_states[screen.node_id].is_draw_forced = True
+        elif "screen_activation" in verdict.errors:
+            self._node_states.record_screen_error(screen.node_id, verdict.errors["screen_activation"])
         self._close(entry)
 
     def _apply_pass(self, entry: OpenCase, judge_id: int, verdict: Verdict) -> None:

@@ -9,6 +9,9 @@ from swarmpipe.protocol.contact import REFEREE_ID
 RISK_THRESHOLD = 3.0  # z-score above which a node is audited more often
 MAX_RISK_FACTOR = 4.0
 URGENT_RISK = 6.0  # z-score that draws the node's next update
+# Consecutive screens with an error above both limits draw the node's next update, although each of them passed.
+MIN_UNUSUAL_ERROR = 0.15
+UNUSUAL_ERROR_RATIO = 2.5  # to the stage's mean
 MAX_OPEN_TASKS = 3
 MAX_REFUTED_WEIGHT = 2.0
 REFUTED_WEIGHT_PER_REPORT = 0.05  # the allowance for the false alarms of an honest screener
@@ -25,6 +28,8 @@ class NodeState:
     draw_count: int = 0  # since probation began; each draw halves the rate
     risk: float = 0.0
     is_draw_forced: bool = False
+    unusual_screen_count: int = 0  # consecutive
+    required_screen_count: int = 2  # doubles with each draw that it causes
     evasion_count: int = 0  # consecutive screens and spot checks that the referee could not get answered
     penalty_count: int = 0
     joined_s: float = 0.0
@@ -51,6 +56,7 @@ class NodeStates:
     def __init__(self, stage: StageContext) -> None:
         self._stage = stage
         self._node_states: defaultdict[int, NodeState] = defaultdict(NodeState)
+        self._mean_screen_error = MIN_UNUSUAL_ERROR / UNUSUAL_ERROR_RATIO
         self._suspension_ends_s: dict[int, float] = {}
 
     def __getitem__(self, node_id: int) -> NodeState:
@@ -84,6 +90,14 @@ class NodeStates:
         node_state = self[node_id]
         node_state.is_draw_forced |= risk >= URGENT_RISK > node_state.risk
         node_state.risk = risk
+
+    def record_screen_error(self, node_id: int, error: float) -> None:
+        node_state, limit = self[node_id], max(MIN_UNUSUAL_ERROR, UNUSUAL_ERROR_RATIO * self._mean_screen_error)
+        self._mean_screen_error += 0.02 * ((error if 0 <= error < limit else limit) - self._mean_screen_error)
+        node_state.unusual_screen_count = node_state.unusual_screen_count + 1 if error > limit else 0
+        if node_state.unusual_screen_count >= node_state.required_screen_count:
+            node_state.is_draw_forced, node_state.unusual_screen_count = True, 0
+            node_state.required_screen_count *= 2
 
     def record_evasion(self, node_id: int) -> None:
         node_state = self[node_id]

@@ -259,7 +259,8 @@ class CaseTracker:
         self._close(entry)
 
     def _apply_pass(self, entry: OpenCase, judge_id: int, verdict: Verdict) -> None:
-        if entry.accuser_id and get_severity(verdict.errors) < REFUTATION_SEVERITY:
+        is_excused = entry.is_alarm and self._node_states.are_screens_noisy
+        if entry.accuser_id and not is_excused and get_severity(verdict.errors) < REFUTATION_SEVERITY:
             accuser = self._node_states[entry.accuser_id]
             accuser.refuted_weight += REFUTED_SCREEN_WEIGHT if entry.is_alarm else REFUTED_AUDIT_WEIGHT
             self._stage.emit("accusation_refuted", accuser_id=entry.accuser_id, is_discredited=accuser.is_discredited)

@@ -62,6 +62,11 @@ class NodeStates:
     def __getitem__(self, node_id: int) -> NodeState:
         return self._node_states[node_id]
 
+    @property
+    def are_screens_noisy(self) -> bool:
+        """Whether this stage is so sensitive to local steps that honest screeners raise false alarms too."""
+        return self._mean_screen_error > MIN_UNUSUAL_ERROR
+
     def record_join(self, node_id: int) -> None:
         stage, node_state = self._stage, self[node_id]
         node_state.joined_s, node_state.joined_step = stage.now, stage.state.step

@@ -131,6 +131,7 @@ class ReplayWeights:
 
     key: tuple[int, bytes, float]  # the saved step, the offset's root and its rate factor
     read_tile: TileReader
+    is_approximate: bool = False  # any local weights of the same step will do, which saves loading them
 
 
 class Replayer(Protocol):

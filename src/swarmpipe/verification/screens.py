@@ -6,7 +6,7 @@ tokens, and neither uses the subject's local weights; hence an alarm is never a 
 
 import contextlib
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
@@ -30,7 +30,7 @@ from swarmpipe.verification.passes import (
     run_pass,
     validate_receipt_shape,
 )
-from swarmpipe.verification.tolerances import TOLERANCES, Errors, measure_cosine, measure_norm
+from swarmpipe.verification.tolerances import Errors, get_severity, measure_cosine, measure_norm
 
 MAX_GRAM_SIZE = 128
 PLAUSIBLE_DIRECTION_ERROR = 0.7
@@ -88,10 +88,20 @@ class Screen:
         prefix = decode_tokens(config, tokens)[index : index + 1, : ACTIVATION_CHUNK_ROWS + 1]
         return PassInputs(prefix, input_chunks, gradient_chunks), output_chunks
 
-    async def _open_weights(self, receipt: Receipt) -> ReplayWeights:
-        """A receipt cannot evade the screen by naming a step that nobody holds."""
-        step = min(max(receipt.weights_step, self._case.step - self._context.config.max_staleness), self._case.step)
-        return ReplayWeights((step, b"", 0.0), await self._context.replayer.open_step(step))
+    async def _measure_errors(self, receipt: Receipt, measure: Callable[[StageExecutor, TileReader], Errors]) -> Errors:
+        """Use this node's local weights, and before an alarm the saved step, which is closer to the subject's."""
+        context = self._context
+        # A receipt cannot evade the screen by naming a step that nobody holds.
+        step = min(max(receipt.weights_step, self._case.step - context.config.max_staleness), self._case.step)
+        read_tile = await context.replayer.open_step(step)
+        for is_approximate in (True, False):
+            weights = ReplayWeights((step, b"", 0.0), read_tile, is_approximate)
+            errors = await context.replayer.execute(
+                weights, context.materials.precision, lambda executor: measure(executor, read_tile)
+            )
+            if get_severity(errors) <= 1:
+                break
+        return errors
 
     async def _check_forward(self) -> None:
         context = self._context
@@ -105,15 +115,14 @@ class Screen:
         inputs, output_chunks = await self._fetch_prefixes(receipt, tokens)
         if receipt.is_backward or output_chunks is None:
             raise ProtocolError(f"the forward receipt of batch {receipt.batch_id} has the wrong direction")
-        weights = await self._open_weights(receipt)
-        error = await context.replayer.execute(
-            weights,
-            context.materials.precision,
-            lambda executor: _screen_forward(executor, weights.read_tile, inputs, output_chunks),
-        )
-        if error > TOLERANCES["screen_activation"]:
+
+        def measure_errors(executor: StageExecutor, read_tile: TileReader) -> Errors:
+            return {"screen_activation": _screen_forward(executor, read_tile, inputs, output_chunks)}
+
+        errors = await self._measure_errors(receipt, measure_errors)
+        if get_severity(errors) > 1:
             context.latest_pass = latest
-        await context.check_errors(self._case.node_id, f"batch {receipt.batch_id}", {"screen_activation": error})
+        await context.check_errors(self._case.node_id, f"batch {receipt.batch_id}", errors)
 
     async def _check_backward(self) -> None:
         context, case, tile = self._context, self._case, self._tile
@@ -131,11 +140,9 @@ class Screen:
         inputs, output_chunks = await self._fetch_prefixes(receipt, record.tokens)
         update_tile = (await tile_download)[0] if tile_download else None
 
-        weights = await self._open_weights(receipt)
-
-        def measure_errors(executor: StageExecutor) -> Errors:
+        def measure_errors(executor: StageExecutor, read_tile: TileReader) -> Errors:
             """Most hops already pass against their own inputs, which saves the backward pass."""
-            rows = _read_input_rows(layout, weights.read_tile, inputs)
+            rows = _read_input_rows(layout, read_tile, inputs)
             claimed_rows = None if output_chunks is None else _decode_rows(config, output_chunks)
             claimed_tile = None
             if update_tile is not None:
@@ -157,7 +164,7 @@ class Screen:
                     errors["screen_update"] = measure_subspace_error(claimed_tile, gradient)
             return errors
 
-        errors = await context.replayer.execute(weights, context.materials.precision, measure_errors)
+        errors = await self._measure_errors(receipt, measure_errors)
         await context.check_errors(case.node_id, f"batch {receipt.batch_id}", errors)
 
 

@@ -76,8 +76,8 @@ class WorkerReplayer:
         layout, trainer = self._context.layout, self._trainer
 
         def run_job() -> T:
-            if self._kind == "screen" and trainer.weights is not None and trainer.weights.step == weights.key[0]:
-                return function(trainer.executor)  # as close to the subject's weights as the saved step is
+            if weights.is_approximate and trainer.weights is not None and trainer.weights.step == weights.key[0]:
+                return function(trainer.executor)
             if layout.is_large:
                 return self._borrow_executor(weights, function)
             return function(self._cache.load_executor(layout, weights, precision))

@@ -1,4 +1,5 @@
 import asyncio
+import time
 
 import pytest
 
@@ -10,7 +11,7 @@ from swarmpipe.tasks import TaskSet
 from swarmpipe.worker.session import Session
 from tests.transport.network import Network, wait_until
 
-CONFIG = create_config({"model": "tiny", "stage_count": 2})
+CONFIG = create_config({"model": "tiny", "stage_count": 2, "heartbeat_timeout_s": 3})
 VIEW = StageView([], -1, b"", False, 1.0, 1.0, 1.0)
 
 
@@ -48,6 +49,22 @@ def test_worker_registers_its_new_address_although_no_heartbeat_failed(tmp_path)
         hosts.append("new")
         session.endpoint.get_connection(1).close()
         await wait_until(lambda: coordinator.hosts[-1] == "new")
+        task.cancel()
+
+    network.run(test)
+
+
+def test_worker_that_was_suspended_knows_it_until_it_has_registered_again(tmp_path):
+    network = Network(tmp_path)
+
+    async def test():
+        coordinator = await start_coordinator(network, 1)
+        session, task = await start_session(network, [coordinator], ["host"])
+        await wait_until(lambda: session.round_trip.sample_count)
+        time.sleep(CONFIG.heartbeat_timeout_s)
+        assert session.has_expired
+        await wait_until(lambda: not session.has_expired)
+        assert len(coordinator.hosts) >= 2
         task.cancel()
 
     network.run(test)

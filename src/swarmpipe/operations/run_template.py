@@ -53,7 +53,7 @@ KEY_DESCRIPTIONS = {
     "Storage and membership": {
         "snapshot_steps": "Steps between full snapshots on each replica's disk.",
         "state_backup_steps": "Steps between backups of each tile's optimizer state to a second replica.",
-        "heartbeat_timeout_s": "Seconds of silence after which a worker is unwired.",
+        "heartbeat_timeout_s": "Seconds of silence that end a session. After half of them, the worker is unwired.",
         "rebalance_after_s": "Seconds that an imbalance lasts before replicas move between stages.",
         "start_worker_count": "Step 0 waits for this many workers.",
     },

@@ -166,6 +166,8 @@ class Pipeline:
         return self.context.tasks.spawn(self._run_hop(open_hop))
 
     def _has_free_slot(self) -> bool:
+        if self.context.session.has_expired:
+            return False
         return self.is_accepting and self.queued_count < MAX_QUEUED_COUNT and len(self.open_hops) < MAX_OPEN_COUNT
 
     def _get_open_hop(self, batch_id: int) -> OpenHop:
@@ -303,8 +305,8 @@ class Pipeline:
         return Forward(open_hop.ticket, open_hop.hop.tokens, result.signed_receipt, chunks, return_contacts)
 
     async def _wait_for_successor(self, open_hop: OpenHop, excluded_ids: Collection[int]) -> Successor:
-        start_time = time.monotonic()
-        while (successor := self.router.choose_successor(time.monotonic(), excluded_ids)) is None:
+        start_time, session = time.monotonic(), self.context.session
+        while session.has_expired or not (successor := self.router.choose_successor(time.monotonic(), excluded_ids)):
             if time.monotonic() - start_time > self._gradient_timeout_s:
                 raise HopLostError("no_successor")
             await self.changes.wait(0.2)

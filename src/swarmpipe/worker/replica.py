@@ -73,6 +73,8 @@ class Replica:
         """A new supervisor knows nothing of the updates that were lodged with its predecessor."""
         self.set_view(view)
         self.pipeline.router.clear_failures()
+        if self.context.session.has_expired:
+            self.pipeline.router.set_successors([])
         for update in self.trainer.updates:
             self.context.session.send(Lodge(update.signed_header))
 

@@ -1,6 +1,7 @@
 """A worker's connection to the supervisor of its stage, across failovers."""
 
 import asyncio
+import math
 import random
 import time
 from collections.abc import Awaitable, Callable, Sequence
@@ -34,8 +35,14 @@ class Session:
         self.round_trip = MovingAverage(0.15, 0.2)
         self.last_error = ""
         self._timeout_s = CALL_TIMEOUT_S  # the run's heartbeat_timeout_s, once it is known
+        self._expiry_time = math.inf
         self._changes = Notifier()
         self._heartbeat_request = asyncio.Event()
+
+    @property
+    def has_expired(self) -> bool:
+        """Whether this process was suspended beyond its session, so that its wiring and its inbox are obsolete."""
+        return time.monotonic() > self._expiry_time
 
     def send(self, message: msgspec.Struct) -> None:
         """Send a one-way message if there is a session. A new session repeats what the supervisor needs."""
@@ -63,17 +70,21 @@ class Session:
             self.supervisor = previous = supervisor
             self.coordinators, self._timeout_s = welcome.coordinators, welcome.config.heartbeat_timeout_s
             on_welcome(welcome)
+            self._expiry_time = math.inf
             self._changes.notify()
             try:
                 await self._send_heartbeats(supervisor, create_heartbeat)
             except UnavailableError as error:
                 self.supervisor, self.last_error = None, str(error)
+                if not self.has_expired:
+                    self._expiry_time = math.inf  # training continues while the supervisor is replaced
 
     async def _send_heartbeats(self, supervisor: Contact, create_heartbeat: Callable[[], Heartbeat]) -> None:
         """A session ends with its connection: the next one may come from another address, and pushes may be lost."""
         loop, connection = asyncio.get_running_loop(), self.endpoint.get_connection(supervisor.node_id)
         timeout_s = HEARTBEAT_TIMEOUT_FRACTION * self._timeout_s
-        while True:
+        while not self.has_expired:
+            self._expiry_time = time.monotonic() + self._timeout_s
             self._heartbeat_request.clear()
             timer = loop.call_later(HEARTBEAT_INTERVAL_S, self._heartbeat_request.set)
             start_time = time.monotonic()
@@ -83,6 +94,7 @@ class Session:
             self.round_trip.add(time.monotonic() - start_time)
             await self._heartbeat_request.wait()
             timer.cancel()
+        raise UnavailableError(f"this process was suspended for more than heartbeat_timeout_s={self._timeout_s:g}")
 
     async def _register(
         self, get_contact: Callable[[], Awaitable[Contact]], previous: Contact | None

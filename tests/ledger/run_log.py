@@ -14,13 +14,15 @@ BATCHES_PER_EPOCH = 10
 class RunLog:
     """Node 100 + i belongs to accounts[i] and to stage i % stage_count. One step is saved a day."""
 
-    def __init__(self, directory, accounts, **config_values):
+    def __init__(self, directory, accounts, dataset_digest=b"", **config_values):
         self.directory = directory
         self.archive = Archive(directory / "coordinator-0" / "archive.sqlite")
         self.config = create_config({"model": "tiny", "stage_count": 2, **config_values})
         self.state = None
         self.sequences = {}
-        self.append_entry(entries.RunCreated(entries.LOG_FORMAT_VERSION, self.config, BATCHES_PER_EPOCH, b""))
+        self.append_entry(
+            entries.RunCreated(entries.LOG_FORMAT_VERSION, self.config, BATCHES_PER_EPOCH, dataset_digest)
+        )
         nodes = [
             entries.NodeRecord(100 + index, b"", account, b"", "", index % self.config.stage_count)
             for index, account in enumerate(accounts)
@@ -46,14 +48,15 @@ class RunLog:
             updates.append(entries.SavedUpdate(sequence, update_id, 0, batch_ids, sequence in drawn_sequences))
         return entries.NodeWork(node_id, self.sequences.get(node_id, 0), updates, delivered_share, refused_hops or {})
 
-    def save_step(self, *work, passes=(), expired_ids=(), unix_time=None):
+    def save_step(self, *work, passes=(), expired_ids=(), unix_time=None, weights_roots=None):
         step = self.state.step + 1
         records = []
         for index in range(self.config.stage_count):
             stage_work = [item for item in work if self.state.nodes[item.node_id].stage_index == index]
             audits = entries.AuditOutcomes(*([list(passes), list(expired_ids)] if index == 0 else []))
             holders = [entries.Holder(100 + index + i * self.config.stage_count, f"host-{i}") for i in range(3)]
-            records.append(entries.StageRecord(index, step, b"", b"", b"", holders, stage_work, b"", [], audits))
+            root = weights_roots[index] if weights_roots else b""
+            records.append(entries.StageRecord(index, step, b"", b"", root, holders, stage_work, b"", [], audits))
         blobs = [encode(record) for record in records]
         self.archive.put_blobs(blobs)
         unix_time = unix_time or START_TIME + step * 86400

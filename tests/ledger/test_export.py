@@ -95,7 +95,7 @@ def test_explanation_accounts_for_every_change(log):
         "26 final, 6 pending, 0 void",
         "audits are open for updates 13",
         "final at step 10",
-        "5 hops refused (stale): it was older than max_staleness",
+        "5 hops refused (stale): too many steps old",
     ]:
         assert expected in output
     assert "node_id=7" in get_error("ledger", "explain", log.directory, "--node", 7)

@@ -1,11 +1,11 @@
 """Why a hop earned no credit, in words for its volunteer."""
 
 REFUSAL_DESCRIPTIONS = {
-    "stale": "it was older than max_staleness steps when the step was cut",
-    "duplicate_batch": "another replica of the stage had already used the batch",
-    "unleased_batch": "the lease of its batch had expired",
-    "flagged_dependency": "it was computed from the output of a node that was later flagged",
-    "undelivered": "less than half of its contribution reached the aggregators before the deadline",
+    "stale": "too many steps old at the cut",
+    "duplicate_batch": "another replica had used the batch",
+    "unleased_batch": "the batch's lease had expired",
+    "flagged_dependency": "computed from a flagged node's output",
+    "undelivered": "under half was uploaded in time",
 }
 
 

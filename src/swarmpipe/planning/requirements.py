@@ -1,4 +1,4 @@
-"""What one replica needs of its machine. docs/configuration.md compares these estimates with measurements."""
+"""What one replica needs of its machine. These are upper estimates, from the sizes of its arrays and files."""
 
 from dataclasses import dataclass
 

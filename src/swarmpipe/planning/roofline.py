@@ -20,9 +20,10 @@ from swarmpipe.planning.requirements import (
 from swarmpipe.protocol.work import get_token_dtype
 
 # Fitted to the runs in docs/configuration.md.
-EFFICIENCY = 0.75  # measured goodput over the roofline: idle replicas, dropped and refused hops
-LATENCY_FACTOR = 1.2  # measured round trips and saves over their arithmetic
-RETURN_ROUND_TRIPS = 1.6  # after a commit, until the gradients of the previous step have returned
+EFFICIENCY = 0.9  # measured goodput over the roofline: idle replicas, dropped and refused hops
+RETURN_ROUND_TRIPS = 1.9  # after a commit, until the gradients of the previous step have returned
+
+# Estimates for one core.
 HOP_OVERHEAD_S = 1.2e-3  # signatures, TLS and the event loop
 ACTIVATION_VALUE_S = 8e-9  # quantizing, hashing and encrypting one value of a hop, in both directions
 LOCAL_UPDATE_PARAMETER_S = 5e-9
@@ -151,8 +152,8 @@ class _Stage:
 
 def estimate_run(config: RunConfig, swarm: Swarm) -> Estimate:
     stages = [_Stage(create_layout(config, index), count, swarm) for index, count in enumerate(swarm.replica_counts)]
-    round_trip_s = LATENCY_FACTOR * sum(stage.get_latency_s() for stage in stages)
-    save_s = LATENCY_FACTOR * max(stage.get_save_s() for stage in stages)
+    round_trip_s = sum(stage.get_latency_s() for stage in stages)
+    save_s = max(stage.get_save_s() for stage in stages)
     interval_s = max(
         config.step_interval_s, (RETURN_ROUND_TRIPS * round_trip_s + save_s) / config.max_staleness, save_s
     )

@@ -48,9 +48,7 @@ def describe_progress(
             + (f", {credit.void:,} void after a flag or an unanswered audit" if credit.void else "")
         )
         if credit.pending and not credit.final:
-            lines.append(
-                "         the latest work stays pending as a stake; later work or a holding period releases it"
-            )
+            lines.append("         later work, or a holding period, makes pending credit final")
         lines += [f"         {line}" for line in describe_refusals(credit.refused)]
     return [*lines, f"traffic  {format_bytes(month_traffic_bytes)} this month"]
 

@@ -1,0 +1,78 @@
+# The ledger and the operator's commands
+
+## Problem
+
+Credit must be a function of the log that every coordinator computes on its event loop at each step: at the target,
+4,000 nodes and 16,000 to 32,000 local updates a step. It must also answer three questions years later: what is the state
+of this hop, what is payable for January, and why is this balance what it is.
+
+## What the state holds
+
+| Option | Size at the target | Outcome |
+|---|---|---|
+| A row a hop in a database | 4.6M rows a day | Not built. It would be a second durable store to keep consistent with the log. |
+| Three counters a node | 4,000 x 3 | Not built. It cannot release the oldest update or restore a flag's amount. |
+| Counters for final credit, one lot for each update that is not final | at most 100 lots a working node | Chosen. |
+
+A hop's state is then "pending or void if its update has a lot, else final", so `--hops` needs no store of its own: one
+pass computes the lots, and a second streams the rows. `explain` prints the differences between successive balances of
+the same replay. Neither repeats a rule, so neither can disagree with the totals. A randomized test checks that.
+
+A step visits only nodes with pending lots. Otherwise, 15% churn an hour adds 200,000 departed nodes a month to the loop.
+
+## Rules that the design left open
+
+- **A pass can precede its update.** The audit starts when the update is lodged, and the save can be a step later. The
+  balance keeps such sequences until they are resolved. Without that, the audit would open after its pass and never close.
+- **Audit pay is pending too.** It joins the auditor's newest lot. If it were final at once, a lazy auditor would have no stake.
+- **An undelivered update earns nothing but is still audited**, because part of it may be in the weights.
+- **An expired audit clears the node's open audits.** Keeping them would freeze all later credit for good.
+- **`audit_rate = 0` keeps nothing pending.** The literal `2 / rate` would make the lists grow without bound.
+- **The ledger pays every pass in the log.** It drops a duplicate only while the update is unsaved; remembering all passes
+  would grow for ever. The simulator later found a supervisor that audited a re-lodged update twice, and that was fixed there.
+
+## Payout periods
+
+Summing the hops saved in a period gives totals that change afterwards, as pending credit is released or voided. Paying
+what *became final* in the period does not: final credit never decreases, and the log's prefix is immutable. Dates are
+mapped to the first step at or after them. A leader with a slow clock can save a later step with an earlier time, and a
+filter on time would add that step to a month that was already paid.
+
+## Speed
+
+Measured on one core of a loaded machine, with 4,008 nodes and 16,000 updates a step.
+
+| Change | Before | After |
+|---|---|---|
+| Cycle collector off during a replay (50 steps, one process) | 4.75 s | 1.24 s |
+| Leaderboard summed once a step, not once a request (100 lots a node) | 64 ms | 5 ms |
+
+I expected decoding or the ledger's loops to dominate the replay. Decoding is 4% of the profile. Most of the time was the
+collector walking the live lists after every few hundred allocations. Coordinators keep the collector on; they replay at
+most 1,000 entries after a snapshot.
+
+`status` first took 0.74 s of wall time and 2.05 s of CPU on 32 cores, because numpy's BLAS starts a spinning thread a core
+at import. Those threads would also have escaped `join --threads`. The entry point now sets one.
+
+## Fitting `plan`
+
+The first fit used runs on a loaded machine, and gave 0.75 of the roofline with delays 1.2 times their arithmetic. Six
+quieter runs gave 0.88 to 0.97, and delays within 7%. The delay factor had measured the machine's load, and was removed.
+
+## Restore creates new keys
+
+Restoring in place would keep every volunteer's certificate. But the old run has issued node ids and step numbers after
+the backup, and the restored log would issue them again: two nodes with one id, two contents for one step. A new CA
+excludes every old process with no further mechanism. The cost is new invites.
+
+The restored archive is appended to the empty log only if the directory has a marker from `restore`. Doing it whenever
+the archive is longer than the log would turn a wiped etcd and one lagging coordinator into a silent return to an earlier step.
+
+## What following the manuals found
+
+- A worker that returned with a snapshot whose next updates its peers had pruned retried for ever in a paused run. The
+  volunteer test reproduces it, and catch-up was fixed.
+- etcd logged a warning for every request through its gateway: 9,000 lines in 10 minutes. I guessed that a certificate
+  without a common name would stop it. It did not, so the members log only errors.
+- `status` straight after starting the coordinators fails. The manual now says to wait; failing at once is right for a run that is down.
+- The journey tests took 306 s on one core, mostly importing torch in each worker. Forking them from one server made it 97 s.

@@ -1,0 +1,65 @@
+"""Export, backup and restore of a stopped run whose disks are damaged."""
+
+import shutil
+
+import numpy as np
+import pytest
+from safetensors.numpy import load_file
+
+from swarmpipe.data.dataset import Dataset
+from swarmpipe.model.layout import create_layout
+from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
+from swarmpipe.replication.saved_weights import SavedWeights
+from tests.cli.commands import get_error, run_command
+from tests.ledger.run_log import RunLog
+
+
+@pytest.fixture
+def run(tmp_path, dataset):
+    """Workers a and b hold step 1, in which every weight of stage i is i + 1."""
+    directory, path = tmp_path / "run", tmp_path / "run.toml"
+    run_command("init", path, "--dataset", dataset, "--model=tiny", "--stage-count=2", "--output-directory", directory)
+    path.write_text(path.read_text() + "snapshot_steps = 1")
+    shutil.rmtree(directory / "admin")
+    log = RunLog(directory, ["a", "b"], Dataset.open(str(dataset)).digest, snapshot_steps=1)
+    roots = []
+    for stage_index in range(2):
+        saved = SavedWeights(create_layout(log.config, stage_index))
+        saved.reset(1, np.full(saved.layout.parameter_count, stage_index + 1, np.float32))
+        roots.append(saved.root)
+        for name in "ab":
+            checkpoint_directory = get_checkpoint_directory(directory / "workers" / name, stage_index)
+            Checkpoints(checkpoint_directory, saved.layout).put_snapshot(saved)
+    log.save_step(weights_roots=roots)
+    return directory
+
+
+def corrupt_copy(run, name):
+    (path,) = (run / "workers" / name / "stage-1").rglob("*.blob")
+    path.write_bytes(path.read_bytes()[:-1] + b"\0")
+
+
+def test_corrupt_copy_is_skipped(run, tmp_path):
+    corrupt_copy(run, "a")
+    run_command("admin", "backup", run, "--output-directory", tmp_path / "backup")
+    for source in (run, tmp_path / "backup"):
+        run_command("export", source, "--output-directory", tmp_path / "model")
+        assert (load_file(tmp_path / "model/model-00002-of-00002.safetensors")["lm_head.weight"] == 2).all()
+
+
+def test_nothing_usable_is_written_without_an_intact_copy(run, tmp_path):
+    corrupt_copy(run, "a")
+    corrupt_copy(run, "b")
+    for command in (["export"], ["admin", "backup"]):
+        output_directory = tmp_path / command[-1]
+        assert "no intact copy of stage 1 at step 1" in get_error(*command, run, "--output-directory", output_directory)
+    assert not (tmp_path / "export/config.json").exists()
+    assert not list(tmp_path.glob("*backup*"))
+
+
+def test_restore_refuses_another_configuration(run, tmp_path):
+    path = tmp_path / "run.toml"
+    path.write_text(path.read_text() + "\nseed = 7")
+    assert "seed=7; the backup has 0" in get_error(
+        "admin", "restore", run, path, "--output-directory", tmp_path / "lab"
+    )

@@ -49,6 +49,70 @@ and an overflowing neighbour table; 700 further dials on one topology all succee
 reproduced it, and the router's neighbour entry showed the cause: a Linux bridge takes the MAC address of its lowest port,
 so adding a home could cut the earlier ones off from the relay. The bridge now has a fixed address.
 
+## A whole swarm
+
+`benchmarks/nat/swarm.py` runs the testbed with each worker in its own namespace. The kernel has no netem, so the
+shaper supplies rates and delays, and the benchmark's relay adds the 50 ms of its detour. All runs use `tiny` on two
+cores, with the relay capped at 6.9% of the total uplink (200 Mbps for the 72 workers of the reference scenario).
+
+The first run (3 x 10 workers, 2 Mbps, 45 s) worked, but reached only 73% of the open goodput: 10,242 against 14,085
+tokens/s. The relay was full, and symmetric workers earned 17 credits against 54. That run was also short, and spent a
+third of its time on rebalancing, so later ones start at 8, 14 and 8 replicas.
+
+### Wiring
+
+| Option | Evidence | Decision |
+|---|---|---|
+| Leave it to load-aware routing | The router sees a successor's service time, not the relay's queue; see the table below | No |
+| Add a cost to the greedy draw | Not built: open senders would have to reserve edges before the others draw, and a joiner needs particular edges freed | No |
+| Swap edge ends after the draw | Keeps every degree, so in-degree still follows capacity | **Chosen** |
+| Drop the relayed edges that remain | Needed where a stage has fewer open nodes than the degree; guarded by their capacity | **Chosen** |
+
+The supervisor keeps the wiring from before the drop. Otherwise each refresh would refill the dropped edges.
+Simulated share of edges that need a circuit, with kinds drawn at random:
+
+| Replicas a stage | 6 | 10 | 14 | 30 | 169 |
+|---|---|---|---|---|---|
+| Drawn | 16.4% | 15.4% | 15.2% | 15.6% | 16.1% |
+| After swaps | 16.4% | 12.8% | 9.8% | 3.4% | 0 |
+| After swaps and drops | 10.8% | 6.7% | 4.7% | 2.0% | 0 |
+
+Both steps together take 2 ms at 169 replicas. Measured, one run each (seed 1, 1.25 Mbps, 90 s):
+
+| | Goodput, tokens/s | Relayed | Mean credit: open, preserving, symmetric |
+|---|---|---|---|
+| Open ports | 12,800 | 0 | 123 |
+| NAT, plain wiring | 10,752 (84%) | 28.7 MB | 134, 107, 35 |
+| NAT, swaps and drops | 12,458 (97%) | 23.9 MB | 142, 115, 114 |
+
+Relayed bytes fell little: the relay was full before, and this placement leaves one stage a single open node.
+The three alternating runs of the final version are in `docs/network.md`. Other jobs took the cores during three of
+them (a worker's threads waited 0.7-1.3 s a second, against 0.3-0.4), which lowers both sides and may hide part of the cost.
+
+### Audits
+
+With `--faults` (100 s, one run), three joiners behind NAT did their first backward pass within 24 s and three restarted
+workers within 7 s. The referee convicted a cheater behind each kind of NAT, 7 and 11 s after its first false pass, and
+no promise was violated. But about a third of the cases between relayed pairs timed out on the full relay.
+
+A `relayed` node therefore no longer audits nodes that are not open; that change was not measured by itself. The
+converse, giving a `relayed` subject only open auditors, was rejected: a node declares its own reachability, so a
+coalition of open nodes would audit its members five times as often. Those cases still time out on a full relay (28 of
+67 in the worst run), and go to another auditor and then to the referee. Wiring does accept that bias: a coalition can
+raise its chance of being adjacent in the same way.
+
+A wrong guess: one run had 53 unanswered cases, which looked like the relay. 41 were on two *open* subjects whose own
+uplinks were full, and whose timed-out cases were fetched again by the next auditor.
+
+### Registering again
+
+Reading the session code showed that every new session repeated the probe. Behind NAT that costs its 2 s timeout on each
+failover, and while the relays were down no worker, even an open one, could register again. Now an answer on the earlier
+relay connection confirms the address, and without any relay the earlier contact is reused. After a change of address,
+in two runs of the test, workers behind NAT registered again in 2.2-2.4 s and an open one in 4.7-4.9 s; each did a
+backward pass within another 1.4 s.
+
 ## Not covered
 
 Consumer routers, IPv6, punching with link delay, and two workers behind one router, which have no LAN shortcut.
+Swarms behind NAT have not run with three coordinators, with several relays or at 40 Mbps.

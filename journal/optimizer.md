@@ -92,6 +92,8 @@ more so in a larger vocabulary. The embedding also has the longest delay, and de
 steps, which costs nothing on the peer run (1.323 against 1.322). The head needs them (a quarter of the rate costs 0.05
 on bytes), so its rate falls as `(256 / vocabulary_size) ** 0.75`. Two vocabulary sizes are thin support for that exponent.
 After the fix the 625-step run gives 2.799 with decay 1.5, and 2.829 with 0.5.
+With the final defaults, the training loss falls in every tenth of a 1,500-step `tiny` run on bytes (held-out 1.242) and
+of a 600-step, 2-stage `small` run on text (3.099 after 3.7M tokens).
 
 ## Against AdamW on text
 

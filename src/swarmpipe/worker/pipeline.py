@@ -13,6 +13,7 @@ from swarmpipe.protocol.session_messages import Claim, ClaimReply, GetPublicKey,
 from swarmpipe.protocol.work import Grant, Receipt, Ticket
 from swarmpipe.tasks import Notifier
 from swarmpipe.transport.endpoint import Connection, Priority
+from swarmpipe.transport.errors import CallTimeoutError
 from swarmpipe.worker.compute import JobTimes, Urgency
 from swarmpipe.worker.context import Handlers, ReplicaContext
 from swarmpipe.worker.hop_inputs import attach_gradient, get_tensor_size, read_forward, verify_gradient
@@ -328,7 +329,10 @@ class Pipeline:
                 ack = await self.context.endpoint.call(
                     successor.contact, message, ForwardAck, timeout_s, Priority.FORWARD
                 )
-            except UnavailableError:
+            except UnavailableError as error:
+                if isinstance(error, CallTimeoutError) and await self._is_held_by(successor, open_hop):
+                    successor.latency.add(time.monotonic() - send_time)
+                    return successor  # it is only busy, and a second copy would waste the path's work
                 self.router.record_failure(successor, time.monotonic())
                 if open_hop.gradient or open_hop.orphan:
                     return successor
@@ -344,7 +348,7 @@ class Pipeline:
         raise HopLostError("no_successor")
 
     async def _is_held_by(self, successor: Successor, open_hop: OpenHop) -> bool:
-        """Return whether the gradient may still come through successor, in which case a repair would duplicate it."""
+        """Return whether the gradient may still come through successor, in which case a retry would duplicate it."""
         try:
             await self.context.endpoint.call(
                 successor.contact, CheckHop(open_hop.hop.batch_id), type(None), CHECK_TIMEOUT_S

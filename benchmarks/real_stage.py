@@ -51,9 +51,7 @@ class SkippingTrainer(Trainer):
             return super().compute_backward(hop, inputs, gradient)
         noise = self.draw_noise()
         for tile in () if self.hops else self.layout.tiles:
-            self.accumulator[tile.start : tile.stop] = np.resize(
-                noise.ravel()[hop.batch_id :][: tile.size], tile.size
-            )
+            self.accumulator[tile.start : tile.stop] = np.resize(noise.ravel()[hop.batch_id :][: tile.size], tile.size)
         return None if self.layout.is_first else noise, 1.0
 
 
@@ -179,7 +177,7 @@ class Benchmark:
     def create_report(self, verdicts):
         hop_s = sum(self.seconds["forward"] + self.seconds["backward"])
         tokens_per_s = self.config.microbatch_tokens / hop_s
-        peak_flops = self.arguments.thread_count * measure_peak_flops(self.context.precision)
+        peak_flops = self.arguments.thread_count * max(measure_peak_flops(self.context.precision) for _ in range(20))
         step_bytes = self.written_bytes["step"][-1] + self.written_bytes["snapshot"][0] / self.config.snapshot_steps
         return {
             "stage": self.arguments.stage,
@@ -192,6 +190,7 @@ class Benchmark:
             "peak_anonymous_gb": round(self.peak_anonymous_bytes / 1e9, 2),
             "written_gb_per_day": round(step_bytes * 86400 / self.config.step_interval_s / 1e9),
             "median_seconds": {name: round(np.median(values), 2) for name, values in self.seconds.items() if values},
+            "step_seconds": [round(seconds, 1) for seconds in self.seconds["step"]],
             "cpu_seconds": {name: round(value, 1) for name, value in self.context.compute.cpu_seconds.items()},
             "written_mb": {name: round(np.median(values) / 1e6) for name, values in self.written_bytes.items()},
             "read_gb": round(self.process.io_counters().read_bytes / 1e9, 1),

@@ -115,6 +115,8 @@ class Driver:
                 member.lodged[sequence] = LodgedUpdate(node_id, update_id, header)
         if node_id in stage.members:
             stage.members[node_id].heard_time = time.monotonic()
+        if self.round and message.is_reconnected:
+            self.round.resend_plan(node_id)
 
     def handle_round_message(self, connection: Connection, message: TilesAggregated | TilesMissing | Collected) -> None:
         current, observations, node_id = self.round, self.observations, connection.peer.node_id

@@ -29,7 +29,10 @@ class Setup(msgspec.Struct, frozen=True):
 
 
 class Alive(msgspec.Struct, frozen=True):
+    """Reply: None."""
+
     update_ids: list[bytes]
+    is_reconnected: bool  # the previous one failed, after which a worker would register again
 
 
 class Depart(msgspec.Struct, frozen=True):

@@ -31,7 +31,7 @@ from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.contact import COORDINATORS, WORKERS, Contact
 from swarmpipe.protocol.encoding import encode_blob
 from swarmpipe.protocol.peer_messages import FetchChunks
-from swarmpipe.protocol.session_messages import RoundResult, StageView
+from swarmpipe.protocol.session_messages import RoundResult, StageView, TilesMissing
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.work import UpdateHeader
 from swarmpipe.replication.download import select_chunks
@@ -111,14 +111,19 @@ async def run_replica(node_id: int, coordinator: Contact, port: int, authority: 
     averager = Averager(context, lambda: updates)
 
     async def collect_tiles(result: RoundResult) -> None:
-        assert averager.round is not None
+        if averager.round is None or averager.round.plan.round_id != result.round_id:
+            return session.send(TilesMissing(result.round_id, []))
         update = await Collector(context, averager.round, result).collect_tiles()
         cpu_s = {**context.compute.cpu_seconds, "event_loop": time.thread_time()}
         session.send(Collected(result.round_id, update.root, cpu_s, dict(endpoint.sent_bytes)))
 
     async def send_heartbeats() -> None:
+        is_reconnected = False
         while True:
-            session.send(Alive([update.update_id for update in updates]))
+            message, is_reconnected = Alive([update.update_id for update in updates], is_reconnected), True
+            with contextlib.suppress(UnavailableError):
+                await endpoint.call(coordinator, message, type(None), setup.config.heartbeat_timeout_s / 2)
+                is_reconnected = False
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
     def handle_result(_: object, result: RoundResult) -> None:

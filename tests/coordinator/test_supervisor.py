@@ -154,3 +154,20 @@ def test_one_node_cannot_take_more_than_its_quota_of_a_step():
     assert [len(pool.take_batches(node_id, 8, 0)) for node_id in (100, 100, 100, 101)] == [8, 2, 0, 8]
     pool.add_lease(BatchLease(1, list(range(64, 128))))
     assert pool.take_batches(100, 2, 1) == [64, 65]
+
+
+def test_new_session_gets_the_plan_of_the_current_round_again():
+    stage = Stage()
+    record = stage.prove_step()
+    records = [record, msgspec.structs.replace(record, stage_index=1)]
+    entry = entries.StepSaved(0, [], 0.0, 1.0, 1.0, 0.01)
+    stage.state.apply_entry(entry, records)
+    stage.supervisor.handle_entry(entry, records)
+    stage.state.batches.open_lease(0, [0])
+    header = UpdateHeader(0, 1, 0, [0], pack_ids([100]), b"", b"")
+    stage.supervisor.handle(100, messages.Lodge(stage.signers[100].sign(header)))
+    stage.advance_time(1.25)
+    plans = dict(stage.take_messages(messages.RoundPlan))
+    stage.supervisor.register(Contact(101, "", 1), "host-101", 1)
+    stage.advance_time(0.5)
+    assert stage.take_messages(messages.RoundPlan) == [(101, plans[101])]

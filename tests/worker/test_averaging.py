@@ -37,7 +37,7 @@ from swarmpipe.worker.averaging.sender import Phase, TileSender, Transfer
 from swarmpipe.worker.compute import ComputeThread
 from swarmpipe.worker.evidence import EvidenceStore
 
-CONFIG = create_config({"model": "tiny", "stage_count": 3, "tile_rows": 64})
+CONFIG = create_config({"model": "tiny", "stage_count": 3, "tile_rows": 64, "heartbeat_timeout_s": 60.0})
 LAYOUT = create_layout(CONFIG, 1)
 NODE_IDS = (100, 101, 102, 103)
 ROUND_ID = b"round"
@@ -94,9 +94,9 @@ class Stage:
         self.contacts = contacts
         self.tile_owners = [tile.index % len(nodes) for tile in LAYOUT.tiles]
 
-    def start_round(self):
+    def start_round(self, node_count=None):
         contributors = {node.context.node_id: [(node.update.update_id, 1)] for node in self.nodes}
-        for position, node in enumerate(self.nodes):
+        for position, node in enumerate(self.nodes[:node_count]):
             tiles = [TileState(index, [], None) for index, owner in enumerate(self.tile_owners) if owner == position]
             duty = AggregatorDuty(tiles, contributors, self.contacts)
             plan = RoundPlan(ROUND_ID, 1, [node.update.update_id], self.contacts, self.tile_owners, duty, TIMEOUT_S)
@@ -203,6 +203,19 @@ def test_tiles_of_a_departed_aggregator_spread_from_one_copy(tmp_path, monkeypat
             expected = await collect_tiles(holder, result)
             for node in others:
                 assert (await collect_tiles(node, result)).chunks == expected.chunks
+
+    asyncio.run(run())
+
+
+def test_late_and_repeated_plans_lose_no_contribution(tmp_path):
+    async def run():
+        async with open_stage(tmp_path) as stage:
+            stage.start_round(node_count=3)
+            first_states = [node.averager.round for node in stage.nodes[:3]]
+            await asyncio.sleep(0.1)
+            stage.start_round()
+            assert [node.averager.round for node in stage.nodes[:3]] == first_states
+            assert list_contributors((await stage.receive_result())[1]) == {frozenset(NODE_IDS)}
 
     asyncio.run(run())
 

@@ -56,6 +56,7 @@ class Round:
         self._deadline = stage.now + self._timeout_s
         self._previous_tiles = stage.state.stages[stage.stage_index].tiles or [TileRecord()] * len(layout.tiles)
         self._owners: list[Member] = []
+        self._plans: dict[int, RoundPlan] = {}
         self._awaited_ids: set[int] = set()
         self._backup_ids: dict[int, int] = {}
         self._statements: dict[int, AggregateStatement] = {}
@@ -108,6 +109,11 @@ class Round:
             if self.holders and not self.holders.is_proven and 2 * len(reporters) >= len(self.replicas):
                 self._relieve_aggregator(owner)
                 self.failure = f"the tiles of aggregator {owner.node_id} are unavailable or invalid"
+
+    def resend_plan(self, node_id: int) -> None:
+        """A connection that was replaced may have lost the plan. The replica ignores a duplicate."""
+        if self.holders is None and node_id in self.replicas:
+            self.stage.send(node_id, self._plans[node_id])
 
     def remove_replica(self, node_id: int) -> None:
         if self.replicas.pop(node_id, None) is None:
@@ -177,6 +183,7 @@ class Round:
                 duty = AggregatorDuty(states, contributors, replica_contacts)
             update_ids = [update_id for update_id, _ in contributors.get(node_id, ())]
             plan = RoundPlan(self.round_id, self.step, update_ids, aggregators, tile_owners, duty, self._timeout_s)
+            self._plans[node_id] = plan
             stage.send(node_id, plan)
         if not self._awaited_ids:
             self._announce_result()

@@ -169,6 +169,8 @@ class Supervisor:
             self.stage.send(member.node_id, self._create_view(member.node_id, pack_ids(self.stage.state.flags)))
         if not member.is_confirmed and member.node_id in self._wiring:
             self.stage.send(member.node_id, messages.Wiring(self._wiring[member.node_id]))
+        if not member.is_confirmed and self.round and not self.round.failure:
+            self.round.resend_plan(member.node_id)
         member.is_confirmed = True
         member.step = min(message.step, self.stage.state.step)
         member.service_s, member.return_s = message.service_s, message.return_s

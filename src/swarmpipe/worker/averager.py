@@ -24,8 +24,6 @@ from swarmpipe.worker.context import Handlers, ReplicaContext
 from swarmpipe.worker.tile_states import TileStates
 from swarmpipe.worker.work_items import LocalUpdate
 
-PLAN_WAIT_S = 2.0
-
 
 class Averager:
     def __init__(self, context: ReplicaContext, get_updates: Callable[[], Sequence[LocalUpdate]]) -> None:
@@ -59,6 +57,8 @@ class Averager:
     def handle_plan(self, connection: Connection, plan: RoundPlan) -> None:
         context = self.context
         if previous := self.round:
+            if previous.plan.round_id == plan.round_id:
+                return
             self._previous_published = previous.published
             if previous.plan.step == plan.step:  # the round is redone; a finished one may still be publishing
                 for task in self._round_tasks:
@@ -130,8 +130,10 @@ class Averager:
         return aggregate_tile(self.config, tile, contributions, state.chunks[0] if state else None)
 
     async def _wait_for_round(self, round_id: bytes) -> RoundState:
-        """A peer may get the plan before this replica does."""
-        await self._round_changes.wait_until(lambda: self.round and self.round.plan.round_id == round_id, PLAN_WAIT_S)
+        """A peer may get the plan before this replica does, even by the time that a new session takes."""
+        await self._round_changes.wait_until(
+            lambda: self.round and self.round.plan.round_id == round_id, self.config.heartbeat_timeout_s
+        )
         if self.round is None or self.round.plan.round_id != round_id:
             raise UnavailableError(f"round {round_id.hex()[:16]} is not current")
         return self.round

@@ -77,6 +77,7 @@ async def run_node(directory: Path, plan: Plan, launch: NodeLaunch) -> None:
                 account=node.name,
                 host_id=node.host_id,
                 stage_index=node.stage_index,
+                device="cuda" if node.kernels == "cuda" else "cpu",
                 precision=restrict_kernels(node.kernels),
                 is_verbose=True,
             )
@@ -108,7 +109,7 @@ def create_worker_class(plan: Plan, name: str, injector: Injector) -> type[Worke
 
 def restrict_kernels(kernels: str) -> Precision | None:
     """Emulate another CPU in this process, so that replicas round differently. Return the precision to request."""
-    if kernels == "native":
+    if kernels in ("native", "cuda"):
         return None
     instruction_sets = [name for name in hardware.list_instruction_sets() if name == kernels]
     hardware.list_instruction_sets = lambda: instruction_sets

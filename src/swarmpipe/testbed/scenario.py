@@ -15,7 +15,7 @@ DEMO_PATH = Path(__file__).with_name("demo.toml")
 MAX_WORKER_COUNT = 100_000
 
 NonNegative = Annotated[float, Meta(ge=0, le=1e12)]
-Kernels = Literal["native", "avx512", "avx2", "torch_fp32", "torch_bf16"]
+Kernels = Literal["native", "avx512", "avx2", "torch_fp32", "torch_bf16", "cuda"]
 Action = Literal[
     "kill",
     "leave",

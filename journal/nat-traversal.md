@@ -86,8 +86,9 @@ Both steps together take 2 ms at 169 replicas. Measured, one run each (seed 1, 1
 | NAT, swaps and drops | 12,458 (97%) | 23.9 MB | 142, 115, 114 |
 
 Relayed bytes fell little: the relay was full before, and this placement leaves one stage a single open node.
-The three alternating runs of the final version are in `docs/network.md`. Other jobs took the cores during three of
-them (a worker's threads waited 0.7-1.3 s a second, against 0.3-0.4), which lowers both sides and may hide part of the cost.
+The three alternating runs of the final version are in `docs/network.md`. Seeds 2 and 3 were repeated, because
+other jobs took the cores in three of their first four runs (a worker's threads waited 0.7-1.3 s a second, against
+0.2-0.5). Those gave 13,628 against 15,590 tokens/s (87%; only the NAT run was starved) and 10,695 against 11,797 (91%).
 
 ### Audits
 

@@ -29,7 +29,9 @@ def propose_roles(
         if coordinator_index not in loads:
             assign_stage(stage_index)
     busiest_index, stage_count = loads.most_common(1)[0]
-    if may_level and stage_count > 1.5 * min(loads.values()) + 2:
+    if not state.is_started and stage_count > min(loads.values()) + 1:  # no work is in progress, so a move is free
+        supervisors = [sorted(loads)[stage_index % len(loads)] for stage_index in range(len(supervisors))]
+    elif may_level and stage_count > 1.5 * min(loads.values()) + 2:
         assign_stage(supervisors.index(busiest_index))
     if (leader_index, supervisors) == (state.leader_index, state.supervisor_indices):
         return None

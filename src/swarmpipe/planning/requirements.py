@@ -9,6 +9,7 @@ from swarmpipe.events import MAX_FILE_BYTES
 from swarmpipe.model.layout import StageLayout, create_layout
 
 PROCESS_BYTES = 550e6  # the interpreter, torch, the connections, and up to 256 MiB of audit evidence
+LARGE_STAGE_BYTES = 2e9  # the tensors that a large stage keeps on the heap, and the gradients of an audit
 WEIGHT_BYTES: dict[Precision, int] = {"fp32": 4, "bf16": 2}
 RETAINED_SEGMENT_COUNT = 2  # each is a snapshot and the updates after it
 REFEREE_RETAINED_STEPS = 64
@@ -94,7 +95,7 @@ def _estimate_stage(layout: StageLayout, precision: Precision) -> Requirements:
     checkpoint_bytes = RETAINED_SEGMENT_COUNT * (snapshot_bytes + config.snapshot_steps * published_bytes)
     update_bytes = get_quantized_size(layout, config.update_bits) + get_quantized_size(layout, config.offset_bits)
     return Requirements(
-        memory_bytes=PROCESS_BYTES + weight_bytes + trace_bytes + round_bytes,
+        memory_bytes=PROCESS_BYTES + weight_bytes + trace_bytes + round_bytes + layout.is_large * LARGE_STAGE_BYTES,
         disk_bytes=checkpoint_bytes + snapshot_bytes + config.max_unsaved_updates * update_bytes + 2 * MAX_FILE_BYTES,
         download_bytes=estimate_download_bytes(layout),
     )

@@ -1,0 +1,123 @@
+"""Promise 4: the exported ledger against the rules of docs/ledger.md, and the flags against the ground truth."""
+
+import itertools
+import math
+from collections import Counter, defaultdict
+
+from benchmarks.independent_check.recording import Findings, Recording, parse_rows, select_events
+
+
+def list_passes(recording: Recording) -> list:
+    return [audit for step in recording.steps for record in step.records for audit in record.audits.passes]
+
+
+def check_hop_rows(recording: Recording, findings: Findings) -> None:
+    expected, updates, void_steps, active_steps = {}, defaultdict(list), {}, defaultdict(list)
+    for index, step in enumerate(recording.steps):
+        for stage_index, work, update in step.list_updates():
+            updates[work.node_id].append((index, update))
+            active_steps[work.node_id].append(index)
+            if work.delivered_share >= 0.5:
+                expected |= {(batch_id, stage_index): (work.node_id, index, update) for batch_id in update.batch_ids}
+        for record in step.records:
+            void_steps |= dict.fromkeys(record.audits.expired_ids, index)
+    flagged_ids = {flag.node_id for flag in recording.list_flags()}
+    passed = {(audit.node_id, audit.sequence) for audit in list_passes(recording)}
+    window = math.ceil(2 / recording.config.audit_rate)
+    for row in parse_rows(recording.select_calls("final_hops")[0]):
+        hop = (row["epoch"] * recording.log[0].batches_per_epoch + row["batch_index"], row["stage_index"])
+        node_id, step, update = expected.pop(hop, (None, None, None))
+        findings.require("4 row is one saved hop", (node_id, step) == (row["node_id"], row["step"]), str(row))
+        if update is None:
+            continue
+        is_replayed = (node_id, update.sequence) in passed
+        findings.require("4 replayed means a pass", (row["verification"] == "replayed") == is_replayed, str(row))
+        if row["state"] == "final":
+            findings.require("4 final hop has no open draw", is_replayed or not update.is_drawn, str(row))
+            later_count = sum(other.sequence > update.sequence for _, other in updates[node_id])
+            steps = [index for index in active_steps[node_id] if index >= step] + [len(recording.steps)]
+            is_held = any(b - a >= recording.config.holding_steps for a, b in itertools.pairwise(steps))
+            findings.require("4 final hop has left escrow", later_count >= window or is_held, str(row))
+        elif row["state"] == "void":
+            findings.require("4 void needs a flag or expiry", node_id in flagged_ids or node_id in void_steps, str(row))
+        else:
+            findings.require("4 flagged node has nothing pending", node_id not in flagged_ids, str(row))
+    findings.require(
+        "4 every delivered hop has a row", not expected, f"{len(expected)} hops, such as {list(expected)[:3]}"
+    )
+
+
+def check_totals(recording: Recording, findings: Findings) -> None:
+    hop_counts = Counter((row["node_id"], row["state"]) for row in parse_rows(recording.select_calls("final_hops")[0]))
+    audit_credit, seen = Counter(), set()
+    for audit in filter(lambda audit: audit.hop_count, list_passes(recording)):
+        findings.require("4 audit is paid once", (audit.node_id, audit.sequence) not in seen, str(audit))
+        seen.add((audit.node_id, audit.sequence))
+        audit_credit[audit.auditor_id] += audit.hop_count
+        if recording.names.get(audit.auditor_id) in recording.worker_events:
+            is_apart = recording.get_host(audit.auditor_id) != recording.get_host(audit.node_id)
+            findings.require("4 auditor is on another host", is_apart, str(audit))
+    paid = Counter()
+    for call in recording.select_calls("final_period"):
+        paid.update({row["node_id"]: row["payable"] for row in parse_rows(call)})
+    for row in parse_rows(recording.select_calls("final_ledger")[0]):
+        node_id = row["node_id"]
+        earned = sum(hop_counts[node_id, state] for state in ("final", "pending", "void")) + audit_credit[node_id]
+        total = row["final"] + row["pending"] + row["void"]
+        is_equal = total == earned or (row["is_flagged"] and earned - audit_credit[node_id] <= total <= earned)
+        findings.require(
+            "4 totals equal the work",
+            is_equal and row["final_hops"] == hop_counts[node_id, "final"],
+            f"{row} {earned=}",
+        )
+        findings.require("4 periods sum to final", paid[node_id] == row["final"], f"{row} paid={paid[node_id]}")
+        is_honest = not recording.is_cheater(recording.names[node_id]) if node_id in recording.names else True
+        findings.measurements["honest_void_credit"] = (
+            findings.measurements.get("honest_void_credit", 0) + row["void"] * is_honest
+        )
+
+
+def check_live_exports(recording: Recording, findings: Findings) -> None:
+    finals = {}
+    for call in recording.select_calls("ledger") + recording.select_calls("final_ledger"):
+        current = {row["node_id"]: row["final"] for row in parse_rows(call)}
+        for node_id, final in finals.items():
+            findings.require(
+                "4 final credit never decreases", current.get(node_id, 0) >= final, f"{node_id=} {call['start']}"
+            )
+        finals = current
+    answers = {}
+    for call in recording.select_calls("period") + recording.select_calls("repeated_period"):
+        period = tuple(call["arguments"][-4:])
+        findings.require(
+            "4 a period never changes", answers.setdefault(period, call["stdout"]) == call["stdout"], str(period)
+        )
+
+
+def check_flags(recording: Recording, findings: Findings) -> None:
+    for flag in recording.list_flags():
+        name = recording.names[flag.node_id]
+        has_cheated = select_events(recording.worker_events[name], "cheated")
+        findings.require("4 flagged node cheated", recording.is_cheater(name) and has_cheated, f"{name} {flag.reason}")
+        is_replayed = any(flag.evidence_id.hex() in call["stdout"] for call in recording.select_calls("replay"))
+        findings.require("4 flag's evidence replays", is_replayed, f"{name} {flag.reason}")
+
+
+def check_suspects(recording: Recording, findings: Findings) -> None:
+    """A round that starts between a failed audit and its flag leaves the suspect's updates out."""
+    events = [event for events in recording.coordinator_events.values() for event in events]
+    cut_times = {event["round_id"]: event["time"] for event in select_events(events, "round_started")}
+    flagged_ids = {flag.node_id for flag in recording.list_flags()}
+    for verdict in select_events(events, "audit_verdict"):
+        if (verdict["case"], verdict["outcome"]) == ("UpdateCase", "failed") and verdict["subject_id"] in flagged_ids:
+            saved_steps = {
+                record.step
+                for step in recording.steps
+                for record in step.records
+                if cut_times.get(record.round_id.hex(), 0) > verdict["time"]
+                and any(work.node_id == verdict["subject_id"] and work.updates for work in record.work)
+            }
+            findings.require("4 suspect's updates are left out", not saved_steps, f"{saved_steps=} {verdict}")
+
+
+CHECKS = [check_hop_rows, check_totals, check_live_exports, check_flags, check_suspects]

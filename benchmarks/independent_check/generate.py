@@ -1,0 +1,95 @@
+"""Print a scenario with random machines, cheaters and overlapping faults. Its last 35 s have no fault.
+
+python -m benchmarks.independent_check.generate SEED > scenario.toml
+"""
+
+import argparse
+import json
+import random
+
+DURATION_S = 125
+LAST_FAULT_S = 78
+MAX_FAULT_DURATION_S = 12
+STRATEGIES = (
+    "zero_activation noise_activation scaled_activation skip_layers cached_output flip_gradient random_update "
+    "zero_update copy_update stale_weights label_flip false_loss bad_aggregate false_storage corrupt_snapshot "
+    "lazy_auditor false_accusation duplicate_claim black_hole bad_contribution"
+)
+PHASES = (
+    "update_lodged round_started contributed aggregated step_stored storage_proven records_stored committed step_saved"
+)
+
+
+def draw_event(generator: random.Random, at_s: int) -> dict:
+    direction = generator.choice(["both", "inbound", "outbound"])
+    action, target, options = generator.choice(
+        [
+            ("power_cut", "all", {}),
+            ("power_cut", "checkpoint_holders", {}),
+            ("power_cut", "leader", {}),
+            ("power_cut", "hosts", {"fraction": 0.4}),
+            ("restart", "coordinators", {"count": 2}),
+            ("restart", "workers", {"fraction": 0.4, "over_s": 3}),
+            ("restart_empty", "workers", {"count": 1}),
+            ("pause", "leader", {}),
+            ("pause", "coordinators", {"count": 1}),
+            ("pause", "checkpoint_holders", {}),
+            ("pause", "all", {}),
+            ("partition", "leader", {"direction": direction}),
+            ("partition", "hosts", {"fraction": 0.5, "coordinator_count": 1, "direction": direction}),
+            ("partition", "checkpoint_holders", {"direction": direction}),
+            ("fill_disk", "all", {}),
+            ("fill_disk", "leader", {}),
+            ("fill_disk", "workers", {"fraction": 0.6}),
+            ("throttle", "workers", {"fraction": 0.4, "upload_mbps": 0.3}),
+            ("clock_skew", "workers", {"fraction": 0.5, "offset_s": generator.choice([-1e6, 1e6])}),
+        ]
+    )
+    event = {"at_s": at_s, "action": action, "target": target, **options}
+    if generator.random() < 0.6:
+        event["phase"] = generator.choice(PHASES.split())
+    return event | {"duration_s": generator.randint(1, MAX_FAULT_DURATION_S)}
+
+
+def draw_profile(generator: random.Random, fraction: float) -> dict:
+    return {
+        "fraction": fraction,
+        "upload_mbps": generator.choice([2, 4, 10]),
+        "rtt_ms": [10, generator.choice([40, 120, 300])],
+        "slowdown": generator.choice([1.0, 1.5, 3.0]),
+        "kernels": generator.choice(["native", "avx2", "torch_fp32", "torch_bf16"]),
+    }
+
+
+def format_table(header: str, values: dict) -> str:
+    return "".join([header, *(f"\n{key} = {json.dumps(value)}" for key, value in values.items())])
+
+
+def generate_scenario(seed: int) -> str:
+    generator = random.Random(seed)
+    run = {
+        "model": "tiny",
+        "stage_count": generator.choice([2, 3, 3, 4]),
+        "microbatch_size": generator.choice([2, 4]),
+        "max_staleness": generator.choice([1, 2, 2, 3]),
+        "local_steps": generator.choice([1, 2, 4]),
+        "snapshot_steps": generator.choice([2, 4, 8]),
+        "audit_rate": generator.choice([0.05, 0.2]),
+        "holding_steps": 12,
+        "rebalance_after_s": generator.choice([4, 20]),
+    }
+    swarm = {"replicas_per_stage": 6, "coordinator_count": 3, "churn_per_hour": 4, "pin_cores": False}
+    tables = [("# Generated.", {"seed": seed, "duration_s": DURATION_S}), ("[run]", run), ("[swarm]", swarm)]
+    tables += [("[[profiles]]", draw_profile(generator, fraction)) for fraction in (0.5, 0.3, 0.2)]
+    fault_times = sorted(generator.sample(range(6, LAST_FAULT_S), 8))
+    for strategy in generator.sample(STRATEGIES.split(), 2):
+        start_s = generator.choice(fault_times) - 2  # so that the conviction overlaps a fault
+        tables.append(("[[cheaters]]", {"strategy": strategy, "count": 1, "start_s": start_s}))
+    tables += [("[[events]]", draw_event(generator, at_s)) for at_s in fault_times]
+    return "\n\n".join(format_table(header, values) for header, values in tables)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("seed", type=int)
+    print(generate_scenario(parser.parse_args().seed))

@@ -1,0 +1,67 @@
+"""Promise 5, and the recovery from every fault."""
+
+import math
+
+from benchmarks.independent_check.recording import Findings, Recording, select_events
+
+ONSET_S = 0.3  # for a fault to take effect after the testbed records it
+RECOVERY_TIMEOUT_S = 30
+
+
+def check_agreement(recording: Recording, findings: Findings) -> None:
+    longest = max((log for log, _ in recording.archives.values()), key=len)
+    for name, (log, _) in recording.archives.items():
+        findings.require("5 archives agree", log == longest[: len(log)], name)
+    for index, step in enumerate(recording.steps):
+        numbers = {step.entry.step} | {record.step for record in step.records}
+        findings.require("5 steps are consecutive", numbers == {index}, f"{index=} {numbers=}")
+    for name, events in recording.worker_events.items():
+        for event in [] if recording.is_cheater(name) else select_events(events, "step_applied"):
+            steps = recording.steps[event["step"] : event["step"] + 1]
+            expected = [step.records[event["stage_index"]].weights_root.hex() for step in steps]
+            findings.require("5 worker applied the logged step", [event["weights_root"]] == expected, f"{name} {event}")
+
+
+def list_faults(recording: Recording) -> list[tuple[dict, float]]:
+    """Return each fault and its end time."""
+    end_times = {event["event_index"]: event["time"] for event in select_events(recording.history, "event_ended")}
+    starts = select_events(recording.history, "event_started")
+    return [(fault, end_times.get(fault["event_index"], fault["time"])) for fault in starts]
+
+
+def check_minorities(recording: Recording, findings: Findings) -> None:
+    coordinators = set(recording.coordinator_events)
+    for fault, end_time in list_faults(recording):
+        targets = coordinators & set(fault["names"])
+        if fault["action"] not in ("partition", "pause") or not targets:
+            continue
+        sides = [coordinators - targets, targets if fault["action"] == "partition" else set()]
+        majority = next((side for side in sides if 2 * len(side) > len(coordinators)), set())
+        for name in coordinators - majority:
+            proposals = select_events(recording.coordinator_events[name], "step_proposed")
+            saved_steps = [
+                event["step"]
+                for event in proposals
+                if event["step"] < len(recording.steps)
+                and name == f"coordinator-{recording.steps[event['step']].leader_index}"
+                and fault["time"] + ONSET_S < event["time"] < recording.save_times[event["step"]] < end_time
+            ]
+            findings.require("5 minority saves nothing", not saved_steps, f"{name} {fault=} {saved_steps=}")
+
+
+def check_recovery(recording: Recording, findings: Findings) -> None:
+    """Require a step with work in every stage within RECOVERY_TIMEOUT_S, unless the run ends or a fault is active."""
+    times = [recording.save_times[i] for i, step in enumerate(recording.steps) if all(r.work for r in step.records)]
+    stop_time = select_events(recording.history, "stopped")[-1]["time"]
+    faults = list_faults(recording)
+    for fault, end_time in faults:
+        recovery_time = min((time for time in times if time > end_time), default=math.inf)
+        last_end_time = max(other_end for other, other_end in faults if other["time"] < recovery_time)
+        delay_s = min(recovery_time, stop_time) - max(end_time, last_end_time)
+        findings.require("5 training resumes", delay_s <= RECOVERY_TIMEOUT_S, f"{fault=} {delay_s=:.1f}")
+        findings.measurements["max_recovery_s"] = round(max(findings.measurements.get("max_recovery_s", 0), delay_s), 1)
+    for event in select_events(recording.history, "exited"):
+        findings.require("5 no process crashes", not event["is_crash"], str(event))
+
+
+CHECKS = [check_agreement, check_minorities, check_recovery]

@@ -30,7 +30,7 @@ ComputeAggregate = Callable[[Tile, Sequence[AggregateInput], Blob | None], tuple
 QUORUM_FRACTION = 0.6  # of the contributors; the rest then get a grace period
 MIN_GRACE_S = 0.8
 GRACE_FRACTION = 0.4  # of the time until the quorum, for the last tile
-INPUT_TIMEOUT_FRACTION = 0.7  # of the round's timeout
+WAIT_TIMEOUT_FRACTION = 0.7  # of the round's timeout; the rest is for computing and reporting
 # A reported tile that leaves with its aggregator makes the stage redo the round. In a round that has lasted longer
 # than LONG_ROUND_S, tiles are reported once they have SAFE_COPY_COUNT copies. A short one saves that round trip.
 LONG_ROUND_S = 4.0
@@ -135,14 +135,14 @@ class Aggregator:
     async def _wait_for_copies(self) -> None:
         if (elapsed_s := time.monotonic() - self._state.start_time) > LONG_ROUND_S:
             required_count = min(SAFE_COPY_COUNT, len(self._duty.replicas) // 2)
-            await self._copy_changes.wait_until(
-                lambda: min(self._copy_counts.values()) >= required_count, COPY_TIMEOUT_FRACTION * elapsed_s
-            )
+            remaining_s = WAIT_TIMEOUT_FRACTION * self._state.plan.timeout_s - elapsed_s
+            timeout_s = min(COPY_TIMEOUT_FRACTION * elapsed_s, remaining_s)
+            await self._copy_changes.wait_until(lambda: min(self._copy_counts.values()) >= required_count, timeout_s)
 
     async def _close_tile(self, tile: Tile, grace_share: float) -> list[AggregateInput]:
         """Return the tile's inputs. Earlier tiles get less grace, so they are published while later ones wait."""
         start_time, inputs = self._state.start_time, self._inputs[tile.index]
-        deadline = start_time + INPUT_TIMEOUT_FRACTION * self._state.plan.timeout_s
+        deadline = start_time + WAIT_TIMEOUT_FRACTION * self._state.plan.timeout_s
 
         def is_complete() -> bool:
             return self._awaited_counts.keys() <= inputs.keys()

@@ -92,6 +92,6 @@ def test_first_live_coordinator_replaces_a_dead_leader_and_keeps_live_supervisor
 
 def test_coordinator_that_starts_late_gets_its_share_before_the_run_starts(state):
     state.apply_entry(entries.RolesAssigned(0, [0, 0]))
-    assert propose_roles(state, 0, [0, 1], may_level=False) == entries.RolesAssigned(0, [0, 1])
+    assert propose_roles(state, 0, [0, 1], may_level=False) == entries.RolesAssigned(0, [1, 0])
     state.apply_entry(entries.RunStarted())
     assert propose_roles(state, 0, [0, 1], may_level=False) is None

@@ -30,7 +30,8 @@ def propose_roles(
             assign_stage(stage_index)
     busiest_index, stage_count = loads.most_common(1)[0]
     if not state.is_started and stage_count > min(loads.values()) + 1:  # no work is in progress, so a move is free
-        supervisors = [sorted(loads)[stage_index % len(loads)] for stage_index in range(len(supervisors))]
+        order = sorted(loads, key=lambda index: index == leader_index)  # the first stage also serves the leases
+        supervisors = [order[stage_index % len(loads)] for stage_index in range(len(supervisors))]
     elif may_level and stage_count > 1.5 * min(loads.values()) + 2:
         assign_stage(supervisors.index(busiest_index))
     if (leader_index, supervisors) == (state.leader_index, state.supervisor_indices):

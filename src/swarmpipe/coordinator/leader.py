@@ -19,6 +19,7 @@ MAX_RETURN_INTERVALS = 4.0  # with MAX_RETURN_S, bounds the delay that the first
 MAX_RETURN_S = 60.0
 MIN_CUT_DELAY = 0.1  # of the interval, so that replicas rebase before the next cut
 INTERVAL_SMOOTHING = 0.3
+PLACEMENT_INTERVAL_S = 2.5
 ARRIVAL_TIMEOUT_S = 15.0
 MIN_IMBALANCE_S = 10.0
 MIN_FLAG_GAP_STEPS = 1 / 16
@@ -74,7 +75,7 @@ class Leader:
             return proposal
         if now < self._placement_time:
             return None
-        self._placement_time = now + (1.0 if self.state.is_started else 0.1)
+        self._placement_time = now + (PLACEMENT_INTERVAL_S if self.state.is_started else 0.1)
         entry = self._propose_moves(now, unix_time) if self.state.is_started else self._propose_start()
         return (entry, []) if entry else None
 

@@ -1,8 +1,8 @@
 """Which stage a joiner gets, and which replicas move toward the slowest stage."""
 
 import statistics
+from collections import Counter
 from collections.abc import Mapping
-from dataclasses import dataclass
 
 from swarmpipe.config import MIN_HOLDER_COUNT
 from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
@@ -11,28 +11,34 @@ IMBALANCE_TOLERANCE = 1.06
 MAX_MOVE_COUNT = 64
 
 
-@dataclass
 class StageLoad:
     """A stage's replicas, counting those that are assigned to it but not yet registered."""
 
-    stage_index: int
-    replicas: list[ReplicaStatus]
-    arriving_count: int
-    replica_capacity: float  # of a typical replica
+    def __init__(self, stage_index: int, replicas: list[ReplicaStatus], replica_capacity: float) -> None:
+        self.stage_index = stage_index
+        self.replicas = replicas
+        self.replica_capacity = replica_capacity  # of a typical replica
+        self.capacity = sum(replica.capacity or replica_capacity for replica in replicas)
+        self._hosts = Counter(replica.host_id for replica in replicas)
+        self._arriving_count = 0
 
     @property
     def host_count(self) -> int:
-        return len({replica.host_id for replica in self.replicas}) + self.arriving_count
-
-    @property
-    def capacity(self) -> float:
-        measured = sum(replica.capacity or self.replica_capacity for replica in self.replicas)
-        return measured + self.arriving_count * self.replica_capacity
+        return len(self._hosts) + self._arriving_count
 
     @property
     def rank(self) -> tuple[int, float]:
         """Stages that lack the hosts for a save come first, then those with the least capacity."""
         return min(self.host_count, MIN_HOLDER_COUNT), self.capacity
+
+    def add_arrivals(self, count: int) -> None:
+        self._arriving_count += count
+        self.capacity += count * self.replica_capacity
+
+    def remove_replica(self, replica: ReplicaStatus) -> None:
+        self.replicas.remove(replica)
+        self.capacity -= replica.capacity or self.replica_capacity
+        self._hosts -= Counter([replica.host_id])
 
 
 def measure_stages(
@@ -48,13 +54,14 @@ def measure_stages(
         arriving_count = sum(stage == index and node_id not in registered_ids for node_id, stage in arrivals.items())
         replicas = [replica for replica in replicas if replica.condition != "suspended"]
         capacities = [replica.capacity for replica in replicas if replica.capacity] or overall
-        loads.append(StageLoad(index, replicas, arriving_count, statistics.fmean(capacities)))
+        loads.append(StageLoad(index, replicas, statistics.fmean(capacities)))
+        loads[-1].add_arrivals(arriving_count)
     return loads
 
 
 def place_joiner(loads: list[StageLoad]) -> int:
     load = min(loads, key=lambda load: load.rank)
-    load.arriving_count += 1
+    load.add_arrivals(1)
     return load.stage_index
 
 
@@ -65,10 +72,11 @@ def plan_moves(loads: list[StageLoad]) -> dict[int, int]:
         receiver = min(loads, key=lambda load: load.rank)
         if not any(replica.condition == "working" for replica in receiver.replicas):
             break  # a mover would have nobody to download from
-        donors = [(load, mover) for load in loads if load is not receiver and (mover := _select_mover(load, receiver))]
-        if not donors:
+        donors = sorted((load for load in loads if load is not receiver), key=lambda load: -load.capacity)
+        pair = next(((load, mover) for load in donors if (mover := _select_mover(load, receiver))), None)
+        if pair is None:
             break
-        donor, mover = max(donors, key=lambda pair: pair[0].capacity)
+        donor, mover = pair
         is_worthwhile = (
             donor.capacity > IMBALANCE_TOLERANCE * receiver.capacity
             and donor.capacity - (mover.capacity or donor.replica_capacity)
@@ -76,8 +84,8 @@ def plan_moves(loads: list[StageLoad]) -> dict[int, int]:
         )
         if not is_worthwhile and receiver.host_count >= MIN_HOLDER_COUNT:
             break
-        donor.replicas.remove(mover)
-        receiver.arriving_count += 1
+        donor.remove_replica(mover)
+        receiver.add_arrivals(1)
         moves[mover.contact.node_id] = receiver.stage_index
     return moves
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
@@ -37,6 +38,8 @@ QUORUM_TIMEOUT_S = 6.0  # longer than an election in etcd
 FIRST_ELECTION_WAIT_S = 5.0
 LEVELLING_INTERVAL_S = 30.0
 MAX_CONNECTIONS = 50_000
+# The default of 700 promotes every decoded roster and stage record, and the resulting full collections stall the loop.
+YOUNG_COLLECTION_THRESHOLD = 200_000
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -91,6 +94,7 @@ class Coordinator:
 
     async def run(self) -> None:
         settings, description = self.settings, self.lab.description
+        gc.set_threshold(YOUNG_COLLECTION_THRESHOLD)
         async with contextlib.AsyncExitStack() as stack:
             stack.enter_context(lock_directory(settings.directory))
             self.events = EventLog(settings.directory, settings.is_verbose)

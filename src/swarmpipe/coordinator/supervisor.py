@@ -21,6 +21,7 @@ from swarmpipe.runlog.messages import ReplicaStatus, StagePrepared, StageStatus
 
 STATUS_INTERVAL_S = 1.0
 MIN_STATUS_INTERVAL_S = 0.1
+STATUS_INTERVAL_PER_MEMBER_S = 0.005
 RESEND_INTERVAL_S = 1.0
 REDO_DELAY_S = 0.2
 SILENCE_FRACTION = 0.5  # of heartbeat_timeout_s
@@ -139,11 +140,14 @@ class Supervisor:
             self._settle_time = stage.now
         if stage.now >= self._liveness_time + MIN_STATUS_INTERVAL_S:
             self._check_liveness()
-        interval_s = MIN_STATUS_INTERVAL_S if self._is_roster_changed else STATUS_INTERVAL_S
+        # In a large stage the roster always changes, and every coordinator must decode each status.
+        interval_s = max(MIN_STATUS_INTERVAL_S, STATUS_INTERVAL_PER_MEMBER_S * len(stage.members))
+        interval_s = interval_s if self._is_roster_changed else max(STATUS_INTERVAL_S, 2 * interval_s)
         if stage.now >= self._status_time + interval_s:
+            if self._wiring.keys() != stage.members.keys() or self.audits.excluded_ids:
+                self._wired_status = None
             self._status_time, self._is_roster_changed = stage.now, False
             self._publish_status(self._create_status())
-            self._wired_status = None
         if self._wired_status is not self._statuses.get(stage.stage_index + 1):
             self._refresh_wiring()
         if self.round is None and self._is_cut_due() and not self._find_obstacle():
@@ -349,8 +353,10 @@ class Supervisor:
         )
         reachabilities = {node_id: replica.contact.reachability for node_id, replica in receivers.items()}
         reachabilities |= {node_id: member.contact.reachability for node_id, member in stage.members.items()}
-        self._drawn_wiring = swap_relayed_edges(wiring, reachabilities, stage.random)
-        wiring = drop_relayed_edges(self._drawn_wiring, reachabilities)
+        self._drawn_wiring = wiring
+        if "relayed" in reachabilities.values():
+            self._drawn_wiring = swap_relayed_edges(wiring, reachabilities, stage.random)
+            wiring = drop_relayed_edges(self._drawn_wiring, reachabilities)
         previous, self._wiring_time = self._wiring, stage.now
         self._wiring = {node_id: [receivers[r].contact for r in successors] for node_id, successors in wiring.items()}
         self._wiring |= {node_id: [] for node_id in self.audits.excluded_ids & self._wiring.keys()}

@@ -1,7 +1,8 @@
 """Hash-checked access to the files of a dataset in a directory or on an HTTP server."""
 
+import functools
 import http.client
-import os
+import mmap
 import tempfile
 import urllib.request
 from pathlib import Path
@@ -10,6 +11,7 @@ from swarmpipe.data.manifest import compute_digest
 from swarmpipe.errors import UserError
 
 HTTP_TIMEOUT_S = 30.0
+MAX_MAPPED_FILES = 192
 MAX_FILE_BYTES = 256 << 20  # a manifest of 2.5M shards; a shard has at most 64 MiB
 
 
@@ -19,7 +21,8 @@ class DatasetSource:
     def __init__(self, location: str, cache_directory: Path | None) -> None:
         self.location = location
         self._is_remote = location.startswith(("http://", "https://"))
-        self._verified_paths: dict[str, str] = {}
+        self._verified_paths: dict[str, Path] = {}
+        self._map_file = functools.lru_cache(MAX_MAPPED_FILES)(self._open_mapping)
         if self._is_remote and cache_directory is None:
             self._temporary_directory = tempfile.TemporaryDirectory(prefix="swarmpipe-shards-")
             cache_directory = Path(self._temporary_directory.name)
@@ -42,20 +45,24 @@ class DatasetSource:
         return content
 
     def read_range(self, name: str, expected_digest: str, offset: int, byte_count: int) -> bytes:
-        """Read part of a file. The first call for each name verifies the whole file, and downloads it if needed."""
+        """Read part of a file. The first call for each name verifies the whole file, and downloads it if needed.
+
+        Files are mapped, because a system call for each sample makes a reading thread contend for the GIL.
+        """
         try:
-            if name not in self._verified_paths:
-                self._verified_paths[name] = os.fspath(self._fetch_file(name, expected_digest))
-            with open(self._verified_paths[name], "rb", buffering=0) as file:
-                file.seek(offset)
-                content = file.read(byte_count)
-        except OSError as error:
+            content = self._map_file(name, expected_digest)[offset : offset + byte_count]
+        except (OSError, ValueError) as error:
             self._verified_paths.pop(name, None)
             raise UserError(f"cannot read {name} of dataset {self.location}: {error}") from error
         if len(content) != byte_count:
-            self._verified_paths.pop(name, None)
             raise UserError(f"{name} of dataset {self.location} has fewer than {offset + byte_count} bytes")
         return content
+
+    def _open_mapping(self, name: str, expected_digest: str) -> mmap.mmap:
+        if name not in self._verified_paths:
+            self._verified_paths[name] = self._fetch_file(name, expected_digest)
+        with self._verified_paths[name].open("rb") as file:
+            return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
 
     def _fetch_file(self, name: str, expected_digest: str) -> Path:
         path = self._directory / name

@@ -313,3 +313,12 @@ def test_consecutive_unusual_screens_draw_the_next_update(errors, expected_is_dr
         start_screened_round(harness)
         harness.report("passed", screen_activation=error)
     assert harness.lodge().is_drawn == expected_is_drawn
+
+
+def test_new_supervisor_draws_only_updates_whose_evidence_was_retained():
+    harness = Harness(audit_rate=0.3, probation_audit_rate=1.0)
+    updates = [harness.lodge() for _ in range(300)]
+    harness.stage.members[SUBJECT_ID].step = -1
+    harness.start_scheduler()
+    redrawn = [update for update in updates if harness.audits.on_lodged(update)]
+    assert len(redrawn) > 60 and all(update.is_drawn for update in redrawn)

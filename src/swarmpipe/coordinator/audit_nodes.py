@@ -87,8 +87,8 @@ class NodeStates:
         node_state.draw_count += is_drawn
         return is_drawn
 
-    def redraw_update(self, update_id: bytes) -> bool:
-        """Repeat an earlier session's draw at the floor rate, which selects only evidence that was retained then."""
+    def draw_at_floor(self, update_id: bytes) -> bool:
+        """Every supervisor draws at least these updates, so their evidence is retained across a failover."""
         return self._stage.secret.draw("audit", update_id) < self._stage.config.audit_rate
 
     def set_risk(self, node_id: int, risk: float) -> None:

@@ -32,7 +32,7 @@ MIN_HOLD_S = 4.0
 HOLD_STEPS = 1.0
 MAX_HOLDS_PER_STEP = 3
 MAX_OVERDUE_SHARE = 0.34  # if more nodes seem unreachable, the referee is; their credit stays frozen, but they work
-MAX_OPEN_CASES_PER_NODE = 32
+MAX_OPEN_CASES_PER_NODE = 32  # beyond this, probation and scores add no draws
 MIN_AGREEMENT = 0.0
 MAX_TILE_ALARMS_PER_STEP = 2
 RECEIPT_SAMPLES_PER_STEP = 4
@@ -96,11 +96,11 @@ class AuditScheduler:
         hop_count = len(header.batch_ids)
         self._lodged[-1].append(update)
         is_repeated = stage.members[update.node_id].step < 0  # a new session lodges before its first heartbeat
-        if is_repeated:
-            is_drawn = self._node_states.redraw_update(update.update_id)
+        if is_repeated or len(self._tracker.list_cases(update.node_id)) >= MAX_OPEN_CASES_PER_NODE:
+            is_drawn = self._node_states.draw_at_floor(update.update_id)
         else:
-            has_capacity = len(self._tracker.list_cases(update.node_id)) < MAX_OPEN_CASES_PER_NODE
-            is_drawn = has_capacity and self._node_states.draw_update(update.node_id, update.update_id)
+            is_drawn = self._node_states.draw_update(update.node_id, update.update_id)
+        if not is_repeated:
             self._latest[update.node_id], node_state.latest_sequence = update, header.sequence
             node_state.unreleased_hop_count += hop_count
         if header.sequence in stage.state.ledger.get_balance(update.node_id).early_passes:

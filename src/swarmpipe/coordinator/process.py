@@ -146,7 +146,7 @@ class Coordinator:
         tasks = TaskSet()
         for coroutine in (leader.run(), supervisors.run(), supervisors.refill_leases(), self._follow_log(supervisors)):
             tasks.spawn_service(coroutine)
-        tasks.spawn_service(self._announce_presence(tasks))
+        tasks.spawn_service(self._announce_presence(tasks, supervisors))
         for start_service in self.on_start:
             tasks.spawn(_await(start_service(self)))
         await tasks.run()
@@ -173,7 +173,7 @@ class Coordinator:
             supervisors.set_serving(not self._quorum_error)
             await asyncio.sleep(ANNOUNCE_INTERVAL_S)
 
-    async def _announce_presence(self, tasks: TaskSet) -> None:
+    async def _announce_presence(self, tasks: TaskSet, supervisors: SupervisorService) -> None:
         """A coordinator that cannot follow the log, as with a full disk, stays silent and so loses its roles."""
         start_time = time.monotonic()
         self._levelling_time = start_time
@@ -182,7 +182,8 @@ class Coordinator:
             with contextlib.suppress(UnavailableError):
                 if not self._quorum_error:
                     archived_counts = await self.log.log.announce(self.index, self.replica.entry_count)
-                    self.live_indices = sorted(archived_counts)
+                    # A busy coordinator can miss announcements. Moving its stages would overload the next one.
+                    self.live_indices = sorted(archived_counts.keys() | supervisors.list_reporting_indices())
                     is_complete = len(archived_counts) == len(self.lab.description.coordinators)
                     may_elect = (
                         is_complete

@@ -32,6 +32,7 @@ from swarmpipe.transport.endpoint import Connection, Endpoint
 
 TICK_INTERVAL_S = 0.02
 STALL_THRESHOLD_S = 0.5
+STATUS_LIFETIME_S = 2.5
 LEASE_TIMEOUT_S = 2.0
 MAX_SOURCE_COUNT = 32
 
@@ -58,6 +59,7 @@ class SupervisorService:
         self._leader_service = leader_service
         self._events = events
         self._is_serving = False
+        self._status_times: dict[int, float] = {}  # by coordinator index
         self._cut_time = 0.0
         self._pool = LeasePool(state.config.max_unsaved_updates * MAX_UPDATE_HOPS)
         self._pool_changes = Notifier()
@@ -106,6 +108,10 @@ class SupervisorService:
                 continue
             self._pool.add_lease(lease)
             self._pool_changes.notify()
+
+    def list_reporting_indices(self) -> set[int]:
+        """Return the coordinators whose supervisors have just sent a status. One without a quorum soon stops."""
+        return {index for index, sent_s in self._status_times.items() if time.monotonic() < sent_s + STATUS_LIFETIME_S}
 
     def set_serving(self, is_serving: bool) -> None:
         """A coordinator without a quorum ends its sessions, so that its workers look for the majority."""
@@ -168,6 +174,7 @@ class SupervisorService:
         """A deposed supervisor's roster is empty or old, and would unwire the stage."""
         indices = self._state.supervisor_indices
         if indices and sender_id == FIRST_COORDINATOR_ID + indices[status.stage_index]:
+            self._status_times[sender_id - FIRST_COORDINATOR_ID] = time.monotonic()
             self._statuses[status.stage_index] = status
 
     def _get_supervisor(self, stage_index: int) -> Supervisor:

@@ -96,9 +96,7 @@ class Aggregator:
         self._input_changes.notify()
 
     async def run(self) -> None:
-        receivers = [contact for contact in self._duty.replicas if contact.node_id != self._context.node_id]
-        random.shuffle(receivers)
-        publishing = asyncio.gather(*(self._publish_tiles(contact) for contact in receivers))
+        publishing = asyncio.create_task(self._publish_to_replicas())
         try:
             states = await self._aggregate_tiles()
             for location, state in zip(self._duty.tiles, states, strict=True):
@@ -179,6 +177,10 @@ class Aggregator:
             context.evidence.register(blob) for blob in (inputs_blob, state, parent_state, Blob([payload])) if blob
         ]
         return context.signer.sign(statement), payload, state, blobs
+
+    async def _publish_to_replicas(self) -> None:
+        receivers = [contact for contact in self._duty.replicas if contact.node_id != self._context.node_id]
+        await asyncio.gather(*map(self._publish_tiles, random.sample(receivers, len(receivers))))
 
     async def _publish_tiles(self, contact: Contact) -> None:
         """Send the rarest tile first, so that every tile survives this node's early departure."""

@@ -1,0 +1,74 @@
+# Averaging 834M parameters at 40 Mbps
+
+**Problem.** The first averager was written and tested on stages of under 1M parameters, where a round is a few round
+trips. At 834M parameters a round is 310 MB of upload for each replica, and the goal is 90 s, or better 60.
+
+**The limit.** The busiest uplink carries its contribution and its tiles for every other replica, plus 3.6% of headers.
+The stage has 952 tiles of two sizes, so the busiest of 150 aggregators has 8.8% more than the mean.
+
+| Bits | 150 aggregators | 105 aggregators | Loss of `small` (journal/optimizer.md; seeds differ by 0.005 to 0.035) |
+|---|---|---|---|
+| 2 + 2 | 89.5 s | 105.0 s | 1.201 |
+| **2 + 1** | 66.2 s | 73.9 s | 1.214 |
+| 1 + 1 | 44.8 s | 52.5 s | 1.238 |
+
+2 + 2 cannot meet 90 s when only 70% aggregate. Published tiles have error feedback and contributions have none, so the
+bit is cheaper to take from them. Only 1 + 1 is below 60 s, and a step lasts 600 s, so 21 s are not worth its loss.
+
+## What was wrong
+
+1. **The phases ran in sequence.** An aggregator waited for all its tiles, then computed, then published. One silent
+   contributor idled every uplink for the whole grace period, 40% of the reduce phase. Now a tile closes when it is
+   complete, and tile k of n waits at most k/n of the grace period, so early tiles are published while late ones wait.
+   Giving each tile its own quorum and grace was rejected on paper: a contributor at half speed would miss every tile.
+2. **Every peer had its own window.** 149 windows queued 30 to 75 MB, so a request for a missing tile waited many
+   seconds behind them. All transfers now share one second of the uplink, and contributions go first.
+3. **Tiles could leave with their aggregator after it had reported them**, which costs a whole new round. The first
+   fix, sending the rarest tile first, was not enough: on loopback both trial rounds still failed, because the last
+   tile was queued when the aggregator froze. A round longer than 4 s now reports a tile once four replicas have it.
+4. **Recovery began after all other tiles had arrived, and gave up after eight attempts.** It now begins when the
+   supervisor reports the aggregator lost or that aggregator is silent, and lasts long enough for one copy to spread.
+5. Validation (2.4 s of CPU) came after the last tile, and state backups (8 MB) shared the uplink with publication.
+   Validation now overlaps, and backups go last.
+
+## Measured
+
+150 machines with one core each; docs/large-stages.md has the set-up. One round a row, so these show no variance, and
+the five changes were only measured together.
+
+| Code | Bits, aggregators | Result announced | First / median / last replica | Outcome |
+|---|---|---|---|---|
+| Before* | 2 + 1, 100% | 80.5 s | 113 / 115 / 116 s | **Failed**: 50 replicas had finished when 75 had reported missing tiles |
+| After* | 2 + 1, 70% | 76.4 s | 78 / 81 / 92 s | 147 of 147 |
+| After | 2 + 1, 100% | 51.2 s | 66 / 66 / 71 s | 147 of 147 |
+| After | 2 + 1, 70% | 53.0 s | 74 / 74 / 76 s | 147 of 147 |
+| After | 2 + 2, 100% | 49.3 s | 88 / 88 / 89 s | 147 of 147 |
+| After | 2 + 1, kernel-shaped, busy cores | | none reported | **Did not finish** |
+
+\* These two ran at the same time on the same cores, each with its own shaped link, and some cores were saturated.
+
+On loopback, with 57M parameters, 8 replicas at 10 Mbps and one aggregator that freezes after 8 s, the last replica
+finished at 21.8, 22.6 and 23.3 s before, and at 16.3, 16.5 and 16.1 s after, in alternating runs. The new code applied
+83.8% of the contributions against 84.3%.
+
+One regression appeared at 4 Mbps, below the rate for which the round's timeout is sized: waiting for copies pushed
+every report past the deadline. That wait now ends with the wait for contributions. This fix and the resent plan came
+after the runs on 150 machines.
+
+## The round that did not finish
+
+It used the network's own 40 Mbps limit and a 125 ms round trip in place of the shaper, the coordinator's link included,
+and a matrix product ran on every core. It was stopped 150 s after its processes started. 21 replicas had received the
+result but never the plan, and the benchmark crashed on them. The 150 plans are about 5 MB and are sent at once, one-way.
+The likely cause is that stalled connections were replaced and lost them; this is not confirmed, and there was no
+second run. The supervisor now resends the plan when a replica registers again, and a replica holds a peer's early
+tile for `heartbeat_timeout_s` instead of 2 s. **This configuration is the first thing to measure next**, with and
+without the busy cores: a real uplink has no known rate, unlike the shaper.
+
+## Not built
+
+- Replicas that cannot aggregate could forward published tiles, which would bring 74 s down to 65 s. They are mostly
+  the relayed ones, so the relays would carry that traffic.
+- Tiles are assigned equally, whatever the uplink. An aggregator at half the rate lengthens the round.
+- The tiles of an aggregator that leaves before it reports get a zero update. At 15% churn an hour that is 0.2% of the
+  tiles (arithmetic), so they are not reassigned.

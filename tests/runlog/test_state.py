@@ -85,6 +85,7 @@ def test_newer_log_format_is_refused():
 
 def test_first_live_coordinator_replaces_a_dead_leader_and_keeps_live_supervisors(state):
     state.apply_entry(entries.RolesAssigned(0, [0, 2]))
+    state.apply_entry(entries.RunStarted())
     assert propose_roles(state, 1, [0, 1, 2], may_level=False) is None
     assert propose_roles(state, 2, [1, 2], may_level=False) is None
     assert propose_roles(state, 1, [1, 2], may_level=False) == entries.RolesAssigned(1, [1, 2])

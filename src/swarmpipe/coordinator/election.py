@@ -1,10 +1,14 @@
 """Who should lead and supervise. A proposal takes effect only if it wins the log's compare-and-swap."""
 
-from collections import Counter
 from collections.abc import Collection
 
 from swarmpipe.runlog.entries import RolesAssigned
 from swarmpipe.runlog.state import RunState
+
+# Load relative to a middle stage's supervisor. The first stage also serves leases, and the last one claims.
+FIRST_STAGE_WEIGHT = 2.5
+LAST_STAGE_WEIGHT = 1.5
+LEADER_WEIGHT = 0.5
 
 
 def propose_roles(
@@ -17,23 +21,28 @@ def propose_roles(
     leader_index = state.leader_index if state.leader_index in live_indices else min(live_indices)
     if leader_index != own_index:
         return None
-    supervisors = list(state.supervisor_indices or [-1] * state.config.stage_count)
-    loads = Counter(dict.fromkeys(sorted(live_indices), 0))
-    loads.update(index for index in supervisors if index in loads)
+    # Before the run starts no work is in progress, so a coordinator that starts late gets its whole share.
+    stage_count = state.config.stage_count
+    supervisors = list(
+        state.supervisor_indices if state.is_started and state.supervisor_indices else [-1] * stage_count
+    )
+    weights = [FIRST_STAGE_WEIGHT, *[1.0] * (stage_count - 2), LAST_STAGE_WEIGHT]
+    loads = {index: LEADER_WEIGHT * (index == leader_index) for index in sorted(live_indices)}
+    for weight, coordinator_index in zip(weights, supervisors, strict=True):
+        if coordinator_index in loads:
+            loads[coordinator_index] += weight
 
     def assign_stage(stage_index: int) -> None:
-        supervisors[stage_index] = min(loads, key=lambda index: (loads[index], index == leader_index))
-        loads[supervisors[stage_index]] += 1
+        supervisors[stage_index] = min(loads, key=loads.__getitem__)
+        loads[supervisors[stage_index]] += weights[stage_index]
 
-    for stage_index, coordinator_index in enumerate(list(supervisors)):
-        if coordinator_index not in loads:
+    for stage_index in sorted(range(stage_count), key=lambda stage_index: -weights[stage_index]):
+        if supervisors[stage_index] not in loads:
             assign_stage(stage_index)
-    busiest_index, stage_count = loads.most_common(1)[0]
-    if not state.is_started and stage_count > min(loads.values()) + 1:  # no work is in progress, so a move is free
-        order = sorted(loads, key=lambda index: index == leader_index)  # the first stage also serves the leases
-        supervisors = [order[stage_index % len(loads)] for stage_index in range(len(supervisors))]
-    elif may_level and stage_count > 1.5 * min(loads.values()) + 2:
-        assign_stage(supervisors.index(busiest_index))
+    busiest_index = max(loads, key=loads.__getitem__)
+    movable = [stage_index for stage_index in range(1, stage_count) if supervisors[stage_index] == busiest_index]
+    if may_level and movable and loads[busiest_index] > 1.5 * min(loads.values()) + 2:
+        assign_stage(movable[0])
     if (leader_index, supervisors) == (state.leader_index, state.supervisor_indices):
         return None
     return RolesAssigned(leader_index, supervisors)

@@ -16,6 +16,7 @@ from swarmpipe.worker.routing import Window
 from swarmpipe.worker.work_items import Hop
 
 MAX_LOCAL_QUEUE = 2  # microbatches, so that a slow first-stage replica does not fill its window with its own queue
+MIN_BUFFER_STEPS = 0.15  # bounds the supervisor's requests a step from each replica
 POLL_INTERVAL_S = 0.1
 RETRY_DELAY_S = 0.3
 
@@ -73,7 +74,8 @@ class Feeder:
     def _count_needed_leases(self) -> int:
         """Buffer only what covers the supervisor's round trip, because a lease ages the gradient like a weight does."""
         rate = self.window.size / self.pipeline.router.round_trip.value
-        target = min(64, 1 + math.ceil(3 * rate * self.context.session.round_trip.value))
+        buffer_s = max(3 * self.context.session.round_trip.value, MIN_BUFFER_STEPS * self.context.view.step_interval_s)
+        target = min(64, 1 + math.ceil(rate * buffer_s))
         return target - len(self._leases) if self.pipeline.is_accepting and len(self._leases) <= 0.6 * target else 0
 
     async def _refill_leases(self) -> None:

@@ -1,9 +1,12 @@
 """Answers the operator's and the volunteer's commands inside a coordinator, and serves its dashboard."""
 
 import asyncio
+import contextlib
 import time
 from collections import Counter
 from collections.abc import Sequence
+
+from msgspec.structs import replace
 
 from swarmpipe.coordinator.process import Coordinator
 from swarmpipe.dashboard.collector import StatusCollector
@@ -13,9 +16,12 @@ from swarmpipe.operations.messages import DescribeRun, GetRoster, InviteUsage, R
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.referee_messages import RefereeReport
 from swarmpipe.runlog.entries import Entry, StageRecord, StepSaved
+from swarmpipe.tasks import TaskSet
 from swarmpipe.transport.endpoint import Connection
 
 DIAL_BACK_TIMEOUT_S = 2.0
+CATCH_UP_TIMEOUT_S = 3.0  # meanwhile the client asks the other coordinators
+STALE_REASON = "this coordinator cannot read the log, so this status may be out of date"
 STATUS_CACHE_S = 0.25  # bounds the share of the event loop that dashboard clients can take
 
 
@@ -41,6 +47,7 @@ class OperatorService:
         return self._cached_status[1]
 
     async def _start(self, coordinator: Coordinator) -> None:
+        self._tasks = TaskSet()
         collector = self._collector = StatusCollector(coordinator.lab.description.coordinators)
 
         def record_entry(entry: Entry, _: Sequence[StageRecord]) -> None:
@@ -55,14 +62,35 @@ class OperatorService:
         collector.record_step(coordinator.state)
         coordinator.replica.listeners.append(record_entry)
         coordinator.endpoint.register(RefereeReport, record_report, ["referee"])
-        coordinator.endpoint.register(GetStatus, lambda *_: self.get_status(), ["admin"])
+        coordinator.endpoint.register(GetStatus, lambda *_: self._read_status(), ["admin"])
         coordinator.endpoint.register(GetRoster, lambda *_: self._get_roster(), ["admin"])
         coordinator.endpoint.register(DescribeRun, self._describe_run, ["anonymous"])
+        await self._tasks.run()
+
+    async def _catch_up(self) -> bool:
+        """Return whether the state now holds every committed entry. A frozen or isolated coordinator lacks some."""
+        is_current = asyncio.Event()
+
+        async def read_log() -> None:
+            with contextlib.suppress(UnavailableError, OSError):
+                await self._coordinator.log.catch_up()
+                is_current.set()
+
+        self._tasks.spawn(read_log())  # The timeout must not cancel it between archiving an entry and applying it.
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(is_current.wait(), CATCH_UP_TIMEOUT_S)
+        return is_current.is_set()
+
+    async def _read_status(self) -> RunStatus:
+        is_current = await self._catch_up()
+        status = self.get_status()
+        return status if is_current else replace(status, pause_reasons=[*status.pause_reasons, STALE_REASON])
 
     def _count_nodes(self) -> Counter[str]:
         return Counter(node.account for node in self._coordinator.state.nodes.values())
 
-    def _get_roster(self) -> Roster:
+    async def _get_roster(self) -> Roster:
+        await self._catch_up()
         state, node_counts = self._coordinator.state, self._count_nodes()
         invites = [
             InviteUsage(invite, node_counts[invite.account], invite_id in state.revoked_invite_ids)
@@ -71,11 +99,10 @@ class OperatorService:
         return Roster(invites, list(state.flags.values()))
 
     async def _describe_run(self, connection: Connection, request: DescribeRun) -> RunOffer:
-        state = self._coordinator.state
-        invite = state.invites.get(hash_bytes(request.token))
-        if invite is None:
-            if not self._coordinator.is_leader:
-                raise UnavailableError("this coordinator does not know the invite, and its log may lag")
+        state, invite_id = self._coordinator.state, hash_bytes(request.token)
+        if invite_id not in state.invites and not await self._catch_up():
+            raise UnavailableError("this coordinator does not know the invite, and its log may lag")
+        if (invite := state.invites.get(invite_id)) is None:
             return RunOffer(rejection="the invite is unknown; ask the operator for a new one")
         if invite.invite_id in state.revoked_invite_ids:
             return RunOffer(rejection="the invite was revoked; ask the operator for a new one")

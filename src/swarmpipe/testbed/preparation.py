@@ -56,12 +56,21 @@ def check_port(host: str, port: int) -> None:
         raise UserError(f"cannot listen on {host}:{port}: {error.strerror}; free it or set --base-port") from error
 
 
+def _claim_port(port: int) -> None:
+    """Bind a name that only one process can hold, until this one exits. The port itself stays free for its node."""
+    with socket.socket(socket.AF_UNIX) as claim:
+        claim.bind(f"\0swarmpipe-port-{port}")
+        claim.detach()
+
+
 def find_free_ports(port_count: int) -> list[int]:
+    """A concurrent run never gets the same ports: its coordinator could otherwise use this run's etcd."""
     ports = []
     for port in random.SystemRandom().sample(RANDOM_PORTS, 1000):
         try:
             check_port(LOOPBACK, port)
-        except UserError:
+            _claim_port(port)
+        except (UserError, OSError):
             continue
         ports.append(port)
         if len(ports) == port_count:

@@ -1,6 +1,7 @@
 """Promise 1, from the bytes of the checkpoint files. The update arithmetic and the tile hash come from swarmpipe."""
 
 import itertools
+import math
 import struct
 from collections import defaultdict
 from pathlib import Path
@@ -9,7 +10,7 @@ import numpy
 from blake3 import blake3
 from safetensors.numpy import load_file
 
-from benchmarks.independent_check.recording import Findings, Recording, select_events
+from benchmarks.independent_check.recording import Findings, Recording, read_archive, select_events
 from swarmpipe.model.layout import create_initial_weights, create_layout
 from swarmpipe.optimization.published import apply_published_tile
 from swarmpipe.protocol.weights_tree import hash_weight_tile
@@ -100,13 +101,19 @@ def check_weights_chain(recording: Recording, files: dict[bytes, Path], findings
                 values = numpy.frombuffer(b"".join(read_chunks(files[record.weights_root])), numpy.float32).copy()
 
 
-def check_final_disks(recording: Recording, findings: Findings) -> None:
-    files = index_files(recording.directory / "run" / "workers")
-    step = len(recording.steps) - 1
-    for stage_index in range(recording.config.stage_count):
-        names = [name for name in files if can_rebuild(recording, files[name], stage_index, step)]
-        hosts = {recording.plans[name]["host_id"] for name in names}
-        findings.require("1 last step on three disks", len(hosts) >= HOLDER_COUNT, f"{stage_index=} {hosts=}")
+def check_disks(recording: Recording, findings: Findings) -> None:
+    """Examine the stopped run, and each copy that was taken between a real power loss and the restart."""
+    copies = {path: float(path.name) for path in recording.directory.glob("power_losses/*")}
+    for directory, loss_time in (copies | {recording.directory / "run": math.inf}).items():
+        step = max(index for index in range(len(recording.steps)) if recording.save_times[index] <= loss_time)
+        files = index_files(directory / "workers")
+        archives = [read_archive(path.parent)[1] for path in directory.glob("lab/coordinator-*/archive.sqlite")]
+        for stage_index, digest in enumerate(recording.steps[step].entry.record_digests):
+            names = [name for name in files if can_rebuild(recording, files[name], stage_index, step)]
+            hosts = {recording.plans[name]["host_id"] for name in names}
+            is_recorded = 2 * sum(digest in blobs for blobs in archives) > len(recording.coordinator_events)
+            label = f"{directory.name} {step=} {stage_index=} {hosts=} {is_recorded=}"
+            findings.require("1 latest step survives on three hosts", len(hosts) >= HOLDER_COUNT and is_recorded, label)
 
 
 def check_restarts(recording: Recording, findings: Findings) -> None:
@@ -136,4 +143,4 @@ def check_exports(recording: Recording, findings: Findings) -> None:
             findings.require("1 export has the saved weights", [hash_tiles(layout, values)] == expected, f"{step=}")
 
 
-CHECKS = [check_holders, check_final_disks, check_restarts, check_exports]
+CHECKS = [check_holders, check_disks, check_restarts, check_exports]

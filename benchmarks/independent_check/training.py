@@ -1,12 +1,12 @@
 """Promises 2 and 3 and the exclusion of promise 4, from the passes that the workers recorded."""
 
-import math
 from collections import defaultdict
 
 from benchmarks.independent_check.recording import Findings, Recording, select_events, unpack_path
 from swarmpipe.runlog import entries
 
 REISSUE_DELAY_STEPS = 10
+EVENT_DELAY_S = 0.5  # the last backward passes of an update are recorded just after it
 
 
 def index_passes(recording: Recording) -> dict[int, list[dict]]:
@@ -33,13 +33,7 @@ def check_saved_hops(recording: Recording, findings: Findings) -> None:
     passes = index_passes(recording)
     lodged, contributed = {}, set()
     for events in recording.worker_events.values():
-        # The backward pass that closes an update is recorded just after the update.
-        backward_time = math.inf
-        for event in reversed(events):
-            if event["event"] == "backward":
-                backward_time = event["time"]
-            elif event["event"] == "update_lodged":
-                lodged[event["update_id"]] = event | {"time": backward_time}
+        lodged |= {event["update_id"]: event for event in reversed(select_events(events, "update_lodged"))}
         contributed |= {(e["round_id"], u) for e in select_events(events, "contributed") for u in e["update_ids"]}
     for index, step in enumerate(recording.steps):
         for stage_index, work, update in step.list_updates():
@@ -55,7 +49,7 @@ def check_saved_hops(recording: Recording, findings: Findings) -> None:
                     other
                     for other in passes[batch_id]
                     if (other["event"], other["node_id"]) == ("backward", work.node_id)
-                    and other["time"] <= header["time"]
+                    and other["time"] <= header["time"] + EVENT_DELAY_S
                 ]
                 findings.require("4 saved hop was computed", own, f"{label} {batch_id=}")
                 if own:

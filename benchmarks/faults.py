@@ -220,7 +220,8 @@ def measure_soak(run, twin):
     for sample in report["resources"]:
         for name, usage in {"mean worker": sample["worker"], **sample["lab"]}.items():
             for key in usage.keys() & {"pss_mib", "disk_mib", "descriptor_count"}:
-                series[name, key].append(usage[key])
+                if usage[key]:  # the testbed does not sample etcd's directory
+                    series[name, key].append(usage[key])
     for (name, key), values in sorted(series.items()):
         means = [float(np.mean(part)) for part in np.array_split(values, 6)]
         holds_history = key == "disk_mib" and name != "mean worker"

@@ -11,7 +11,8 @@ from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.protocol.session_messages import Leases, RequestLeases
 from swarmpipe.protocol.work import Ticket
 from swarmpipe.worker.context import ReplicaContext
-from swarmpipe.worker.pipeline import OpenHop, Pipeline
+from swarmpipe.worker.open_hop import OpenHop
+from swarmpipe.worker.pipeline import Pipeline
 from swarmpipe.worker.routing import Window
 from swarmpipe.worker.work_items import Hop
 

@@ -1,59 +1,29 @@
-"""The life of a microbatch at one replica: forward, the wait for its gradient, backward, and repair."""
+"""The life cycle of a microbatch at one replica: admission, forward pass, claim or exchange, and backward pass."""
 
 import asyncio
 import random
 import time
-from collections.abc import Collection
-from dataclasses import dataclass, field
 
 from swarmpipe.errors import ProtocolError, UnavailableError
-from swarmpipe.protocol.contact import COORDINATORS, WORKERS, Contact
+from swarmpipe.protocol.contact import COORDINATORS, WORKERS
 from swarmpipe.protocol.peer_messages import Abort, Backward, CheckHop, Forward, ForwardAck, Repair
 from swarmpipe.protocol.session_messages import Claim, ClaimReply, GetPublicKey, PublicKey, Wiring
-from swarmpipe.protocol.work import Grant, Receipt, Ticket
+from swarmpipe.protocol.work import Grant, Receipt
 from swarmpipe.tasks import Notifier
-from swarmpipe.transport.endpoint import Connection, Priority
-from swarmpipe.transport.errors import CallTimeoutError
-from swarmpipe.worker.compute import JobTimes, Urgency
+from swarmpipe.transport.endpoint import Connection
+from swarmpipe.worker.compute import Urgency
 from swarmpipe.worker.context import Handlers, ReplicaContext
+from swarmpipe.worker.exchange import Exchange
 from swarmpipe.worker.hop_inputs import attach_gradient, get_tensor_size, read_forward, verify_gradient
-from swarmpipe.worker.routing import MIN_TIMEOUT_S, MovingAverage, RecentQuantile, Router, Successor
+from swarmpipe.worker.open_hop import OpenHop
+from swarmpipe.worker.routing import MovingAverage, RecentQuantile, Router
 from swarmpipe.worker.trainer import Trainer
 from swarmpipe.worker.work_items import Hop
 
 MAX_QUEUED_COUNT = 24
 MAX_OPEN_COUNT = 1024
-MAX_SEND_ATTEMPTS = 6
 MAX_UNREPORTED_LOSSES = 4096
-CHECK_TIMEOUT_S = 1.5
 RETURN_QUANTILE = 0.98
-
-
-class HopLostError(UnavailableError):
-    """No gradient can return, because a node failed. Plain UnavailableError means that it is not needed."""
-
-
-@dataclass(eq=False)
-class OpenHop:
-    hop: Hop
-    ticket: Ticket
-    return_contacts: list[Contact]  # the predecessor, then its predecessor; empty on the first stage
-    start_time: float = field(default_factory=time.monotonic)
-    is_lost: bool = False  # a node failed, as opposed to the gradient being stale or not needed
-    is_queued: bool = True  # it occupies a slot until it is sent on
-    queue_s: float = 0.0
-    service_s: float = 0.0
-    cpu_s: float = 0.0  # of this replica's passes
-    successor_ids: list[int] = field(default_factory=list)
-    gradient: Backward | None = None
-    orphan: Backward | None = None  # a gradient from two stages on, whose own predecessor failed
-    abort: Abort | None = None
-    changes: Notifier = field(default_factory=Notifier)
-
-    def add_pass(self, times: JobTimes) -> None:
-        """Waiting for a shared core counts as queueing: more microbatches in flight would only lengthen it."""
-        self.queue_s += times.queue_s + max(0.0, times.run_s - times.cpu_s)
-        self.cpu_s += times.cpu_s
 
 
 class Pipeline:
@@ -75,7 +45,7 @@ class Pipeline:
         self.backward_time = MovingAverage(0.0, 0.05)
         self.return_delays = RecentQuantile(RETURN_QUANTILE)  # first stage only
         self.changes = Notifier()  # of the successors' slots and of open_hops
-        self._return_latency = MovingAverage(max(0.6, config.step_interval_s / 20))
+        self._exchange = Exchange(context, self.router, self.changes, self._release_slot)
         self._upload_bytes = get_tensor_size(config) * (2 - layout.is_first - layout.is_last)
         self.handlers: Handlers = {
             Forward: (self.handle_forward, WORKERS),
@@ -83,7 +53,7 @@ class Pipeline:
             Repair: (self.handle_repair, WORKERS),
             Abort: (self.handle_abort, WORKERS),
             CheckHop: (self.handle_check, WORKERS),
-            Wiring: (self.handle_wiring, COORDINATORS),
+            Wiring: (self._exchange.handle_wiring, COORDINATORS),
         }
 
     @property
@@ -92,13 +62,6 @@ class Pipeline:
         if not self.backward_time.sample_count:
             return 0.0
         return max(self.forward_time.value + self.backward_time.value, self._upload_s)
-
-    @property
-    def _gradient_timeout_s(self) -> float:
-        """Giving up on a gradient that could still be fresh would turn a burst of queueing into lost work."""
-        return max(
-            self.router.gradient_timeout_s, self.context.config.max_staleness * self.context.view.step_interval_s
-        )
 
     @property
     def _upload_s(self) -> float:
@@ -110,13 +73,6 @@ class Pipeline:
         if self.return_delays.samples or not self.context.layout.is_first:
             return self.return_delays.value
         return max((time.monotonic() - open_hop.start_time for open_hop in self.open_hops.values()), default=0.0)
-
-    def handle_wiring(self, connection: Connection, message: Wiring) -> None:
-        for contact in message.successors:
-            if contact.node_id not in self.router.successors:
-                self.context.tasks.spawn(self.context.endpoint.connect(contact))
-        self.router.set_successors(message.successors)
-        self.changes.notify()
 
     async def handle_forward(self, connection: Connection, message: Forward) -> ForwardAck:
         is_accepted = self._has_free_slot()
@@ -191,7 +147,7 @@ class Pipeline:
             else:
                 if open_hop.gradient is None:
                     await self._run_forward(open_hop)
-                    await self._exchange_activation(open_hop)
+                    await self._exchange.exchange_activation(open_hop)
                 assert open_hop.gradient is not None
                 attach_gradient(self.context, hop, open_hop.gradient)
                 open_hop.queue_s += open_hop.gradient.queue_s
@@ -206,7 +162,7 @@ class Pipeline:
         else:
             self._release_slot(open_hop)
             if open_hop.return_contacts:
-                await self._return_gradient(open_hop)
+                await self._exchange.return_gradient(open_hop)
             return True
         finally:
             del self.open_hops[hop.batch_id]
@@ -271,119 +227,3 @@ class Pipeline:
         hop.version = min(hop.version, reply.grant.read(Grant).version)
         open_hop.is_queued = True
         self.queued_count += 1
-
-    async def _exchange_activation(self, open_hop: OpenHop) -> None:
-        """Send the activation on, and wait until open_hop.gradient is set."""
-        start_time = time.monotonic()
-        message = self._create_forward(open_hop)
-        successor = await self._send_forward(open_hop, message)
-        deadline = time.monotonic() + self._gradient_timeout_s
-        is_repaired = False
-        while open_hop.gradient is None:
-            has_news = await open_hop.changes.wait_until(
-                lambda: open_hop.gradient or open_hop.orphan or open_hop.abort, deadline - time.monotonic()
-            )
-            if not has_news:
-                self.router.record_failure(successor, time.monotonic())
-                self.router.round_trip.add(1.5 * self.router.round_trip.value)
-                raise HopLostError("gradient_timeout")
-            orphan, abort, open_hop.orphan, open_hop.abort = open_hop.orphan, open_hop.abort, None, None
-            if orphan and not is_repaired and not await self._is_held_by(successor, open_hop) and not open_hop.gradient:
-                is_repaired = True
-                successor = await self._send_repair(open_hop, Repair(message, orphan))
-            elif abort and abort.is_failure:
-                self.router.record_loss(successor)
-                raise HopLostError("lost_downstream")
-            elif abort and (is_repaired or len(open_hop.successor_ids) == 1):  # an earlier attempt may still return
-                raise UnavailableError("dropped_downstream")
-        self.router.record_gradient(successor, time.monotonic() - start_time)
-
-    def _create_forward(self, open_hop: OpenHop) -> Forward:
-        result = open_hop.hop.forward
-        assert result is not None and result.output is not None
-        chunks = list(map(bytes, result.output.chunks))
-        return_contacts = [self.context.contact, *open_hop.return_contacts[:1]]
-        return Forward(open_hop.ticket, open_hop.hop.tokens, result.signed_receipt, chunks, return_contacts)
-
-    async def _wait_for_successor(self, open_hop: OpenHop, excluded_ids: Collection[int]) -> Successor:
-        start_time, session = time.monotonic(), self.context.session
-        while session.has_expired or not (successor := self.router.choose_successor(time.monotonic(), excluded_ids)):
-            if time.monotonic() - start_time > self._gradient_timeout_s:
-                raise HopLostError("no_successor")
-            await self.changes.wait(0.2)
-        open_hop.queue_s += time.monotonic() - start_time + self.context.endpoint.get_upload_backlog_s()
-        open_hop.successor_ids.append(successor.contact.node_id)
-        self.context.events.emit_verbose(
-            "routed", batch_id=open_hop.hop.batch_id, successor_id=successor.contact.node_id
-        )
-        return successor
-
-    async def _send_forward(self, open_hop: OpenHop, message: Forward) -> Successor:
-        for _ in range(MAX_SEND_ATTEMPTS):
-            successor = await self._wait_for_successor(open_hop, self.context.flagged_ids)
-            self._release_slot(open_hop)
-            send_time = time.monotonic()
-            successor.send_times.append(send_time)
-            timeout_s = successor.timeout_s + self.context.endpoint.get_upload_backlog_s()
-            try:
-                ack = await self.context.endpoint.call(
-                    successor.contact, message, ForwardAck, timeout_s, Priority.FORWARD
-                )
-            except UnavailableError as error:
-                if isinstance(error, CallTimeoutError) and await self._is_held_by(successor, open_hop):
-                    successor.latency.add(time.monotonic() - send_time)
-                    return successor  # it is only busy, and a second copy would waste the path's work
-                self.router.record_failure(successor, time.monotonic())
-                if open_hop.gradient or open_hop.orphan:
-                    return successor
-                continue
-            finally:
-                successor.send_times.remove(send_time)
-                self.changes.notify()
-            self.router.record_ack(successor, ack, send_time, time.monotonic())
-            if ack.is_accepted:
-                return successor
-            open_hop.successor_ids.pop()
-            open_hop.queue_s += time.monotonic() - send_time
-        raise HopLostError("no_successor")
-
-    async def _is_held_by(self, successor: Successor, open_hop: OpenHop) -> bool:
-        """Return whether the gradient may still come through successor, in which case a retry would duplicate it."""
-        try:
-            await self.context.endpoint.call(
-                successor.contact, CheckHop(open_hop.hop.batch_id), type(None), CHECK_TIMEOUT_S
-            )
-        except UnavailableError:
-            return False
-        return True
-
-    async def _send_repair(self, open_hop: OpenHop, message: Repair) -> Successor:
-        for _ in range(MAX_SEND_ATTEMPTS):
-            substitute = await self._wait_for_successor(open_hop, {*self.context.flagged_ids, *open_hop.successor_ids})
-            try:
-                await self.context.endpoint.call(
-                    substitute.contact, message, type(None), substitute.timeout_s, Priority.BACKWARD
-                )
-            except UnavailableError:
-                continue
-            self.context.events.emit("repaired", batch_id=open_hop.hop.batch_id)
-            return substitute
-        raise HopLostError("no_substitute")
-
-    async def _return_gradient(self, open_hop: OpenHop) -> None:
-        """Send the gradient to the predecessor or, if that fails, to the node that can find it a substitute."""
-        hop, endpoint = open_hop.hop, self.context.endpoint
-        assert hop.backward is not None and hop.backward.output is not None and hop.grant is not None
-        backlog_s = endpoint.get_upload_backlog_s()
-        chunks = list(map(bytes, hop.backward.output.chunks))
-        queue_s, service_s = min(open_hop.queue_s + backlog_s, 1e6), min(open_hop.service_s, 1e6)
-        message = Backward(hop.grant, hop.backward.signed_receipt, chunks, queue_s, service_s)
-        for contact in open_hop.return_contacts:
-            send_time = time.monotonic()
-            timeout_s = max(MIN_TIMEOUT_S, 5 * self._return_latency.value) + backlog_s
-            try:
-                await endpoint.call(contact, message, type(None), timeout_s, Priority.BACKWARD)
-            except UnavailableError:
-                continue
-            self._return_latency.add(time.monotonic() - send_time)
-            return

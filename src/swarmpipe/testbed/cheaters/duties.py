@@ -13,7 +13,8 @@ from swarmpipe.testbed.cheaters.base import Dishonest
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.verification.updates import WITNESS_VALUE_COUNT
 from swarmpipe.worker.auditor import Auditor
-from swarmpipe.worker.pipeline import OpenHop, Pipeline
+from swarmpipe.worker.open_hop import OpenHop
+from swarmpipe.worker.pipeline import Pipeline
 from swarmpipe.worker.replica import Replica
 from swarmpipe.worker.saver import Candidate, Saver
 from swarmpipe.worker.work_items import LocalUpdate

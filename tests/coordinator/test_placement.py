@@ -1,6 +1,6 @@
 from collections import Counter
 
-from swarmpipe.coordinator.placement import measure_stages, place_joiner, plan_moves
+from swarmpipe.coordinator.placement import confirm_moves, measure_stages, place_joiner, plan_moves
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
 
@@ -45,3 +45,8 @@ def test_stage_without_three_hosts_gets_a_spare_but_never_a_needed_copy():
 
 def test_nobody_moves_to_a_stage_without_a_source():
     assert plan_moves(create_loads([9, 0])) == {}
+
+
+def test_planned_move_is_dropped_when_its_node_has_become_a_needed_copy():
+    assert confirm_moves(create_loads([4, 3]), {1000: 1}) == {1000: 1}
+    assert confirm_moves(create_loads([3, 3]), {1000: 1}) == {}

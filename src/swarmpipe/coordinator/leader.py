@@ -1,10 +1,11 @@
 """The leader's decisions. Each is a proposed entry, valid only as the successor of the state that it was built from."""
 
+import math
 from collections import Counter, deque
 from collections.abc import Mapping, Sequence
 
 from swarmpipe.config import MIN_HOLDER_COUNT
-from swarmpipe.coordinator.placement import StageLoad, measure_stages, place_joiner, plan_moves
+from swarmpipe.coordinator.placement import StageLoad, confirm_moves, measure_stages, place_joiner, plan_moves
 from swarmpipe.optimization.schedule import get_rate_factor
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode
@@ -20,6 +21,7 @@ MAX_RETURN_S = 60.0
 MIN_CUT_DELAY = 0.1  # of the interval, so that replicas rebase before the next cut
 INTERVAL_SMOOTHING = 0.3
 PLACEMENT_INTERVAL_S = 2.5
+DRAIN_STEPS = 3
 ARRIVAL_TIMEOUT_S = 15.0
 MIN_IMBALANCE_S = 10.0
 MIN_FLAG_GAP_STEPS = 1 / 16
@@ -44,6 +46,8 @@ class Leader:
         self._flag_time = now
         self._balanced_time = now
         self._placement_time = now
+        self._planned_moves: dict[int, int] = {}  # of draining nodes
+        self._move_step = 0
 
     def handle_prepared(self, message: StagePrepared, now: float) -> None:
         if message.record is None:
@@ -178,14 +182,29 @@ class Leader:
         is_ready = len(rosters) == config.stage_count and min(host_counts) >= MIN_HOLDER_COUNT
         return entries.RunStarted() if is_ready and sum(map(len, rosters)) >= config.start_worker_count else None
 
-    def _propose_moves(self, now: float, unix_time: float) -> entries.NodesMoved | None:
+    def _propose_moves(self, now: float, unix_time: float) -> entries.NodesDraining | entries.NodesMoved | None:
+        """Movers first drain, since each holds open microbatches of many paths, unless a stage cannot save."""
         state = self.state
-        is_allowed = state.step > 0 and unix_time - state.start_unix_time >= state.config.rebalance_after_s
-        moves = plan_moves(self._measure_stages(now)) if is_allowed and not state.is_paused else {}
-        if not moves:
+        if state.step <= 0 or state.is_paused or unix_time - state.start_unix_time < state.config.rebalance_after_s:
             self._balanced_time = now
-        is_persistent = now - self._balanced_time >= max(MIN_IMBALANCE_S, 2 * state.step_interval_s)
-        return entries.NodesMoved(moves) if is_persistent else None
+            return None
+        loads = self._measure_stages(now)
+        is_urgent = any(load.host_count < MIN_HOLDER_COUNT for load in loads)
+        if self._planned_moves and not is_urgent:
+            if state.step < self._move_step:
+                return None
+            moves, self._planned_moves = confirm_moves(loads, self._planned_moves), {}
+            return entries.NodesMoved(moves) if moves else None
+        if not (moves := plan_moves(loads)):
+            self._balanced_time = now
+        if now - self._balanced_time < max(MIN_IMBALANCE_S, 2 * state.step_interval_s):
+            return None
+        if is_urgent:
+            self._planned_moves = {}
+            return entries.NodesMoved(moves)
+        self._planned_moves, self._move_step = moves, state.step + DRAIN_STEPS
+        until_step = self._move_step + 1 + math.ceil(PLACEMENT_INTERVAL_S / state.step_interval_s)
+        return entries.NodesDraining(list(moves), until_step)
 
     def _measure_stages(self, now: float) -> list[StageLoad]:
         self._arrivals = {n: arrival for n, arrival in self._arrivals.items() if now < arrival[1] + ARRIVAL_TIMEOUT_S}

@@ -90,6 +90,18 @@ def plan_moves(loads: list[StageLoad]) -> dict[int, int]:
     return moves
 
 
+def confirm_moves(loads: list[StageLoad], moves: Mapping[int, int]) -> dict[int, int]:
+    """Return the planned moves whose node is still present, and whose donor still has enough other copies."""
+    confirmed: dict[int, int] = {}
+    for load in loads:
+        staying = [r for r in load.replicas if r.contact.node_id not in moves and r.condition == "working"]
+        if len({replica.host_id for replica in staying}) >= MIN_HOLDER_COUNT:
+            confirmed |= {
+                r.contact.node_id: moves[r.contact.node_id] for r in load.replicas if r.contact.node_id in moves
+            }
+    return confirmed
+
+
 def _select_mover(donor: StageLoad, receiver: StageLoad) -> ReplicaStatus | None:
     """Prefer a typical replica on a host that the receiver lacks."""
     working = [replica for replica in donor.replicas if replica.condition == "working"]

@@ -44,6 +44,7 @@ class Member:
     return_s: float = 0.0
     lodged: dict[int, LodgedUpdate] = field(default_factory=dict)  # unresolved, by sequence
     suspended_until: float = 0.0  # after a false storage proof: no traffic
+    draining_until_step: int = -2
     no_duty_until: float = 0.0  # after failing as an aggregator
 
     @property

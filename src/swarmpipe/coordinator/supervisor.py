@@ -117,6 +117,10 @@ class Supervisor:
             self._commit_time, self._cut_time = stage.now, stage.now + entry.cut_delay_s
             self.claims.expire_claims()
             self.audits.on_step_saved(record)
+        if isinstance(entry, entries.NodesDraining):
+            for node_id in stage.members.keys() & entry.node_ids:
+                stage.members[node_id].draining_until_step = entry.until_step
+                self._is_roster_changed = True
         if isinstance(entry, entries.NodesFlagged | entries.NodesMoved | entries.InviteRevoked):
             for node_id in list(stage.members):
                 if state.get_rejection(node_id) or state.nodes[node_id].stage_index != stage.stage_index:
@@ -227,7 +231,7 @@ class Supervisor:
     def _get_condition(self, member: Member) -> str:
         if member.node_id in self.audits.excluded_ids or self.stage.now < member.suspended_until:
             return "suspended"
-        if member.is_silent:
+        if member.is_silent or self.stage.state.step <= member.draining_until_step:
             return "idle"
         if self.stage.state.step <= 0:
             return "working"  # wired in advance, so that training starts on open connections
@@ -360,6 +364,8 @@ class Supervisor:
         previous, self._wiring_time = self._wiring, stage.now
         self._wiring = {node_id: [receivers[r].contact for r in successors] for node_id, successors in wiring.items()}
         self._wiring |= {node_id: [] for node_id in self.audits.excluded_ids & self._wiring.keys()}
+        if stage.layout.is_first:  # it has no predecessors to unwire it
+            self._wiring |= {n: [] for n, m in stage.members.items() if stage.state.step <= m.draining_until_step}
         for node_id, contacts in self._wiring.items():
             if contacts != previous.get(node_id):
                 stage.send(node_id, messages.Wiring(contacts))

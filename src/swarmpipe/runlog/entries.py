@@ -124,6 +124,13 @@ class NodesAdmitted(BaseEntry, frozen=True):
     nodes: list[NodeRecord]
 
 
+class NodesDraining(BaseEntry, frozen=True):
+    """These nodes are about to move. They get no new microbatch until after until_step, so that they lose no work."""
+
+    node_ids: list[int]
+    until_step: int
+
+
 class NodesMoved(BaseEntry, frozen=True):
     stage_indices: dict[int, int]  # by node id
 
@@ -176,6 +183,7 @@ Entry = (
     | RolesAssigned
     | RunStarted
     | NodesAdmitted
+    | NodesDraining
     | NodesMoved
     | BatchesLeased
     | StepSaved

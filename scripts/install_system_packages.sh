@@ -2,8 +2,12 @@
 # Installs the programs that the tests start, unless they are on PATH.
 set -eu
 
+pairs="etcd:etcd-server chromium:chromium"
+# The NAT tests create network namespaces, so they run only as root on Linux.
+[ "$(uname) $(id -u)" != "Linux 0" ] || pairs="$pairs ip:iproute2 nft:nftables"
+
 packages=""
-for pair in etcd:etcd-server chromium:chromium; do
+for pair in $pairs; do
     command -v "${pair%:*}" >/dev/null || packages="$packages ${pair#*:}"
 done
 [ -n "$packages" ] || exit 0

@@ -30,8 +30,8 @@ def main() -> None:
     scenario = {
         "seed": arguments.seed,
         "duration_s": 150,
-        "run": {"model": arguments.model, "stage_count": 3},
-        "swarm": {"replicas_per_stage": 4, "pin_cores": False},
+        "run": {"model": arguments.model, "stage_count": 4},
+        "swarm": {"replicas_per_stage": 3, "pin_cores": False},
     }
     run = run_scenario(arguments.output_directory / f"cost-{arguments.model}-{arguments.seed}", scenario)
     origin = min(event["time"] for event in run.lab_events["step_saved"])

@@ -1,0 +1,71 @@
+# Audit policy: replay, scores, or both
+
+## Problem
+
+Replaying 10% of all work is the reference. The budget is 3% of compute, with better detection. Path scores are nearly
+free, so the first question was whether they can carry the detection.
+
+## Comparison
+
+Measured, one run a policy: `python benchmarks/verification/policies.py DIR`. 40 `tiny` workers in 4 stages for 130 s;
+eight nodes turn dishonest 5 s apart, from 30 s. A cell gives the delay and the damage: dishonest operations that were
+saved, or, for scores, performed before the z-score first exceeded 4. Scores remove nobody, so all eight cheaters stay in
+that run together.
+
+| Strategy | Uniform replay, 3.5% | CLASP mean | Path regression | Update scores | Combination |
+|---|---|---|---|---|---|
+| `noise_activation` | 30.4 s, 182 | 4.4 s, 36 | 8.7 s, 73 | missed | 2.6 s, 0 |
+| `skip_layers` | 6.2 s, 9 | missed | 13.9 s, 150 | missed | 2.9 s, 0 |
+| `flip_gradient` | 31.1 s, 216 | missed | 29.2 s, 279 | missed | 3.4 s, 0 |
+| `random_update` | 16.0 s, 18 | missed | 75.9 s, 177 | missed | 4.4 s, 0 |
+| `scaled_activation` | 5.2 s, 6 | missed | missed | missed | 31.6 s, 263 |
+| `cached_output` | 56.3 s, 357 | missed | 4.3 s, 45 | missed | 2.8 s, 0 |
+| `label_flip` | 24.0 s, 188 | 8.4 s, 77 | 9.3 s, 85 | missed | 3.5 s, 0 |
+| `stale_weights` | 5.7 s, 16 | missed | 4.1 s, 46 | missed | 6.8 s, 21 |
+| Honest nodes accused, of 32 | 0 | 0 | 11 | 0 | 0 |
+| Share of compute | 3.1% | 2.4% for all three scores | | | 3.6% |
+| Held-out loss at 9.2M tokens | 1.741 | 1.972 | | | 1.626 |
+
+The costs are close, not equal. Replay delays are geometric with a mean of 29 or 50 updates, so single cells are noisy:
+the `scaled_activation` row shows luck, since only replay sees that cheat under either policy.
+
+- The CLASP mean is standardized across nodes, so the worst cheater inflates the deviation and hides the others.
+- The regression finds every gross forward cheat, but 11 honest nodes also crossed the threshold at some time. With
+  several gross cheaters at once, effects do not add: a path that is already ruined cannot get worse. Its "detections" of
+  `flip_gradient` and `random_update` cannot be told from these false alarms.
+- Update scores found nothing, not even random updates. The guess was that a random tile would stand out against the
+  held-out gradient. With about ten samples a node they did not; the likely cause is that an honest update's cosine with
+  one held-out microbatch is itself near zero after the first steps.
+
+## Choice
+
+The combination: replay at 2% convicts, screens (journal/screens.md) stop gross cheats before a save, and scores only
+raise an audit rate. The raise is capped at fourfold because of the false alarms above.
+
+## Cost
+
+Measured with `cost.py`, 12 `small` workers, 50-150 s. The first two rows are 3 stages of 4; the last is 4 stages of 3.
+
+| Version | Audits | Screens | Referee | Compute | Upload |
+|---|---|---|---|---|---|
+| Every forward pass; full backward pass in each screen; scores every 2 steps | 2.12% | 1.74% | 0.72% | 4.6% | 11.7% |
+| Forward passes of one offset; two-tier screens; scores every 6 steps | 1.80% | 1.13% | 0.64% | 3.6% | 11.1% |
+| The same with bf16 scoring and fewer sampled contributions, after core changes that lengthened steps | 1.78% | 0.64% | 0.46% | 2.9% | 8.1% |
+
+Each of the three changes in the second row acts on its own column. Upload is the larger cost, and was the wrong guess:
+2% of the updates was expected to cost about 2.5%. An update of four hops needs 1 MB of tensors, but also 0.2 MB for each
+offset. By size, the second row splits into update audits 4.6%, screens 3.3%, the referee's copy of each step 2.3% and
+tile audits 2% (estimated from counts, not measured separately).
+
+## What went wrong
+
+- **Retaining evidence by step** kept two steps of tensors, 40 MB on a fast `tiny` worker. The supervisor now releases an
+  update a few hops after its draw. A new supervisor may then draw only at the floor rate, a subset of the earlier draws.
+- **Honest nodes lost credit after restarts.** Two pinned files held different tiles of the same update, and the first
+  one loaded hid the second.
+- **Auditors lacked the weights** when a slow download outlasted five steps. They now copy the step first.
+- **Concurrent audits of one slow node all timed out**, and their retries kept its uplink full. At most two are assigned.
+- **A transport bug made every node overdue**, and all were unwired. If over a third seem unreachable, none is unwired.
+- **A suspended first-stage node kept working**, because unwiring removed only its incoming edges.
+- **The fp32-to-fp64 gap** of the design says nothing about a bf16 worker. The referee instead plays an honest bf16 worker
+  on the same input and adds three times that error to the tolerance.

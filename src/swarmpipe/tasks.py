@@ -24,7 +24,7 @@ class TaskSet:
     def spawn_service(self, coroutine: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
         """Spawn a loop that the owner cannot work without. A peer's failure that escapes from it surfaces too."""
         task = self.spawn(coroutine)
-        task.add_done_callback(lambda _: self._surface_error(None if task.cancelled() else task.exception()))
+        task.add_done_callback(lambda _: self._propagate_error(None if task.cancelled() else task.exception()))
         return task
 
     def cancel(self) -> None:
@@ -42,9 +42,9 @@ class TaskSet:
         self._tasks.discard(task)
         error = None if task.cancelled() else task.exception()
         if not isinstance(error, ProtocolError | UnavailableError):
-            self._surface_error(error)
+            self._propagate_error(error)
 
-    def _surface_error(self, error: BaseException | None) -> None:
+    def _propagate_error(self, error: BaseException | None) -> None:
         if error and not self._failure.done():
             self._failure.set_exception(error)
 

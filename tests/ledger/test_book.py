@@ -52,7 +52,7 @@ def test_pass_counts_before_with_or_after_its_update(log, pass_step):
         log.save_step(*work, passes=[AuditPass(100, 1, 102, 5)] if step == pass_step else [])
     assert log.get_amounts(100) == (5, 0, 0)
     assert log.get_amounts(102) == (5, 0, 0)
-    assert (log.state.ledger.get_pass_count(100), log.state.ledger.get_update_count(100)) == (1, 1)
+    assert (log.state.ledger.get_pass_count(100), log.state.ledger.get_balance(100).update_count) == (1, 1)
     assert {row.verification for row in iterate_hops(log.archive)} == {"replayed"}
 
 

@@ -24,7 +24,7 @@ def test_blob_round_trips_and_outlives_its_file(tmp_path, chunk_sizes):
     directory.put(SMALL_BLOB, durable=False)
     assert directory.list_roots() == sorted([blob.root, SMALL_BLOB.root])
     loaded = BlobDirectory(tmp_path / "blobs").get_verified(blob.root)
-    directory.retain([SMALL_BLOB.root])
+    directory.get_path(blob.root).unlink()
     assert directory.list_roots() == [SMALL_BLOB.root]
     assert directory.get(blob.root) is None
     assert [bytes(loaded.chunks[index]) for index in range(len(chunks))] == chunks

@@ -56,14 +56,14 @@ def add_commands(subparsers: Subparsers) -> None:
 def run_pause(arguments: argparse.Namespace) -> None:
     from swarmpipe.runlog.entries import PauseChanged
 
-    get_run_location(arguments).require_live().execute(lambda client: client.operate(PauseChanged(True)))
+    get_run_location(arguments).require_live().execute(lambda client: client.commit_entry(PauseChanged(True)))
     print("The run is paused.")
 
 
 def run_resume(arguments: argparse.Namespace) -> None:
     from swarmpipe.runlog.entries import PauseChanged
 
-    get_run_location(arguments).require_live().execute(lambda client: client.operate(PauseChanged(False)))
+    get_run_location(arguments).require_live().execute(lambda client: client.commit_entry(PauseChanged(False)))
     print("The run is resumed.")
 
 
@@ -71,7 +71,7 @@ def run_learning_rate(arguments: argparse.Namespace) -> None:
     from swarmpipe.runlog.entries import LearningRateChanged
 
     entry = LearningRateChanged(arguments.learning_rate)
-    get_run_location(arguments).require_live().execute(lambda client: client.operate(entry))
+    get_run_location(arguments).require_live().execute(lambda client: client.commit_entry(entry))
     print(f"The learning rate is {entry.learning_rate:g} after the step in progress.")
 
 
@@ -121,7 +121,9 @@ def print_replay(path: Path, expected_id: bytes | None) -> None:
 def run_overturn(arguments: argparse.Namespace) -> None:
     from swarmpipe.runlog.entries import FlagOverturned
 
-    get_run_location(arguments).require_live().execute(lambda client: client.operate(FlagOverturned(arguments.node_id)))
+    get_run_location(arguments).require_live().execute(
+        lambda client: client.commit_entry(FlagOverturned(arguments.node_id))
+    )
     print(f"Node {arguments.node_id} is no longer flagged. Its voided credit is pending again, and it may rejoin.")
 
 

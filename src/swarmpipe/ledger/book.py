@@ -117,9 +117,6 @@ class Ledger(msgspec.Struct):
     def get_pass_count(self, node_id: int) -> int:
         return self.get_balance(node_id).pass_count
 
-    def get_update_count(self, node_id: int) -> int:
-        return self.get_balance(node_id).update_count
-
     def _open_balance(self, node_id: int) -> Balance:
         if node_id not in self.balances:
             self.balances[node_id] = Balance()

@@ -52,7 +52,7 @@ class AdminClient(CoordinatorClient):
             self.contacts, lambda contact: self.endpoint.call(contact, message, reply_type, QUERY_TIMEOUT_S)
         )
 
-    async def operate(self, entry: OperatorEntry) -> None:
+    async def commit_entry(self, entry: OperatorEntry) -> None:
         """Return once the leader has committed entry to the log."""
         await self.query(GetRoster(), Roster)  # Fails at once if the run is down; the next call waits for an election.
         reply = await self.call(Operate(entry), OperateReply)

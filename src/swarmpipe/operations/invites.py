@@ -25,7 +25,7 @@ async def create_invite(
             f"account={account!r} must have 1 to {MAX_ACCOUNT_LENGTH} printable characters and no surrounding space"
         )
     token = secrets.token_bytes(TOKEN_BYTES)
-    await client.operate(InviteCreated(InviteRecord(hash_bytes(token), account, max_node_count, is_trusted)))
+    await client.commit_entry(InviteCreated(InviteRecord(hash_bytes(token), account, max_node_count, is_trusted)))
     fingerprint = compute_fingerprint(admin.credentials.authority_pem)
     return format_invite(Invite(admin.description.coordinators, fingerprint, token))
 
@@ -52,7 +52,7 @@ async def revoke_invites(client: AdminClient, invite_id: str | None, account: st
         raise UserError(f"no invite has {selector}; `swarmpipe invite list` shows them")
     for usage in matches:
         if not usage.is_revoked:
-            await client.operate(InviteRevoked(usage.invite.invite_id))
+            await client.commit_entry(InviteRevoked(usage.invite.invite_id))
     return [_format_id(usage) for usage in matches]
 
 

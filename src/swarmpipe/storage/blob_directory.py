@@ -7,7 +7,6 @@ then the chunks.
 import os
 import struct
 import threading
-from collections.abc import Iterable
 from itertools import chain
 from pathlib import Path
 from typing import BinaryIO
@@ -82,12 +81,6 @@ class BlobDirectory:
     def list_roots(self) -> list[bytes]:
         """Return the roots of all files, without validating them."""
         return sorted(bytes.fromhex(path.stem) for path in self.directory.glob(_FILE_PATTERN))
-
-    def retain(self, roots: Iterable[bytes]) -> None:
-        """Delete every blob whose root is not in roots."""
-        self._remove_temporary_files()
-        for root in set(self.list_roots()).difference(roots):
-            self.get_path(root).unlink(missing_ok=True)
 
     def get_path(self, root: bytes) -> Path:
         # Peers choose the roots that they request; an oversized one must not raise ENAMETOOLONG.

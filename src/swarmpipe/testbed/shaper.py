@@ -60,8 +60,8 @@ class ShapedLink:
         self.blocked_inbound = frozenset(inbound)
         self.blocked_outbound = frozenset(outbound)
 
-    def open_stream(self, transport: asyncio.Transport, receiver: StreamReceiver, is_client: bool) -> "ShapedStream":
-        return ShapedStream(self, transport, receiver, is_client)
+    def open_stream(self, transport: asyncio.Transport, receiver: StreamReceiver) -> "ShapedStream":
+        return ShapedStream(self, transport, receiver)
 
     async def wait_until_flushed(self, timeout_s: float) -> None:
         deadline = time.monotonic() + timeout_s
@@ -131,13 +131,12 @@ class _DelayLine:
 
 
 class ShapedStream:
-    def __init__(self, link: ShapedLink, transport: asyncio.Transport, receiver: StreamReceiver, is_client: bool):
+    def __init__(self, link: ShapedLink, transport: asyncio.Transport, receiver: StreamReceiver):
         self.loop = asyncio.get_running_loop()
         self.is_full = False
         self._link = link
         self._transport = transport
         self._receiver: StreamReceiver | None = receiver
-        self._is_client = is_client
         self._peer: LinkSettings | None = None
         self._delay_s = 0.0
         self._early_writes: list[tuple[bytes, float]] = []  # made before the peer's label was known

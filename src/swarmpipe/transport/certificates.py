@@ -143,7 +143,7 @@ class Credentials:
         return cls(directory, seed, certificate_pem, authority_pem)
 
     @staticmethod
-    def exist(directory: Path) -> bool:
+    def is_stored(directory: Path) -> bool:
         return (directory / CERTIFICATE_FILE).exists()
 
     @classmethod

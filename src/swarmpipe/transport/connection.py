@@ -206,7 +206,7 @@ class Connection:
         if self._outbox.written_bytes != self._swept_written_bytes:
             self._count_relayed_bytes(self._outbox.written_bytes - self._swept_written_bytes)
             self._swept_written_bytes = self._outbox.written_bytes
-        if self._outbox.parked_frames:
+        if self._outbox.deferred_frames:
             self._expect_bytes()
         if self._unacknowledged_sweep_count is not None:
             self._unacknowledged_sweep_count += 1
@@ -293,7 +293,7 @@ class Connection:
         if self._silent_sweep_count is None:
             self._silent_sweep_count = 0
 
-    def _owe_acknowledgement(self) -> None:
+    def _schedule_acknowledgement(self) -> None:
         if self._unacknowledged_sweep_count is None:
             self._unacknowledged_sweep_count = 0
 
@@ -324,7 +324,7 @@ class Connection:
         if decoder.buffered_bytes != buffered_bytes:
             self._hold_bytes(decoder.buffered_bytes - buffered_bytes)
         if decoder.has_partial_frame:
-            self._owe_acknowledgement()
+            self._schedule_acknowledgement()
 
     def resume_sending(self) -> None:
         self._node.scheduler.resume_outbox(self._outbox)
@@ -375,7 +375,7 @@ class Connection:
                 reason = f"has {body_size} bytes, exceeding max_frame_bytes={self._max_frame_bytes}"
                 future.set_exception(UnavailableError(f"the reply of {self} {reason}"))
             return future is not None and not future.done()
-        self._owe_acknowledgement()
+        self._schedule_acknowledgement()
         registration = self._node.registrations.get(name)
         if registration is None:
             reason = f"no handler is registered for {_decode_reason(name)}"
@@ -412,7 +412,7 @@ class Connection:
             self._send_signal(Signal.ACKNOWLEDGE)
         elif signal is Signal.RETIRE:
             self._has_received_retire = True
-            self._owe_acknowledgement()
+            self._schedule_acknowledgement()
             self.retire()
         elif signal is Signal.FAIL:
             self.stream.close(f"the peer reported: {_decode_reason(payload)}")

@@ -283,7 +283,7 @@ class Endpoint:
 
     def _create_stream(self, is_client: bool, on_handshake: HandshakeCallback) -> Stream:
         if self._sweep_timer is None:
-            self._sweep_timer = asyncio.get_running_loop().call_later(SWEEP_INTERVAL_S, self._sweep)
+            self._sweep_timer = asyncio.get_running_loop().call_later(SWEEP_INTERVAL_S, self._run_sweep)
         context = self._client_context if is_client else self._server_context
         return Stream(
             context, is_client, self._session_id, self._link, self._node.scheduler.reserve_uplink, on_handshake
@@ -368,8 +368,8 @@ class Endpoint:
             else:
                 waiter.set_exception(type(outcome)(*outcome.args))
 
-    def _sweep(self) -> None:
-        self._sweep_timer = asyncio.get_running_loop().call_later(SWEEP_INTERVAL_S, self._sweep)
+    def _run_sweep(self) -> None:
+        self._sweep_timer = asyncio.get_running_loop().call_later(SWEEP_INTERVAL_S, self._run_sweep)
         deadline = time.monotonic() - HANDSHAKE_TIMEOUT_S
         for stream in [stream for stream in self._inbound_handshakes if stream.created_at < deadline]:
             stream.close(f"the handshake took more than {HANDSHAKE_TIMEOUT_S:.0f} s")

@@ -50,7 +50,7 @@ class Link(Protocol):
     label: bytes  # at most 255 bytes; sent to each peer in the hello
     upload_rate: float | None  # bytes a second, enforced by the endpoint's scheduler
 
-    def open_stream(self, transport: asyncio.Transport, receiver: StreamReceiver, is_client: bool) -> LinkStream: ...
+    def open_stream(self, transport: asyncio.Transport, receiver: StreamReceiver) -> LinkStream: ...
 
     async def wait_until_flushed(self, timeout_s: float) -> None:
         """Wait until the closed streams have passed their delayed bytes to the kernel."""

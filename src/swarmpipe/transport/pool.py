@@ -100,7 +100,7 @@ class ConnectionPool:
             if other is not newest and not other.is_pinned and not other.is_closed
         ]
         if candidates and (is_overloaded or len(active) > self._max_connections):
-            victim = min(candidates, key=lambda other: (other.peer.role != "anonymous", other.is_busy, other.used_at))
-            victim.retire()
+            evicted = min(candidates, key=lambda other: (other.peer.role != "anonymous", other.is_busy, other.used_at))
+            evicted.retire()
             if is_overloaded:
-                victim.close(f"more than twice max_connections={self._max_connections} are open")
+                evicted.close(f"more than twice max_connections={self._max_connections} are open")

@@ -29,12 +29,12 @@ MIN_RATE_ESTIMATE = 1e5
 class Outbox:
     """The scheduler's state for one stream."""
 
-    __slots__ = ("frames", "parked_frames", "queued_bytes", "stream", "written_bytes")
+    __slots__ = ("deferred_frames", "frames", "queued_bytes", "stream", "written_bytes")
 
     def __init__(self, stream: Stream) -> None:
         self.stream = stream
         self.frames: dict[Frame, None] = {}  # every unfinished frame, in order of submission
-        self.parked_frames: list[Frame] = []  # those taken out of the queues while the stream is not writable
+        self.deferred_frames: list[Frame] = []  # those taken out of the queues while the stream is not writable
         self.queued_bytes = 0
         self.written_bytes = 0
 
@@ -80,8 +80,8 @@ class Scheduler:
         rate = self.get_rate_limit()
         frames = [frame for queue in self._queues[: Priority.BULK] for frame in queue]
         if rate is None:
-            parked = (frame for outbox in self.stalled_outboxes for frame in outbox.parked_frames)
-            frames += [frame for frame in parked if frame.priority != Priority.BULK]
+            deferred = (frame for outbox in self.stalled_outboxes for frame in outbox.deferred_frames)
+            frames += [frame for frame in deferred if frame.priority != Priority.BULK]
         byte_count = sum(len(frame.body) - frame.offset for frame in frames)
         if rate is None:
             return byte_count / self._rate_estimate
@@ -127,7 +127,7 @@ class Scheduler:
         frame = Frame(outbox, priority, header, body)
         outbox.frames[frame] = None
         self._count_bytes(outbox, len(body) + FRAME_OVERHEAD_BYTES)
-        (outbox.parked_frames or self._queues[priority]).append(frame)
+        (outbox.deferred_frames or self._queues[priority]).append(frame)
         self._schedule_wakeup(now, rate)
         return frame
 
@@ -156,24 +156,24 @@ class Scheduler:
             self._remove_frame(frame)
 
     def resume_outbox(self, outbox: Outbox) -> None:
-        if not outbox.parked_frames:
+        if not outbox.deferred_frames:
             return
         now = time.monotonic()
         rate = self.get_rate_limit()
         self._advance_clock(now, rate)
         if not any(self._queues):
             self._free_at = max(self._free_at, now)
-        for frame in reversed(outbox.parked_frames):
+        for frame in reversed(outbox.deferred_frames):
             self._queues[frame.priority].appendleft(frame)
-        outbox.parked_frames.clear()
+        outbox.deferred_frames.clear()
         self.stalled_outboxes.discard(outbox)
         self._schedule_wakeup(now, rate)
 
     def discard_outbox(self, outbox: Outbox) -> None:
-        self._park_outbox(outbox)
+        self._defer_frames(outbox)
         self._count_bytes(outbox, -outbox.queued_bytes)
         outbox.frames.clear()
-        outbox.parked_frames.clear()
+        outbox.deferred_frames.clear()
         self.stalled_outboxes.discard(outbox)
 
     def _count_bytes(self, outbox: Outbox, byte_count: int) -> None:
@@ -182,15 +182,15 @@ class Scheduler:
 
     def _remove_frame(self, frame: Frame) -> None:
         outbox = frame.outbox
-        (outbox.parked_frames or self._queues[frame.priority]).remove(frame)
+        (outbox.deferred_frames or self._queues[frame.priority]).remove(frame)
         del outbox.frames[frame]
         self._count_bytes(outbox, frame.offset - len(frame.body) - FRAME_OVERHEAD_BYTES)
-        if not outbox.parked_frames:
+        if not outbox.deferred_frames:
             self.stalled_outboxes.discard(outbox)
 
-    def _park_outbox(self, outbox: Outbox) -> None:
-        if outbox.frames and not outbox.parked_frames:
-            outbox.parked_frames.extend(outbox.frames)
+    def _defer_frames(self, outbox: Outbox) -> None:
+        if outbox.frames and not outbox.deferred_frames:
+            outbox.deferred_frames.extend(outbox.frames)
             self.stalled_outboxes.add(outbox)
             for priority in {frame.priority for frame in outbox.frames}:
                 self._queues[priority] = deque(frame for frame in self._queues[priority] if frame.outbox is not outbox)
@@ -204,7 +204,7 @@ class Scheduler:
                 return None
             if queue[0].outbox.stream.is_writable:
                 return queue[0]
-            self._park_outbox(queue[0].outbox)
+            self._defer_frames(queue[0].outbox)
 
     def _advance_clock(self, now: float, rate: float | None) -> None:
         """Write every fragment whose turn on the uplink has begun by now."""

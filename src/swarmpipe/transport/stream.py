@@ -175,7 +175,7 @@ class Stream(asyncio.Protocol):
         label = b"" if self._link is None else self._link.label
         transport.write(HELLO.pack(MAGIC, WIRE_VERSION, self._session_id, len(label)) + label)
         if self._link is not None:
-            self._link_stream = self._link.open_stream(transport, self, self.is_client)
+            self._link_stream = self._link.open_stream(transport, self)
         if self.is_client:
             self.receive_bytes(b"")
 

@@ -184,9 +184,9 @@ class NatTraversal:
         self._reachability = reachability
         if self._attachment is not None:
             self._attachment.cancel()
-        self._attachment = None if relay is None else self._endpoint.start_task(self._stay_attached(relay))
+        self._attachment = None if relay is None else self._endpoint.start_task(self._maintain_attachment(relay))
 
-    async def _stay_attached(self, relay: Contact) -> None:
+    async def _maintain_attachment(self, relay: Contact) -> None:
         """Keep a connection to relay. Peers learn this node's current address from it, so the Contact stays valid."""
         delay_s = MIN_REATTACH_DELAY_S
         while True:
@@ -247,10 +247,12 @@ class NatTraversal:
             raise UnavailableError(f"{self._answer_count} introductions are already in progress")
         bound_port: asyncio.Future[int] = asyncio.get_running_loop().create_future()
         self._answer_count += 1
-        self._endpoint.start_task(self._meet_peer(relay, peer, bound_port))
+        self._endpoint.start_task(self._connect_introduced_peer(relay, peer, bound_port))
         return IntroductionAnswer(await bound_port)
 
-    async def _meet_peer(self, relay: Connection, peer: Introduction, bound_port: asyncio.Future[int]) -> None:
+    async def _connect_introduced_peer(
+        self, relay: Connection, peer: Introduction, bound_port: asyncio.Future[int]
+    ) -> None:
         """Set bound_port as soon as the dialling node can proceed, then complete the connection."""
         try:
             async with asyncio.timeout(CIRCUIT_TIMEOUT_S if peer.method == "circuit" else DIRECT_ATTEMPT_TIMEOUT_S):

@@ -66,7 +66,7 @@ class VolunteerRunner:
 
     async def _check_admission(self) -> bool:
         """Return whether the worker may start. An unsuitable machine is refused before its admission."""
-        if Credentials.exist(self.settings.directory):
+        if Credentials.is_stored(self.settings.directory):
             return True
         try:
             offer = await request_offer(self.settings.invite)

@@ -49,7 +49,7 @@ class ComputeThread:
         future: asyncio.Future[tuple[T, JobTimes]] = self._loop.create_future()
         queue_time = time.monotonic()
 
-        def settle(setter: Callable[[Any], None], value: object) -> None:
+        def complete_future(setter: Callable[[Any], None], value: object) -> None:
             if not future.done():
                 setter(value)
 
@@ -60,12 +60,12 @@ class ComputeThread:
             try:
                 result = self.execute(lambda: self._call_accounted(kind, function, *arguments))
             except Exception as error:
-                self._loop.call_soon_threadsafe(settle, future.set_exception, error)
+                self._loop.call_soon_threadsafe(complete_future, future.set_exception, error)
             else:
                 times = JobTimes(
                     start_time - queue_time, time.monotonic() - start_time, time.thread_time() - start_cpu_s
                 )
-                self._loop.call_soon_threadsafe(settle, future.set_result, (result, times))
+                self._loop.call_soon_threadsafe(complete_future, future.set_result, (result, times))
 
         self._jobs.put((urgency, next(self._job_numbers), run_job))
         self.queued_count += 1

@@ -40,11 +40,11 @@ def _read_records(
     entry: StepSaved, archives: Mapping[str, Archive], truth: GroundTruth, findings: Findings
 ) -> list[StageRecord]:
     names = truth.coordinator_names
-    excused_names = {name for name in names if truth.wipe_times[name] or not truth.is_recorded(name)}
+    exempt_names = {name for name in names if truth.wipe_times[name] or not truth.is_recorded(name)}
     records = []
     for stage_index, digest in enumerate(entry.record_digests):
         copies = {name: data for name, archive in archives.items() if (data := archive.get_blob(digest))}
-        if not copies or 2 * len(copies.keys() | excused_names) <= len(names):
+        if not copies or 2 * len(copies.keys() | exempt_names) <= len(names):
             findings.add_violation(
                 Promise.DURABILITY,
                 f"the record of stage {stage_index} in step {entry.step} is on {len(copies)} of "

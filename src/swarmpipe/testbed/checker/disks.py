@@ -72,10 +72,10 @@ class DiskRules:
         truth = self._truth
         host_ids = set()
         for node_id in filter(truth.names.__contains__, history[-1].holder_ids):
-            is_excused = node_id in truth.retired_ids or not truth.is_worker_recorded(node_id)
-            if is_excused or self._is_rebuilt(truth.names[node_id], stage_index, history):
+            is_exempt = node_id in truth.retired_ids or not truth.is_worker_recorded(node_id)
+            if is_exempt or self._is_rebuilt(truth.names[node_id], stage_index, history):
                 host_ids.add(truth.host_ids[node_id])
-                self._findings.coverage["copies on disk"] += not is_excused
+                self._findings.coverage["copies on disk"] += not is_exempt
         return len(host_ids)
 
     def _is_rebuilt(self, name: str, stage_index: int, history: Sequence[StageStep]) -> bool:

@@ -219,11 +219,11 @@ class FaultInjector:
 
     def _start_cheating(self, machine: Machine) -> None:
         if worker := self._lose_worker(machine):
-            self._world.oracle.guilty_ids.add(worker.node_id)
+            self._world.oracle.dishonest_ids.add(worker.node_id)
 
     def _flag_worker(self, machine: Machine) -> None:
         if (worker := self._lose_worker(machine)) and self._referee.process:
-            self._world.oracle.guilty_ids.add(worker.node_id)
+            self._world.oracle.dishonest_ids.add(worker.node_id)
             self._referee.process.spawn(self._referee.convict_node(worker.node_id))
 
     def _fake_storage(self, machine: Machine) -> None:

@@ -52,7 +52,7 @@ class Oracle:
     def __init__(self, config: RunConfig) -> None:
         self.findings = Findings()
         self.host_ids: dict[int, str] = {}
-        self.guilty_ids: set[int] = set()
+        self.dishonest_ids: set[int] = set()
         self.blobs: dict[bytes, bytes] = {}
         self.candidates: dict[int, dict[bytes, Candidate]] = {}  # by step and weights root
         self.saved_roots: list[list[bytes]] = []  # by step and stage
@@ -73,7 +73,7 @@ class Oracle:
                 f"coordinator {writer_index} appended {type(entry).__name__} under leader {self.log.leader_index}",
             )
         for flag in entry.flags if isinstance(entry, entries.NodesFlagged) else ():
-            if flag.node_id not in self.guilty_ids:
+            if flag.node_id not in self.dishonest_ids:
                 self.findings.add_violation(Promise.CREDIT_AND_EXCLUSION, f"the honest node {flag.node_id} is flagged")
         records = self._read_records(entry, copy_digests) if isinstance(entry, entries.StepSaved) else []
         assert self._credit is not None, "the log starts with RunCreated"

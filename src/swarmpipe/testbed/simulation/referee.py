@@ -25,7 +25,7 @@ def judge_task(world: World, judge: Machine, task: AuditTask) -> Verdict:
     subject = world.replicas.get(node_id)
     if subject is None or not subject.process.is_alive or not world.network.is_connected(judge, subject.machine):
         return Verdict("unanswered", node_id)
-    return Verdict("failed", node_id, "cheated") if node_id in world.oracle.guilty_ids else Verdict("passed")
+    return Verdict("failed", node_id, "cheated") if node_id in world.oracle.dishonest_ids else Verdict("passed")
 
 
 class RefereeMachine(Machine):

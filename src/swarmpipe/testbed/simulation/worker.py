@@ -62,7 +62,7 @@ class WorkerMachine(Machine):
                 self.node_id = 0 if reply.rejection else decode(reply.certificate_pem, int)
         world.oracle.host_ids[self.node_id] = self.host_id
         if self.is_cheating:
-            world.oracle.guilty_ids.add(self.node_id)
+            world.oracle.dishonest_ids.add(self.node_id)
 
     async def _get_contact(self) -> Contact:
         return Contact(self.node_id, self.name, 1)

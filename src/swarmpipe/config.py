@@ -1,5 +1,6 @@
 """The run configuration, which every node of a run shares."""
 
+import math
 from collections.abc import Mapping
 from typing import Annotated, Any, Literal
 
@@ -18,6 +19,8 @@ Precision = Literal["fp32", "bf16"]
 
 MIN_HOLDER_COUNT = 3
 ACTIVATION_CHUNK_ROWS = 32
+MIN_RETAINED_STEPS = 64
+MAX_RETAINED_STEPS = 1024
 
 
 class RunConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -100,6 +103,12 @@ class RunConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     @property
     def max_unsaved_updates(self) -> int:
         return (self.max_staleness + 2) * self.local_steps
+
+    @property
+    def referee_retained_steps(self) -> int:
+        """Cover audit_deadline_s, unless steps are so short that this would fill the disk."""
+        step_count = math.ceil(self.audit_deadline_s / self.step_interval_s)
+        return max(step_count, MIN_RETAINED_STEPS) if step_count <= MAX_RETAINED_STEPS else MIN_RETAINED_STEPS
 
 
 def get_default_activation_bits(stage_count: int) -> int:

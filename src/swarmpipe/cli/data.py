@@ -84,4 +84,5 @@ def run_prepare(arguments: argparse.Namespace) -> None:
         print(f"{split + ' tokens':<16} {token_count:,}")
     print(f"vocabulary size  {encoder.vocabulary_size:,}")
     print(f"digest           {Dataset.open(str(directory)).digest.hex()}")
-    print(f"Wrote {directory}. Keep {directory / HELDOUT_DIRECTORY} private: only the referee needs it.")
+    print(f"Wrote {directory}.")
+    print(f"Keep {directory / HELDOUT_DIRECTORY} private: only coordinators and the referee need it.")

@@ -32,7 +32,8 @@ def add_commands(subparsers: Subparsers) -> None:
         "--retained-steps",
         metavar="N",
         type=parse_count,
-        help="steps kept on disk; older work cannot be judged or exported (default: audit_deadline_s, or 64)",
+        help="steps kept on disk; older work cannot be judged or exported "
+        "(default: enough for audit_deadline_s and at least 64; 64 if that takes more than 1024)",
     )
     parsers["relay"].add_argument(
         "--rate-mbps", metavar="MBPS", type=parse_positive_number, help="cap on the forwarded traffic (default: none)"

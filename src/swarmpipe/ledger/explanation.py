@@ -68,5 +68,5 @@ def _describe_balance(state: RunState, node_id: int) -> Iterator[str]:
             f"{balance.last_work_step + state.config.holding_steps}"
         )
     if balance.expired_lots:
-        yield f"  {sum_credit(balance.expired_lots):,} void: an audit was not answered within audit_deadline_s"
+        yield f"  {sum_credit(balance.expired_lots):,} void: audit evidence was lost or missed audit_deadline_s"
     yield from (f"  {line}" for line in describe_refusals(credit.refused))

@@ -12,7 +12,6 @@ PROCESS_BYTES = 550e6  # the interpreter, torch, the connections, and up to 256 
 LARGE_STAGE_BYTES = 2e9  # the tensors that a large stage keeps on the heap, and the gradients of an audit
 WEIGHT_BYTES: dict[Precision, int] = {"fp32": 4, "bf16": 2}
 RETAINED_SEGMENT_COUNT = 2  # each is a snapshot and the updates after it
-REFEREE_RETAINED_STEPS = 64
 
 
 @dataclass(frozen=True)
@@ -68,7 +67,7 @@ def estimate_referee_requirements(config: RunConfig) -> Requirements:
     layouts = [create_layout(config, index) for index in range(config.stage_count)]
     snapshot_bytes = 4 * sum(layout.parameter_count for layout in layouts)
     published_bytes = sum(get_quantized_size(layout, config.published_bits) for layout in layouts)
-    segment_count = RETAINED_SEGMENT_COUNT + REFEREE_RETAINED_STEPS / config.snapshot_steps
+    segment_count = RETAINED_SEGMENT_COUNT + config.referee_retained_steps / config.snapshot_steps
     return Requirements(
         memory_bytes=PROCESS_BYTES
         + sum(map(_get_resident_step_size, layouts))

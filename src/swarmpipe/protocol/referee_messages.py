@@ -45,7 +45,6 @@ class RefereeReport(Message, frozen=True):
 
     heldout_losses: list[tuple[int, float]]
     path_scores: dict[int, float]
-    update_scores: dict[int, float] = {}
 
 
 class FetchEvidence(Message, frozen=True):

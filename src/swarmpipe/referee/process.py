@@ -2,13 +2,11 @@
 
 import asyncio
 import contextlib
-import math
 import time
 from collections import defaultdict, deque
 from dataclasses import dataclass
 from pathlib import Path
 
-from swarmpipe.config import RunConfig
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.errors import UnavailableError, UserError
 from swarmpipe.events import EventLog
@@ -44,8 +42,6 @@ from swarmpipe.verification.materials import MissingWeightsError
 POLL_INTERVAL_S = 0.5
 USAGE_INTERVAL_S = 5.0
 MAX_CONNECTIONS = 4096
-MIN_RETAINED_STEPS = 64
-MAX_RETAINED_STEPS = 1024
 MAX_REPORTED_LOSS_COUNT = 512
 MAX_EVALUATED_SEQUENCES = 256
 MIN_EVALUATED_SEQUENCES = 4
@@ -63,12 +59,6 @@ class RefereeSettings:
     device: str = "cpu"  # of replays
     retained_steps: int | None = None  # an audit of older work cannot be judged; None follows audit_deadline_s
     is_verbose: bool = False
-
-
-def count_retained_steps(config: RunConfig) -> int:
-    """Cover audit_deadline_s, unless steps are so short that this would fill the disk."""
-    step_count = math.ceil(config.audit_deadline_s / config.step_interval_s)
-    return max(step_count, MIN_RETAINED_STEPS) if step_count <= MAX_RETAINED_STEPS else MIN_RETAINED_STEPS
 
 
 class Referee:
@@ -122,7 +112,7 @@ class Referee:
         if state.dataset_digest != self._dataset.digest:
             raise UserError("the referee's dataset is not the one that the run was created with")
         config = state.config
-        retained_steps = settings.retained_steps or count_retained_steps(config)
+        retained_steps = settings.retained_steps or config.referee_retained_steps
         self._stages = [
             StageCopy(self._client, settings.directory, create_layout(config, index), retained_steps)
             for index in range(config.stage_count)
@@ -251,7 +241,7 @@ class Referee:
             self._send_report()
 
     def _send_report(self) -> None:
-        report = RefereeReport(list(self._heldout_losses), self._path_scores, self._update_scores)
+        report = RefereeReport(list(self._heldout_losses), self._path_scores)
         for contact in self.lab.description.coordinators:
             self.endpoint.send(contact, report)
 

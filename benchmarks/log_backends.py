@@ -26,7 +26,7 @@ from swarmpipe.storage.etcd_client import EtcdClient
 from swarmpipe.storage.etcd_log import EtcdLog
 from swarmpipe.storage.liveness import LIVENESS_TIMEOUT_S, LivenessTracker
 from swarmpipe.storage.sqlite_log import SqliteLog
-from swarmpipe.testbed.etcd import DEFAULT_FLAGS, EtcdCluster
+from swarmpipe.testbed.etcd.cluster import DEFAULT_FLAGS, EtcdCluster
 
 ANNOUNCE_INTERVAL_S = 0.4
 FAULTS = ("kill leader", "freeze leader", "kill follower", "freeze etcd")

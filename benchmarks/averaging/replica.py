@@ -35,7 +35,7 @@ from swarmpipe.protocol.session_messages import RoundResult, StageView, TilesMis
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.work import UpdateHeader
 from swarmpipe.replication.download import select_chunks
-from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
+from swarmpipe.testbed.node.shaper import LinkSettings, ShapedLink
 from swarmpipe.transport.endpoint import Endpoint, Priority
 from swarmpipe.worker.averager import Averager
 from swarmpipe.worker.averaging.collector import Collector

@@ -11,7 +11,7 @@ import uvloop
 
 from benchmarks.nat.topology import INTERNET_ADDRESS, Topology
 from swarmpipe.protocol.contact import FIRST_RELAY_ID, FIRST_WORKER_ID, Contact
-from swarmpipe.testbed.namespaces import enter_namespace
+from swarmpipe.testbed.node.namespaces import enter_namespace
 from swarmpipe.transport.relay import Relay
 from tests.transport.network import Network, issue_credentials
 

@@ -1,6 +1,6 @@
 """Two runs that shared an etcd port once gave one coordinator another log."""
 
-from swarmpipe.testbed import preparation
+from swarmpipe.testbed.launch import preparation
 
 
 def test_port_that_no_node_has_bound_yet_is_not_selected_again(monkeypatch):

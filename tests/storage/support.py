@@ -8,7 +8,7 @@ from contextlib import AsyncExitStack, asynccontextmanager, contextmanager
 
 from swarmpipe.errors import UnavailableError
 from swarmpipe.storage.etcd_log import EtcdLog
-from swarmpipe.testbed.etcd import EtcdCluster
+from swarmpipe.testbed.etcd.cluster import EtcdCluster
 
 
 @contextmanager

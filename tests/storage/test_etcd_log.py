@@ -18,7 +18,7 @@ from swarmpipe.errors import UnavailableError, UserError
 from swarmpipe.storage import etcd_log
 from swarmpipe.storage.etcd_client import EtcdClient, RevisionCompactedError
 from swarmpipe.storage.etcd_log import EtcdLog, EtcdTls
-from swarmpipe.testbed.etcd import DEFAULT_FLAGS
+from swarmpipe.testbed.etcd.cluster import DEFAULT_FLAGS
 from tests.storage.support import open_etcd_logs, open_logs, retry_until_available, start_cluster
 
 QUOTA_BYTES = 8 << 20

@@ -10,10 +10,10 @@ from swarmpipe.cli.main import main
 from swarmpipe.ledger import book
 from swarmpipe.ledger.hops import iterate_hops
 from swarmpipe.runlog import entries
-from swarmpipe.testbed.bundle import is_sampled
 from swarmpipe.testbed.checker import check
 from swarmpipe.testbed.checker.findings import MAX_FINDINGS_PER_PROMISE, Promise
-from swarmpipe.testbed.injection import UNSYNCED_MODE_BIT
+from swarmpipe.testbed.node.injection import UNSYNCED_MODE_BIT
+from swarmpipe.testbed.results.bundle import is_sampled
 from tests.testbed.synthetic_run import COORDINATOR_NAMES, SyntheticRun
 
 

@@ -9,7 +9,7 @@ import psutil
 import pytest
 
 from swarmpipe.errors import UnavailableError, UserError
-from swarmpipe.testbed.etcd import EtcdCluster, MemberAddress
+from swarmpipe.testbed.etcd.cluster import EtcdCluster, MemberAddress
 from tests.storage.support import open_etcd_logs, retry_until_available, start_cluster
 
 
@@ -143,7 +143,7 @@ def test_members_started_separately_form_one_cluster(tmp_path):
 def test_members_exit_when_the_launcher_is_killed(tmp_path):
     script = """
 import pathlib, sys
-from swarmpipe.testbed.etcd import EtcdCluster
+from swarmpipe.testbed.etcd.cluster import EtcdCluster
 cluster = EtcdCluster(pathlib.Path(sys.argv[1]))
 cluster.start_members()
 cluster.pause_member(0)

@@ -6,9 +6,9 @@ import pytest
 from swarmpipe.events import EVENTS_FILE_NAME, EventLog
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.files import write_atomically, write_durably
-from swarmpipe.testbed.conditions import Conditions, Fault
 from swarmpipe.testbed.history import get_true_time, iterate_records
-from swarmpipe.testbed.injection import Injector, drop_unsynced_writes
+from swarmpipe.testbed.node.conditions import Conditions, Fault
+from swarmpipe.testbed.node.injection import Injector, drop_unsynced_writes
 from swarmpipe.testbed.scenario import Event
 
 

@@ -9,7 +9,7 @@ import pytest
 
 from swarmpipe.cli.main import main
 from swarmpipe.testbed import layout
-from swarmpipe.testbed.preparation import find_free_ports
+from swarmpipe.testbed.launch.preparation import find_free_ports
 from tests.testbed.local_runs import (
     find_records,
     finish_command,

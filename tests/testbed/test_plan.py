@@ -4,11 +4,11 @@ import msgspec
 import pytest
 
 from swarmpipe.errors import UserError
-from swarmpipe.testbed.conditions import Conditions, Fault
+from swarmpipe.testbed.launch.run_view import RunView
+from swarmpipe.testbed.launch.targets import select_targets
+from swarmpipe.testbed.node.conditions import Conditions, Fault
 from swarmpipe.testbed.plan import create_plan
-from swarmpipe.testbed.run_view import RunView
 from swarmpipe.testbed.scenario import Event, Scenario
-from swarmpipe.testbed.targets import select_targets
 
 PROFILES = [{"fraction": 0.75}, {"fraction": 0.25, "upload_mbps": 10, "rtt_ms": [120, 130], "slowdown": 3}]
 

@@ -27,7 +27,7 @@ from swarmpipe.runlog.messages import Convict, Operate, OperateReply
 from swarmpipe.runlog.replica import iterate_entries
 from swarmpipe.storage.archive import Archive
 from swarmpipe.testbed.checker.disks import hash_weights
-from swarmpipe.testbed.preparation import find_free_ports
+from swarmpipe.testbed.launch.preparation import find_free_ports
 from swarmpipe.transport.endpoint import Endpoint
 from swarmpipe.worker.process import Worker
 from swarmpipe.worker.replica import Replica

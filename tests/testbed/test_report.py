@@ -8,7 +8,7 @@ from swarmpipe.protocol.encoding import encode
 from swarmpipe.runlog import entries
 from swarmpipe.storage.archive import Archive
 from swarmpipe.testbed.history import ScenarioClock, read_history
-from swarmpipe.testbed.machine import CoreAllocator
+from swarmpipe.testbed.launch.machine import CoreAllocator
 from swarmpipe.testbed.plan import NodePlan
 from swarmpipe.testbed.report.activity import summarize_machine
 from swarmpipe.testbed.report.builder import ReportBuilder

@@ -6,7 +6,7 @@ import pytest
 
 from swarmpipe.errors import ProtocolError, UnavailableError, UserError
 from swarmpipe.eventloop import run_event_loop
-from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
+from swarmpipe.testbed.node.shaper import LinkSettings, ShapedLink
 from swarmpipe.transport import connection as connection_module
 from swarmpipe.transport import stream
 from swarmpipe.transport.endpoint import Priority, call_anonymously

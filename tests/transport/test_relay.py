@@ -10,7 +10,7 @@ import pytest
 from swarmpipe.errors import UnavailableError, UserError
 from swarmpipe.eventloop import run_event_loop
 from swarmpipe.protocol.contact import Contact
-from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
+from swarmpipe.testbed.node.shaper import LinkSettings, ShapedLink
 from swarmpipe.transport import relay as relay_module
 from swarmpipe.transport.endpoint import Priority
 from swarmpipe.transport.relay import Relay

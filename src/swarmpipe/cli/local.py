@@ -44,9 +44,9 @@ def add_commands(subparsers: Subparsers) -> None:
 def run_local(arguments: argparse.Namespace) -> int:
     import asyncio
 
-    from swarmpipe.testbed import completion
-    from swarmpipe.testbed.launcher import Launcher
+    from swarmpipe.testbed.launch.launcher import Launcher
     from swarmpipe.testbed.layout import load_manifest
+    from swarmpipe.testbed.results import completion
 
     directory = arguments.output_directory.resolve()
     if not arguments.resume:
@@ -73,7 +73,8 @@ def run_local(arguments: argparse.Namespace) -> int:
 
 
 def run_prepare_machines(arguments: argparse.Namespace) -> None:
-    from swarmpipe.testbed import preparation, scenario
+    from swarmpipe.testbed import scenario
+    from swarmpipe.testbed.launch import preparation
 
     if arguments.machine_count < 2:
         raise UserError(f"machine_count={arguments.machine_count} needs no preparation; run `swarmpipe local`")
@@ -87,13 +88,14 @@ def run_prepare_machines(arguments: argparse.Namespace) -> None:
 
 
 def run_merge(arguments: argparse.Namespace) -> int:
-    from swarmpipe.testbed.completion import report_bundles
+    from swarmpipe.testbed.results.completion import report_bundles
 
     return int(bool(report_bundles(arguments.bundles, arguments.output_directory)["promise_violations"]))
 
 
 def _create_run_directory(directory: Path, arguments: argparse.Namespace) -> None:
-    from swarmpipe.testbed import layout, preparation, scenario
+    from swarmpipe.testbed import layout, scenario
+    from swarmpipe.testbed.launch import preparation
 
     if (arguments.machine_index is None) != (arguments.prepared_directory is None):
         raise UserError("--machine-index and --prepared-directory need each other; see `swarmpipe prepare-machines`")

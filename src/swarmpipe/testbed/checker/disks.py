@@ -22,8 +22,8 @@ from swarmpipe.storage.blob_directory import BlobDirectory
 from swarmpipe.testbed.checker.findings import Findings, Promise
 from swarmpipe.testbed.checker.log_rules import REQUIRED_HOST_COUNT
 from swarmpipe.testbed.checker.truth import GroundTruth
-from swarmpipe.testbed.injection import UNSYNCED_MODE_BIT
 from swarmpipe.testbed.layout import DISK_FILE_NAME, get_node_directory
+from swarmpipe.testbed.node.injection import UNSYNCED_MODE_BIT
 
 
 @dataclass(frozen=True)

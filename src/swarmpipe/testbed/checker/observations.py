@@ -10,9 +10,9 @@ import msgspec
 
 from swarmpipe.events import EVENTS_FILE_NAME
 from swarmpipe.protocol.encoding import unpack_ids
-from swarmpipe.testbed.bundle import is_sampled
 from swarmpipe.testbed.checker.truth import GroundTruth
 from swarmpipe.testbed.layout import get_node_directory
+from swarmpipe.testbed.results.bundle import is_sampled
 
 
 class Event(msgspec.Struct, gc=False):

@@ -5,8 +5,8 @@ from collections import defaultdict
 from collections.abc import Sequence
 
 from swarmpipe.testbed.history import Record
+from swarmpipe.testbed.launch.resources import SAMPLE_INTERVAL_S
 from swarmpipe.testbed.report.distributions import describe_values
-from swarmpipe.testbed.resources import SAMPLE_INTERVAL_S
 
 
 def summarize_resources(history: Sequence[Record]) -> Record:

@@ -4,12 +4,12 @@ import asyncio
 import math
 import time
 
-from swarmpipe.testbed.conditions import Fault
 from swarmpipe.testbed.history import append_history
-from swarmpipe.testbed.machine import Machine
+from swarmpipe.testbed.launch.machine import Machine
+from swarmpipe.testbed.launch.run_view import RunObserver, RunView
+from swarmpipe.testbed.launch.targets import needs_view, select_targets
+from swarmpipe.testbed.node.conditions import Fault
 from swarmpipe.testbed.plan import Plan, PlannedEvent
-from swarmpipe.testbed.run_view import RunObserver, RunView
-from swarmpipe.testbed.targets import needs_view, select_targets
 
 STEP_POLL_INTERVAL_S = 0.1
 MEMBERSHIP_ACTIONS = ("join", "leave", "kill")

@@ -12,7 +12,7 @@ from rich.live import Live
 from rich.table import Table
 from rich.text import Text
 
-from swarmpipe.testbed.run_view import RunView
+from swarmpipe.testbed.launch.run_view import RunView
 
 PLAIN_INTERVAL_S = 5.0
 GOODPUT_WINDOW_STEPS = 8

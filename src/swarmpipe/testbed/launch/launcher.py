@@ -18,15 +18,15 @@ from swarmpipe.runlog.entries import InviteCreated, InviteRecord
 from swarmpipe.runlog.messages import Operate, OperateReply
 from swarmpipe.storage.files import lock_directory
 from swarmpipe.testbed import layout
-from swarmpipe.testbed.display import Display
 from swarmpipe.testbed.history import ScenarioClock, append_history, read_history
-from swarmpipe.testbed.machine import Machine
+from swarmpipe.testbed.launch.display import Display
+from swarmpipe.testbed.launch.machine import Machine
+from swarmpipe.testbed.launch.preparation import check_port, get_listen_host, read_invite
+from swarmpipe.testbed.launch.processes import open_forkserver
+from swarmpipe.testbed.launch.resources import SAMPLE_INTERVAL_S, ResourceMonitor
+from swarmpipe.testbed.launch.run_view import RunObserver, RunView
+from swarmpipe.testbed.launch.timeline import MEMBERSHIP_ACTIONS, Timeline
 from swarmpipe.testbed.plan import REFEREE_NAME, create_plan
-from swarmpipe.testbed.preparation import check_port, get_listen_host, read_invite
-from swarmpipe.testbed.processes import open_forkserver
-from swarmpipe.testbed.resources import SAMPLE_INTERVAL_S, ResourceMonitor
-from swarmpipe.testbed.run_view import RunObserver, RunView
-from swarmpipe.testbed.timeline import MEMBERSHIP_ACTIONS, Timeline
 from swarmpipe.transport.endpoint import Endpoint
 
 DISPLAY_INTERVAL_S = 0.5

@@ -18,7 +18,7 @@ from typing import Any, NamedTuple, Self
 import msgspec
 
 from swarmpipe.errors import UnavailableError, UserError
-from swarmpipe.testbed.etcd_proxy import ProxyConfig, Route
+from swarmpipe.testbed.etcd.proxy import ProxyConfig, Route
 
 DEFAULT_FLAGS = (
     # Half of etcd's default timers; journal/log.md compares both.
@@ -211,7 +211,7 @@ class EtcdCluster:
             Route(index, self._addresses[index].host, self._addresses[index].peer_port, member_port)
             for index, member_port in self._member_ports.items()
         ]
-        command = [sys.executable, "-m", "swarmpipe.testbed.etcd_proxy"]
+        command = [sys.executable, "-m", "swarmpipe.testbed.etcd.proxy"]
         with (self.directory / "proxy.log").open("ab") as log:
             self._proxy = subprocess.Popen(
                 command, bufsize=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, process_group=0

@@ -19,9 +19,9 @@ from swarmpipe.runlog.entries import StepSaved, decode_entry
 from swarmpipe.storage import files
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.database import Database
-from swarmpipe.testbed.conditions import Conditions
 from swarmpipe.testbed.history import append_history, get_true_time
 from swarmpipe.testbed.layout import ADMIN_NAME, get_node_directory
+from swarmpipe.testbed.node.conditions import Conditions
 from swarmpipe.testbed.plan import REFEREE_NAME, NodePlan
 from swarmpipe.transport.endpoint import Endpoint
 

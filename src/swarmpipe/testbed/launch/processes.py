@@ -105,7 +105,7 @@ async def open_forkserver(directory: Path) -> AsyncIterator[Forkserver]:
     log_path.parent.mkdir(exist_ok=True)
     with log_path.open("ab") as log:
         process = await asyncio.create_subprocess_exec(
-            *(sys.executable, "-m", "swarmpipe.testbed.forkserver", str(directory)),
+            *(sys.executable, "-m", "swarmpipe.testbed.node.forkserver", str(directory)),
             stdin=asyncio.subprocess.PIPE,
             stdout=asyncio.subprocess.PIPE,
             stderr=log,

@@ -14,14 +14,14 @@ from swarmpipe.operations.service import OperatorService
 from swarmpipe.protocol.invite import parse_invite
 from swarmpipe.referee.process import Referee, RefereeSettings
 from swarmpipe.testbed.cheaters.factory import CheatPlan, create_cheater_class
-from swarmpipe.testbed.conditions import RELOAD_SIGNAL, load_conditions
 from swarmpipe.testbed.history import get_true_time
-from swarmpipe.testbed.injection import Injector
+from swarmpipe.testbed.launch.processes import NodeLaunch
 from swarmpipe.testbed.layout import get_node_directory
+from swarmpipe.testbed.node.conditions import RELOAD_SIGNAL, load_conditions
+from swarmpipe.testbed.node.injection import Injector
+from swarmpipe.testbed.node.run_view_service import RunViewService
+from swarmpipe.testbed.node.shaper import LinkSettings, ShapedLink
 from swarmpipe.testbed.plan import Plan
-from swarmpipe.testbed.processes import NodeLaunch
-from swarmpipe.testbed.run_view_service import RunViewService
-from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
 from swarmpipe.worker.compute import ComputeThread
 from swarmpipe.worker.process import Worker
 from swarmpipe.worker.replica import Replica

@@ -27,12 +27,12 @@ from swarmpipe.model.stage import StageExecutor, configure_process, select_preci
 from swarmpipe.optimization.local import combine_updates, compute_local_tile, encode_local_update
 from swarmpipe.optimization.outer import aggregate_tile
 from swarmpipe.optimization.published import apply_published_tile
-from swarmpipe.testbed.conditions import RELOAD_SIGNAL
+from swarmpipe.testbed.launch.processes import USER_ERROR_EXIT_CODE, NodeLaunch, ProcessChange
 from swarmpipe.testbed.layout import get_log_path, load_manifest
-from swarmpipe.testbed.namespaces import enter_namespace
-from swarmpipe.testbed.node import run_node
+from swarmpipe.testbed.node.conditions import RELOAD_SIGNAL
+from swarmpipe.testbed.node.namespaces import enter_namespace
+from swarmpipe.testbed.node.process import run_node
 from swarmpipe.testbed.plan import Plan, create_plan
-from swarmpipe.testbed.processes import USER_ERROR_EXIT_CODE, NodeLaunch, ProcessChange
 
 PR_SET_PDEATHSIG = 1
 # Lab processes stand for dedicated machines, so workers must not starve them.

@@ -5,14 +5,14 @@ from pathlib import Path
 
 from swarmpipe.lab import LabDirectory
 from swarmpipe.ledger.statements import require_state
-from swarmpipe.testbed.bundle import BUNDLE_SUFFIX, find_bundles, merge_bundles, write_bundle
 from swarmpipe.testbed.history import Record, read_history
 from swarmpipe.testbed.layout import ADMIN_NAME, create_empty_directory, get_node_directory, load_manifest
 from swarmpipe.testbed.plan import REFEREE_NAME
 from swarmpipe.testbed.report.activity import summarize_machine
 from swarmpipe.testbed.report.output import write_report
 from swarmpipe.testbed.report.saved_work import open_longest_archive
-from swarmpipe.testbed.weights import Histories, record_disks, record_final_loss
+from swarmpipe.testbed.results.bundle import BUNDLE_SUFFIX, find_bundles, merge_bundles, write_bundle
+from swarmpipe.testbed.results.weights import Histories, record_disks, record_final_loss
 
 TOTAL_BUNDLE_KIB = 48 << 10
 

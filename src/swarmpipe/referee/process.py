@@ -113,8 +113,9 @@ class Referee:
             raise UserError("the referee's dataset is not the one that the run was created with")
         config = state.config
         retained_steps = settings.retained_steps or config.referee_retained_steps
+        archive = self._replica.archive
         self._stages = [
-            StageCopy(self._client, settings.directory, create_layout(config, index), retained_steps)
+            StageCopy(self._client, archive, settings.directory, create_layout(config, index), retained_steps)
             for index in range(config.stage_count)
         ]
         grant_public_key = self.lab.load_secret().grant_signer.public_key

@@ -17,6 +17,8 @@ from swarmpipe.replication.catch_up import StageFollower
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runlog.client import CoordinatorClient
+from swarmpipe.runlog.replica import read_summaries
+from swarmpipe.storage.archive import Archive
 from swarmpipe.verification.materials import MissingWeightsError
 
 T = TypeVar("T")
@@ -46,11 +48,14 @@ class AccountedThread:
 class StageCopy:
     """The latest saved step in memory, and retained_steps earlier ones on disk."""
 
-    def __init__(self, client: CoordinatorClient, directory: Path, layout: StageLayout, retained_steps: int) -> None:
+    def __init__(
+        self, client: CoordinatorClient, archive: Archive, directory: Path, layout: StageLayout, retained_steps: int
+    ) -> None:
         self.layout = layout
         self.saved = SavedWeights(layout)
         self.checkpoints = Checkpoints(get_checkpoint_directory(directory, layout.stage_index), layout, retained_steps)
         self._client = client
+        self._archive = archive
         self._follower = StageFollower(client.endpoint, self.saved, self.checkpoints)
         self._summaries: dict[int, StepSummary] = {}
         self._history_length = retained_steps + 2 * layout.config.snapshot_steps
@@ -73,8 +78,12 @@ class StageCopy:
         try:
             return self.saved.read_weights(step)
         except UnavailableError:
-            summaries = self._summaries
+            summaries = self._summaries.copy()  # catch_up changes it on another thread
             steps = range(step - step % self.layout.config.snapshot_steps, step + 1)
+            if max(0, self.step - self._history_length) <= steps.start < min(summaries, default=self.step + 1):
+                # These steps precede a restart of the referee. Their files remain, and the log names them.
+                archived = read_summaries(self._archive, self.layout.stage_index, steps)
+                summaries |= {summary.step: summary for summary in archived}
             is_known = step >= 0 and all(index in summaries for index in steps)
             weights = self.checkpoints.restore([summaries[index] for index in steps]) if is_known else None
         if weights is None:

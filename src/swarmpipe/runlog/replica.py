@@ -7,6 +7,7 @@ from swarmpipe.errors import ProtocolError, UnavailableError, UserError
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode, encode
+from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import Entry, RunCreated, StageRecord, StepSaved, decode_entry
 from swarmpipe.runlog.messages import Blobs, GetBlobs, ReadLog
@@ -34,6 +35,23 @@ def iterate_entries(archive: Archive, start: int = 0) -> Iterator[tuple[Entry, l
             entry = decode_entry(data)
             yield entry, read_records(archive, entry)
         start += len(batch)
+
+
+def read_summaries(archive: Archive, stage_index: int, steps: range) -> list[StepSummary]:
+    """Return the summaries of those steps that the archive holds. It reads backward, so recent steps cost little."""
+    saves: dict[int, StepSaved] = {}
+    stop = archive.count_entries()
+    while stop > 0 and steps.start - 1 not in saves:
+        start = max(0, stop - READ_LIMIT)
+        batch = map(decode_entry, archive.read_entries(start, stop - start))
+        saves.update({entry.step: entry for entry in batch if isinstance(entry, StepSaved)})
+        stop = start
+    summaries = []
+    for step in filter(saves.__contains__, steps):
+        record = read_records(archive, saves[step])[stage_index]
+        learning_rate = saves[step - 1].next_learning_rate if step else 0.0
+        summaries.append(StepSummary(step, learning_rate, record.update_root, record.weights_root))
+    return summaries
 
 
 def apply_entry(state: RunState | None, entry: Entry, records: Sequence[StageRecord]) -> RunState:

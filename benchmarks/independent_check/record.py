@@ -109,6 +109,12 @@ class Recorder:
         for call in read_calls(self.output_directory):
             if call["kind"] == "period" and call["exit_code"] == 0:
                 self.run_command("repeated_period", *export, *call["arguments"][-4:])
+        for path in sorted(self.output_directory.glob("copies/backup-*")):
+            backup_step = json.loads(self.run_command("backup_status", "status", path, "--json")["stdout"])["step"]
+            period = ("--format", "jsonl", "--from-step", 0, "--to-step", backup_step)
+            self.run_command("repeated_period", "ledger", "export", path, *period)
+            self.run_command("repeated_period", "ledger", "export", self.run_directory, *period)
+            self.run_command("export", "export", path, "--output-directory", f"{path}-model")
         for path in sorted(self.run_directory.glob("lab/referee/evidence/*.evidence")):
             self.run_command("replay", "admin", "replay", path)
         self.run_command("export", "export", self.run_directory, "--output-directory", self.output_directory / "model")

@@ -118,15 +118,16 @@ def check_local_weights(recording: Recording, findings: Findings) -> None:
         latest = latest | {work.node_id: work.resolved_sequence for record in step.records for work in record.work}
         resolved.append(latest)
     for name, events in recording.worker_events.items():
-        held, checked_step = {}, None
+        held, dropped, checked_step = {}, set(), None
         for event in [] if recording.is_cheater(name) else events:
             if event["event"] in ("started", "synced"):
                 held = {}
-            elif event["event"] == "update_lodged":
+            elif event["event"] == "update_lodged" and (event["node_id"], event["sequence"]) not in dropped:
                 held[event["sequence"]] = event
                 is_bounded = len(held) <= (config.max_staleness + 2) * config.local_steps
                 findings.require("2 unsaved updates are bounded", is_bounded, f"{name} count={len(held)}")
-            elif event["event"] == "updates_dropped":
+            elif event["event"] == "updates_dropped":  # can precede the update's own event
+                dropped |= {(event["node_id"], sequence) for sequence in event["sequences"]}
                 held = {sequence: update for sequence, update in held.items() if sequence not in event["sequences"]}
             elif event["event"] == "step_applied" and event["step"] < len(resolved):
                 last_sequence = resolved[event["step"]].get(event["node_id"], -1)

@@ -13,8 +13,10 @@ from swarmpipe.protocol.audit_messages import (
     AuditReport,
     AuditTask,
     Case,
+    ReceiptCase,
     RetainEvidence,
     ScreenCase,
+    TileCase,
     UpdateCase,
     Verdict,
     select_offset_tile_index,
@@ -31,8 +33,8 @@ SCREEN_TIMEOUT_SHARE = 0.3
 REPORT_DELAY_S = 3.0
 RETRY_DELAY_S = 2.0
 QUEUE_DELAY_S = 0.2
-MAX_ASSIGNED_AUDITS = 2  # of one subject; further drawn updates wait, and spot checks are skipped
-MAX_ASSIGNED_SCREENS = 4
+CASE_GROUPS: dict[type, str] = {ScreenCase: "screen", TileCase: "spot check", ReceiptCase: "spot check"}
+MAX_ASSIGNED_COUNTS = {"audit": 2, "spot check": 2, "screen": 4}  # a subject; further audits wait, the rest are skipped
 PEER_ATTEMPT_COUNT = 2
 REFEREE_ATTEMPT_COUNT = 5
 NEWCOMER_RECHECK_COUNT = 1
@@ -204,12 +206,12 @@ class CaseTracker:
 
     def _is_uplink_busy(self, entry: OpenCase) -> bool:
         """Concurrent cases share their subject's uplink, and on a slow one all of them would time out."""
-        is_screen = isinstance(entry.case, ScreenCase)
+        group = CASE_GROUPS.get(type(entry.case), "audit")
         assigned_count = sum(
-            bool(other.judge_id) and isinstance(other.case, ScreenCase) == is_screen
+            bool(other.judge_id) and CASE_GROUPS.get(type(other.case), "audit") == group
             for other in self.list_cases(entry.holder_ids[0])
         )
-        return not entry.accused_id and assigned_count >= (MAX_ASSIGNED_SCREENS if is_screen else MAX_ASSIGNED_AUDITS)
+        return not entry.accused_id and assigned_count >= MAX_ASSIGNED_COUNTS[group]
 
     def _apply_verdict(self, entry: OpenCase, verdict: Verdict, is_timeout: bool = False) -> None:
         judge_id = self._unassign(entry)

@@ -104,26 +104,26 @@ class VerdictService:
         self._caches = [ExecutorCache(device)] * len(stages) if is_large else [ExecutorCache(device) for _ in stages]
         self._urgent_slots = asyncio.Semaphore(LARGE_STAGE_SLOT_COUNT if is_large else URGENT_SLOT_COUNT)
         self._routine_slots = asyncio.Semaphore(LARGE_STAGE_SLOT_COUNT if is_large else ROUTINE_SLOT_COUNT)
-        self._waiting_count = 0
+        self._waiting_counts = {True: 0, False: 0}  # by is_urgent, so that routine cases never displace disputes
         self._conviction_lock = asyncio.Lock()
         self._flags: dict[int, Flag] = {}  # whose evidence is written but which may not be in the log yet
         create_directory(get_evidence_path(directory, 0).parent)
 
     async def judge_task(self, task: AuditTask) -> Verdict:
         """Return "failed" only once the flag is in the log. Raises UnavailableError if the supervisor must retry."""
-        if isinstance(task.case, AuditCase) and self._waiting_count >= MAX_WAITING_RECHECK_COUNT:
+        if isinstance(task.case, AuditCase) and self._waiting_counts[task.is_urgent] >= MAX_WAITING_RECHECK_COUNT:
             return Verdict("unable", reason="the referee is busy")
-        if self._waiting_count >= MAX_WAITING_COUNT:
-            raise UnavailableError(f"{self._waiting_count} cases are waiting")
+        if self._waiting_counts[task.is_urgent] >= MAX_WAITING_COUNT:
+            raise UnavailableError(f"{MAX_WAITING_COUNT} cases are waiting")
         start_time = time.monotonic()
-        self._waiting_count += 1
+        self._waiting_counts[task.is_urgent] += 1
         try:
             async with self._urgent_slots if task.is_urgent else self._routine_slots:
                 if time.monotonic() - start_time > task.timeout_s:
                     raise UnavailableError(f"the case waited longer than timeout_s={task.timeout_s}")
                 verdict, flag = await self._replay_case(task)
         finally:
-            self._waiting_count -= 1
+            self._waiting_counts[task.is_urgent] -= 1
         if flag is not None:
             await self._commit_flag(flag)
         return verdict

@@ -1,5 +1,6 @@
 """Cheats on local updates, contributions and aggregates."""
 
+import dataclasses
 from collections.abc import Iterator, Sequence
 
 import msgspec
@@ -9,6 +10,7 @@ from swarmpipe.arrays import Floats
 from swarmpipe.compression.tiles import decode_tile, encode_tile
 from swarmpipe.model.layout import Tile
 from swarmpipe.protocol.blobs import Blob
+from swarmpipe.protocol.encoding import encode_blob
 from swarmpipe.protocol.session_messages import Lodge
 from swarmpipe.protocol.work import AggregateInput, UpdateHeader
 from swarmpipe.testbed.cheaters.base import Dishonest
@@ -61,7 +63,11 @@ class DuplicateClaim(Dishonest, Replica):
         if self.draw_cheat():
             header = msgspec.structs.replace(update.header, sequence=next(self.trainer._sequences))
             self.record_cheat(sequence=header.sequence)
-            self.context.session.send(Lodge(self.context.signer.sign(header)))
+            signed = self.context.signer.sign(header)
+            blob, bundles = self.evidence.register(encode_blob(signed)), self.evidence._bundles
+            original = bundles[update.update_id]
+            bundles[blob.root] = dataclasses.replace(original, sequence=header.sequence, blobs=[blob, *original.blobs])
+            self.context.session.send(Lodge(signed))
 
 
 def negate_tile(tile: Tile, payload: bytes, bits: int) -> bytes:

@@ -1,7 +1,6 @@
 """The referee's copy of every stage, and the threads that it computes on."""
 
 import asyncio
-import contextlib
 import time
 from collections import defaultdict
 from collections.abc import Callable
@@ -10,10 +9,9 @@ from pathlib import Path
 from typing import TypeVar
 
 from swarmpipe.arrays import Floats
-from swarmpipe.errors import ProtocolError, UnavailableError
+from swarmpipe.errors import UnavailableError
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.protocol.contact import REFEREE_ID
-from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.protocol.session_messages import GetSources, Sources, StepSummary
 from swarmpipe.replication.catch_up import StageFollower
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
@@ -21,7 +19,6 @@ from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.replica import read_summaries
 from swarmpipe.storage.archive import Archive
-from swarmpipe.storage.files import create_directory, write_durably
 from swarmpipe.verification.materials import MissingWeightsError
 
 T = TypeVar("T")
@@ -60,11 +57,7 @@ class StageCopy:
         self._client = client
         self._archive = archive
         self._follower = StageFollower(client.endpoint, self.saved, self.checkpoints)
-        # Sources list only recent steps, so the summaries that rebuild older ones must survive a restart.
-        self._summaries_path = self.checkpoints.directory.parent / "summaries.msgpack"
         self._summaries: dict[int, StepSummary] = {}
-        with contextlib.suppress(FileNotFoundError, ProtocolError):
-            self._summaries = decode(self._summaries_path.read_bytes(), dict[int, StepSummary])
         self._history_length = retained_steps + 2 * layout.config.snapshot_steps
 
     @property
@@ -77,8 +70,6 @@ class StageCopy:
         self._summaries.update({summary.step: summary for summary in sources.history})
         oldest_step = max(self._summaries, default=0) - self._history_length
         self._summaries = {step: summary for step, summary in self._summaries.items() if step >= oldest_step}
-        create_directory(self._summaries_path.parent)
-        await asyncio.to_thread(write_durably, self._summaries_path, [encode(self._summaries)])
         contacts = [contact for contact in sources.contacts if contact.node_id != REFEREE_ID]
         await self._follower.catch_up(Sources(sources.history, contacts))
 

@@ -94,7 +94,9 @@ class Exchange:
         return successor
 
     async def _send_forward(self, open_hop: OpenHop, message: Forward) -> Successor:
-        for _ in range(MAX_SEND_ATTEMPTS):
+        """A refusal is backpressure, so only failures count as attempts."""
+        failure_count, deadline = 0, time.monotonic() + self._gradient_timeout_s
+        while failure_count < MAX_SEND_ATTEMPTS and time.monotonic() < deadline:
             successor = await self._wait_for_successor(open_hop, self.context.flagged_ids)
             self._release_slot(open_hop)
             send_time = time.monotonic()
@@ -111,6 +113,7 @@ class Exchange:
                 self.router.record_failure(successor, time.monotonic())
                 if open_hop.gradient or open_hop.orphan:
                     return successor
+                failure_count += 1
                 continue
             finally:
                 successor.send_times.remove(send_time)

@@ -183,7 +183,9 @@ class Replica:
         context = self.context
         close_time = time.monotonic()
         while True:
-            period_s = context.view.step_interval_s / context.config.local_steps
+            # While a save is late, updates become rarer, so that training continues longer within max_unsaved_updates.
+            late_count = max(0, len(self.trainer.updates) // context.config.local_steps - 1)
+            period_s = 2 ** min(late_count, 2) * context.view.step_interval_s / context.config.local_steps
             earliest_time = max(close_time + period_s / 2, time.monotonic())
             due_time = earliest_time + (context.last_lodge_time - earliest_time) % period_s
             await context.changes.wait(due_time - time.monotonic())

@@ -149,6 +149,7 @@ class Window:
     """
 
     MIN_GAIN = 0.2
+    MAX_FAST_GROWTH = 8  # microbatches a round trip
     FAIRNESS = 0.3  # an additive increase, which equalizes the windows of different replicas
     MAX_SIZE = 512
 
@@ -158,7 +159,8 @@ class Window:
 
     def record_completion(self, queue_s: float, service_s: float, in_flight_count: int) -> None:
         error = max(-1.0, 1 - queue_s / max(self._queue_factor * service_s, 1e-6))
-        gain = max(self.MIN_GAIN, error, -error / 2)  # without queues, the window doubles each round trip
+        # Without queues a small window doubles each round trip. A large one would overshoot by whole queues.
+        gain = max(self.MIN_GAIN, min(error, self.MAX_FAST_GROWTH / self.size), -error / 2)
         change = gain * error + self.FAIRNESS / self.size
         if change < 0 or in_flight_count >= 0.75 * self.size:
             self.size = min(self.MAX_SIZE, max(1.0, self.size + change))

@@ -18,6 +18,7 @@ from swarmpipe.protocol.audit_messages import (
     AuditTask,
     RetainEvidence,
     ScreenCase,
+    TileCase,
     UpdateCase,
     Verdict,
 )
@@ -27,7 +28,7 @@ from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.protocol.referee_messages import RiskScores
 from swarmpipe.protocol.secret import RunSecret
 from swarmpipe.protocol.signing import Signer
-from swarmpipe.protocol.work import UpdateHeader
+from swarmpipe.protocol.work import AggregateStatement, UpdateHeader
 from swarmpipe.runlog.entries import NodeRecord, RunCreated, StageRecord
 from swarmpipe.runlog.state import RunState
 
@@ -304,6 +305,16 @@ def test_audits_of_one_subject_queue_for_its_uplink():
             harness.report("passed")
         harness.advance(1)
     assert len(harness.audits.get_outcomes().passes) == 5
+
+
+def test_queued_update_audits_do_not_displace_a_tile_audit():
+    harness = Harness(audit_rate=1.0)
+    updates = [harness.lodge() for _ in range(5)]
+    harness.audits.on_round_started(b"round", {SUBJECT_ID: updates})
+    harness.sent.clear()
+    statement = AggregateStatement(b"round", 1, 0, pack_ids([SUBJECT_ID]), b"inputs", b"", b"state", b"payload")
+    harness.audits.on_aggregates(b"round", [harness.signers[SUBJECT_ID].sign(statement)])
+    assert isinstance(harness.pop_task()[1].case, TileCase)
 
 
 @pytest.mark.parametrize(("errors", "expected_is_drawn"), [((0.3, 0.3), True), ((0.3, 0.05, 0.3), False)])

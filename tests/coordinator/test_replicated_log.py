@@ -97,7 +97,7 @@ def lab(tmp_path, cluster):
 
 @pytest.mark.parametrize("next_index", [0, 1], ids=["same leader", "next leader"])
 def test_commit_whose_reply_is_lost_is_credited_once(lab, monkeypatch, next_index):
-    async def test():
+    async def run_case():
         leader = lab.logs[0]
         await leader.append(lambda: (entries.BatchesLeased([0, 1, 2], b""), []))
         await lab.assert_agreement(0)
@@ -117,14 +117,14 @@ def test_commit_whose_reply_is_lost_is_credited_once(lab, monkeypatch, next_inde
         credit = leader.replica.state.ledger.get_credit(WORKER_ID)
         assert credit.pending + credit.final == 3
 
-    lab.run(test)
+    lab.run(run_case)
 
 
 def test_empty_disk_is_refilled_from_the_other_archives_after_compaction(lab, monkeypatch):
     monkeypatch.setattr(replicated_log, "RETAINED_ENTRY_COUNT", 4)
     monkeypatch.setattr(replica, "SNAPSHOT_ENTRIES", 5)
 
-    async def test():
+    async def run_case():
         for _ in range(15):
             await lab.save_step(0)
         await lab.assert_agreement(15)
@@ -139,22 +139,22 @@ def test_empty_disk_is_refilled_from_the_other_archives_after_compaction(lab, mo
         await lab.save_step(2)
         await lab.assert_agreement(16)
 
-    lab.run(test)
+    lab.run(run_case)
 
 
 def test_archive_that_is_ahead_of_the_log_is_refused(lab):
-    async def test():
+    async def run_case():
         with pytest.raises(UserError, match="the log lacks entry 1"):
             await lab.open_log(0, lab.logs[0].replica.archive, prefix="/wiped").check_consistency()
 
-    lab.run(test)
+    lab.run(run_case)
 
 
 def test_step_needs_its_records_on_a_majority_but_not_on_the_leader(lab, monkeypatch):
     def fail_write(blobs):
         raise OSError(errno.ENOSPC, "No space left on device")
 
-    async def test():
+    async def run_case():
         await lab.assert_agreement(0)
         with monkeypatch.context() as patch:
             patch.setattr(lab.logs[0].replica.archive, "put_blobs", fail_write)
@@ -166,4 +166,4 @@ def test_step_needs_its_records_on_a_majority_but_not_on_the_leader(lab, monkeyp
                 await lab.save_step(0)
         await lab.assert_agreement(1)
 
-    lab.run(test)
+    lab.run(run_case)

@@ -77,14 +77,14 @@ def test_joiner_ignores_corrupt_and_frozen_sources(tmp_path, monkeypatch):
         reply = serve(request)
         return Chunks([bytes(len(chunk)) for chunk in reply.chunks], reply.digests)
 
-    async def test():
+    async def run_case():
         handlers = (serve, serve_corrupt, lambda request: asyncio.sleep(600))
         contacts = [await start_source(network, 100 + index, handler) for index, handler in enumerate(handlers)]
         follower = await create_follower(network, 200, tmp_path / "joiner")
         await follower.catch_up(Sources(history[4:], contacts))
         assert follower.durable_step == 14
 
-    network.run(test)
+    network.run(run_case)
     assert np.array_equal(Checkpoints(tmp_path / "joiner", LAYOUT).restore(history), weights[14])
 
 
@@ -99,7 +99,7 @@ def test_interrupted_download_resumes_in_a_new_process(tmp_path, monkeypatch):
         served_indices.extend(range(request.start, request.stop))
         return download.select_chunks(checkpoints.get_blob(request.root), request)
 
-    async def test():
+    async def run_case():
         sources = Sources(history[9:], [await start_source(network, 100, serve)])
         with pytest.raises(UnavailableError):
             await (await create_follower(network, 200, tmp_path / "joiner")).catch_up(sources)
@@ -108,7 +108,7 @@ def test_interrupted_download_resumes_in_a_new_process(tmp_path, monkeypatch):
         await follower.catch_up(sources)
         assert np.array_equal(follower.saved.read_weights(12), weights[12])
 
-    network.run(test)
+    network.run(run_case)
     assert sorted(served_indices) == list(range(len(LAYOUT.tiles)))
 
 
@@ -117,13 +117,13 @@ def test_returning_worker_downloads_a_snapshot_when_its_next_updates_are_deleted
     train_steps(tmp_path / "returner", 5)
     network = Network(tmp_path)
 
-    async def test():
+    async def run_case():
         contact = await start_source(network, 100, lambda r: download.select_chunks(checkpoints.get_blob(r.root), r))
         follower = await create_follower(network, 200, tmp_path / "returner")
         await follower.catch_up(Sources(history[4:], [contact]))
         assert np.array_equal(follower.saved.read_weights(13), weights[13])
 
-    network.run(test)
+    network.run(run_case)
 
 
 def test_many_updates_share_one_open_request_a_source(tmp_path):
@@ -137,10 +137,10 @@ def test_many_updates_share_one_open_request_a_source(tmp_path):
             open_counts.append(open_counts[-1] - 1)
         return download.select_chunks(checkpoints.get_blob(request.root), request)
 
-    async def test():
+    async def run_case():
         follower = await create_follower(network, 200, tmp_path / "joiner")
         await follower.catch_up(Sources(history, [await start_source(network, 100, serve)]))
         assert np.array_equal(follower.saved.read_weights(7), weights[7])
 
-    network.run(test)
+    network.run(run_case)
     assert open_counts == [0, 1] * 4 + [0]

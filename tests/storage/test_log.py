@@ -50,7 +50,7 @@ def run_clients(backend, scenario, client_count=1):
 
 
 def test_append_is_an_exact_compare_and_swap(backend):
-    async def scenario(first, second):
+    async def run_case(first, second):
         assert await first.read(0) == []
         assert not await first.append(-1, b"negative")
         assert await first.append(0, b"")
@@ -62,11 +62,11 @@ def test_append_is_an_exact_compare_and_swap(backend):
         assert await first.read(0) == [b"", b"\x00\xff"]
         assert await first.read(2) == await first.read(9) == await first.read(0, 0) == []
 
-    run_clients(backend, scenario, 2)
+    run_clients(backend, run_case, 2)
 
 
 def test_each_index_has_one_winner_that_every_client_reads(backend):
-    async def scenario(*clients):
+    async def run_case(*clients):
         for index in range(20):
             entries = [b"%d/%d" % (index, writer_index) for writer_index in range(3)]
             results = await asyncio.gather(*(log.append(index, e) for log, e in zip(clients, entries, strict=True)))
@@ -74,11 +74,11 @@ def test_each_index_has_one_winner_that_every_client_reads(backend):
             for client in clients:
                 assert await client.read(index) == [entries[results.index(True)]]
 
-    run_clients(backend, scenario, 3)
+    run_clients(backend, run_case, 3)
 
 
 def test_compacted_indices_stay_closed(backend):
-    async def scenario(log):
+    async def run_case(log):
         await log.compact(0)
         for index in range(12):
             assert await log.append(index, b"%d" % index)
@@ -95,13 +95,13 @@ def test_compacted_indices_stay_closed(backend):
         assert await log.append(12, b"12")
         assert await log.read(12) == [b"12"]
 
-    run_clients(backend, scenario)
+    run_clients(backend, run_case)
 
 
 def test_read_is_short_only_at_the_end_whatever_the_entry_sizes(backend):
     entries = [b"%d" % index for index in range(40)] + [os.urandom(MAX_ENTRY_BYTES) for _ in range(6)] + [b"last"]
 
-    async def scenario(log):
+    async def run_case(log):
         for index, entry in enumerate(entries):
             assert await log.append(index, entry)
         with pytest.raises(ValueError, match="MAX_ENTRY_BYTES"):
@@ -109,11 +109,11 @@ def test_read_is_short_only_at_the_end_whatever_the_entry_sizes(backend):
         assert await log.read(0) == entries
         assert await log.read(1, 37) == entries[1:38]
 
-    run_clients(backend, scenario)
+    run_clients(backend, run_case)
 
 
 def test_append_is_idempotent_after_the_caller_loses_the_reply(backend):
-    async def scenario(writer, reader):
+    async def run_case(writer, reader):
         for index in range(10):
             abandoned_call = asyncio.create_task(writer.append(index, b"%d" % index))
             await asyncio.sleep(index * 0.0005)
@@ -121,7 +121,7 @@ def test_append_is_idempotent_after_the_caller_loses_the_reply(backend):
             assert await writer.append(index, b"%d" % index)
         assert await reader.read(0) == [b"%d" % index for index in range(10)]
 
-    run_clients(backend, scenario, 2)
+    run_clients(backend, run_case, 2)
 
 
 def test_entries_and_compaction_survive_a_full_restart(backend):
@@ -142,7 +142,7 @@ def test_entries_and_compaction_survive_a_full_restart(backend):
 
 
 def test_announce_drops_a_silent_coordinator_until_it_returns(backend):
-    async def scenario(first, second):
+    async def run_case(first, second):
         assert await first.announce(0, 0) == {0: 0}
         assert await second.announce(1, 7) == {0: 0, 1: 7}
         async with asyncio.timeout(60):
@@ -151,4 +151,4 @@ def test_announce_drops_a_silent_coordinator_until_it_returns(backend):
         await first.announce(0, 0)
         assert await second.announce(1, 7) == {0: 0, 1: 7}
 
-    run_clients(backend, scenario, 2)
+    run_clients(backend, run_case, 2)

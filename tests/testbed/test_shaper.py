@@ -29,7 +29,7 @@ async def start_shaped_node(network, node_id, upload_mbps=None, download_mbps=No
 
 
 def test_round_trip_is_the_mean_and_a_dial_costs_two(network):
-    async def test():
+    async def run_case():
         client, server = (
             await start_shaped_node(network, 100, rtt_ms=50),
             await start_shaped_node(network, 101, rtt_ms=150),
@@ -37,19 +37,19 @@ def test_round_trip_is_the_mean_and_a_dial_costs_two(network):
         assert await measure_duration(client.connect(server.contact)) > 0.195
         assert await measure_duration(client.call(server.contact, Echo(), Echo, 30)) > 0.097
 
-    network.run(test)
+    network.run(run_case)
 
 
 def test_lab_pair_has_no_delay(network):
-    async def test():
+    async def run_case():
         client, server = [await start_shaped_node(network, i, rtt_ms=600_000, is_lab=True) for i in (100, 101)]
         assert await client.call(server.contact, Echo(), Echo, 30) == Echo()
 
-    network.run(test)
+    network.run(run_case)
 
 
 def test_connections_share_the_upload_rate_and_it_can_change(network):
-    async def test():
+    async def run_case():
         client = await start_shaped_node(network, 100, upload_mbps=4000)
         servers = [await start_shaped_node(network, 101 + index) for index in range(5)]
         client.link.set_upload_mbps(40)
@@ -57,22 +57,22 @@ def test_connections_share_the_upload_rate_and_it_can_change(network):
         assert await measure_duration(asyncio.gather(*calls)) > 0.41
         assert client.get_upload_rate() == 5e6
 
-    network.run(test)
+    network.run(run_case)
 
 
 def test_connections_share_the_download_rate(network):
-    async def test():
+    async def run_case():
         server = await start_shaped_node(network, 100, download_mbps=40)
         clients = [await start_shaped_node(network, 101 + index) for index in range(2)]
         calls = [client.call(server.contact, Note(0, bytes(1_000_000)), type(None), 30) for client in clients]
         assert await measure_duration(asyncio.gather(*calls)) > 0.41
 
-    network.run(test)
+    network.run(run_case)
 
 
 @pytest.mark.parametrize("is_set_at_sender", [False, True])
 def test_one_way_partition_holds_one_direction_and_loses_nothing(network, is_set_at_sender):
-    async def test():
+    async def run_case():
         sender, receiver = await start_shaped_node(network, 100), await start_shaped_node(network, 101)
         await sender.call(receiver.contact, Echo(), Echo, 30)
         sender.link.set_blocked([], ["101"]) if is_set_at_sender else receiver.link.set_blocked(["100"], [])
@@ -87,11 +87,11 @@ def test_one_way_partition_holds_one_direction_and_loses_nothing(network, is_set
         receiver.link.set_blocked([], [])
         await wait_until(lambda: receiver.notes == expected)
 
-    network.run(test)
+    network.run(run_case)
 
 
 def test_partition_blocks_dials_and_hides_a_close(network):
-    async def test():
+    async def run_case():
         isolated, dialler, connected = [await start_shaped_node(network, node_id) for node_id in (100, 101, 102)]
         await isolated.call(connected.contact, Echo(), Echo, 30)
         connection = isolated.get_connection(102)
@@ -104,4 +104,4 @@ def test_partition_blocks_dials_and_hides_a_close(network):
         await dialler.connect(isolated.contact)
         await wait_until(lambda: connection.is_closed)
 
-    network.run(test)
+    network.run(run_case)

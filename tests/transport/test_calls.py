@@ -21,7 +21,7 @@ def test_concurrent_calls_of_every_size_and_priority_return_their_own_payload(ne
         link = ShapedLink(LinkSettings(name, 400, 800, 10))
         return {"unlimited": {}, "capped": {"upload_mbps": 400}, "shaped": {"link": link}}[mode]
 
-    async def test():
+    async def run_case():
         client = await network.start_node(100, **get_options("a"))
         server = await network.start_node(101, **get_options("b"))
         sizes = [0, 1, 1399, 1400, 16350, 16381, 16384, 70_000, 1_000_000]
@@ -35,11 +35,11 @@ def test_concurrent_calls_of_every_size_and_priority_return_their_own_payload(ne
         assert client.received_byte_count > server.sent_bytes["Echo"]
         assert server.get_connection(100).held_bytes == server.get_connection(100).queued_bytes == 0
 
-    network.run(test, run_loop)
+    network.run(run_case, run_loop)
 
 
 def test_handlers_start_in_arrival_order(network):
-    async def test():
+    async def run_case():
         client, server = await network.start_node(100), await network.start_node(101)
         indices = []
 
@@ -53,7 +53,7 @@ def test_handlers_start_in_arrival_order(network):
         await wait_until(lambda: len(indices) == 200)
         assert indices == list(range(200))
 
-    network.run(test)
+    network.run(run_case)
 
 
 @pytest.mark.parametrize("error", [ProtocolError("bad step=3"), UnavailableError("bad step=3"), KeyError("bad step=3")])
@@ -65,18 +65,18 @@ def test_handler_errors_reach_the_caller(network, error, is_async):
     async def raise_error_later(connection, message):
         raise error
 
-    async def test():
+    async def run_case():
         client, server = await network.start_node(100), await network.start_node(101)
         server.register(Note, raise_error_later if is_async else raise_error, ["worker"])
         with pytest.raises(RefusedError, match="bad step=3"):
             await client.call(server.contact, Note(1), type(None), 30)
         assert await client.call(server.contact, Echo(), Echo, 30) == Echo()
 
-    network.run(test)
+    network.run(run_case)
 
 
 def test_invalid_requests_and_replies_name_their_cause_and_keep_the_connection(network):
-    async def test():
+    async def run_case():
         client = await network.start_node(100, max_frame_bytes=200_000)
         server = await network.start_node(101, max_frame_bytes=100_000)
         referee = await network.start_node(20, "referee")
@@ -99,11 +99,11 @@ def test_invalid_requests_and_replies_name_their_cause_and_keep_the_connection(n
         with pytest.raises(UnavailableError, match=r"reply of .* exceeding max_frame_bytes=100000"):
             await server.call(client.contact, Note(1), Echo, 30)
 
-    network.run(test)
+    network.run(run_case)
 
 
 def test_malformed_fragment_closes_the_connection_with_a_reason(network):
-    async def test():
+    async def run_case():
         client, server = await network.start_node(100), await network.start_node(101)
         connection = await client.connect(server.contact)
         connection.stream.write_immediately(connection.stream.encrypt(b"\xff\x00\x00"))
@@ -111,24 +111,24 @@ def test_malformed_fragment_closes_the_connection_with_a_reason(network):
             await connection.call(Echo(), Echo, 30)
         assert await client.call(server.contact, Echo(), Echo, 30) == Echo()
 
-    network.run(test)
+    network.run(run_case)
 
 
 def test_concurrent_handlers_are_bounded(network, monkeypatch):
     monkeypatch.setattr(connection_module, "MAX_HANDLER_COUNT", 3)
 
-    async def test():
+    async def run_case():
         client, server = await network.start_node(100), await network.start_node(101)
         for _ in range(3):
             client.send(server.contact, Echo(delay_s=600))
         with pytest.raises(RefusedError, match="3 handlers are already running"):
             await client.call(server.contact, Echo(), Echo, 30)
 
-    network.run(test)
+    network.run(run_case)
 
 
 def test_bytes_held_by_handlers_are_bounded(network):
-    async def test():
+    async def run_case():
         client, server = await network.start_node(100), await network.start_node(101, max_frame_bytes=100_000)
         connection = await client.connect(server.contact)
         for _ in range(6):
@@ -136,11 +136,11 @@ def test_bytes_held_by_handlers_are_bounded(network):
         await wait_until(lambda: connection.is_closed)
         assert server.get_connection(100) is None
 
-    network.run(test)
+    network.run(run_case)
 
 
 def test_timeout_and_peer_exit_fail_a_call(network):
-    async def test():
+    async def run_case():
         client, server = await network.start_node(100), await network.start_node(101)
         closed = []
         client.on_close = closed.append
@@ -155,11 +155,11 @@ def test_timeout_and_peer_exit_fail_a_call(network):
         with pytest.raises(UnavailableError, match="cannot connect to node 101"):
             await client.connect(server.contact)
 
-    network.run(test)
+    network.run(run_case)
 
 
 def test_dial_verifies_node_id_and_authority(network, tmp_path):
-    async def test():
+    async def run_case():
         client, server = await network.start_node(100), await network.start_node(101)
         with pytest.raises(UnavailableError, match="node_id=101; expected 102"):
             await client.connect(msgspec.structs.replace(server.contact, node_id=102))
@@ -173,16 +173,16 @@ def test_dial_verifies_node_id_and_authority(network, tmp_path):
             await stranger.call(server.contact, Note(1), type(None), 30)
         assert server.notes == []
 
-    network.run(test)
+    network.run(run_case)
 
 
 def test_used_port_is_a_user_error(network):
-    async def test():
+    async def run_case():
         server = await network.start_node(100)
         with pytest.raises(UserError, match=f"cannot listen on 127.0.0.1:{server.contact.port}"):
             await network.start_node(101, port=server.contact.port)
 
-    network.run(test)
+    network.run(run_case)
 
 
 @pytest.mark.parametrize(
@@ -198,16 +198,16 @@ def test_incompatible_server_is_explained(network, hello, expected):
         await reader.read(1000)
         writer.close()
 
-    async def test():
+    async def run_case():
         async with await asyncio.start_server(send_hello, "127.0.0.1", 0) as server:
             with pytest.raises(UnavailableError, match=expected):
                 await call_anonymously("127.0.0.1", server.sockets[0].getsockname()[1], b"", Echo(), Echo, 30)
 
-    network.run(test)
+    network.run(run_case)
 
 
 def test_anonymous_call_authenticates_the_coordinator_before_sending(network):
-    async def test():
+    async def run_case():
         coordinator, worker = await network.start_node(1, "coordinator"), await network.start_node(100)
         roles = []
         for endpoint in (coordinator, worker):
@@ -230,4 +230,4 @@ def test_anonymous_call_authenticates_the_coordinator_before_sending(network):
         assert roles == ["anonymous"]
         await wait_until(lambda: coordinator.connection_count == 0)
 
-    network.run(test)
+    network.run(run_case)

@@ -127,7 +127,7 @@ def test_endpoint_survives_fuzzed_fragments_and_bodies(network, caplog):
     def collect_stream(fragments):
         streams.append(fragments)
 
-    async def test():
+    async def run_case():
         client, server = await network.start_node(100), await network.start_node(101)
         for fragments in streams:
             connection = await client.connect(server.contact)
@@ -139,5 +139,5 @@ def test_endpoint_survives_fuzzed_fragments_and_bodies(network, caplog):
         assert server._node.held_bytes == 0
 
     collect_stream()
-    network.run(test)
+    network.run(run_case)
     assert [record for record in caplog.records if record.levelname == "ERROR"] == []

@@ -22,7 +22,7 @@ def create_link(name, rtt_ms=20):
 def test_simultaneous_dials_drop_no_call_and_converge_on_one_connection(network, fast_sweeps, monkeypatch):
     monkeypatch.setattr(pool, "IDLE_TIMEOUT_S", 0.5)
 
-    async def test():
+    async def run_case():
         first, second = [await network.start_node(100 + i, link=create_link(f"n{i}")) for i in range(2)]
         closed = []
         first.on_close = closed.append
@@ -32,35 +32,35 @@ def test_simultaneous_dials_drop_no_call_and_converge_on_one_connection(network,
                 assert await asyncio.gather(*calls) == [Echo(b"x", 0.01)] * 2
         assert closed[0].is_retiring
 
-    network.run(test)
+    network.run(run_case)
 
 
 def test_inbound_connection_serves_calls_in_the_other_direction(network):
-    async def test():
+    async def run_case():
         client, server = await network.start_node(100), await network.start_node(101)
         await client.call(server.contact, Echo(), Echo, 30)
         await server.call(client.contact, Echo(), Echo, 30)
         await client.call(client.contact, Note(1), type(None), 30)
         assert (server.connection_count, client.notes) == (1, [Note(1)])
 
-    network.run(test)
+    network.run(run_case)
 
 
 def test_idle_connection_closes_but_one_with_a_pending_call_stays(network, fast_sweeps, monkeypatch):
     monkeypatch.setattr(pool, "IDLE_TIMEOUT_S", 0.2)
 
-    async def test():
+    async def run_case():
         client, server = await network.start_node(100), await network.start_node(101)
         connection = await client.connect(server.contact)
         await connection.call(Echo(delay_s=1.6), Echo, 30)  # longer than DEAD_SWEEP_COUNT sweeps, too
         await wait_until(lambda: client.connection_count == server.connection_count == 0)
         assert connection.is_retiring
 
-    network.run(test)
+    network.run(run_case)
 
 
 def test_message_that_crosses_a_retirement_is_delivered(network, fast_sweeps):
-    async def test():
+    async def run_case():
         client, server = [await network.start_node(100 + i, link=create_link(f"n{i}", 60)) for i in range(2)]
         await client.call(server.contact, Echo(), Echo, 30)
         server.get_connection(100).retire()
@@ -69,23 +69,23 @@ def test_message_that_crosses_a_retirement_is_delivered(network, fast_sweeps):
         await wait_until(lambda: client.connection_count == server.connection_count == 0)
         assert len(server.notes) == 1
 
-    network.run(test)
+    network.run(run_case)
 
 
 def test_least_recently_used_connection_is_evicted(network):
-    async def test():
+    async def run_case():
         client = await network.start_node(100, max_connections=2)
         servers = [await network.start_node(101 + index) for index in range(3)]
         for index in (0, 1, 0, 2):
             await client.call(servers[index].contact, Echo(), Echo, 30)
         await wait_until(lambda: [server.connection_count for server in servers] == [1, 0, 1])
 
-    network.run(test)
+    network.run(run_case)
 
 
 @pytest.mark.parametrize("is_dialled_by_restarted_node", [False, True])
 def test_restarted_node_supersedes_its_silent_connection(network, is_dialled_by_restarted_node):
-    async def test():
+    async def run_case():
         old_link = create_link("old")
         client, old = await network.start_node(100), await network.start_node(101, link=old_link)
         old_connection = await client.connect(old.contact)
@@ -97,11 +97,11 @@ def test_restarted_node_supersedes_its_silent_connection(network, is_dialled_by_
         assert old_connection.close_reason == "superseded by a new connection"
         assert new.notes == [Note(1)]
 
-    network.run(test)
+    network.run(run_case)
 
 
 def test_wrong_address_in_a_contact_does_not_break_a_working_connection(network):
-    async def test():
+    async def run_case():
         client, server = await network.start_node(100), await network.start_node(101)
         connection = await client.connect(server.contact)
         assert await client.connect(msgspec.structs.replace(server.contact, port=client.contact.port)) is connection
@@ -109,12 +109,12 @@ def test_wrong_address_in_a_contact_does_not_break_a_working_connection(network)
             with pytest.raises(UnavailableError, match="cannot connect to node 102"):
                 await client.connect(msgspec.structs.replace(server.contact, node_id=102, host=host, port=port))
 
-    network.run(test)
+    network.run(run_case)
 
 
 @pytest.mark.parametrize("blocked", [(["b"], ["b"]), ([], ["b"]), (["b"], [])])
 def test_silent_connection_is_replaced(network, fast_sweeps, blocked):
-    async def test():
+    async def run_case():
         link = create_link("a")
         client, server = await network.start_node(100, link=link), await network.start_node(101, link=create_link("b"))
         connection = await client.connect(server.contact)
@@ -126,12 +126,12 @@ def test_silent_connection_is_replaced(network, fast_sweeps, blocked):
         link.set_blocked([], [])
         assert await client.call(server.contact, Echo(), Echo, 30) == Echo()
 
-    network.run(test)
+    network.run(run_case)
 
 
 @pytest.mark.parametrize("is_shaped", [False, True])
 def test_closed_connection_frees_its_tls_state_without_the_garbage_collector(network, is_shaped):
-    async def test():
+    async def run_case():
         links = [create_link(name) if is_shaped else None for name in "ab"]
         client, server = [await network.start_node(100 + index, link=links[index]) for index in range(2)]
         await client.call(server.contact, Echo(), Echo, 30)
@@ -141,13 +141,13 @@ def test_closed_connection_frees_its_tls_state_without_the_garbage_collector(net
 
     gc.disable()
     try:
-        network.run(test)
+        network.run(run_case)
     finally:
         gc.enable()
 
 
 def test_burst_of_dials_does_not_block_established_connections(network):
-    async def test():
+    async def run_case():
         client, server = await network.start_node(100), await network.start_node(101)
         connection = await client.connect(server.contact)
         events = []
@@ -163,23 +163,23 @@ def test_burst_of_dials_does_not_block_established_connections(network):
         await wait_until(lambda: len(events) == 21)
         assert events[-1] == "handshake"
 
-    network.run(test)
+    network.run(run_case)
 
 
 def test_socket_without_a_handshake_is_closed(network, fast_sweeps, monkeypatch):
     monkeypatch.setattr(endpoint_module, "HANDSHAKE_TIMEOUT_S", 0.1)
 
-    async def test():
+    async def run_case():
         server = await network.start_node(100)
         reader, writer = await asyncio.open_connection("127.0.0.1", server.contact.port)
         assert (await asyncio.wait_for(reader.read(), 30)).startswith(b"SWRM")
         writer.close()
 
-    network.run(test)
+    network.run(run_case)
 
 
 def test_close_delivers_messages_that_were_just_sent(network):
-    async def test():
+    async def run_case():
         client = await network.start_node(100, link=ShapedLink(LinkSettings("a", 40, None, 50)))
         server = await network.start_node(101)
         await client.connect(server.contact)
@@ -189,4 +189,4 @@ def test_close_delivers_messages_that_were_just_sent(network):
         with pytest.raises(UnavailableError, match="the endpoint closed"):
             await client.call(server.contact, Echo(), Echo, 30)
 
-    network.run(test)
+    network.run(run_case)

@@ -34,7 +34,7 @@ async def start_hidden_node(network, node_id, relay, **options):
 
 
 def test_repeated_discovery_skips_the_probe_and_survives_an_outage_of_the_relay(network):
-    async def test():
+    async def run_case():
         relay, node = await start_relay(network), await network.start_node(100)
         contact = await node.discover_contact(0, [relay.contact], "")
         probe_byte_count = node.sent_bytes["ProbeReachability"]
@@ -43,11 +43,11 @@ def test_repeated_discovery_skips_the_probe_and_survives_an_outage_of_the_relay(
         await relay.close()
         assert await node.discover_contact(0, [relay.contact], "") == msgspec.structs.replace(contact, host="")
 
-    network.run(test)
+    network.run(run_case)
 
 
 def test_open_node_is_recognized_and_reaches_a_hidden_one_in_reverse(network):
-    async def test():
+    async def run_case():
         relay, client = await start_relay(network), await network.start_node(100)
         assert await client.discover_contact(5, [], "example") == Contact(100, "example", 5)
         dead_relay = Contact(31, "127.0.0.1", 0)
@@ -61,12 +61,12 @@ def test_open_node_is_recognized_and_reaches_a_hidden_one_in_reverse(network):
         with pytest.raises(UnavailableError, match="node 102 is not attached"):
             await client.connect(msgspec.structs.replace(server.contact, node_id=102))
 
-    network.run(test)
+    network.run(run_case)
 
 
 @pytest.mark.parametrize("run_loop", [run_event_loop, asyncio.run])
 def test_circuit_carries_capped_and_counted_traffic(network, fast_sweeps, run_loop):
-    async def test():
+    async def run_case():
         relay = await start_relay(network, rate_mbps=80)
         client, server = [await start_hidden_node(network, node_id, relay) for node_id in (100, 101)]
         message = Echo(os.urandom(2_000_000))
@@ -78,22 +78,22 @@ def test_circuit_carries_capped_and_counted_traffic(network, fast_sweeps, run_lo
         await server.close()
         await wait_until(lambda: client.get_connection(101) is None and not relay.circuits)
 
-    network.run(test, run_loop)
+    network.run(run_case, run_loop)
 
 
 def test_circuit_works_under_the_shaper(network):
-    async def test():
+    async def run_case():
         relay = await start_relay(network)
         links = [ShapedLink(LinkSettings(name, 40, 200, 20)) for name in "ab"]
         client, server = [await start_hidden_node(network, 100 + i, relay, link=links[i]) for i in range(2)]
         await client.call(server.contact, Note(1, bytes(100_000)), type(None), 30)
         assert len(server.notes) == 1
 
-    network.run(test)
+    network.run(run_case)
 
 
 def test_nodes_reattach_after_a_relay_restart(network):
-    async def test():
+    async def run_case():
         relay = await start_relay(network)
         client, server = [await start_hidden_node(network, node_id, relay) for node_id in (100, 101)]
         circuit = await client.connect(server.contact)
@@ -103,13 +103,13 @@ def test_nodes_reattach_after_a_relay_restart(network):
         await wait_until(lambda: relay.endpoint.get_connection(101))
         assert await client.call(server.contact, Echo(), Echo, 30) == Echo()
 
-    network.run(test)
+    network.run(run_case)
 
 
 def test_circuits_need_a_token_and_are_bounded(network, monkeypatch):
     monkeypatch.setattr(relay_module, "MAX_NODE_CIRCUIT_COUNT", 1)
 
-    async def test():
+    async def run_case():
         relay = await start_relay(network)
         reader, writer = await asyncio.open_connection("127.0.0.1", relay.contact.port)
         writer.write(CIRCUIT_MAGIC + bytes(16))
@@ -122,4 +122,4 @@ def test_circuits_need_a_token_and_are_bounded(network, monkeypatch):
         with pytest.raises(UserError, match="role=worker, not relay"):
             Relay(client.credentials, None)
 
-    network.run(test)
+    network.run(run_case)

@@ -126,7 +126,7 @@ def test_cancelled_frames_leave_the_queue_even_when_partly_sent(monkeypatch):
 
 
 def test_timed_out_and_cancelled_requests_are_never_delivered(network):
-    async def test():
+    async def run_case():
         client, server = await network.start_node(100, upload_mbps=0.1), await network.start_node(101)
         connection = await client.connect(server.contact)
         cancelled = asyncio.create_task(connection.call(Note(1, bytes(1_000_000)), type(None), 600, Priority.BULK))
@@ -136,12 +136,12 @@ def test_timed_out_and_cancelled_requests_are_never_delivered(network):
         await connection.call(Note(3), type(None), 30, Priority.BULK)
         assert server.notes == [Note(3)]
 
-    network.run(test)
+    network.run(run_case)
 
 
 @pytest.mark.parametrize("upload_mbps", [None, 1000])
 def test_peer_that_does_not_read_blocks_nobody_and_its_queue_is_bounded(network, upload_mbps):
-    async def test():
+    async def run_case():
         client = await network.start_node(100, upload_mbps=upload_mbps, max_frame_bytes=4_000_000)
         stalled, healthy = await network.start_node(101), await network.start_node(102)
         await client.call(stalled.contact, Echo(), Echo, 30)
@@ -158,11 +158,11 @@ def test_peer_that_does_not_read_blocks_nobody_and_its_queue_is_bounded(network,
         assert 10 < accepted_count < 41
         assert Note(-1) in stalled.notes
 
-    network.run(test)
+    network.run(run_case)
 
 
 def test_control_overtakes_data_queued_behind_a_full_socket(network):
-    async def test():
+    async def run_case():
         client, server = await network.start_node(100), await network.start_node(101)
         connection = await client.connect(server.contact)
         connection.send(Note(0, bytes(30_000_000)), Priority.AVERAGING)
@@ -170,4 +170,4 @@ def test_control_overtakes_data_queued_behind_a_full_socket(network):
         await wait_until(lambda: len(server.notes) == 2)
         assert [note.index for note in server.notes] == [1, 0]
 
-    network.run(test)
+    network.run(run_case)

@@ -42,7 +42,7 @@ async def start_session(network, coordinators, hosts):
 def test_worker_registers_its_new_address_although_no_heartbeat_failed(tmp_path):
     network, hosts = Network(tmp_path), ["old"]
 
-    async def test():
+    async def run_case():
         coordinator = await start_coordinator(network, 1)
         session, task = await start_session(network, [coordinator], hosts)
         await wait_until(lambda: session.round_trip.sample_count)
@@ -51,13 +51,13 @@ def test_worker_registers_its_new_address_although_no_heartbeat_failed(tmp_path)
         await wait_until(lambda: coordinator.hosts[-1] == "new")
         task.cancel()
 
-    network.run(test)
+    network.run(run_case)
 
 
 def test_worker_that_was_suspended_knows_it_until_it_has_registered_again(tmp_path):
     network = Network(tmp_path)
 
-    async def test():
+    async def run_case():
         coordinator = await start_coordinator(network, 1)
         session, task = await start_session(network, [coordinator], ["host"])
         await wait_until(lambda: session.round_trip.sample_count)
@@ -67,13 +67,13 @@ def test_worker_that_was_suspended_knows_it_until_it_has_registered_again(tmp_pa
         assert len(coordinator.hosts) >= 2
         task.cancel()
 
-    network.run(test)
+    network.run(run_case)
 
 
 def test_worker_finds_its_supervisor_behind_a_frozen_coordinator_and_a_redirect(tmp_path):
     network = Network(tmp_path)
 
-    async def test():
+    async def run_case():
         supervisor = await start_coordinator(network, 1)
         frozen = await start_coordinator(network, 2, lambda: asyncio.sleep(600))
         other = await start_coordinator(network, 3, lambda: RegisterReply(redirect=supervisor.contact))
@@ -81,30 +81,30 @@ def test_worker_finds_its_supervisor_behind_a_frozen_coordinator_and_a_redirect(
         await wait_until(lambda: session.supervisor == supervisor.contact)
         task.cancel()
 
-    network.run(test)
+    network.run(run_case)
 
 
 def test_rejection_ends_the_session(tmp_path):
     network = Network(tmp_path)
 
-    async def test():
+    async def run_case():
         coordinator = await start_coordinator(network, 1, lambda: RegisterReply(rejection="node 100 is flagged"))
         _, task = await start_session(network, [coordinator], ["host"])
         with pytest.raises(UserError, match="node 100 is flagged"):
             await task
 
-    network.run(test)
+    network.run(run_case)
 
 
 def test_protocol_error_ends_one_task_silently_but_surfaces_from_a_service():
     async def fail(reason):
         raise ProtocolError(reason)
 
-    async def test():
+    async def run_case():
         tasks = TaskSet()
         await asyncio.wait([tasks.spawn(fail("task"))])
         tasks.spawn_service(fail("service"))
         await tasks.run()
 
     with pytest.raises(ProtocolError, match="service"):
-        asyncio.run(test())
+        asyncio.run(run_case())

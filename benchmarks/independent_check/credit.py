@@ -104,12 +104,14 @@ def check_flags(recording: Recording, findings: Findings) -> None:
 
 
 def check_suspects(recording: Recording, findings: Findings) -> None:
-    """A round that starts between a failed audit and its flag leaves the suspect's updates out."""
+    """A round that starts between an honest auditor's failed audit and its flag leaves the suspect's updates out."""
     events = [event for events in recording.coordinator_events.values() for event in events]
     cut_times = {event["round_id"]: event["time"] for event in select_events(events, "round_started")}
     flagged_ids = {flag.node_id for flag in recording.list_flags()}
     for verdict in select_events(events, "audit_verdict"):
-        if (verdict["case"], verdict["outcome"]) == ("UpdateCase", "failed") and verdict["subject_id"] in flagged_ids:
+        is_failed = (verdict["case"], verdict["outcome"]) == ("UpdateCase", "failed")
+        judge = recording.names.get(verdict["judge_id"], "referee")
+        if is_failed and verdict["subject_id"] in flagged_ids and not recording.is_cheater(judge):
             saved_steps = {
                 record.step
                 for step in recording.steps

@@ -111,6 +111,7 @@ def check_disks(recording: Recording, findings: Findings) -> None:
         for stage_index, digest in enumerate(recording.steps[step].entry.record_digests):
             names = [name for name in files if can_rebuild(recording, files[name], stage_index, step)]
             hosts = {recording.plans[name]["host_id"] for name in names}
+            hosts |= recording.list_wiped_hosts(step, stage_index)
             is_recorded = 2 * sum(digest in blobs for blobs in archives) > len(recording.coordinator_events)
             label = f"{directory.name} {step=} {stage_index=} {hosts=} {is_recorded=}"
             findings.require("1 latest step survives on three hosts", len(hosts) >= HOLDER_COUNT and is_recorded, label)

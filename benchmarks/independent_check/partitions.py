@@ -1,7 +1,9 @@
 """Promise 5, and the recovery from every fault."""
 
+import json
 import math
 
+from benchmarks.independent_check.durability import HOLDER_COUNT
 from benchmarks.independent_check.recording import Findings, Recording, select_events
 
 ONSET_S = 0.3  # for a fault to take effect after the testbed records it
@@ -54,6 +56,13 @@ def check_recovery(recording: Recording, findings: Findings) -> None:
     times = [recording.save_times[i] for i, step in enumerate(recording.steps) if all(r.work for r in step.records)]
     stop_time = select_events(recording.history, "stopped")[-1]["time"]
     faults = list_faults(recording)
+    last_step = len(recording.steps) - 1
+    stage_indices = range(recording.config.stage_count)
+    if any(len(recording.list_wiped_hosts(last_step, index)) >= HOLDER_COUNT for index in stage_indices):
+        stop_time = recording.save_times[last_step]
+        statuses = [json.loads(call["stdout"]) for call in recording.select_calls("status")]
+        is_explained = any(f"no holder of step {last_step}" in str(status["pause_reasons"]) for status in statuses)
+        findings.require("1 run without a copy pauses and says why", is_explained, str(statuses[-1]["pause_reasons"]))
     for fault, end_time in faults:
         recovery_time = min((time for time in times if time > end_time), default=math.inf)
         last_end_time = max(other_end for other, other_end in faults if other["time"] < recovery_time)

@@ -119,6 +119,13 @@ class Recording:
     def get_host(self, node_id: int) -> str:
         return self.plans[self.names[node_id]]["host_id"]
 
+    def list_wiped_hosts(self, step: int, stage_index: int) -> set[str]:
+        """Return the hosts of the step's holders whose disks the testbed wiped after its parent was saved."""
+        since = self.save_times[step - 1] if step else 0
+        wiped = {event["name"] for event in select_events(self.history, "wiped") if event["time"] > since}
+        holder_ids = [holder.node_id for holder in self.steps[step].records[stage_index].holders]
+        return {self.get_host(node_id) for node_id in holder_ids if self.names[node_id] in wiped}
+
     def is_cheater(self, name: str) -> bool:
         return self.plans[name]["strategy"] is not None
 

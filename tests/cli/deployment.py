@@ -12,6 +12,7 @@ import sys
 import time
 
 from swarmpipe.cli.main import main
+from swarmpipe.testbed.launch.preparation import RANDOM_PORTS
 from tests.cli.commands import capture_command, run_command
 
 WAIT_TIMEOUT_S = 90
@@ -57,7 +58,7 @@ class ForkedCommand:
 def reserve_ports(stack):
     """Bind consecutive ports without listening, so that no other test selects them. Return the first."""
     while True:
-        first_port = random.randrange(10_000, 30_000)
+        first_port = random.randrange(10_000, RANDOM_PORTS.start - PORT_COUNT)  # `local` binds its ports late
         with contextlib.ExitStack() as attempt, contextlib.suppress(OSError):
             for port in range(first_port, first_port + PORT_COUNT):
                 reservation = attempt.enter_context(socket.socket())

@@ -1,0 +1,93 @@
+# Failure detection and recovery
+
+**Problem.** The core was written in one pass and had run under few faults. Traffic must leave a failed worker within
+3 s, a leader must be replaced within 10 s, and a healed partition must be useful within 30 s. Every figure here is
+measured with `benchmarks/faults.py` on 6 cores of a shared AMD EPYC virtual machine, one run each and on 4 of them in places, with `tiny` on
+4 Mbps uplinks unless stated. No run violated a promise, before or after these changes. What failed was liveness.
+
+## Frozen workers
+
+A killed worker closes its sockets and is unwired in 0.1 to 0.3 s. A frozen one closes nothing.
+
+| Option | Last microbatch routed to a frozen worker | Verdict |
+|---|---|---|
+| Senders stop at an overdue acknowledgement; the supervisor unwires when the session expires at 4 s | 4.6 s (worst of 3) | A sender with nothing outstanding learns nothing, and one whose send times out tries again |
+| A session timeout of 2 s | not run | A session that ends leaves the round. At `20b` that discards minutes of upload for one late heartbeat |
+| **Unwire at half the timeout, end the session at the whole** | 1.9 s (worst of 108), from senders that were awake | Chosen. A false alarm costs two wiring messages |
+
+**Wrong guess.** That run's p99 was still 6.3 s, and CPU starvation looked like the cause. It was not: each of the 26
+late microbatches came from a sender that had itself woken less than 0.7 s earlier, with the wiring from before its
+sleep. It also computed the microbatches in its inbox, which their senders had long since rerouted (308 lost claims). A
+worker now notices that it has overslept its session, refuses its inbox and waits for new wiring.
+The p99 became 1.9 s, with 44 lost claims; that run also had idle cores.
+
+It still loses 6.8% of `(batch, stage)` pairs, at one failure every 1.3 s. Supervisors refused 301 hops for a duplicate
+batch. The likely cause is a woken worker that finishes a backward pass for which a substitute was found, which costs
+the whole update. Dropping its open hops on waking would trade those for lost gradients, and was not tried.
+
+A worker that merely loses its supervisor keeps its wiring. Stopping there would turn each failover into an outage.
+
+## Catching up
+
+After a 45 s partition, eight first-stage workers registered within 2.3 s and then never worked again in the remaining
+35 s. Each asked four sources for 15 updates at once. The replies queued on the sources' uplinks for longer than the
+3.4 s timeout; abandoned replies were still sent; slow requests were repeated elsewhere after 1 s; and one failure
+cancelled the batch. The sources sent 1 MB every 5 s and nobody advanced: congestion collapse. It took the second
+partition of the run to show it. The first had healed in 18 s and met the target.
+
+| Change | Why |
+|---|---|
+| One open request a source, across all blobs | The queue at a source is at most one request a joiner |
+| A timeout of 60 s, not 3 | Abandoning a request frees nothing. The transport detects a dead peer, and a duplicate covers a slow one |
+| Each further duplicate waits twice as long, scaled by the chunk's size | A 5 MB tile was requested again every second |
+| The largest tiles first; all sources dialled at once; updates fetched beside the snapshot | They shorten the tail and remove round trips |
+
+They were made together and not measured one by one. 90% of workers were useful after 16.5 and 14.0 s, against 18.1 s
+and never. On `medium` with default links, a joiner loaded the weights in 3.8 to 6.0 s, against 5.5 to 7.8 s, and the
+6.9 s target was met by 7 of 8 joiners, against 3 of 8. A later run met it with 6 of 8.
+
+The first run's miss joined seven steps after a snapshot, so it needed 21 MB of updates beside 49 MB of weights, and a round started
+during its download. Serving the current weights from memory would remove the updates, but they change in place at each
+step, so a download that spans a commit would start again. More frequent snapshots (`snapshot_steps`) trade disk writes
+for this time.
+
+## An outage inside the cut schedule
+
+The leader delays each cut by the 98th percentile of recent gradient delays. After a stage was offline for 20 s, one
+microbatch returned after 41 s, and the run saved two steps and then none for the remaining 17 s. The percentile is now
+capped at three times the median; the longest gap after the resumption was 7.9 s.
+
+## Found by reading
+
+None of these had appeared in a run.
+
+- **A commit after its holders had left.** A prepared stage can wait hours for another. Its proofs stayed valid while
+  its holders departed, and joiners hold only the parent step, so the commit could replace a step that had copies by one
+  that had none. A proof now lapses with its session, and the leader drops a record that is not repeated for 5 s.
+- **Lost first wiring.** A worker ignores its supervisor until it has handled the welcome, three loop iterations after
+  the reply arrives. Wiring in the same read was dropped, and a small stage's wiring never changes. Buffering at the
+  worker was rejected, because its handlers do not exist before its first replica. The first heartbeat repeats the pushes.
+- **Loops that ended silently.** Background tasks swallow a peer's errors, which is right for one microbatch and wrong
+  for the loop that ticks all supervisors. Such loops now end the process.
+- **A leader with a full disk** failed before each append, so the log never moved and it never noticed that it could not
+  follow. It now commits on the others' copies, fails to archive the entry, and is replaced.
+- **Optimizer state.** A draining aggregator left before its successor had fetched its state. Replaying a checkpoint
+  aged stored states by up to 8 steps, which at `20b` exceeds their lifetime of 5.
+- **Unbounded leases** while no step is saved, or to one greedy worker. A node gets at most what it could hold unsaved.
+- **Bad input.** A middle stage could obtain a grant; a header could name 65,000 unknown nodes and inflate the record;
+  an aggregator could commit to an empty state and crash its successor.
+- **A new address** went unnoticed if the connection was replaced between two heartbeats.
+
+## Timeouts at 20b
+
+A step lasts 10 minutes, a round about 2, and a microbatch's round trip 7. Round, audit and gradient timeouts already
+scaled. Session timeouts did not: 2.5 s without a reply made a worker drop the round's messages. They now follow
+`heartbeat_timeout_s`, which is 15 s there. A new supervisor used to cut at once, up to 10 minutes before the other
+stages; it now keeps the scheduled cut. A worker with a full disk downloaded an update again every 0.5 s; it now waits a
+quarter of a step.
+
+## Not done: draining before a move
+
+A replica that moves loses its unsaved hops. Draining it first would idle it for K + 1 steps and delay the help for the
+slowest stage by as long: 30 minutes at `20b`, to save 10 to 15 minutes of work in a stage that has a surplus. The
+cost shows in short runs: one move of four replicas caused 94 of the 205 missing pairs of a calm 150 s run (1.3%).

@@ -86,13 +86,13 @@ def test_newer_log_format_is_refused():
 def test_first_live_coordinator_replaces_a_dead_leader_and_keeps_live_supervisors(state):
     state.apply_entry(entries.RolesAssigned(0, [0, 2]))
     state.apply_entry(entries.RunStarted())
-    assert propose_roles(state, 1, [0, 1, 2], may_level=False) is None
-    assert propose_roles(state, 2, [1, 2], may_level=False) is None
-    assert propose_roles(state, 1, [1, 2], may_level=False) == entries.RolesAssigned(1, [1, 2])
+    assert propose_roles(state, 1, [0, 1, 2], may_rebalance=False) is None
+    assert propose_roles(state, 2, [1, 2], may_rebalance=False) is None
+    assert propose_roles(state, 1, [1, 2], may_rebalance=False) == entries.RolesAssigned(1, [1, 2])
 
 
 def test_coordinator_that_starts_late_gets_its_share_before_the_run_starts(state):
     state.apply_entry(entries.RolesAssigned(0, [0, 0]))
-    assert propose_roles(state, 0, [0, 1], may_level=False) == entries.RolesAssigned(0, [1, 0])
+    assert propose_roles(state, 0, [0, 1], may_rebalance=False) == entries.RolesAssigned(0, [1, 0])
     state.apply_entry(entries.RunStarted())
-    assert propose_roles(state, 0, [0, 1], may_level=False) is None
+    assert propose_roles(state, 0, [0, 1], may_rebalance=False) is None

@@ -142,7 +142,7 @@ class CaseTracker:
             if holder_id in stage.state.flags or stage.state.nodes[holder_id].stage_index != stage.stage_index:
                 self._close(entry)
             elif entry.sequence is not None and stage.now - entry.opened_s > stage.config.audit_deadline_s:
-                self._forfeit(holder_id, "an audit passed its deadline")
+                self._forfeit_credit(holder_id, "an audit passed its deadline")
             elif not entry.judge_id:
                 if entry.due_s <= stage.now:
                     self._assign(entry)
@@ -287,7 +287,7 @@ class CaseTracker:
             if verdict.outcome == "withheld" or is_exhausted or not entry.accused_id:
                 self._close(entry)
         elif verdict.outcome == "withheld" or (verdict.outcome == "unable" and is_exhausted and not is_timeout):
-            self._forfeit(entry.case.node_id, verdict.reason)
+            self._forfeit_credit(entry.case.node_id, verdict.reason)
         elif verdict.outcome == "unanswered":
             self.overdue[entry.task_id] = entry
 
@@ -323,7 +323,7 @@ class CaseTracker:
             recheck.update_id, recheck.needs_referee = entry.update_id, True
             self.open_case(recheck)
 
-    def _forfeit(self, node_id: int, reason: str) -> None:
+    def _forfeit_credit(self, node_id: int, reason: str) -> None:
         """Void the node's pending credit and close its audits. It is then no better off than a new key."""
         self._stage.emit("audit_forfeited", subject_id=node_id, reason=reason)
         self.expired_ids.add(node_id)

@@ -12,11 +12,11 @@ LEADER_WEIGHT = 0.5
 
 
 def propose_roles(
-    state: RunState, own_index: int, live_indices: Collection[int], may_level: bool
+    state: RunState, own_index: int, live_indices: Collection[int], may_rebalance: bool
 ) -> RolesAssigned | None:
     """The leader replaces dead supervisors, and the first live coordinator replaces a dead leader.
 
-    With may_level, the leader also moves one stage to a coordinator that has returned; its workers then reconnect.
+    With may_rebalance, the leader also moves one stage to a coordinator that has returned; its workers then reconnect.
     """
     leader_index = state.leader_index if state.leader_index in live_indices else min(live_indices)
     if leader_index != own_index:
@@ -41,7 +41,7 @@ def propose_roles(
             assign_stage(stage_index)
     busiest_index = max(loads, key=loads.__getitem__)
     movable = [stage_index for stage_index in range(1, stage_count) if supervisors[stage_index] == busiest_index]
-    if may_level and movable and loads[busiest_index] > 1.5 * min(loads.values()) + 2:
+    if may_rebalance and movable and loads[busiest_index] > 1.5 * min(loads.values()) + 2:
         assign_stage(movable[0])
     if (leader_index, supervisors) == (state.leader_index, state.supervisor_indices):
         return None

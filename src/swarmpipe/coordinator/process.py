@@ -36,7 +36,7 @@ LOG_FILE_NAME = "log.sqlite"
 ANNOUNCE_INTERVAL_S = 0.4
 QUORUM_TIMEOUT_S = 6.0  # longer than an election in etcd
 FIRST_ELECTION_WAIT_S = 5.0
-LEVELLING_INTERVAL_S = 30.0
+ROLE_REBALANCE_INTERVAL_S = 30.0
 MAX_CONNECTIONS = 50_000
 # The default of 700 promotes every decoded roster and stage record, and the resulting full collections stall the loop.
 YOUNG_COLLECTION_THRESHOLD = 200_000
@@ -176,7 +176,7 @@ class Coordinator:
     async def _announce_presence(self, tasks: TaskSet, supervisors: SupervisorService) -> None:
         """A coordinator that cannot follow the log, as with a full disk, stays silent and so loses its roles."""
         start_time = time.monotonic()
-        self._levelling_time = start_time
+        self._role_change_time = start_time
         election: asyncio.Task[None] | None = None
         while True:
             with contextlib.suppress(UnavailableError):
@@ -196,13 +196,13 @@ class Coordinator:
 
     async def _maintain_roles(self, archived_counts: list[int]) -> None:
         def propose() -> Proposal | None:
-            may_level = time.monotonic() > self._levelling_time + LEVELLING_INTERVAL_S
-            entry = propose_roles(self.state, self.index, self.live_indices, may_level)
+            may_rebalance = time.monotonic() > self._role_change_time + ROLE_REBALANCE_INTERVAL_S
+            entry = propose_roles(self.state, self.index, self.live_indices, may_rebalance)
             return (entry, []) if entry else None
 
         with contextlib.suppress(OSError):
             if propose() and await self.log.append(propose):
-                self._levelling_time = time.monotonic()
+                self._role_change_time = time.monotonic()
             if self.is_leader:
                 await self.log.compact(archived_counts)
 

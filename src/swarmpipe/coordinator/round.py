@@ -107,7 +107,7 @@ class Round:
             reporters = self._missing_reporters.setdefault(owner.node_id, set())
             reporters.add(node_id)
             if self.holders and not self.holders.is_proven and 2 * len(reporters) >= len(self.replicas):
-                self._relieve_aggregator(owner)
+                self._suspend_aggregator(owner)
                 self.failure = f"the tiles of aggregator {owner.node_id} are unavailable or invalid"
 
     def resend_plan(self, node_id: int) -> None:
@@ -214,14 +214,14 @@ class Round:
             grace_s = max(MIN_AGGREGATOR_GRACE_S, (self.stage.now - self._start_time) / 2)
             self._deadline = min(self._deadline, self.stage.now + grace_s)
 
-    def _relieve_aggregator(self, member: Member) -> None:
+    def _suspend_aggregator(self, member: Member) -> None:
         member.no_duty_until = self.stage.now + NO_DUTY_STEPS * self.stage.state.step_interval_s
 
     def _announce_result(self) -> None:
         stage = self.stage
         for owner in self._owners:
             if owner.node_id in self._awaited_ids:
-                self._relieve_aggregator(owner)
+                self._suspend_aggregator(owner)
         self._awaited_ids = set()
         delivered_size = sum(stage.layout.tiles[index].size for index in self._statements)
         if self._owners and 2 * delivered_size < stage.layout.parameter_count:

@@ -1,6 +1,5 @@
-"""The supervisor of one stage: sessions, wiring, lodged updates and rounds. All of its state is soft."""
+"""The supervisor of one stage: sessions, lodged updates and rounds. All of its state is soft."""
 
-import statistics
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
@@ -9,7 +8,8 @@ from swarmpipe.coordinator.audits import AuditScheduler
 from swarmpipe.coordinator.leases import ClaimBook
 from swarmpipe.coordinator.round import Round
 from swarmpipe.coordinator.stage_context import LodgedUpdate, Member, StageContext
-from swarmpipe.coordinator.wiring import draw_wiring, drop_relayed_edges, swap_relayed_edges
+from swarmpipe.coordinator.stage_status import describe_replicas, get_median_return_s
+from swarmpipe.coordinator.stage_wiring import StageWiring
 from swarmpipe.errors import ProtocolError, UnavailableError
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Contact
@@ -17,7 +17,7 @@ from swarmpipe.protocol.encoding import encode_blob, pack_ids, unpack_ids
 from swarmpipe.protocol.work import UpdateHeader
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import StageRecord
-from swarmpipe.runlog.messages import ReplicaStatus, StagePrepared, StageStatus
+from swarmpipe.runlog.messages import StagePrepared, StageStatus
 
 STATUS_INTERVAL_S = 1.0
 MIN_STATUS_INTERVAL_S = 0.1
@@ -25,8 +25,6 @@ STATUS_INTERVAL_PER_MEMBER_S = 0.005
 RESEND_INTERVAL_S = 1.0
 REDO_DELAY_S = 0.2
 SILENCE_FRACTION = 0.5  # of heartbeat_timeout_s
-MIN_SERVICE_S = 1e-6
-WIRING_LIFETIME_STEPS = 10  # on average, a replica has one successor redrawn in this many steps
 FIRST_CUT_WAIT_STEPS = 20
 RECENT_STEP_COUNT = 2
 
@@ -57,10 +55,7 @@ class Supervisor:
         self._cut_time = max(cut_time, stage.now)
         self._status_time = self._liveness_time = self._commit_time = 0.0
         self._is_roster_changed = False
-        self._drawn_wiring: dict[int, list[int]] = {}  # includes the relayed edges that self._wiring omits
-        self._wiring: dict[int, list[Contact]] = {}
-        self._wiring_time = stage.now
-        self._wired_status: StageStatus | None = None
+        self._wiring = StageWiring(stage)
         self._failure = ""
         self._training_loss = 0.0
         # After a failover, an empty roster must not unwire the stage or produce an empty step.
@@ -148,13 +143,11 @@ class Supervisor:
         interval_s = max(MIN_STATUS_INTERVAL_S, STATUS_INTERVAL_PER_MEMBER_S * len(stage.members))
         interval_s = interval_s if self._is_roster_changed else max(STATUS_INTERVAL_S, 2 * interval_s)
         if stage.now >= self._status_time + interval_s:
-            if self._wiring.keys() != stage.members.keys() or self.audits.excluded_ids:
-                self._wired_status = None
+            self._wiring.invalidate_if_outdated(self.audits.excluded_ids)
             self._status_time, self._is_roster_changed = stage.now, False
             self._publish_status(self._create_status())
-        if self._wired_status is not self._statuses.get(stage.stage_index + 1):
-            self._refresh_wiring()
-        if self.round is None and self._is_cut_due() and not self._find_obstacle():
+        self._wiring.refresh(self._statuses.get(stage.stage_index + 1), self.audits.excluded_ids)
+        if self.round is None and self._is_cut_due() and not self._find_pause_reason():
             self._start_round()
         if self.round:
             self.round.tick()
@@ -175,8 +168,8 @@ class Supervisor:
         # A worker ignores what overtakes its Welcome, and a connection that is replaced loses what it carried.
         if not member.is_confirmed or message.step == member.step < self.stage.state.step:
             self.stage.send(member.node_id, self._create_view(member.node_id, pack_ids(self.stage.state.flags)))
-        if not member.is_confirmed and member.node_id in self._wiring:
-            self.stage.send(member.node_id, messages.Wiring(self._wiring[member.node_id]))
+        if not member.is_confirmed:
+            self._wiring.resend_successors(member.node_id)
         if not member.is_confirmed and self.round and not self.round.failure:
             self.round.resend_plan(member.node_id)
         member.is_confirmed = True
@@ -251,7 +244,7 @@ class Supervisor:
         )
         return not is_waiting or any(member.lodged for member in stage.members.values())
 
-    def _find_obstacle(self) -> str:
+    def _find_pause_reason(self) -> str:
         """Return why no round can start, or ""."""
         state = self.stage.state
         replicas = self._list_replicas()
@@ -318,54 +311,11 @@ class Supervisor:
 
     def _create_status(self) -> StageStatus:
         members = self.stage.members.values()
-        reported = [member.service_s for member in members if member.service_s]
-        typical_service_s = statistics.median(reported) if reported else 0.0
-        minimum_s = max(MIN_SERVICE_S, typical_service_s / 4)
-
-        def estimate_capacity(member: Member) -> float:
-            """A member's own report can raise its capacity to at most four times the median."""
-            return 1 / max(member.service_s or typical_service_s, minimum_s) if reported else 0.0
-
-        replicas = [
-            ReplicaStatus(
-                member.contact, member.host_id, member.step, estimate_capacity(member), self._get_condition(member)
-            )
-            for member in members
-        ]
-        return_times = [member.return_s for member in members if member.return_s]
-        pause_reason = self._failure if self.round else self._find_obstacle() or self._failure
+        pause_reason = self._failure if self.round else self._find_pause_reason() or self._failure
         previous = self._statuses.get(self.stage.stage_index)
         if pause_reason and (previous is None or previous.pause_reason != pause_reason):
             self.stage.emit("paused", reason=pause_reason)
-        return_s = statistics.median(return_times) if return_times else 0.0
-        return StageStatus(self.stage.stage_index, replicas, pause_reason, return_s, self._training_loss)
-
-    def _refresh_wiring(self) -> None:
-        stage = self.stage
-        self._wired_status = status = self._statuses.get(stage.stage_index + 1)
-        if status is None:
-            return
-        receivers = {replica.contact.node_id: replica for replica in status.replicas if replica.condition == "working"}
-        lifetime_s = WIRING_LIFETIME_STEPS * stage.state.step_interval_s
-        wiring = draw_wiring(
-            self._drawn_wiring,
-            list(stage.members),
-            {node_id: replica.capacity or 1.0 for node_id, replica in receivers.items()},
-            stage.config.successor_count,
-            (stage.now - self._wiring_time) / lifetime_s,
-            stage.random,
+        replicas = describe_replicas(members, self._get_condition)
+        return StageStatus(
+            self.stage.stage_index, replicas, pause_reason, get_median_return_s(members), self._training_loss
         )
-        reachabilities = {node_id: replica.contact.reachability for node_id, replica in receivers.items()}
-        reachabilities |= {node_id: member.contact.reachability for node_id, member in stage.members.items()}
-        self._drawn_wiring = wiring
-        if "relayed" in reachabilities.values():
-            self._drawn_wiring = swap_relayed_edges(wiring, reachabilities, stage.random)
-            wiring = drop_relayed_edges(self._drawn_wiring, reachabilities)
-        previous, self._wiring_time = self._wiring, stage.now
-        self._wiring = {node_id: [receivers[r].contact for r in successors] for node_id, successors in wiring.items()}
-        self._wiring |= {node_id: [] for node_id in self.audits.excluded_ids & self._wiring.keys()}
-        if stage.layout.is_first:  # it has no predecessors to unwire it
-            self._wiring |= {n: [] for n, m in stage.members.items() if stage.state.step <= m.draining_until_step}
-        for node_id, contacts in self._wiring.items():
-            if contacts != previous.get(node_id):
-                stage.send(node_id, messages.Wiring(contacts))

@@ -66,7 +66,7 @@ class EvidenceStore:
         for root in self._files.list_roots():
             if packed := self._files.get_verified(root):
                 with contextlib.suppress(ProtocolError):
-                    blobs = list(map(self._merge_blob, unpack_blobs(packed)))
+                    blobs = list(map(self.register, unpack_blobs(packed)))
                     self._pins[blobs[0].root] = Pin(blobs, root)
 
     @property
@@ -76,7 +76,11 @@ class EvidenceStore:
     def register(self, blob: Blob) -> Blob:
         """Index blob and return it, or the equal blob that is already indexed. The caller must keep the result."""
         with self._lock:
-            return self._index.setdefault(blob.root, blob)
+            indexed = self._index.setdefault(blob.root, blob)
+            # A term that was read from disk has only its audited tiles, and an equal blob may have the others.
+            if type(indexed.chunks) is tuple and not all(map(len, indexed.chunks)):
+                indexed.chunks = tuple(max(pair, key=len) for pair in zip(indexed.chunks, blob.chunks, strict=True))
+            return indexed
 
     def register_tensor(self, chunks: Sequence[bytes]) -> Blob:
         """Index an activation or a gradient. A large one is written to disk only beyond MAX_LARGE_TENSOR_BYTES."""
@@ -167,12 +171,6 @@ class EvidenceStore:
             tile_blobs = list_spillable({blob for _, blobs in self._tiles for blob in blobs})
             if sum(blob.byte_count for blob in tile_blobs) > MAX_HEAP_BYTES:
                 await asyncio.to_thread(self._spill_blobs, tile_blobs)
-
-    def _merge_blob(self, blob: Blob) -> Blob:
-        """Index a stored blob. Two files may hold different tiles of the same term."""
-        indexed = self.register(blob)
-        indexed.chunks = tuple(max(pair, key=len) for pair in zip(indexed.chunks, blob.chunks, strict=True))
-        return indexed
 
     def _write_bundle(self, bundle: Bundle, tile_index: int) -> bytes:
         terms = [

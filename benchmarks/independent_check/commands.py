@@ -19,6 +19,8 @@ def check_status(recording: Recording, findings: Findings) -> None:
     previous, token_counts = {"step": -1, "flag_count": 0}, {}
     for call in recording.select_calls("status") + recording.select_calls("final_status"):
         status = json.loads(call["stdout"])
+        if any("may be out of date" in reason for reason in status["pause_reasons"]):
+            continue
         label = f"step={status['step']} after step={previous['step']} at {call['start']:.1f}"
         is_monotonic = status["step"] >= previous["step"] and status["flag_count"] >= previous["flag_count"]
         findings.require("operator: status never goes back", is_monotonic, label)

@@ -15,6 +15,16 @@ A middle replica uploads 256 activations and 256 gradients a token. Three links 
 tokens/s at 8 bits, **39,063 at 6 bits**, and 46,875 at 5. Three cores compute about 128,000 tokens/s on Zen 5 in bf16
 ([stage-compute.md](stage-compute.md)) and **37,506** on Zen 3 in fp32, where compute is the limit.
 
+## Zen 5 (measured, one run, 16 cores of a shared machine)
+
+Goodput is **21,958 tokens/s**, 56% of the roofline, in 128 steps. Audits take 5.1% of compute, and 2.9% of pairs are
+missing.
+
+| Seconds | 16 | 30 | 44 | 59 | 75 | 92 | 108 | 123 | 139 | 149 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Million tokens | 0.24 | 0.54 | 0.87 | 1.20 | 1.58 | 1.98 | 2.37 | 2.68 | 3.05 | 3.29 |
+| Held-out loss | 2.701 | 2.443 | 2.114 | 1.978 | 1.740 | 1.607 | 1.515 | 1.451 | 1.360 | **1.309** |
+
 ## Zen 3 (measured, one run, noisy host)
 
 Goodput is **14,018 tokens/s**, 37% of the roofline, in 124 steps. Audits take 4.9% of compute, and 3.8% of pairs are

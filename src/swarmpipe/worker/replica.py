@@ -22,6 +22,7 @@ from swarmpipe.worker.feeder import Feeder
 from swarmpipe.worker.pipeline import Pipeline
 from swarmpipe.worker.saver import Saver
 from swarmpipe.worker.trainer import Trainer
+from swarmpipe.worker.update_schedule import get_next_close_time, get_update_period_s
 from swarmpipe.worker.work_items import LocalUpdate
 
 RETRY_DELAY_S = 0.5
@@ -183,15 +184,13 @@ class Replica:
         context = self.context
         close_time = time.monotonic()
         while True:
-            # While a save is late, updates become rarer, so that training continues longer within max_unsaved_updates.
-            late_count = max(0, len(self.trainer.updates) // context.config.local_steps - 1)
-            period_s = 2 ** min(late_count, 2) * context.view.step_interval_s / context.config.local_steps
-            earliest_time = max(close_time + period_s / 2, time.monotonic())
-            due_time = earliest_time + (context.last_lodge_time - earliest_time) % period_s
+            update_count = len(self.trainer.updates)
+            period_s = get_update_period_s(context.view.step_interval_s, context.config.local_steps, update_count)
+            due_time = get_next_close_time(time.monotonic(), close_time, context.last_lodge_time, period_s)
             await context.changes.wait(due_time - time.monotonic())
             if time.monotonic() < due_time - TIMER_RESOLUTION_S:
                 continue
-            close_time = time.monotonic()
+            close_time = max(time.monotonic(), due_time)
             try:
                 await self._close_update()
             except (UnavailableError, OSError):

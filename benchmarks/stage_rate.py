@@ -57,15 +57,10 @@ def count_flops(layout):
     return 8 * weight_count - 2 * config.width * config.feed_forward_width + 9 * attention_product
 
 
-def measure_stage(arguments, model, stage, precision):
-    config = create_config({"model": model, "stage_count": 3, "vocabulary_size": arguments.vocabulary_size})
-    layout = create_layout(config, STAGE_INDICES[stage])
-    operations = None
-    if arguments.kernels == "torch":
-        operations = TorchOperations(precision, arguments.device)
-    elif arguments.kernels:
-        operations = NativeOperations(arguments.kernels, arguments.thread_count)
-    executor = StageExecutor(layout, precision, arguments.device, operations=operations)
+def create_training_step(config, stage_index, precision, device="cpu", operations=None):
+    """Return a function that trains the stage on one microbatch."""
+    layout = create_layout(config, stage_index)
+    executor = StageExecutor(layout, precision, device, operations=operations)
     weights = create_initial_weights(layout)
     executor.load_weights(weights)
     accumulator = np.full_like(weights, 0)
@@ -81,10 +76,23 @@ def measure_stage(arguments, model, stage, precision):
             executor.forward(inputs)
             executor.backward(inputs, values, accumulator)
 
+    train_microbatch.saved_weights = weights  # stays resident, as in a worker
+    return train_microbatch
+
+
+def measure_stage(arguments, model, stage, precision):
+    config = create_config({"model": model, "stage_count": 3, "vocabulary_size": arguments.vocabulary_size})
+    layout = create_layout(config, STAGE_INDICES[stage])
+    operations = None
+    if arguments.kernels == "torch":
+        operations = TorchOperations(precision, arguments.device)
+    elif arguments.kernels:
+        operations = NativeOperations(arguments.kernels, arguments.thread_count)
+    train_microbatch = create_training_step(config, layout.stage_index, precision, arguments.device, operations)
     rates, peaks = [], []
     for _ in range(arguments.repeats):
         peaks.append(measure_peak_flops(precision))
-        rates.append(tokens.size / measure_seconds(train_microbatch, 0.4))
+        rates.append(config.microbatch_tokens / measure_seconds(train_microbatch, 0.4))
     flops = statistics.median(rates) * count_flops(layout)
     return {
         "parameter_count": layout.parameter_count,

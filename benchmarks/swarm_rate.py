@@ -4,25 +4,33 @@
     python benchmarks/swarm_rate.py --model tiny --stage-count 24 --uneven --set activation_bits=8
 
 The roofline is the lesser of the upload limit at the run's activation bits and the best single-process rate of a
-middle stage on the cores that this process may use. Links are 40 Mbps with a 100 ms round trip; with --uneven, a
-fifth of the machines has a third of the compute and 10 Mbps.
+middle stage, measured with one process on each of the workers' cores at once. Each worker has one core if there are
+enough, and otherwise they share all of theirs. The coordinator, the referee and the launcher, which a real run has on
+other machines, use --lab-core-count further cores. Links are 40 Mbps with a 100 ms round trip; with --uneven, a fifth
+of the machines has a third of the compute and 10 Mbps.
 """
 
 import argparse
 import json
+import multiprocessing
 import os
+import statistics
 import subprocess
 import sys
 import tempfile
 from pathlib import Path
 
-from stage_rate import measure_stage
+from stage_rate import create_training_step, measure_seconds
+from swarm_usage import UsageMonitor
 
 from swarmpipe.model.hardware import configure_process
 from swarmpipe.model.stage import select_precision
+from swarmpipe.testbed.history import read_history
 from swarmpipe.testbed.plan import create_plan
 from swarmpipe.testbed.scenario import read_scenario
+from swarmpipe.worker.process import USAGE_INTERVAL_S
 
+STAGE_RATE_S = 1.0  # of each repetition
 EVEN_PROFILES = "[[profiles]]\nupload_mbps = 40\ndownload_mbps = 1000\nrtt_ms = [100, 100]\n"
 UNEVEN_PROFILES = (
     "[[profiles]]\nfraction = 0.8\nupload_mbps = 40\nrtt_ms = [50, 200]\n"
@@ -39,7 +47,26 @@ def write_scenario(path, arguments):
     )
 
 
-def compute_roofline(scenario, core_rate):
+def measure_core_rates(config, core, barrier):
+    """Return a middle stage's tokens a second on core: the median of three repetitions of each way to train."""
+    os.sched_setaffinity(0, [core])
+    configure_process(1)
+    train_microbatch = create_training_step(config, 1, select_precision())
+    rates = []
+    for _ in range(3):
+        barrier.wait()
+        rates.append(config.microbatch_tokens / measure_seconds(train_microbatch, STAGE_RATE_S))
+    return statistics.median(rates)
+
+
+def measure_core_rate(config, cores):
+    """Return the mean rate of cores while all are busy, since they share caches, memory and often a physical core."""
+    with multiprocessing.Manager() as manager, multiprocessing.Pool(len(cores)) as pool:
+        barrier = manager.Barrier(len(cores))
+        return statistics.fmean(pool.starmap(measure_core_rates, [(config, core, barrier) for core in cores], 1))
+
+
+def compute_roofline(scenario, core_rate, core_count):
     """Return the upload limit and the compute limit in tokens a second, for the initial placement."""
     config = scenario.create_run_config()
     nodes = create_plan(scenario).nodes.values()
@@ -50,13 +77,38 @@ def compute_roofline(scenario, core_rate):
         token_bits = direction_count * config.width * config.activation_bits
         upload_limits.append(sum(worker.upload_mbps * 1e6 / token_bits for worker in workers))
         compute_limits.append(sum(core_rate / worker.slowdown for worker in workers))
-    return min(upload_limits), min(*compute_limits, core_rate * len(os.sched_getaffinity(0)) / config.stage_count)
+    return min(upload_limits), min(*compute_limits, core_rate * core_count / config.stage_count)
 
 
-def measure_steady_goodput(steps):
-    """Return the goodput of the last two thirds of the steps, after the windows have opened and probation has ended."""
-    first, last = steps[len(steps) // 3], steps[-1]
-    return (last["tokens"] - first["tokens"]) / (last["seconds"] - first["seconds"])
+def run_swarm(scenario_path, run_directory, worker_cores, worker_count):
+    command = [Path(sys.executable).with_name("swarmpipe"), "local", "--scenario", scenario_path]
+    monitor = UsageMonitor(run_directory, worker_cores, worker_count)
+    with subprocess.Popen([*command, "--output-directory", run_directory], stdout=subprocess.DEVNULL) as launcher:
+        monitor.sample_until_exit(launcher)
+    return monitor
+
+
+def summarize_steady_state(run_directory, report, monitor, warmup_s):
+    """Cover the steps after warmup_s, by when the windows have opened and probation has ended."""
+    end_s = report["duration_s"] - USAGE_INTERVAL_S  # workers have reported their usage up to here
+    steps = [step for step in report["steps"] if warmup_s <= step["seconds"] <= end_s]
+    first, last = steps[0], steps[-1]
+    origin_time = next(record["origin_time"] for record in read_history(run_directory) if "origin_time" in record)
+    worker_s, lab_s, hop_count = monitor.measure_usage(origin_time + first["seconds"], origin_time + last["seconds"])
+    token_count, duration_s, config = (
+        last["tokens"] - first["tokens"],
+        last["seconds"] - first["seconds"],
+        report["config"],
+    )
+    saved_hop_count = config["stage_count"] * token_count / (config["microbatch_size"] * config["sequence_length"])
+    return {
+        "steady_goodput": round(token_count / duration_s),
+        "steady_step_count": len(steps) - 1,
+        "saved_hop_fraction": round(saved_hop_count / hop_count, 3),
+        "hop_ms": round(1000 * (worker_s["forward"] + worker_s["backward"]) / hop_count, 2),
+        "cpu_percent": {kind: round(100 * seconds / worker_s.total(), 1) for kind, seconds in worker_s.most_common()},
+        "lab_cores": round(sum(lab_s.values()) / duration_s, 2),
+    }
 
 
 def parse_arguments():
@@ -65,6 +117,8 @@ def parse_arguments():
     parser.add_argument("--stage-count", type=int, default=4)
     parser.add_argument("--replica-count", type=int, default=3)
     parser.add_argument("--duration-s", type=float, default=60)
+    parser.add_argument("--warmup-s", type=float, help="excluded from steady figures; default: a third of the run")
+    parser.add_argument("--lab-core-count", type=int, default=2, help="0 shares the workers' cores")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--uneven", action="store_true")
     parser.add_argument("--set", nargs="*", default=[], metavar="KEY=VALUE", help="run settings")
@@ -74,31 +128,37 @@ def parse_arguments():
 
 def main():
     arguments = parse_arguments()
-    configure_process(1)
-    stage_arguments = argparse.Namespace(vocabulary_size=256, kernels=None, device="cpu", thread_count=1, repeats=3)
-    core_rate = measure_stage(stage_arguments, arguments.model, "middle", select_precision())["tokens_per_s"]
+    cores, worker_count = sorted(os.sched_getaffinity(0)), arguments.stage_count * arguments.replica_count
+    worker_cores = cores[: min(worker_count, len(cores) - arguments.lab_core_count)]
+    if not worker_cores:
+        sys.exit(f"lab_core_count={arguments.lab_core_count} leaves none of the {len(cores)} cores for the workers")
+    os.sched_setaffinity(0, cores[-arguments.lab_core_count :])
     with tempfile.TemporaryDirectory() as directory:
         path, run_directory = Path(directory, "scenario.toml"), arguments.output_directory or Path(directory, "run")
         write_scenario(path, arguments)
-        command = [Path(sys.executable).with_name("swarmpipe"), "local", "--scenario", path]
-        subprocess.run([*command, "--output-directory", run_directory], stdout=subprocess.DEVNULL, check=False)
+        scenario = read_scenario(path)
+        core_rate = measure_core_rate(scenario.create_run_config(), worker_cores)
+        monitor = run_swarm(path, run_directory, worker_cores, worker_count)
         report = json.loads((run_directory / "report.json").read_text())
-        upload_limit, compute_limit = compute_roofline(read_scenario(path), core_rate)
-    steady_goodput = measure_steady_goodput(report["steps"])
+        steady = summarize_steady_state(run_directory, report, monitor, arguments.warmup_s or arguments.duration_s / 3)
+    upload_limit, compute_limit = compute_roofline(scenario, core_rate, len(worker_cores))
     result = {
         "case": " ".join(sys.argv[1:]),
-        "goodput": round(report["goodput_tokens_per_s"]),
-        "steady_goodput": round(steady_goodput),
+        "core_rate": round(core_rate),
         "upload_limit": round(upload_limit),
         "compute_limit": round(compute_limit),
-        "roofline_fraction": round(steady_goodput / min(upload_limit, compute_limit), 3),
+        "roofline_fraction": round(steady["steady_goodput"] / min(upload_limit, compute_limit), 3),
+        **steady,
+        "goodput": round(report["goodput_tokens_per_s"]),
         "heldout_loss": round(report["heldout_loss"][-1]["loss"], 4),
+        "losses": [(point["tokens"], round(point["loss"], 3)) for point in report["heldout_loss"][1:]],
         "step_count": report["saved_step_count"],
         "latency_s": report["microbatch_latency_s"]["p50"],
+        "audit_compute_fraction": report["audit_compute_fraction"],
         "missing_pair_fraction": report["missing_pair_fraction"],
-        "violation_count": len(report["promise_violations"]),
+        "violation_count": len(report["promise_violations"]) + report["honest_flagged_count"],
     }
-    print(json.dumps(result))
+    print(json.dumps(result, separators=(",", ":")))
 
 
 if __name__ == "__main__":

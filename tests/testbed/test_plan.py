@@ -65,6 +65,14 @@ def test_churn_has_equal_departures_and_arrivals():
     assert sum(not node.is_initial for node in get_workers(plan)) == 6
 
 
+def test_churn_leaves_placement_to_the_leader_only_after_rebalance_after_s():
+    run = {"model": "tiny", "stage_count": 4, "rebalance_after_s": 300}
+    plan = create_plan(create_scenario({"churn_per_hour": 30}, run=run))
+    arrivals = [(planned.event.at_s, plan.nodes[name]) for planned in plan.events for name in planned.joiner_names]
+    assert {node.stage_index for at_s, node in arrivals if at_s < 300} == {0, 1, 2, 3}
+    assert {node.stage_index for at_s, node in arrivals if at_s >= 300} == {None}
+
+
 def test_coalition_spans_two_stages():
     plan = create_plan(create_scenario(cheaters=[{"strategy": "collude_adjacent", "count": 3, "stage": 1}]))
     cheaters = [node for node in get_workers(plan) if node.cheat]

@@ -74,7 +74,7 @@ def create_plan(scenario: Scenario, machine_count: int = 1) -> Plan:
     cheats = _place_cheaters(scenario, replica_counts)
 
     events = []
-    for index, event in enumerate([*scenario.events, *_create_churn_events(scenario, initial_count)]):
+    for index, event in enumerate([*scenario.events, *_create_churn_events(scenario)]):
         first_index = len(stage_indices)
         if event.action == "join":
             base_count = initial_count if event.stage is None else replica_counts[event.stage]
@@ -131,15 +131,23 @@ def _create_generator(scenario: Scenario, purpose: str) -> random.Random:
     return random.Random(f"{scenario.seed}:{purpose}")
 
 
-def _create_churn_events(scenario: Scenario, worker_count: int) -> list[Event]:
-    """Return equal numbers of departures and arrivals at uniform times. Every second departure is graceful."""
-    generator = _create_generator(scenario, "churn")
+def _create_churn_events(scenario: Scenario) -> list[Event]:
+    """Return equal numbers of departures and arrivals at uniform times. Every second departure is graceful.
+
+    Before rebalance_after_s, arrivals take random stages, or the leader would refill a weak stage with them.
+    """
+    generator, stage_generator = _create_generator(scenario, "churn"), _create_generator(scenario, "arrival_stages")
+    replica_counts = scenario.get_replica_counts()
+    worker_count = sum(replica_counts)
     expected_count = worker_count * scenario.swarm.churn_per_hour * scenario.duration_s / 3600 / 2
     events = []
     for index in range(int(expected_count + generator.random())):
         departure_s, arrival_s = generator.uniform(0, scenario.duration_s), generator.uniform(0, scenario.duration_s)
         events.append(Event(at_s=departure_s, action="leave" if index % 2 else "kill", count=1))
-        events.append(Event(at_s=arrival_s, action="join", count=1))
+        stage_index = None
+        if arrival_s < scenario.run.get("rebalance_after_s", 0):
+            stage_index = stage_generator.choices(range(len(replica_counts)), replica_counts)[0]
+        events.append(Event(at_s=arrival_s, action="join", count=1, stage=stage_index))
     return events
 
 

@@ -6,6 +6,7 @@ import pytest
 from swarmpipe.config import create_config
 from swarmpipe.coordinator.leader import RECORD_LIFETIME_S, Leader
 from swarmpipe.coordinator.leases import LeasePool
+from swarmpipe.coordinator.round import MAX_TIMEOUT_SCALE, TIMEOUT_BACKOFF, Round
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.coordinator.supervisor import Supervisor
 from swarmpipe.errors import ProtocolError
@@ -77,6 +78,17 @@ class Stage:
             proof = create_proof(challenge, snapshot.digests, snapshot.chunks[challenge.tile_index])
             self.supervisor.handle(node_id, proof)
         return self.take_messages(StagePrepared)[-1][1].record
+
+    def commit_first_step(self):
+        record = self.prove_step()
+        records = [record, msgspec.structs.replace(record, stage_index=1)]
+        entry = entries.StepSaved(0, [], 0.0, 1.0, 1.0, 0.01)
+        self.state.apply_entry(entry, records)
+        self.supervisor.handle_entry(entry, records)
+        self.state.batches.open_lease(0, [0])
+        header = UpdateHeader(0, 1, 0, [0], pack_ids([100]), b"", b"")
+        self.supervisor.handle(100, messages.Lodge(self.signers[100].sign(header)))
+        return record
 
     def list_conditions(self):
         return [replica.condition for replica in self.statuses[0].replicas]
@@ -158,16 +170,37 @@ def test_one_node_cannot_take_more_than_its_quota_of_a_step():
 
 def test_new_session_gets_the_plan_of_the_current_round_again():
     stage = Stage()
-    record = stage.prove_step()
-    records = [record, msgspec.structs.replace(record, stage_index=1)]
-    entry = entries.StepSaved(0, [], 0.0, 1.0, 1.0, 0.01)
-    stage.state.apply_entry(entry, records)
-    stage.supervisor.handle_entry(entry, records)
-    stage.state.batches.open_lease(0, [0])
-    header = UpdateHeader(0, 1, 0, [0], pack_ids([100]), b"", b"")
-    stage.supervisor.handle(100, messages.Lodge(stage.signers[100].sign(header)))
+    stage.commit_first_step()
     stage.advance_time(1.25)
     plans = dict(stage.take_messages(messages.RoundPlan))
     stage.supervisor.register(Contact(101, "", 1), "host-101", 1)
     stage.advance_time(0.5)
     assert stage.take_messages(messages.RoundPlan) == [(101, plans[101])]
+
+
+def test_round_timeout_grows_while_rounds_time_out():
+    stage = Stage()
+    stage.commit_first_step()
+    stage.advance_time(400)
+    timeouts = [plan.timeout_s for node_id, plan in stage.take_messages(messages.RoundPlan) if node_id == 100]
+    assert timeouts[1] == pytest.approx(TIMEOUT_BACKOFF * timeouts[0])
+    assert timeouts[-2] == timeouts[-1] == pytest.approx(MAX_TIMEOUT_SCALE * timeouts[0])
+
+
+def test_round_timeout_shrinks_after_a_fast_round():
+    stage = Stage()
+    current = Round(stage.context, list(stage.context.members.values()), (), timeout_scale=8.0)
+    stage.context.now += 1
+    assert current.get_next_timeout_scale() == 1.0
+    stage.context.now += 9
+    assert 3 < current.get_next_timeout_scale() < 4
+
+
+def test_step_interval_follows_the_first_round_trips_at_once():
+    stage = Stage()
+    record = msgspec.structs.replace(stage.commit_first_step(), step=1)
+    leader = Leader(stage.state, {0: StageStatus(0, [], "", 20.0, 0.0)}, 0.0)
+    for index in range(CONFIG.stage_count):
+        leader.handle_prepared(StagePrepared(index, msgspec.structs.replace(record, stage_index=index)), 20.0)
+    entry, _ = leader.propose_entry(20.0, 0.0)
+    assert entry.step_interval_s >= 20.0 / CONFIG.max_staleness

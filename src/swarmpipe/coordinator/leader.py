@@ -20,6 +20,7 @@ MAX_RETURN_INTERVALS = 4.0  # with MAX_RETURN_S, bounds the delay that the first
 MAX_RETURN_S = 60.0
 MIN_CUT_DELAY = 0.1  # of the interval, so that replicas rebase before the next cut
 INTERVAL_SMOOTHING = 0.3
+STARTUP_STEPS = 3
 PLACEMENT_INTERVAL_S = 2.5
 DRAIN_STEPS = 3
 ARRIVAL_TIMEOUT_S = 15.0
@@ -170,6 +171,8 @@ class Leader:
             self._cut_time + config.step_interval_s, superseded_time + return_s, now + MIN_CUT_DELAY * interval_s
         )
         save_s = now - self._cut_time
+        if state.step < STARTUP_STEPS:  # smoothing alone needs ten steps to reach a deep pipeline's interval
+            interval_s = max(interval_s, return_s / config.max_staleness)
         # Spreading the wait over K steps keeps the intervals even.
         cut_time = max(cut_time, self._cut_time + min(interval_s, (return_s + save_s) / config.max_staleness))
         interval_s += INTERVAL_SMOOTHING * (min(cut_time - self._cut_time, 2 * interval_s) - interval_s)

@@ -31,12 +31,16 @@ BASE_TIMEOUT_S = 5.0
 MIN_AGGREGATOR_GRACE_S = 1.5
 MAX_SOURCE_COUNT = 16
 NO_DUTY_STEPS = 10
+TIMEOUT_BACKOFF = 1.5
+MAX_TIMEOUT_SCALE = 16.0
 
 
 class Round:
     """`failure` names why the round must be redone. create_record succeeds once enough holders are proven."""
 
-    def __init__(self, stage: StageContext, replicas: Sequence[Member], excluded_ids: Collection[int]) -> None:
+    def __init__(
+        self, stage: StageContext, replicas: Sequence[Member], excluded_ids: Collection[int], timeout_scale: float = 1.0
+    ) -> None:
         self.stage = stage
         self.step = stage.state.step + 1
         self.replicas = {member.node_id: member for member in replicas}
@@ -51,7 +55,9 @@ class Round:
         self.round_id = hash_bytes(encode((stage.stage_index, self.step, stage.random.randbytes(16), update_ids)))
         config, layout = stage.config, stage.layout
         round_bytes = layout.parameter_count * (config.contribution_bits + config.published_bits) / 8
-        self._timeout_s = BASE_TIMEOUT_S + round_bytes / SLOW_LINK_RATE
+        self._timeout_scale = timeout_scale
+        self._timeout_s = timeout_scale * (BASE_TIMEOUT_S + round_bytes / SLOW_LINK_RATE)
+        self._has_timed_out = False
         self._start_time = stage.now
         self._deadline = stage.now + self._timeout_s
         self._previous_tiles = stage.state.stages[stage.stage_index].tiles or [TileRecord()] * len(layout.tiles)
@@ -72,6 +78,12 @@ class Round:
         """The nodes whose updates or aggregates the round contains, or will if they answer."""
         reported_ids = {self._owners[index].node_id for index in self._statements}
         return self.admitted.keys() | self._awaited_ids | reported_ids
+
+    def get_next_timeout_scale(self) -> float:
+        """Timeouts grow until a slow round fits, and shrink to twice the duration of a round that succeeds."""
+        if self.failure:
+            return min(MAX_TIMEOUT_SCALE, self._timeout_scale * (TIMEOUT_BACKOFF if self._has_timed_out else 1.0))
+        return max(1.0, self._timeout_scale * min(1.0, 2 * (self.stage.now - self._start_time) / self._timeout_s))
 
     def list_dependencies(self) -> bytes:
         paths = [update.header.dependencies for updates in self.admitted.values() for update in updates]
@@ -126,15 +138,16 @@ class Round:
             self.holders.advance()
 
     def tick(self) -> None:
+        self._has_timed_out = self.stage.now >= self._deadline
         if self.holders is None:
-            if self.stage.now >= self._deadline:
+            if self._has_timed_out:
                 self._announce_result()
             return
         self.holders.advance()
         if not self.holders.is_proven:
             if len({member.host_id for member in self.replicas.values()}) < MIN_HOLDER_COUNT:
                 self.failure = f"fewer than {MIN_HOLDER_COUNT} hosts remain in the round"
-            elif self.stage.now >= self._deadline:
+            elif self._has_timed_out:
                 self.failure = f"fewer than {MIN_HOLDER_COUNT} hosts stored step {self.step} in time"
 
     def create_record(self, audits: AuditOutcomes) -> StageRecord:

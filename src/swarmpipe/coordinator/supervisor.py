@@ -57,6 +57,7 @@ class Supervisor:
         self._is_roster_changed = False
         self._wiring = StageWiring(stage)
         self._failure = ""
+        self._timeout_scale = 1.0
         self._training_loss = 0.0
         # After a failover, an empty roster must not unwire the stage or produce an empty step.
         inherited = statuses.get(stage.stage_index)
@@ -262,13 +263,14 @@ class Supervisor:
 
     def _start_round(self) -> None:
         stage = self.stage
-        self.round = Round(stage, self._list_replicas(), self.audits.excluded_ids)
+        self.round = Round(stage, self._list_replicas(), self.audits.excluded_ids, self._timeout_scale)
         stage.emit("round_started", step=self.round.step, round_id=self.round.round_id)
         self.audits.on_round_started(self.round.round_id, self.round.admitted)
 
     def _advance_round(self, current: Round) -> None:
         stage = self.stage
         if current.failure:
+            self._timeout_scale = current.get_next_timeout_scale()
             return self._redo_round(current.failure)
         if self._record is None:
             if not (current.holders and current.holders.is_proven) or self.audits.is_blocking():
@@ -276,6 +278,7 @@ class Supervisor:
             if not current.participant_ids.isdisjoint(self.audits.excluded_ids):
                 return self._redo_round("the round contains a suspect")
             self._record, self._record_send_time = current.create_record(self.audits.get_outcomes()), 0.0
+            self._timeout_scale = current.get_next_timeout_scale()
             stage.emit("round_prepared", step=current.step)
         if not self._record_send_time or stage.now >= self._record_send_time + RESEND_INTERVAL_S:
             self._record_send_time = stage.now

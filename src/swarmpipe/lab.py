@@ -4,6 +4,7 @@ import secrets
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import msgspec
 
@@ -57,6 +58,20 @@ class LabDirectory:
 
     def load_authority(self) -> CertificateAuthority:
         return CertificateAuthority.load(self.path / AUTHORITY_DIRECTORY_NAME)
+
+
+def parse_address(text: str) -> Address:
+    try:
+        parts = urlsplit(f"//{text.strip()}")
+        if parts.hostname and parts.port and parts.netloc == text.strip() and len(parts.netloc.split()) == 1:
+            return parts.hostname, parts.port
+    except ValueError:
+        pass
+    raise UserError(f"address={text!r} is not HOST:PORT with a port from 1 to 65535")
+
+
+def format_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
 def create_lab_directories(

@@ -8,9 +8,8 @@ from pathlib import Path
 import msgspec
 
 from swarmpipe.errors import UnavailableError, UserError
-from swarmpipe.lab import ARCHIVE_FILE_NAME, DESCRIPTION_FILE_NAME, LabDirectory, RunDescription
+from swarmpipe.lab import ARCHIVE_FILE_NAME, DESCRIPTION_FILE_NAME, LabDirectory, RunDescription, parse_address
 from swarmpipe.operations.client import AdminClient, LiveRun
-from swarmpipe.operations.run_file import parse_address
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog.replica import LogReplica
 from swarmpipe.storage.archive import Archive

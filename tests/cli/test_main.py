@@ -29,6 +29,7 @@ def test_every_command_has_help():
     [
         ("from swarmpipe.cli.main import create_parser; create_parser()", {"numpy", "msgspec", "asyncio", "torch"}),
         ("import swarmpipe.runs, swarmpipe.dashboard.collector, swarmpipe.dashboard.text", {"torch", "aiohttp"}),
+        ("import swarmpipe.runs, swarmpipe.dashboard.text", {"numpy"}),
         ("import swarmpipe.operations.lab_processes, swarmpipe.operations.model_export", {"torch"}),
     ],
 )

@@ -41,8 +41,8 @@ def add_commands(subparsers: Subparsers) -> None:
 
 
 def run_coordinator(arguments: argparse.Namespace) -> None:
+    from swarmpipe.lab import parse_address
     from swarmpipe.operations import lab_processes
-    from swarmpipe.operations.run_file import parse_address
     from swarmpipe.signals import run_until_signal
 
     options = (arguments.listen_host, arguments.dashboard and parse_address(arguments.dashboard), arguments.dataset)

@@ -5,6 +5,8 @@ None. Those modules import their implementation inside that function, so that --
 """
 
 import argparse
+import atexit
+import gc
 import importlib
 import os
 import pkgutil
@@ -32,6 +34,7 @@ def main(argv: Sequence[str] | None = None) -> int:
     arguments = create_parser().parse_args(argv)
     # numpy would start one spinning thread a core, which slows its import and escapes --threads. torch has its own.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    atexit.register(gc.freeze)  # Finalization then skips its collections, which scan every imported module.
     try:
         exit_status = arguments.run(arguments) or 0
         sys.stdout.flush()

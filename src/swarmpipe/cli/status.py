@@ -4,6 +4,7 @@ import argparse
 import time
 
 from swarmpipe.cli.arguments import Subparsers, add_command, add_run_arguments, get_run_location
+from swarmpipe.garbage_collection import suspend_garbage_collection
 
 
 def add_commands(subparsers: Subparsers) -> None:
@@ -13,16 +14,18 @@ def add_commands(subparsers: Subparsers) -> None:
     parser.set_defaults(run=run_status)
 
 
+@suspend_garbage_collection()
 def run_status(arguments: argparse.Namespace) -> None:
     import msgspec
 
-    from swarmpipe.dashboard.collector import StatusCollector
     from swarmpipe.dashboard.status import GetStatus, RunStatus
     from swarmpipe.dashboard.text import render_status
-    from swarmpipe.ledger.statements import require_state
 
     location = get_run_location(arguments)
     if location.live is None:
+        from swarmpipe.dashboard.collector import StatusCollector
+        from swarmpipe.ledger.statements import require_state
+
         state = require_state(location.open_archive())
         reasons = [f"{location.name} is a stored run, not a live one"]
         status = StatusCollector([]).create_status(state, {}, reasons, time.time())

@@ -7,7 +7,6 @@ from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
-from urllib.parse import urlsplit
 
 import msgspec
 
@@ -15,7 +14,7 @@ from swarmpipe.compression.activations import get_encoded_size
 from swarmpipe.config import RunConfig, create_config
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.errors import UserError
-from swarmpipe.lab import Address
+from swarmpipe.lab import Address, format_address, parse_address
 from swarmpipe.model.layout import create_layout
 from swarmpipe.optimization.state import get_state_size
 from swarmpipe.storage.files import check_format_version
@@ -47,20 +46,6 @@ class RunFile:
     coordinators: list[Address]
     referee: Address
     relays: list[Address]
-
-
-def parse_address(text: str) -> Address:
-    try:
-        parts = urlsplit(f"//{text.strip()}")
-        if parts.hostname and parts.port and parts.netloc == text.strip() and len(parts.netloc.split()) == 1:
-            return parts.hostname, parts.port
-    except ValueError:
-        pass
-    raise UserError(f"address={text!r} is not HOST:PORT with a port from 1 to 65535")
-
-
-def format_address(host: str, port: int) -> str:
-    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
 def read_toml(path: Path) -> dict[str, Any]:

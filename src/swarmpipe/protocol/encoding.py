@@ -6,7 +6,6 @@ from collections.abc import Collection, Sequence
 from typing import Any, TypeVar
 
 import msgspec
-import numpy as np
 
 from swarmpipe.errors import ProtocolError
 from swarmpipe.protocol.blobs import Blob, Chunk
@@ -48,4 +47,6 @@ def unpack_ids(packed: bytes) -> tuple[int, ...]:
 
 def merge_ids(packed_lists: Sequence[bytes]) -> bytes:
     """Return the sorted union of packed id lists."""
+    import numpy as np  # not at the top: it would double the start-up time of the operator's commands
+
     return np.unique(np.frombuffer(b"".join(packed_lists), "<u4")).tobytes()

@@ -1,15 +1,16 @@
 """Statements that commit a worker to its work, and the rules that link one receipt to the next."""
 
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
-import numpy as np
-from numpy.typing import NDArray
 
 from swarmpipe.config import RunConfig
 from swarmpipe.errors import ProtocolError
 from swarmpipe.protocol.encoding import pack_ids, unpack_ids
 from swarmpipe.protocol.signing import Signed, Statement
+
+if TYPE_CHECKING:  # importing numpy would double the start-up time of the operator's commands
+    from swarmpipe.arrays import Tokens
 
 MAX_UPDATE_HOPS = 256
 
@@ -125,12 +126,14 @@ def get_token_dtype(config: RunConfig) -> str:
     return "u1" if config.vocabulary_size <= 1 << 8 else "<u2" if config.vocabulary_size <= 1 << 16 else "<u4"
 
 
-def encode_tokens(config: RunConfig, tokens: NDArray[np.integer]) -> bytes:
+def encode_tokens(config: RunConfig, tokens: "Tokens") -> bytes:
     return tokens.astype(get_token_dtype(config)).tobytes()
 
 
-def decode_tokens(config: RunConfig, data: bytes) -> NDArray[np.int64]:
+def decode_tokens(config: RunConfig, data: bytes) -> "Tokens":
     """Return [microbatch_size, sequence_length + 1] tokens: inputs are [:, :-1] and targets [:, 1:]."""
+    import numpy as np
+
     dtype = np.dtype(get_token_dtype(config))
     expected_size = config.microbatch_size * (config.sequence_length + 1) * dtype.itemsize
     if len(data) != expected_size:

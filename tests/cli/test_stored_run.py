@@ -1,5 +1,6 @@
 """Export, backup and restore of a stopped run whose disks are damaged."""
 
+import contextlib
 import shutil
 
 import numpy as np
@@ -7,10 +8,13 @@ import pytest
 from safetensors.numpy import load_file
 
 from swarmpipe.data.dataset import Dataset
+from swarmpipe.lab import create_lab_directories
 from swarmpipe.model.layout import create_layout
+from swarmpipe.operations.run_file import load_run_file
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
 from swarmpipe.replication.saved_weights import SavedWeights
 from tests.cli.commands import get_error, run_command
+from tests.cli.deployment import reserve_ports
 from tests.ledger.run_log import RunLog
 
 
@@ -55,6 +59,17 @@ def test_nothing_usable_is_written_without_an_intact_copy(run, tmp_path):
         assert "no intact copy of stage 1 at step 1" in get_error(*command, run, "--output-directory", output_directory)
     assert not (tmp_path / "export/config.json").exists()
     assert not list(tmp_path.glob("*backup*"))
+
+
+def test_backup_without_a_coordinator_does_not_report_lost_weights(run, tmp_path):
+    shutil.rmtree(run / "workers")
+    with contextlib.ExitStack() as stack:
+        address = ("127.0.0.1", reserve_ports(stack))
+        create_lab_directories(tmp_path / "lab", load_run_file(tmp_path / "run.toml").config, "", [address], address)
+        shutil.move(tmp_path / "lab/admin", run)
+        message = get_error("admin", "backup", run, "--output-directory", tmp_path / "backup")
+    assert message.startswith("cannot download stage 0 at step 1: no coordinator answered")
+    assert message.endswith("try again")
 
 
 def test_restore_refuses_another_configuration(run, tmp_path):

@@ -73,24 +73,27 @@ class SavedStep:
         return saved.root == history[-1].weights_root
 
     def _download_weights(self, stage_index: int, target_directory: Path) -> Floats:
-        failure = f"no intact copy of stage {stage_index} at step {self.state.step}"
+        subject = f"stage {stage_index} at step {self.state.step}"
         hint = "nodes keep only their latest snapshots and the steps since"
         if (live := self.location.live) is None:
-            raise UserError(f"{self.location.name} holds {failure}; {hint}")
+            raise UserError(f"{self.location.name} holds no intact copy of {subject}; {hint}")
         checkpoints = self._open_checkpoints(stage_index, target_directory)
 
         async def download(client: AdminClient) -> Floats:
             follower = StageFollower(client.endpoint, SavedWeights(checkpoints.layout), checkpoints)
-            errors = []
             for _ in range(DOWNLOAD_ATTEMPT_COUNT):  # Each attempt resumes the previous one, with current sources.
                 try:
                     contacts = (await client.query(GetSources(stage_index), Sources)).contacts
-                    contacts = list(dict.fromkeys([*contacts, live.admin.description.referee]))
+                except UnavailableError as error:
+                    failure = f"{error}; its replicas are unknown until a coordinator answers, so try again"
+                    continue
+                contacts = list(dict.fromkeys([*contacts, live.admin.description.referee]))
+                try:
                     await follower.catch_up(Sources(self.state.stages[stage_index].history, contacts))
                 except UnavailableError as error:
-                    errors.append(error)
+                    failure = f"{error}; its holders may be offline, and {hint}"
                 else:
                     return follower.saved.take_weights()
-            raise UserError(f"the run has {failure} ({errors[-1]}); {hint}")
+            raise UserError(f"cannot download {subject}: {failure}")
 
         return live.execute(download)

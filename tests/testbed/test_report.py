@@ -55,6 +55,11 @@ def write_archive(directory):
     archive.close()
 
 
+def build_report(directory):
+    history = read_history(directory)
+    return ReportBuilder(directory, history, summarize_machine(directory, history)).build_report([])
+
+
 @pytest.fixture
 def report(tmp_path):
     write_archive(tmp_path)
@@ -82,8 +87,7 @@ def report(tmp_path):
     lab_events += [("round_started", 3, {"step": 1}), ("flagged", 8, {"flagged_id": CHEATER_ID})]
     write_records(tmp_path / "lab/coordinator-0/events.jsonl", lab_events)
     write_records(tmp_path / "lab/referee/events.jsonl", [("heldout_loss", 5, {"step": 1, "loss": 4.5})])
-    history = read_history(tmp_path)
-    return ReportBuilder(tmp_path, history, summarize_machine(tmp_path, history)).build_report([])
+    return build_report(tmp_path)
 
 
 def test_progress_figures(report):
@@ -109,6 +113,17 @@ def test_timing_figures(report):
     assert report["rejoin_s"] is None
     assert report["save_s"]["max"] == 1
     assert report["microbatch_latency_s"]["p50"] == pytest.approx(0.5, rel=0.01)
+
+
+@pytest.mark.parametrize(("proposal_seconds", "expected_seconds"), [([5, 6], 6), ([], 4)])
+def test_step_without_a_save_event_ignores_the_leader_clock(report, tmp_path, proposal_seconds, expected_seconds):
+    """The entries have unix_time=0, which is ORIGIN_TIME seconds early."""
+    events = [("step_saved", 0, {"step": 0}), ("step_saved", 4, {"step": 1})]
+    events += [("step_proposed", seconds, {"step": 2}) for seconds in proposal_seconds]
+    write_records(tmp_path / "lab/coordinator-0/events.jsonl", events)
+    rebuilt = build_report(tmp_path)
+    assert [step["seconds"] for step in rebuilt["steps"]] == [0, 4, expected_seconds]
+    assert rebuilt["cheaters"][0]["flagged_s"] == expected_seconds
 
 
 def test_percentiles_use_the_nearest_rank():

@@ -19,7 +19,7 @@ from swarmpipe.testbed.report.saved_work import read_saved_work
 
 AUDIT_COMPUTE_KINDS = ("audit", "screen", "probe")
 FAILURE_ACTIONS = ("kill", "pause", "restart", "restart_empty", "power_cut")
-LAB_EVENTS = ("step_saved", "round_started", "round_restarted", "flagged", "heldout_loss", "leader_elected")
+LAB_EVENTS = ("step_proposed", "step_saved", "round_started", "round_restarted", "flagged", "heldout_loss")
 
 
 class ReportBuilder:
@@ -41,9 +41,7 @@ class ReportBuilder:
                 self._node_ids[record["name"]].append(record["node_id"])
         self._strategies = {r["name"]: r["strategy"] for r in self._history["planned"] if r["strategy"]}
         self._cheater_ids = {node_id for name in self._strategies for node_id in self._node_ids[name]}
-        # An entry carries its leader's clock, which clock_skew changes. The earliest event has the true time.
-        event_times = {record["step"]: record["time"] for record in reversed(self._lab_events["step_saved"])}
-        self._save_times = {step.step: event_times.get(step.step, step.unix_time) for step in self._saved.steps}
+        self._save_times = self._find_save_times()
 
     def build_report(self, promise_violations: list[str]) -> Record:
         state, activity, duration_s = self.state, self._activity, self._clock.elapsed_s
@@ -74,7 +72,7 @@ class ReportBuilder:
                 for r in self._history["exited"]
                 if r["is_crash"]
             ],
-            "honest_flagged_count": len(self._saved.flag_times.keys() - self._cheater_ids),
+            "honest_flagged_count": len(self._saved.flag_steps.keys() - self._cheater_ids),
             **self._summarize_credit(),
             **self._summarize_compute(),
             "reroute_s": describe_values(self._iterate_reroute_times()),
@@ -104,11 +102,25 @@ class ReportBuilder:
             "config": msgspec.to_builtins(state.config),
         }
 
+    def _find_save_times(self) -> dict[int, float]:
+        """Use events, which have the true time: an entry carries its leader's clock, which clock_skew changes.
+
+        A coordinator that is killed during a commit records only its proposal. A step without either event takes the
+        time of its parent.
+        """
+        event_times = {record["step"]: record["time"] for record in self._lab_events["step_proposed"]}
+        event_times |= {record["step"]: record["time"] for record in reversed(self._lab_events["step_saved"])}
+        save_time = self._history["clock_started"][0]["origin_time"]
+        save_times = {-1: save_time}
+        for step in self._saved.steps:
+            save_time = save_times[step.step] = event_times.get(step.step, save_time)
+        return save_times
+
     def _describe_waits(self, kind: str) -> dict[str, float] | None:
         return describe_values(wait_s for key, wait_s in self._activity.waits if key == kind and wait_s is not None)
 
     def _iterate_cheaters(self) -> Iterator[Record]:
-        flag_times = self._saved.flag_times.copy()
+        flag_times = {node_id: self._save_times[step] for node_id, step in self._saved.flag_steps.items()}
         flag_times |= {
             r["flagged_id"]: r["time"] for r in self._lab_events["flagged"][::-1] if r["flagged_id"] in flag_times
         }

@@ -20,7 +20,6 @@ from swarmpipe.testbed.report.activity import Cheating
 @dataclass
 class SavedStep:
     step: int
-    unix_time: float  # by the leader's clock
     stage_token_counts: list[float]  # cumulative
     replica_counts: list[int]  # by stage: replicas with an update in this step
 
@@ -29,7 +28,7 @@ class SavedStep:
 class SavedWork:
     state: RunState
     steps: list[SavedStep] = field(default_factory=list)
-    flag_times: dict[int, float] = field(default_factory=dict)  # the time of the preceding step, by node id
+    flag_steps: dict[int, int] = field(default_factory=dict)  # the latest saved step at the flag, by node id
     refused_hops: Counter[str] = field(default_factory=Counter)
     dishonest_hops: Counter[tuple[int, int]] = field(default_factory=Counter)  # credited, by (node id, sequence)
     open_hops: Counter[int] = field(default_factory=Counter)  # credited hops of the still open leases, by node id
@@ -52,14 +51,14 @@ def read_saved_work(directory: Path, cheating: dict[int, Cheating]) -> SavedWork
             if isinstance(entry, StepSaved):
                 replica_counts = [sum(bool(work.updates) for work in record.work) for record in records]
                 token_counts = [stage.token_count for stage in state.stages]
-                saved.steps.append(SavedStep(entry.step, entry.unix_time, token_counts, replica_counts))
+                saved.steps.append(SavedStep(entry.step, token_counts, replica_counts))
                 recent_records = [r for r in recent_records if r.step > entry.step - state.config.max_staleness]
                 recent_records += records
                 for record in records:
                     _count_hops(saved, record, cheating)
             elif isinstance(entry, NodesFlagged):
                 for flag in entry.flags:
-                    saved.flag_times.setdefault(flag.node_id, state.last_saved.unix_time if state.last_saved else 0.0)
+                    saved.flag_steps.setdefault(flag.node_id, state.step)
     for record in recent_records:
         for work in filter(is_delivered, record.work):
             batch_ids = [batch_id for update in work.updates for batch_id in update.batch_ids]

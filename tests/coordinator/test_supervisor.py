@@ -128,6 +128,19 @@ def test_silent_member_is_unwired_before_its_session_ends():
     assert stage.list_conditions() == ["working"] * 3
 
 
+def test_connected_holders_are_not_reported_as_offline():
+    stage = Stage()
+    stage.commit_first_step()
+    stage.advance_time(0.25)
+    for member in stage.context.members.values():
+        member.suspended_until = stage.context.now + 60
+    stage.supervisor.round = None
+    stage.advance_time(1.5)
+    assert stage.statuses[0].pause_reason.startswith("the holders of step 0 are connected")
+    stage.advance_time(CONFIG.heartbeat_timeout_s, [])
+    assert stage.statuses[0].pause_reason.startswith("no holder of step 0 is online")
+
+
 def test_first_heartbeat_repeats_the_pushes_that_may_have_overtaken_the_welcome():
     stage = Stage()
     assert len(stage.take_messages(messages.Wiring)) == len(NODE_IDS)

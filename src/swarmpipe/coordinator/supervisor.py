@@ -196,8 +196,9 @@ class Supervisor:
             raise ProtocolError(f"update {header.sequence} of node {node_id} omits that node or names an unknown one")
         if len(member.lodged) >= 2 * stage.config.max_unsaved_updates:
             del member.lodged[min(member.lodged)]  # an honest replica has dropped it as stale
-        update = member.lodged[header.sequence] = LodgedUpdate(node_id, encode_blob(message.header).root, header)
+        update = LodgedUpdate(node_id, encode_blob(message.header).root, header)
         update.is_drawn = self.audits.on_lodged(update)
+        member.lodged[header.sequence] = update
 
     def _handle_round_message(self, current: Round, node_id: int, message: Any) -> None:
         if isinstance(message, messages.TilesAggregated):
@@ -256,6 +257,10 @@ class Supervisor:
         if state.is_paused:
             return "the operator paused the run"
         if state.step >= 0 and not is_held:
+            stage = self.stage
+            holders = [stage.members.get(holder.node_id) for holder in state.stages[stage.stage_index].holders]
+            if any(member and member.step >= 0 and not member.is_silent for member in holders):
+                return f"the holders of step {state.step} are connected, but none is ready for the next step"
             return f"no holder of step {state.step} is online; the run resumes when one returns"
         if host_count < MIN_HOLDER_COUNT:
             return f"replicas are ready on {host_count} hosts, and a save needs {MIN_HOLDER_COUNT}"

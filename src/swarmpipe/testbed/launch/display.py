@@ -15,6 +15,7 @@ from rich.text import Text
 from swarmpipe.testbed.launch.run_view import RunView
 
 PLAIN_INTERVAL_S = 5.0
+MIN_PAUSE_S = 2.0  # for a moment after a save, stage statuses and heartbeats still describe the previous step
 GOODPUT_WINDOW_STEPS = 8
 BARS = "▁▂▃▄▅▆▇█"
 MAX_BAR_COUNT = 40
@@ -62,7 +63,7 @@ class Display:
             "working": str(view.working_count),
             "flagged": str(len(view.flags)),
         }
-        if view.pause_reasons:
+        if view.pause_reasons and (not self._saves or seconds - self._saves[-1][0] >= MIN_PAUSE_S):
             values["paused"] = "; ".join(view.pause_reasons[:2])
         if self._live:
             values["held-out loss"] += f"  {draw_bars(self._losses)}"

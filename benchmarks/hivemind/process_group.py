@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import sys
+import tempfile
 import time
 from pathlib import Path
 
@@ -32,13 +33,15 @@ class ProcessGroup:
         self.log_path = self.event_path.with_suffix(".log")
         arguments = ["ip", "netns", "exec", namespace, "taskset", "-c", str(core_index), sys.executable]
         arguments += [Path(__file__).with_name(f"{script_name}.py"), msgspec.json.encode(specification).decode()]
+        # SIGKILL skips the exit handlers that delete the pymp-* directory of each multiprocessing process.
+        self._temporary_directory = tempfile.TemporaryDirectory(ignore_cleanup_errors=True)
         with self.event_path.open("w") as event_file, self.log_path.open("w") as log_file:
             self.process = subprocess.Popen(
                 arguments,
                 stdin=subprocess.PIPE,
                 stdout=event_file,
                 stderr=log_file,
-                env=os.environ | ENVIRONMENT,
+                env=os.environ | ENVIRONMENT | {"TMPDIR": self._temporary_directory.name},
                 start_new_session=True,
             )
 
@@ -64,7 +67,7 @@ class ProcessGroup:
         return sum(int(line.split()[9]) for line in lines if line.split()[0] == "wan:")
 
     def terminate_processes(self) -> None:
-        """Kill the process group, and delete the Unix sockets that hivemind bound in its namespace."""
+        """Kill the process group, and delete its temporary files and the Unix sockets that hivemind bound."""
         fields = []
         with contextlib.suppress(OSError):
             fields = Path(f"/proc/{self.process.pid}/net/unix").read_text().split()
@@ -73,3 +76,4 @@ class ProcessGroup:
         for field in fields:
             if "/hivemind-" in field:
                 Path(field).unlink(missing_ok=True)
+        self._temporary_directory.cleanup()

@@ -113,7 +113,7 @@ class Benchmark:
     async def close_update(self):
         update, hops = await self.compute("close_update", self.trainer.close_update)
         self.context.evidence.retain_update(update, hops)
-        self.context.evidence.apply_retention(RetainEvidence({}, update.header.sequence))
+        self.context.evidence.apply_retention(RetainEvidence([], *[update.header.sequence] * 2))
         await self.compute("load_weights", self.trainer.load_local_weights)
         await self.context.evidence.flush()
         return update
@@ -168,7 +168,7 @@ class Benchmark:
         await self.skip_hops()
         verdicts, _ = await asyncio.gather(self.judge_update(update), self.peers.run_round())
         with self.measure("pin"):
-            self.context.evidence.apply_retention(RetainEvidence({update.update_id: 0}, update.header.sequence))
+            self.context.evidence.apply_retention(RetainEvidence([update.update_id], update.header.sequence))
             await self.context.evidence.flush()
         with self.measure("snapshot"):
             await asyncio.to_thread(self.replica.saver.checkpoints.put_snapshot, self.replica.saved)

@@ -48,12 +48,12 @@ class RunLog:
             updates.append(entries.SavedUpdate(sequence, update_id, 0, batch_ids, sequence in drawn_sequences))
         return entries.NodeWork(node_id, self.sequences.get(node_id, 0), updates, delivered_share, refused_hops or {})
 
-    def save_step(self, *work, passes=(), expired_ids=(), unix_time=None, weights_roots=None):
+    def save_step(self, *work, passes=(), expired_ids=(), waivers=(), unix_time=None, weights_roots=None):
         step = self.state.step + 1
         records = []
         for index in range(self.config.stage_count):
             stage_work = [item for item in work if self.state.nodes[item.node_id].stage_index == index]
-            audits = entries.AuditOutcomes(*([list(passes), list(expired_ids)] if index == 0 else []))
+            audits = entries.AuditOutcomes(*([list(passes), list(expired_ids), list(waivers)] if index == 0 else []))
             holders = [entries.Holder(100 + index + i * self.config.stage_count, f"host-{i}") for i in range(3)]
             root = weights_roots[index] if weights_roots else b""
             records.append(entries.StageRecord(index, step, b"", b"", root, holders, stage_work, b"", [], audits))

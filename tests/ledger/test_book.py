@@ -2,12 +2,17 @@ import random
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from swarmpipe.ledger.book import Ledger
 from swarmpipe.ledger.hops import iterate_hops
+from swarmpipe.ledger.statements import WHOLE_RUN, compute_node_rows
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import decode, encode
-from swarmpipe.runlog.entries import AuditPass, FlagOverturned
+from swarmpipe.runlog.entries import AuditPass, AuditWaiver, FlagOverturned
+from swarmpipe.runlog.replica import iterate_entries
+from swarmpipe.testbed.checker.credit import CreditRules
+from swarmpipe.testbed.checker.findings import Findings
 from tests.ledger.run_log import RunLog
 
 
@@ -80,6 +85,18 @@ def test_expired_audit_voids_pending_credit_for_good_but_not_later_work(log):
     assert log.state.ledger.get_open_audits(100) == []
 
 
+def test_waived_audit_costs_no_pay_and_credits_no_unverified_hop(log):
+    log.save_step(log.create_work(100, [1, 2, 4, 8, 16, 32, 64], drawn_sequences=[2]))
+    assert [log.state.ledger.list_audited_steps(index) for index in range(2)] == [{1}, set()]
+    for _ in range(4):
+        log.save_step(waivers=[AuditWaiver(100, 2), AuditWaiver(100, 3)])
+    balance = log.state.ledger.get_balance(100)
+    assert (balance.final_hop_credit, balance.final_audit_credit) == (125, 2)
+    assert log.get_amounts(100) == (127, 0, 2)
+    assert {row.sequence for row in iterate_hops(log.archive) if row.state != "final"} == {2}
+    assert not log.state.ledger.list_audited_steps(0)
+
+
 def test_undelivered_update_earns_nothing_and_its_audit_still_opens(log):
     log.save_step(
         log.create_work(100, [3], drawn_sequences=[1], delivered_share=0.49, refused_hops={"stale": 2}),
@@ -89,6 +106,23 @@ def test_undelivered_update_earns_nothing_and_its_audit_still_opens(log):
     credit = log.state.ledger.get_credit(100)
     assert (credit.pending, credit.refused, credit.open_audit_count) == (0, {"stale": 3, "undelivered": 3}, 1)
     assert [row.node_id for row in iterate_hops(log.archive)] == [101] * 3
+
+
+@pytest.mark.parametrize("is_paid_as_hops", [False, True])
+def test_checker_accepts_a_waiver_only_with_void_hops(log, is_paid_as_hops):
+    log.save_step(log.create_work(100, [1] * 7, drawn_sequences=[2]))
+    log.save_step(waivers=[AuditWaiver(100, 2)])
+    findings, (created, *others) = Findings(), iterate_entries(log.archive)
+    rules = CreditRules(created[0], {}, findings)
+    for entry, records in others:
+        rules.check_entry(entry, records)
+    rows = [
+        replace(row, state="final") if is_paid_as_hops and row.state == "void" else row
+        for row in iterate_hops(log.archive)
+    ]
+    rules.check_export(rows, compute_node_rows(log.archive, WHOLE_RUN))
+    violations = findings.list_violations()
+    assert "has a waived audit" in violations[0] if is_paid_as_hops else not violations
 
 
 @pytest.mark.parametrize("seed", range(5))

@@ -12,10 +12,13 @@ from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.session_messages import Sources
 from swarmpipe.referee.stages import StageCopy
 from swarmpipe.replication.checkpoints import get_checkpoint_directory
+from swarmpipe.replication.download import select_chunks
 from swarmpipe.runlog import entries, replica
 from swarmpipe.storage.archive import Archive
+from swarmpipe.storage.blob_directory import BlobDirectory
 from swarmpipe.verification.materials import MissingWeightsError
-from tests.replication.test_catch_up import LAYOUT, train_steps
+from tests.replication.test_catch_up import LAYOUT, start_source, train_steps
+from tests.transport.network import Network
 
 
 def archive_steps(archive, history):
@@ -28,7 +31,7 @@ def archive_steps(archive, history):
 
 
 def test_steps_before_the_coordinators_history_are_rebuilt_after_a_restart(tmp_path, monkeypatch):
-    monkeypatch.setattr(replica, "READ_LIMIT", 5)
+    monkeypatch.setattr(replica, "SEARCH_READ_LIMIT", 3)
     _, _, history, weights = train_steps(get_checkpoint_directory(tmp_path, 1), 15)
 
     async def get_sources(*_, **__):
@@ -37,8 +40,39 @@ def test_steps_before_the_coordinators_history_are_rebuilt_after_a_restart(tmp_p
     with contextlib.closing(Archive(tmp_path / "archive.sqlite")) as archive:
         archive_steps(archive, history)
         stage = StageCopy(SimpleNamespace(endpoint=None, call=get_sources), archive, tmp_path, LAYOUT, 64)
-        asyncio.run(stage.catch_up())
+        asyncio.run(stage.catch_up([]))
         for step in (8, 10):
             assert np.array_equal(stage.read_weights(step), weights[step])
         with pytest.raises(MissingWeightsError, match="does not hold step 6"):  # its files were deleted
             stage.read_weights(6)
+
+
+def test_steps_of_an_open_audit_outlast_the_retention(tmp_path):
+    source, _, history, weights = train_steps(tmp_path / "holder", 32, retained_steps=32)
+    network = Network(tmp_path)
+
+    def serve(request):
+        blobs = (BlobDirectory(path).get(request.root) for path in source.directory.iterdir())
+        return select_chunks(next(filter(None, blobs), None), request)
+
+    async def run_case():
+        contacts = [await start_source(network, 100, serve)]
+
+        async def get_sources(*_, **__):
+            return Sources(history[: stage.step + 2][-10:], contacts)
+
+        client = SimpleNamespace(endpoint=await network.start_node(101), call=get_sources)
+        stage = StageCopy(client, archive, tmp_path, LAYOUT, 4)
+        while stage.step < 28:
+            await stage.catch_up([9])
+        assert all(np.array_equal(stage.read_weights(step), weights[step]) for step in range(6, 10))
+        with pytest.raises(MissingWeightsError):
+            stage.read_weights(13)
+        while stage.step < 32:
+            await stage.catch_up([])
+        with pytest.raises(MissingWeightsError):
+            stage.read_weights(9)
+
+    with contextlib.closing(Archive(tmp_path / "archive.sqlite")) as archive:
+        archive_steps(archive, history)
+        network.run(run_case)

@@ -20,9 +20,10 @@ CONFIG = create_config({"model": "tiny", "stage_count": 3, "snapshot_steps": 4})
 LAYOUT = create_layout(CONFIG, 1)
 
 
-def train_steps(directory, step_count):
+def train_steps(directory, step_count, retained_steps=0):
     """Return a holder's checkpoints, the history, and the weights of each step."""
-    saved, checkpoints, generator = SavedWeights(LAYOUT), Checkpoints(directory, LAYOUT), np.random.default_rng(0)
+    saved, generator = SavedWeights(LAYOUT), np.random.default_rng(0)
+    checkpoints = Checkpoints(directory, LAYOUT, retained_steps)
     checkpoints.create_initial_step(saved)
     history, weights = [StepSummary(0, 0.0, b"", saved.root)], [saved.read_weights(0)]
     for step in range(1, step_count + 1):

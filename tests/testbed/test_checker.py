@@ -264,8 +264,8 @@ def test_ledger_that_ignores_an_open_audit(run, monkeypatch):
     assert list_violations(run) == []
     apply_work = book.Ledger._apply_work
 
-    def apply_work_without_audits(ledger, step, work):
-        apply_work(ledger, step, work)
+    def apply_work_without_audits(ledger, step, stage_index, work):
+        apply_work(ledger, step, stage_index, work)
         ledger.balances[work.node_id].open_audits.clear()
 
     monkeypatch.setattr(book.Ledger, "_apply_work", apply_work_without_audits)

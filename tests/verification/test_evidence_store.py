@@ -1,10 +1,18 @@
 import asyncio
+import errno
 import gc
 
-from swarmpipe.protocol.audit_messages import RetainEvidence, UpdateCase, select_offset_tile_index
+import pytest
+
+from swarmpipe.protocol.audit_messages import RetainEvidence, UpdateCase
+from swarmpipe.protocol.blobs import Blob
+from swarmpipe.storage import files
+from swarmpipe.storage.blob_directory import BlobDirectory
+from swarmpipe.testbed.node.injection import Injector, drop_unsynced_writes
 from swarmpipe.worker import evidence
 from swarmpipe.worker.evidence import EvidenceStore
-from tests.verification.miniature import SEED, Miniature
+from swarmpipe.worker.evidence_files import pack_blobs
+from tests.verification.miniature import Miniature
 
 
 def create_case(swarm):
@@ -17,18 +25,32 @@ def create_case(swarm):
     return UpdateCase(101, update.update_id), update.header.sequence + 1
 
 
-def pin_case(swarm, case, other_pins):
+def apply_retention(swarm, update_ids, sequence):
     store = swarm.trainers[1].context.evidence
-    tile_index = select_offset_tile_index(SEED, len(swarm.trainers[1].layout.tiles))
-    store.apply_retention(RetainEvidence({case.update_id: tile_index, **other_pins}, 10**6))
+    store.apply_retention(RetainEvidence(update_ids, sequence, sequence))
     asyncio.run(store.flush())
     return store
+
+
+def restart_store(swarm, **options):
+    swarm.trainers[1].context.evidence = EvidenceStore(swarm.directory / "evidence-1", **options)
+    return swarm.trainers[1].context.evidence
+
+
+def count_files(swarm, name):
+    return len(list((swarm.directory / "evidence-1" / name).iterdir()))
+
+
+def fail_write(*arguments, **options):
+    raise OSError(errno.ENOSPC, "No space left on device")
 
 
 def test_evidence_is_released_only_after_its_update_is_resolved(tmp_path):
     swarm = Miniature(tmp_path)
     case, sequence = create_case(swarm)
     store = swarm.trainers[1].context.evidence
+    store.apply_retention(RetainEvidence([], -1, sequence))
+    asyncio.run(store.flush())
     store.advance(8, resolved_sequence=-1)
     assert swarm.judge(1, case).outcome == "passed"
     store.advance(9, sequence)
@@ -36,23 +58,86 @@ def test_evidence_is_released_only_after_its_update_is_resolved(tmp_path):
     assert swarm.judge(1, case).outcome == "withheld"
 
 
+def test_evidence_is_kept_until_its_draw_is_known(tmp_path):
+    swarm = Miniature(tmp_path)
+    case, sequence = create_case(swarm)
+    store = swarm.trainers[1].context.evidence
+    store.advance(1000, sequence)
+    asyncio.run(store.flush())
+    assert count_files(swarm, "records") == 4
+    apply_retention(swarm, [case.update_id], sequence)
+    assert count_files(swarm, "records") == 1
+    assert swarm.judge(1, case).outcome == "passed"
+
+
+@pytest.mark.parametrize("stage_index", range(3))
+def test_crash_before_the_draw_is_known_loses_no_evidence(tmp_path, stage_index):
+    swarm = Miniature(tmp_path)
+    update = swarm.create_updates()[stage_index]
+    swarm.trainers[stage_index].context.evidence = EvidenceStore(tmp_path / f"evidence-{stage_index}")
+    assert swarm.judge_update(stage_index, update).outcome == "passed"
+
+
+def test_drawn_evidence_survives_a_full_disk_and_a_restart(tmp_path, monkeypatch):
+    swarm = Miniature(tmp_path)
+    case, sequence = create_case(swarm)
+    monkeypatch.setattr(files, "write_file", fail_write)
+    apply_retention(swarm, [case.update_id], sequence)
+    restart_store(swarm)
+    assert swarm.judge(1, case).outcome == "passed"
+
+
+def test_update_is_not_closed_until_its_evidence_is_written(tmp_path, monkeypatch):
+    swarm = Miniature(tmp_path)
+    swarm.run_microbatch()
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="No space left"):
+        patch.setattr(files, "write_file", fail_write)
+        swarm.trainers[1].close_update()
+    assert swarm.trainers[1].updates == ()
+    assert swarm.judge_update(1, swarm.close_updates()[1]).outcome == "passed"
+
+
+@pytest.mark.parametrize("is_durable", [False, True])
+def test_power_cut_spares_drawn_evidence_and_with_the_option_all_of_it(tmp_path, is_durable):
+    with Injector(tmp_path, "worker").install_hooks():
+        swarm = Miniature(tmp_path)
+        restart_store(swarm, is_durable=is_durable)
+        case, sequence = create_case(swarm)
+        apply_retention(swarm, [case.update_id], sequence - 1)
+    drop_unsynced_writes(tmp_path)
+    assert restart_store(swarm).pinned_count == count_files(swarm, "records") == 1 + is_durable
+    assert swarm.judge(1, case).outcome == "passed"
+    assert swarm.judge(1, UpdateCase(101, swarm.other_update_id)).outcome == ("passed" if is_durable else "withheld")
+
+
 def test_pinned_evidence_survives_steps_and_a_restart(tmp_path):
     swarm = Miniature(tmp_path)
     case, sequence = create_case(swarm)
-    # The next update shares the terms of its offsets, and its file holds another tile of them.
-    other_id = swarm.other_update_id
-    other_index = (select_offset_tile_index(SEED, 7) + 1) % 7
-    pin_case(swarm, case, {other_id: other_index}).advance(100, sequence)
+    apply_retention(swarm, [case.update_id, swarm.other_update_id], 10**6).advance(100, sequence)
     assert swarm.judge(1, case).outcome == "passed"
 
-    store = swarm.trainers[1].context.evidence = EvidenceStore(tmp_path / "evidence-1")
-    assert store.pinned_count == 2
-    assert swarm.judge(1, case).outcome == "passed"
-    store.advance(101, sequence)
-    store.apply_retention(RetainEvidence({}, -1))
+    assert restart_store(swarm).pinned_count == 2
+    store = apply_retention(swarm, [], -1)
     assert store.pinned_count == 0
+    store.advance(101, sequence)
+    assert swarm.judge(1, case).outcome == "passed", "a new supervisor may still reopen the audit"
     store.advance(101 + evidence.UNPINNED_STEPS, sequence)
-    assert not list((tmp_path / "evidence-1").iterdir())
+    for _ in range(2):  # the first call releases the records, which hold the tiles
+        asyncio.run(store.flush())
+        gc.collect()
+    assert not list((tmp_path / "evidence-1").rglob("*.blob"))
+
+
+def test_unversioned_record_is_served_and_deleted(tmp_path):
+    header = Blob([b"header"])
+    BlobDirectory(tmp_path).put(Blob(list(pack_blobs([header]))))
+    store = EvidenceStore(tmp_path)
+    assert bytes(store.get(header.root).chunks[0]) == b"header"
+    store.apply_retention(RetainEvidence([], -1))
+    for step in (0, evidence.UNPINNED_STEPS):
+        store.advance(step, -1)
+    asyncio.run(store.flush())
+    assert not list(tmp_path.rglob("*.blob"))
 
 
 def test_spilled_evidence_is_still_served(tmp_path, monkeypatch):
@@ -69,10 +154,9 @@ def test_spilled_evidence_is_still_served(tmp_path, monkeypatch):
 def test_supervisor_releases_the_updates_before_a_sequence(tmp_path):
     swarm = Miniature(tmp_path)
     case, sequence = create_case(swarm)
-    store = swarm.trainers[1].context.evidence
-    store.apply_retention(RetainEvidence({}, sequence - 1))
+    apply_retention(swarm, [], sequence - 1)
     assert swarm.judge(1, case).outcome == "passed"
-    store.apply_retention(RetainEvidence({}, sequence))
+    apply_retention(swarm, [], sequence)
     gc.collect()
     assert swarm.judge(1, case).outcome == "withheld"
     assert swarm.judge(1, UpdateCase(101, swarm.other_update_id)).outcome == "passed"

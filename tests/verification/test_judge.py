@@ -1,4 +1,5 @@
 import asyncio
+import time
 
 import msgspec
 import numpy as np
@@ -17,7 +18,7 @@ from swarmpipe.testbed.cheaters.names import STRATEGIES
 from swarmpipe.testbed.cheaters.updates import negate_tile
 from swarmpipe.verification.evidence import replay_evidence, write_evidence
 from swarmpipe.verification.judge import judge_case
-from swarmpipe.verification.materials import create_tile_reader
+from swarmpipe.verification.materials import MissingWeightsError, create_tile_reader
 from swarmpipe.verification.tolerances import REFUTATION_SEVERITY, get_severity
 from swarmpipe.worker.auditor import WorkerReplayer
 from tests.verification.miniature import AUDITOR_ID, NODE_IDS, SEED, Miniature
@@ -176,6 +177,32 @@ def test_data_that_is_not_served_never_convicts(tmp_path, fault, expected_outcom
 
     verdict = swarm.judge_update(1, update, request_chunks=request_chunks, timeout_s=1.0 if fault == "slow" else None)
     assert (verdict.outcome, verdict.node_id) == (expected_outcome, 101)
+
+
+@pytest.mark.parametrize(
+    ("error", "expected_outcome"),
+    [(MissingWeightsError("pruned"), "missing_step"), (OSError("disk full"), "deferred"), (None, "deferred")],
+    ids=["pruned step", "full disk", "late step"],
+)
+def test_failure_of_the_judge_blames_nobody(swarm, error, expected_outcome):
+    update = swarm.create_updates()[1]
+
+    async def request_chunks(holder_id, request):
+        await asyncio.sleep(60 if request.root == update.tiles.root else 0)
+        return await swarm.request_chunks(holder_id, request)
+
+    materials = swarm.create_materials(1, request_chunks=request_chunks)
+    open_step, deadline = materials.replayer.open_step, time.monotonic() + 0.8
+
+    async def open_late_step(step):
+        if error:
+            raise error
+        await asyncio.sleep(deadline - time.monotonic())  # a download is then open when the case times out
+        return await open_step(step)
+
+    materials.replayer.open_step = open_late_step
+    verdict = asyncio.run(judge_case(UpdateCase(101, update.update_id), SEED, materials, timeout_s=1.0))
+    assert (verdict.outcome, verdict.node_id) == (expected_outcome, 0)
 
 
 def test_single_receipt_convicts_only_its_signer(tmp_path):

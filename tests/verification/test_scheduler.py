@@ -6,6 +6,7 @@ import random
 import pytest
 
 from swarmpipe.config import create_config
+from swarmpipe.coordinator import audit_rechecks
 from swarmpipe.coordinator.audits import AuditScheduler
 from swarmpipe.coordinator.stage_context import LodgedUpdate, Member, StageContext
 from swarmpipe.errors import ProtocolError
@@ -25,11 +26,11 @@ from swarmpipe.protocol.audit_messages import (
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import REFEREE_ID, Contact
 from swarmpipe.protocol.encoding import pack_ids
-from swarmpipe.protocol.referee_messages import RiskScores
+from swarmpipe.protocol.referee_messages import RetainSteps, RiskScores
 from swarmpipe.protocol.secret import RunSecret
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.work import AggregateStatement, UpdateHeader
-from swarmpipe.runlog.entries import NodeRecord, RunCreated, StageRecord
+from swarmpipe.runlog.entries import AuditWaiver, NodeRecord, RunCreated, StageRecord, StepSaved
 from swarmpipe.runlog.state import RunState
 
 SUBJECT_ID = 100
@@ -100,12 +101,15 @@ class Harness:
         self.audits.handle(judge_id, AuditReport(task.task_id, 1, verdict, attestation))
         return judge_id, task.case
 
-    def get_pins(self):
-        pins = [message for node_id, message in self.sent if node_id == SUBJECT_ID and type(message) is RetainEvidence]
-        return set(pins[-1].offset_tile_indices)
+    def get_pins(self, holder_id=SUBJECT_ID):
+        pins = [message for node_id, message in self.sent if node_id == holder_id and type(message) is RetainEvidence]
+        return set(pins[-1].update_ids)
 
     def save_step(self):
         self.audits.on_step_saved(StageRecord(1, 1, b"", b"", b"", [], [], b"", [], self.audits.get_outcomes()))
+
+    def set_step(self, step):
+        self.stage.state.last_saved = StepSaved(step, [], 0.0, 1.0, 1.0, 0.0)
 
     def advance(self, seconds):
         self.stage.now += seconds
@@ -242,6 +246,160 @@ def test_new_supervisor_reopens_saved_draws_with_the_same_seed():
     _, second_task = harness.pop_task()
     assert (second_task.case, second_task.seed) == (first_task.case, first_task.seed)
     assert harness.get_pins() == {update.update_id}
+
+
+@pytest.mark.parametrize("outcome", ["deferred", None], ids=["deferred", "no report"])
+def test_referee_that_fails_beyond_the_deadline_voids_nothing(outcome):
+    harness = Harness(node_count=3, audit_rate=1.0, audit_deadline_s=1000.0)
+    harness.lodge()
+    for _ in range(30):
+        if harness.count_tasks():
+            harness.report(outcome) if outcome else harness.pop_task()
+        harness.advance(300)
+    while not harness.count_tasks():
+        harness.advance(1)
+    harness.report("passed")
+    outcomes = harness.audits.get_outcomes()
+    assert (len(outcomes.passes), outcomes.expired_ids, outcomes.waivers) == (1, [], [])
+
+
+def test_referee_that_reaches_nobody_voids_nothing():
+    harness = Harness(node_count=3, audit_rate=1.0, audit_deadline_s=1000.0)
+    for node_id in harness.stage.members:
+        harness.lodge(node_id)
+    for _ in range(10):
+        while harness.count_tasks():
+            harness.report("unanswered")
+        harness.advance(300)
+    assert not harness.audits.get_outcomes().expired_ids
+
+
+def test_missing_step_waives_the_audit_once_its_update_is_resolved():
+    harness = Harness(node_count=3, audit_rate=1.0)
+    update = harness.stage.members[SUBJECT_ID].lodged[0] = harness.lodge()
+    harness.report("missing_step")
+    assert not harness.audits.get_outcomes().waivers
+    harness.stage.members[SUBJECT_ID].lodged.clear()
+    harness.advance(5)
+    harness.report("missing_step")
+    outcomes = harness.audits.get_outcomes()
+    assert (outcomes.passes, outcomes.expired_ids, outcomes.waivers) == ([], [], [AuditWaiver(SUBJECT_ID, 0)])
+    assert harness.get_pins() == {update.update_id}
+    harness.save_step()
+    assert not harness.get_pins() and not harness.audits.get_outcomes().waivers
+
+
+def test_only_the_referee_can_waive_and_never_for_an_invalid_case():
+    harness = Harness(audit_rate=1.0)
+    harness.lodge()
+    for outcome in ["missing_step"] * 2 + ["unable"] * 5:
+        harness.report(outcome)
+        harness.advance(0 if harness.count_tasks() else 100)
+    outcomes = harness.audits.get_outcomes()
+    assert (outcomes.expired_ids, outcomes.waivers) == ([SUBJECT_ID], [])
+
+
+@pytest.mark.parametrize("peer_outcome", ["missing_step", "failed", "withheld", "unanswered"])
+def test_node_that_leaves_while_the_referee_fails_keeps_its_credit_unless_an_auditor_objected(peer_outcome):
+    harness = Harness(audit_rate=1.0, audit_deadline_s=1000.0)
+    harness.lodge()
+    while (assignment := harness.pop_task())[0] != REFEREE_ID:
+        harness.report(peer_outcome, assignment)
+    harness.report("deferred", assignment)
+    del harness.stage.members[SUBJECT_ID]
+    harness.advance(1001)
+    outcomes, is_waived = harness.audits.get_outcomes(), peer_outcome == "missing_step"
+    assert (len(outcomes.waivers), len(outcomes.expired_ids)) == (is_waived, not is_waived)
+
+
+def test_referee_is_told_to_retain_the_step_of_an_absent_nodes_audit():
+    harness = Harness(audit_rate=1.0)
+    harness.set_step(7)
+    harness.lodge()
+    del harness.stage.members[SUBJECT_ID]
+    harness.report("unanswered")
+    harness.set_step(500)
+    harness.save_step()
+    assert (REFEREE_ID, RetainSteps(1, [7])) in harness.sent
+
+
+def test_failover_does_not_restart_the_deadline_of_a_vanished_node():
+    harness = Harness(audit_rate=1.0, audit_deadline_s=1000.0, step_interval_s=1.0)
+    ledger = harness.stage.state.ledger
+    ledger.balances[SUBJECT_ID] = Balance(open_audits={0: b"update"}, open_audit_steps={0: (1, 10)})
+    ledger.unsettled_ids.add(SUBJECT_ID)
+    del harness.stage.members[SUBJECT_ID]
+    harness.set_step(610)
+    harness.start_scheduler()
+    harness.save_step()
+    harness.advance(399)
+    assert not harness.audits.get_outcomes().expired_ids
+    harness.advance(2)
+    assert harness.audits.get_outcomes().expired_ids == [SUBJECT_ID]
+
+
+def test_second_update_cannot_inherit_the_pass_of_its_sequence():
+    harness = Harness(audit_rate=1.0)
+    update = harness.lodge()
+    harness.report("passed")
+    assert harness.audits.on_lodged(update)
+    with pytest.raises(ProtocolError, match="two updates with sequence=0"):
+        harness.audits.on_lodged(LodgedUpdate(SUBJECT_ID, b"forged", update.header))
+
+
+def pass_audits(harness):
+    """Audit one update of each node. Return the audited node by auditor, and the assignments of rechecks."""
+    subject_ids, rechecks = {}, []
+    for node_id in harness.stage.members:
+        harness.lodge(node_id)
+    while harness.count_tasks():
+        assignment = harness.pop_task()
+        if isinstance(assignment[1].case, AuditCase):
+            rechecks.append(assignment)
+        else:
+            auditor_id, case = harness.report("passed", assignment)
+            subject_ids.setdefault(auditor_id, case.node_id)
+    return subject_ids, rechecks
+
+
+def pass_rechecks(harness, rechecks):
+    """Return the rechecked auditors."""
+    auditor_ids = set()
+    while rechecks:
+        assert len(rechecks) <= audit_rechecks.MAX_OPEN_COUNT // 2
+        auditor_ids.add(harness.report("passed", rechecks.pop(0))[1].node_id)
+        rechecks += [harness.pop_task() for _ in range(harness.count_tasks())]
+    return auditor_ids
+
+
+def test_rechecks_wait_for_a_busy_referee_with_their_evidence():
+    harness = Harness(node_count=100, audit_rate=1.0)
+    subject_ids, rechecks = pass_audits(harness)
+    harness.save_step()
+    assert len(subject_ids) > 50 and all(map(harness.get_pins, subject_ids.values()))
+    for assignment in rechecks:
+        harness.report("deferred", assignment)
+    harness.advance(5)
+    assert pass_rechecks(harness, [harness.pop_task() for _ in rechecks]) == subject_ids.keys()
+    assert not any(map(harness.get_pins, subject_ids.values()))
+
+
+@pytest.mark.parametrize("cause", ["full queue", "draining holder"])
+def test_recheck_that_cannot_wait_is_replaced_by_a_later_one(monkeypatch, cause):
+    monkeypatch.setattr(audit_rechecks, "RECHECK_RATE", 0.0)
+    monkeypatch.setattr(audit_rechecks, "MAX_WAITING_COUNT", 4 if cause == "full queue" else 256)
+    harness = Harness(node_count=40, audit_rate=1.0)
+    subject_ids, rechecks = pass_audits(harness)
+    for is_accepting in (cause == "full queue", True):
+        for member in harness.stage.members.values():
+            member.is_accepting = is_accepting
+        harness.save_step()
+    assert sum(bool(harness.get_pins(node_id)) for node_id in harness.stage.members) <= len(rechecks) + 4
+    rechecked_ids = pass_rechecks(harness, rechecks)
+    assert rechecked_ids < subject_ids.keys()
+    for _ in range(12):
+        rechecked_ids |= pass_rechecks(harness, pass_audits(harness)[1])
+    assert rechecked_ids == harness.stage.members.keys()
 
 
 def start_screened_round(harness):

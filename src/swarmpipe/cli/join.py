@@ -29,6 +29,11 @@ def add_commands(subparsers: Subparsers) -> None:
     parser = add_command(subparsers, "join", "volunteer this machine for a run; Ctrl-C leaves it")
     parser.add_argument("invite", metavar="INVITE", help=INVITE_HELP)
     add_machine_arguments(parser)
+    parser.add_argument(
+        "--sync-evidence",
+        action="store_true",
+        help="keep pending credit in any power cut; writes about twice the upload",
+    )
     trusted = parser.add_argument_group("for the lab's own machines, with a trusted invite")
     trusted.add_argument("--account", metavar="NAME", default="", help="(default: the invite's)")
     trusted.add_argument("--host-id", metavar="NAME", default="", help="the failure domain (default: by address)")
@@ -115,6 +120,7 @@ def run_join(arguments: argparse.Namespace) -> None:
         upload_mbps=arguments.upload_mbps,
         thread_count=arguments.threads,
         device=arguments.device,
+        syncs_evidence=arguments.sync_evidence,
         account=arguments.account,
         host_id=arguments.host_id,
         stage_index=arguments.stage,

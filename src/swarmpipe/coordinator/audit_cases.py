@@ -1,10 +1,10 @@
 """The open cases of one stage: assignment, reports, escalation to the referee, timeouts and penalties."""
 
 from collections import defaultdict
-from collections.abc import Iterable
-from dataclasses import dataclass, field
 
 from swarmpipe.coordinator.audit_nodes import NodeStates
+from swarmpipe.coordinator.audit_rechecks import RecheckQueue
+from swarmpipe.coordinator.open_case import OpenCase
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.errors import ProtocolError
 from swarmpipe.protocol.audit_messages import (
@@ -19,12 +19,11 @@ from swarmpipe.protocol.audit_messages import (
     TileCase,
     UpdateCase,
     Verdict,
-    select_offset_tile_index,
 )
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.work import Receipt
-from swarmpipe.runlog.entries import AuditOutcomes, AuditPass
+from swarmpipe.runlog.entries import AuditOutcomes, AuditPass, AuditWaiver
 from swarmpipe.verification.tolerances import REFUTATION_SEVERITY, get_severity
 
 MIN_TIMEOUT_S = 15.0
@@ -37,54 +36,29 @@ CASE_GROUPS: dict[type, str] = {ScreenCase: "screen", TileCase: "spot check", Re
 MAX_ASSIGNED_COUNTS = {"audit": 2, "spot check": 2, "screen": 4}  # a subject; further audits wait, the rest are skipped
 PEER_ATTEMPT_COUNT = 2
 REFEREE_ATTEMPT_COUNT = 5
-NEWCOMER_RECHECK_COUNT = 1
-RECHECK_RATE = 0.05
 SPOT_CHECK_STEPS = 2
 MAX_SPOT_CHECK_COUNT = 1024
 REFUTED_SCREEN_WEIGHT = 0.5
 REFUTED_AUDIT_WEIGHT = 2.0
 
 
-@dataclass
-class OpenCase:
-    """A drawn update (sequence is set) stays open until it is resolved. Any other case is a spot check and lapses."""
-
-    task_id: bytes
-    case: Case
-    seed: bytes
-    opened_s: float
-    holder_ids: list[int]  # the first must be a member for the case to proceed
-    signer_ids: Iterable[int] = ()  # whose public keys an auditor needs, besides those of holder_ids
-    update_id: bytes = b""  # of holder_ids[0]; its evidence is retained while the case is open
-    sequence: int | None = None
-    hop_count: int = 0
-    first_sequence: int | None = None  # the holder keeps the tensors of this update and later ones in memory
-    needs_referee: bool = False
-    judge_id: int = 0  # 0 while unassigned
-    due_s: float = 0.0  # of the report, or of the next assignment
-    tried_ids: set[int] = field(default_factory=set)
-    referee_attempt_count: int = 0
-    accused_id: int = 0
-    accuser_id: int = 0
-    is_alarm: bool = False  # the accusation comes from a screen or a statistic, not from an exact replay
-
-
 class CaseTracker:
     def __init__(self, stage: StageContext, node_states: NodeStates) -> None:
         self.cases: dict[bytes, OpenCase] = {}
-        self.passes: dict[bytes, AuditPass] = {}  # by update id, until saved
+        self.outcomes: dict[bytes, AuditPass | AuditWaiver] = {}  # by update id, until saved
         self.expired_ids: set[int] = set()  # until saved
         self.disputes: dict[bytes, OpenCase] = {}  # the cases with an accused node
         self.overdue: dict[bytes, OpenCase] = {}
         self._cases_by_holder: defaultdict[int, dict[bytes, OpenCase]] = defaultdict(dict)
         self._stage = stage
         self._node_states = node_states
+        self._rechecks = RecheckQueue(stage, node_states)
 
     def create_case(self, case: Case, identity: bytes, holder_ids: list[int]) -> OpenCase:
         """Return a case that is not yet open. Cases with the same identity have the same seed."""
-        secret = self._stage.secret
-        task_id = secret.derive("task", type(case).__name__, case.node_id, identity)[:16]
-        return OpenCase(task_id, case, secret.derive("seed", identity), self._stage.now, holder_ids)
+        stage = self._stage
+        task_id = stage.secret.derive("task", type(case).__name__, case.node_id, identity)[:16]
+        return OpenCase(task_id, case, stage.secret.derive("seed", identity), stage.now, stage.state.step, holder_ids)
 
     def open_case(self, entry: OpenCase) -> None:
         is_drawn = entry.sequence is not None
@@ -93,7 +67,7 @@ class CaseTracker:
                 existing.is_alarm = True
                 self._dispute(existing, entry.accused_id, entry.accuser_id)
             return
-        if entry.update_id in self.passes if is_drawn else len(self.cases) >= MAX_SPOT_CHECK_COUNT:
+        if entry.update_id in self.outcomes if is_drawn else len(self.cases) >= MAX_SPOT_CHECK_COUNT:
             return
         self.cases[entry.task_id] = self._cases_by_holder[entry.holder_ids[0]][entry.task_id] = entry
         if entry.update_id:
@@ -107,14 +81,12 @@ class CaseTracker:
         """Tell node_id which updates to keep. A pass is included until it is saved, because a failover loses it."""
         stage, node_state, entries = self._stage, self._node_states[node_id], self.list_cases(node_id)
         update_ids = [entry.update_id for entry in entries if entry.update_id]
-        update_ids += [update_id for update_id, audit_pass in self.passes.items() if audit_pass.node_id == node_id]
-        tile_indices = {
-            update_id: select_offset_tile_index(stage.secret.derive("seed", update_id), len(stage.layout.tiles))
-            for update_id in update_ids
-        }
+        update_ids += [update_id for update_id, outcome in self.outcomes.items() if outcome.node_id == node_id]
+        update_ids += self._rechecks.list_update_ids(node_id)
         sequences = [entry.first_sequence for entry in entries if entry.first_sequence is not None]
         node_state.unreleased_hop_count = 0
-        stage.send(node_id, RetainEvidence(tile_indices, min([node_state.latest_sequence, *sequences])))
+        drawn_sequence = node_state.latest_sequence
+        stage.send(node_id, RetainEvidence(update_ids, min([drawn_sequence, *sequences]), drawn_sequence))
 
     def list_cases(self, holder_id: int) -> list[OpenCase]:
         return list(self._cases_by_holder.get(holder_id, {}).values())
@@ -122,12 +94,21 @@ class CaseTracker:
     def list_accused_ids(self) -> set[int]:
         return {entry.accused_id for entry in self.disputes.values()}
 
+    def list_audited_steps(self) -> list[int]:
+        entries = (*self.cases.values(), *self._rechecks.waiting.values())
+        return sorted({entry.step for entry in entries if entry.update_id})
+
+    def extend_deadline(self, entry: OpenCase) -> None:
+        """The time that a failure of the lab takes does not count against the holder."""
+        entry.deadline_s = self._stage.now + self._stage.config.audit_deadline_s
+
     def remove_saved_outcomes(self, saved: AuditOutcomes) -> None:
         self.expired_ids.difference_update(saved.expired_ids)
         # The record may be a previous supervisor's, with another auditor. A second pass would be paid again.
-        keys = {(item.node_id, item.sequence) for item in saved.passes}
-        self.passes = {key: item for key, item in self.passes.items() if (item.node_id, item.sequence) not in keys}
-        for node_id in {item.node_id for item in saved.passes}:
+        outcomes: list[AuditPass | AuditWaiver] = [*saved.passes, *saved.waivers]
+        keys = {(item.node_id, item.sequence) for item in outcomes}
+        self.outcomes = {key: item for key, item in self.outcomes.items() if (item.node_id, item.sequence) not in keys}
+        for node_id in {node_id for node_id, _ in keys} | self._rechecks.drop_unservable():
             for entry in self.list_cases(node_id):
                 if (node_id, entry.sequence) in keys:
                     self._close(entry)
@@ -141,14 +122,15 @@ class CaseTracker:
                 continue
             if holder_id in stage.state.flags or stage.state.nodes[holder_id].stage_index != stage.stage_index:
                 self._close(entry)
-            elif entry.sequence is not None and stage.now - entry.opened_s > stage.config.audit_deadline_s:
-                self._forfeit_credit(holder_id, "an audit passed its deadline")
+            elif entry.sequence is not None and stage.now > entry.deadline_s:
+                self._apply_deadline(entry)
             elif not entry.judge_id:
                 if entry.due_s <= stage.now:
                     self._assign(entry)
             elif entry.due_s <= stage.now or (entry.judge_id != REFEREE_ID and entry.judge_id not in stage.members):
                 self._node_states.record_timeout(entry.judge_id)
-                self._apply_verdict(entry, Verdict("unable", reason="no report"), is_timeout=True)
+                self._apply_verdict(entry, Verdict("deferred", reason="no report"))
+        self._open_rechecks()
 
     def handle_report(self, sender_id: int, report: AuditReport) -> OpenCase | None:
         """Apply a report from the assigned judge and return its case. Any other report is ignored."""
@@ -168,7 +150,12 @@ class CaseTracker:
             self._node_states[sender_id].timeout_count = 0
             self._node_states[sender_id].report_count += verdict.outcome == "passed"
         self._apply_verdict(entry, verdict)
+        self._open_rechecks()
         return entry
+
+    def _open_rechecks(self) -> None:
+        while len(self.cases) < MAX_SPOT_CHECK_COUNT and (recheck := self._rechecks.take_next()):
+            self.open_case(recheck)
 
     def _assign(self, entry: OpenCase) -> None:
         stage, holder_id = self._stage, entry.holder_ids[0]
@@ -213,8 +200,9 @@ class CaseTracker:
         )
         return not entry.accused_id and assigned_count >= MAX_ASSIGNED_COUNTS[group]
 
-    def _apply_verdict(self, entry: OpenCase, verdict: Verdict, is_timeout: bool = False) -> None:
+    def _apply_verdict(self, entry: OpenCase, verdict: Verdict) -> None:
         judge_id = self._unassign(entry)
+        entry.is_contested |= verdict.outcome in ("failed", "unanswered", "withheld", "unable")
         self._stage.emit(
             "audit_verdict",
             case=type(entry.case).__name__,
@@ -231,7 +219,7 @@ class CaseTracker:
         elif verdict.outcome == "passed":
             self._apply_pass(entry, judge_id, verdict)
         elif judge_id == REFEREE_ID:
-            self._apply_referee_verdict(entry, verdict, is_timeout)
+            self._apply_referee_verdict(entry, verdict)
         elif verdict.outcome == "failed":
             self._dispute(entry, verdict.node_id or entry.case.node_id, judge_id)
         elif entry.sequence is not None or verdict.outcome == "withheld":
@@ -266,30 +254,38 @@ class CaseTracker:
             accuser = self._node_states[entry.accuser_id]
             accuser.refuted_weight += REFUTED_SCREEN_WEIGHT if entry.is_alarm else REFUTED_AUDIT_WEIGHT
             self._stage.emit("accusation_refuted", accuser_id=entry.accuser_id, is_discredited=accuser.is_discredited)
+        if isinstance(entry.case, AuditCase):
+            self._node_states[entry.case.node_id].owed_recheck_count -= 1
         if entry.sequence is None:
             self._node_states[entry.holder_ids[0]].evasion_count = 0
         else:
-            self.passes[entry.update_id] = AuditPass(entry.case.node_id, entry.sequence, judge_id, entry.hop_count)
+            self.outcomes[entry.update_id] = AuditPass(entry.case.node_id, entry.sequence, judge_id, entry.hop_count)
         self._close(entry)
 
-    def _apply_referee_verdict(self, entry: OpenCase, verdict: Verdict, is_timeout: bool) -> None:
+    def _apply_referee_verdict(self, entry: OpenCase, verdict: Verdict) -> None:
         """The referee reports "failed" only once the flag is in the log."""
         entry.referee_attempt_count += 1
         entry.due_s = self._stage.now + RETRY_DELAY_S * 2 ** min(entry.referee_attempt_count - 1, 8)
-        is_exhausted = entry.referee_attempt_count >= REFEREE_ATTEMPT_COUNT
+        entry.invalid_count += verdict.outcome == "unable"
         if verdict.outcome == "failed":
             self._close(entry)
         elif entry.sequence is None:
-            if isinstance(entry.case, AuditCase):
-                self._node_states[entry.case.node_id].attestation_count = 0  # its next audit is rechecked instead
             if verdict.outcome == "withheld" and self._is_evasion(entry, verdict.node_id):
                 self._node_states.record_evasion(verdict.node_id)
-            if verdict.outcome == "withheld" or is_exhausted or not entry.accused_id:
+            is_retried = entry.accused_id or (isinstance(entry.case, AuditCase) and verdict.outcome == "deferred")
+            if verdict.outcome == "withheld" or entry.referee_attempt_count >= REFEREE_ATTEMPT_COUNT or not is_retried:
                 self._close(entry)
-        elif verdict.outcome == "withheld" or (verdict.outcome == "unable" and is_exhausted and not is_timeout):
+        elif verdict.outcome == "withheld" or entry.invalid_count >= REFEREE_ATTEMPT_COUNT:
             self._forfeit_credit(entry.case.node_id, verdict.reason)
         elif verdict.outcome == "unanswered":
             self.overdue[entry.task_id] = entry
+        elif verdict.outcome != "unable":
+            entry.was_deferred = True
+            self.extend_deadline(entry)
+            # The ledger can waive only an update that is saved, so one that awaits its step is retried.
+            member = self._stage.members.get(entry.case.node_id)
+            if verdict.outcome == "missing_step" and member and entry.sequence not in member.lodged:
+                self._waive_audit(entry, verdict.reason)
 
     def _is_evasion(self, entry: OpenCase, node_id: int) -> bool:
         """Return whether an honest node would still hold the data of this spot check."""
@@ -315,13 +311,24 @@ class CaseTracker:
             entry.seed,
         ):
             raise ProtocolError(f"the attestation of node {auditor_id} belongs to another audit")
-        node_state = self._node_states[auditor_id]
-        node_state.attestation_count += 1
-        is_newcomer = node_state.attestation_count <= NEWCOMER_RECHECK_COUNT
-        if is_newcomer or self._stage.secret.draw("recheck", entry.update_id) < RECHECK_RATE:
-            recheck = self.create_case(AuditCase(auditor_id, report.attestation), entry.update_id, entry.holder_ids)
-            recheck.update_id, recheck.needs_referee = entry.update_id, True
-            self.open_case(recheck)
+        recheck = self.create_case(AuditCase(auditor_id, report.attestation), entry.update_id, entry.holder_ids)
+        recheck.update_id, recheck.step, recheck.needs_referee = entry.update_id, entry.step, True
+        self._rechecks.offer(recheck)
+
+    def _apply_deadline(self, entry: OpenCase) -> None:
+        node_id = entry.case.node_id
+        if node_id in self._stage.members and entry.task_id not in self.overdue:  # it is waiting for a judge
+            self.extend_deadline(entry)
+        elif entry.was_deferred and not entry.is_contested:
+            self._waive_audit(entry, "the node left before the referee could judge it")
+        else:
+            self._forfeit_credit(node_id, "an audit passed its deadline")
+
+    def _waive_audit(self, entry: OpenCase, reason: str) -> None:
+        assert entry.sequence is not None
+        self._stage.emit("audit_waived", subject_id=entry.case.node_id, sequence=entry.sequence, reason=reason)
+        self.outcomes[entry.update_id] = AuditWaiver(entry.case.node_id, entry.sequence)
+        self._close(entry)
 
     def _forfeit_credit(self, node_id: int, reason: str) -> None:
         """Void the node's pending credit and close its audits. It is then no better off than a new key."""
@@ -342,7 +349,9 @@ class CaseTracker:
         self._unassign(entry)
         del self.cases[entry.task_id], self._cases_by_holder[entry.holder_ids[0]][entry.task_id]
         self.overdue.pop(entry.task_id, None)
+        if isinstance(entry.case, AuditCase):
+            self._rechecks.finish(entry)
         if self.disputes.pop(entry.task_id, None):
             self._node_states[entry.accuser_id].open_accusation_count -= 1
-        if entry.update_id and entry.update_id not in self.passes:
+        if entry.update_id and entry.update_id not in self.outcomes:
             self.send_retention(entry.holder_ids[0])

@@ -1,7 +1,7 @@
 """What a supervisor knows about each node: its audit rate, and whether it may work and audit."""
 
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.protocol.contact import REFEREE_ID
@@ -35,12 +35,13 @@ class NodeState:
     joined_s: float = 0.0
     joined_step: int = -1
     latest_sequence: int = -1  # of its lodged updates
+    drawn_ids: dict[int, bytes] = field(default_factory=dict)  # of its unresolved, drawn updates, by sequence
     unreleased_hop_count: int = 0  # lodged since the last RetainEvidence
     # As an auditor
     open_task_count: int = 0
     open_accusation_count: int = 0
     report_count: int = 0
-    attestation_count: int = 0
+    owed_recheck_count: int = 1  # a newcomer's first audit is rechecked
     refuted_weight: float = 0.0
     timeout_count: int = 0  # consecutive
     cooldown_end_s: float = 0.0

@@ -4,17 +4,26 @@ import math
 import statistics
 from collections import defaultdict, deque
 
-from swarmpipe.coordinator.audit_cases import CaseTracker, OpenCase
+from swarmpipe.coordinator.audit_cases import CaseTracker
 from swarmpipe.coordinator.audit_nodes import NodeStates
+from swarmpipe.coordinator.open_case import OpenCase
 from swarmpipe.coordinator.stage_context import LodgedUpdate, StageContext
+from swarmpipe.errors import ProtocolError
 from swarmpipe.protocol.audit_messages import AuditReport, ReceiptCase, ScreenCase, TileCase, UpdateCase
 from swarmpipe.protocol.contact import REFEREE_ID, Role
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.peer_messages import Message
-from swarmpipe.protocol.referee_messages import PathLoss, PathLosses, RiskScores, SampledReceipt, ScoreUpdates
+from swarmpipe.protocol.referee_messages import (
+    PathLoss,
+    PathLosses,
+    RetainSteps,
+    RiskScores,
+    SampledReceipt,
+    ScoreUpdates,
+)
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateStatement, Receipt, Ticket
-from swarmpipe.runlog.entries import AuditOutcomes, StageRecord
+from swarmpipe.runlog.entries import AuditOutcomes, AuditPass, AuditWaiver, StageRecord
 
 MESSAGE_TYPES: dict[type[Message], tuple[Role, ...]] = {
     AuditReport: ("worker", "referee"),
@@ -33,6 +42,7 @@ HOLD_STEPS = 1.0
 MAX_HOLDS_PER_STEP = 3
 MAX_OVERDUE_SHARE = 0.34  # if more nodes seem unreachable, the referee is; their credit stays frozen, but they work
 MAX_OPEN_CASES_PER_NODE = 32  # beyond this, probation and scores add no draws
+MIN_DEADLINE_SHARE = 0.125  # of audit_deadline_s, that remains for an audit after a failover
 MIN_AGREEMENT = 0.0
 MAX_TILE_ALARMS_PER_STEP = 2
 RECEIPT_SAMPLES_PER_STEP = 4
@@ -50,7 +60,8 @@ class AuditScheduler:
         self._node_states = NodeStates(stage)
         self._tracker = CaseTracker(stage, self._node_states)
         self._admitted: dict[int, list[LodgedUpdate]] = {}
-        self._joined_ids: set[int] = set()  # since the latest save
+        # Those that joined since the latest save. At first, also absent nodes, whose audits must still expire.
+        self._joined_ids = set(stage.state.ledger.unsettled_ids)
         self._round_id = b""
         self._aggregates: dict[int, Signed] = {}
         self._agreements: defaultdict[int, list[float]] = defaultdict(list)
@@ -94,6 +105,8 @@ class AuditScheduler:
         """Draw the update, which its signer can no longer change, for an audit or a screen."""
         stage, header, node_state = self._stage, update.header, self._node_states[update.node_id]
         hop_count = len(header.batch_ids)
+        if node_state.drawn_ids.get(header.sequence, update.update_id) != update.update_id:  # it would inherit the pass
+            raise ProtocolError(f"node {update.node_id} lodged two updates with sequence={header.sequence}")
         self._lodged[-1].append(update)
         is_repeated = stage.members[update.node_id].step < 0  # a new session lodges before its first heartbeat
         if is_repeated or len(self._tracker.list_cases(update.node_id)) >= MAX_OPEN_CASES_PER_NODE:
@@ -106,6 +119,11 @@ class AuditScheduler:
         if header.sequence in stage.state.ledger.get_balance(update.node_id).early_passes:
             return True
         if is_drawn:
+            resolved_sequence = stage.state.resolved_sequences.get(update.node_id, -1)
+            node_state.drawn_ids = {
+                key: value for key, value in node_state.drawn_ids.items() if key > resolved_sequence
+            }
+            node_state.drawn_ids[header.sequence] = update.update_id
             entry = self._create_audit(update.node_id, header.sequence, update.update_id)
             entry.hop_count, entry.signer_ids = hop_count, unpack_ids(header.dependencies)
             self._tracker.open_case(entry)
@@ -165,6 +183,7 @@ class AuditScheduler:
         hop_rate = sum(len(update.header.batch_ids) for update in self._lodged[-1]) / stage.state.step_interval_s
         self._screen_interval = max(stage.config.screen_interval_hops, hop_rate / MAX_RANDOM_SCREENS_PER_S)
         self._lodged.append([])
+        stage.send(REFEREE_ID, RetainSteps(stage.stage_index, self._tracker.list_audited_steps()))
         self._send_scoring_samples()
         self._update_exclusions()
 
@@ -176,19 +195,29 @@ class AuditScheduler:
         return now < self._hold_deadline_s and any(entry.judge_id for entry in tracker.disputes.values())
 
     def get_outcomes(self) -> AuditOutcomes:
-        return AuditOutcomes(list(self._tracker.passes.values()), sorted(self._tracker.expired_ids))
+        outcomes = self._tracker.outcomes.values()
+        return AuditOutcomes(
+            [outcome for outcome in outcomes if isinstance(outcome, AuditPass)],
+            sorted(self._tracker.expired_ids),
+            [outcome for outcome in outcomes if isinstance(outcome, AuditWaiver)],
+        )
 
     def _create_audit(self, node_id: int, sequence: int, update_id: bytes) -> OpenCase:
         entry = self._tracker.create_case(UpdateCase(node_id, update_id), update_id, [node_id])
         entry.update_id, entry.sequence = update_id, sequence
+        self._tracker.extend_deadline(entry)
         return entry
 
     def _reopen_audits(self, node_id: int) -> None:
         """Open the audits that another supervisor drew. Without their headers, only the referee has the keys."""
-        if node_id in self._tracker.expired_ids:
+        stage, config = self._stage, self._stage.config
+        if node_id in self._tracker.expired_ids or stage.state.nodes[node_id].stage_index != stage.stage_index:
             return
-        for sequence, update_id in self._stage.state.ledger.get_open_audits(node_id):
+        for sequence, update_id in stage.state.ledger.get_open_audits(node_id):
             entry = self._create_audit(node_id, sequence, update_id)
+            _, step = stage.state.ledger.get_balance(node_id).open_audit_steps.get(sequence, (0, entry.step))
+            elapsed_s = (stage.state.step - step) * config.step_interval_s
+            entry.deadline_s -= min(elapsed_s, (1 - MIN_DEADLINE_SHARE) * config.audit_deadline_s)
             entry.needs_referee = True
             self._tracker.open_case(entry)
 
@@ -266,6 +295,10 @@ class AuditScheduler:
         overdue_ids = {entry.case.node_id for entry in self._tracker.overdue.values()} & self._stage.members.keys()
         if len(overdue_ids) <= MAX_OVERDUE_SHARE * len(self._stage.members):
             excluded_ids |= overdue_ids
+        else:
+            for entry in self._tracker.overdue.values():
+                if entry.case.node_id in overdue_ids:
+                    self._tracker.extend_deadline(entry)
         accuser_ids: set[int] = set()
         for entry in self._tracker.disputes.values():
             is_suspect = not entry.is_alarm or self._stage.now - entry.opened_s >= MIN_HOLD_S

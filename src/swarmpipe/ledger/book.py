@@ -9,7 +9,7 @@ import msgspec
 from swarmpipe.config import RunConfig
 from swarmpipe.protocol.contact import FIRST_WORKER_ID
 from swarmpipe.protocol.session_messages import Credit
-from swarmpipe.runlog.entries import AuditPass, NodeWork, StageRecord
+from swarmpipe.runlog.entries import AuditPass, AuditWaiver, NodeWork, StageRecord
 
 MIN_DELIVERED_SHARE = 0.5
 AUDIT_PRICE = 1  # credits a replayed hop: a replay costs the same compute as the hop
@@ -42,10 +42,17 @@ class Balance(msgspec.Struct, array_like=True):
     update_count: int = 0
     pass_count: int = 0
     is_flagged: bool = False
+    waived_lots: list[Lot] = []  # void, because the lab could not judge their audit; audit credit replaces them
+    open_audit_steps: dict[int, tuple[int, int]] = {}  # sequence -> the stage index and the step that saved it
 
     @property
     def void_lots(self) -> list[Lot]:
-        return self.flagged_lots + self.expired_lots
+        return self.flagged_lots + self.expired_lots + self.waived_lots
+
+    def close_audit(self, sequence: int) -> bool:
+        """Return whether the audit was open."""
+        self.open_audit_steps.pop(sequence, None)
+        return self.open_audits.pop(sequence, None) is not None
 
     def get_unfinalized_states(self) -> dict[int, CreditState]:
         """Return the state by sequence of each credited update that is not final."""
@@ -75,11 +82,13 @@ class Ledger(msgspec.Struct):
         for record in records:
             for audit_pass in record.audits.passes:
                 self._apply_pass(step, audit_pass)
+            for waiver in record.audits.waivers:
+                self._apply_waiver(waiver)
             for node_id in record.audits.expired_ids:
                 self._apply_expiry(node_id)
         for record in records:
             for work in record.work:
-                self._apply_work(step, work)
+                self._apply_work(step, record.stage_index, work)
         for node_id in list(self.unsettled_ids):
             self._release_lots(config, step, node_id)
 
@@ -114,6 +123,12 @@ class Ledger(msgspec.Struct):
         balance = self.get_balance(node_id)
         return [] if balance.is_flagged else sorted(balance.open_audits.items())
 
+    def list_audited_steps(self, stage_index: int) -> set[int]:
+        """Return the steps that saved an update of this stage whose audit is open."""
+        balances = (self.balances[node_id] for node_id in self.unsettled_ids)
+        saves = (save for balance in balances if not balance.is_flagged for save in balance.open_audit_steps.values())
+        return {step for index, step in saves if index == stage_index}
+
     def get_pass_count(self, node_id: int) -> int:
         return self.get_balance(node_id).pass_count
 
@@ -134,7 +149,7 @@ class Ledger(msgspec.Struct):
         if audit_pass.sequence in balance.early_passes:
             return
         balance.pass_count += 1
-        balance.open_audits.pop(audit_pass.sequence, None)
+        balance.close_audit(audit_pass.sequence)
         if audit_pass.sequence > balance.resolved_sequence:
             balance.early_passes.append(audit_pass.sequence)
         if audit_pass.auditor_id >= FIRST_WORKER_ID:
@@ -143,12 +158,21 @@ class Ledger(msgspec.Struct):
                 lots.append(Lot(self.balances[audit_pass.auditor_id].resolved_sequence, 0))
             lots[-1].audit_credit += AUDIT_PRICE * audit_pass.hop_count
 
+    def _apply_waiver(self, waiver: AuditWaiver) -> None:
+        balance = self._open_balance(waiver.node_id)
+        if balance.close_audit(waiver.sequence):
+            for lot in balance.flagged_lots + balance.pending_lots:
+                if lot.sequence == waiver.sequence and lot.hop_credit:
+                    balance.waived_lots.append(Lot(lot.sequence, lot.hop_credit))
+                    lot.hop_credit, lot.audit_credit = 0, lot.audit_credit + lot.hop_credit
+
     def _apply_expiry(self, node_id: int) -> None:
         balance = self._open_balance(node_id)
         balance.expired_lots += balance.flagged_lots + balance.pending_lots
-        balance.flagged_lots, balance.pending_lots, balance.open_audits = [], [], {}
+        balance.flagged_lots, balance.pending_lots = [], []
+        balance.open_audits, balance.open_audit_steps = {}, {}
 
-    def _apply_work(self, step: int, work: NodeWork) -> None:
+    def _apply_work(self, step: int, stage_index: int, work: NodeWork) -> None:
         balance = self._open_balance(work.node_id)
         refusals = list(work.refused_hops.items())
         if work.updates:
@@ -160,6 +184,7 @@ class Ledger(msgspec.Struct):
                     refusals.append((UNDELIVERED_REASON, len(update.batch_ids)))
                 if update.is_drawn and update.sequence not in balance.early_passes:
                     balance.open_audits[update.sequence] = update.update_id
+                    balance.open_audit_steps[update.sequence] = stage_index, step
             balance.update_count += len(work.updates)
         for reason, hop_count in refusals:
             balance.refused_hops[reason] = balance.refused_hops.get(reason, 0) + hop_count

@@ -38,6 +38,7 @@ def _get_amounts(state: RunState, node_id: int) -> Counter[str]:
     amounts["earned for audits"] = balance.final_audit_credit + sum(lot.audit_credit for lot in lots)
     amounts["voided by a flag"] = sum_credit(balance.flagged_lots)
     amounts["voided by an expired audit"] = sum_credit(balance.expired_lots)
+    amounts["voided by a waived audit"] = sum_credit(balance.waived_lots)
     amounts.update(final=credit.final, pending=credit.pending, void=credit.void)
     return amounts
 
@@ -69,4 +70,6 @@ def _describe_balance(state: RunState, node_id: int) -> Iterator[str]:
         )
     if balance.expired_lots:
         yield f"  {sum_credit(balance.expired_lots):,} void: audit evidence was lost or missed audit_deadline_s"
+    if balance.waived_lots:
+        yield f"  {sum_credit(balance.waived_lots):,} void and paid as audit credit: the lab could not judge the audit"
     yield from (f"  {line}" for line in describe_refusals(credit.refused))

@@ -13,8 +13,9 @@ from swarmpipe.protocol.work import Count, Digest
 Witness = Annotated[bytes, msgspec.Meta(max_length=4096)]
 
 # "unanswered": a node was unreachable or too slow. "withheld": it replied without the data that it committed to.
-# "unable": the judge lacks the weights or the time, or the case is invalid.
-Outcome = Literal["passed", "failed", "unanswered", "withheld", "unable"]
+# "unable": the case is invalid. "deferred": the judge lacks the time, the disk space or, so far, the weights.
+# "missing_step": the judge no longer holds a step that the case needs.
+Outcome = Literal["passed", "failed", "unanswered", "withheld", "unable", "deferred", "missing_step"]
 
 
 class BaseCase(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -114,8 +115,9 @@ class LatestPass(Message, frozen=True):
 class RetainEvidence(Message, frozen=True):
     """From a supervisor. The receiver may release the tensors of unlisted updates that precede first_sequence."""
 
-    offset_tile_indices: dict[bytes, int]  # by audited update, kept on disk with this tile of its offsets' terms
+    update_ids: list[bytes]  # the audited updates, to be kept on disk
     first_sequence: int
+    drawn_sequence: int = -1  # the draws up to this sequence are made, and update_ids has those that selected an update
 
 
 def select_offset_tile_index(seed: bytes, tile_count: int) -> int:

@@ -33,6 +33,13 @@ class ScoreUpdates(Message, frozen=True):
     updates: list[tuple[Contact, bytes]]
 
 
+class RetainSteps(Message, frozen=True):
+    """From a supervisor: the latest saved step when each update with an open audit or recheck was lodged."""
+
+    stage_index: int
+    steps: list[int]
+
+
 class RiskScores(Message, frozen=True):
     """To a supervisor: by node id, how many standard errors worse than its peers a node appears."""
 

@@ -21,6 +21,7 @@ from swarmpipe.protocol.referee_messages import (
     FetchEvidence,
     PathLosses,
     RefereeReport,
+    RetainSteps,
     RiskScores,
     SampledReceipt,
     ScoreUpdates,
@@ -57,7 +58,7 @@ class RefereeSettings:
     dataset: str | None = None  # replaces the location in run.json; it must include the held-out splits
     thread_count: int = 1
     device: str = "cpu"  # of replays
-    retained_steps: int | None = None  # an audit of older work cannot be judged; None follows audit_deadline_s
+    retained_steps: int | None = None  # besides those that open audits need; None follows audit_deadline_s
     is_verbose: bool = False
 
 
@@ -73,6 +74,7 @@ class Referee:
         self._heldout_losses: deque[tuple[int, float]] = deque(maxlen=MAX_REPORTED_LOSS_COUNT)
         self._path_scores: dict[int, float] = {}
         self._update_scores: dict[int, float] = {}
+        self._audited_steps: dict[int, list[int]] = {}  # by stage, from its supervisor; the ledger has only saved draws
 
     async def run(self) -> None:
         """Serve until cancelled."""
@@ -137,6 +139,7 @@ class Referee:
         endpoint.register(
             SampledReceipt, lambda _, message: self._send_to_supervisor(message.stage_index, message), COORDINATORS
         )
+        endpoint.register(RetainSteps, self._handle_retention, COORDINATORS)
         endpoint.register(PathLosses, self._handle_losses, COORDINATORS)
         endpoint.register(ScoreUpdates, lambda _, message: scorer.add_updates(message), COORDINATORS)
         endpoint.register(FetchEvidence, lambda _, request: service.read_evidence(request), ["admin"], Priority.BULK)
@@ -160,6 +163,9 @@ class Referee:
         if self._state.entry_count < task.entry_count:
             self._log_hints.set()
         self._tasks.spawn(judge_and_report())
+
+    def _handle_retention(self, connection: Connection, message: RetainSteps) -> None:
+        self._audited_steps[message.stage_index] = message.steps
 
     def _handle_losses(self, connection: Connection, message: PathLosses) -> None:
         self._scorer.add_losses(message.samples)
@@ -190,11 +196,12 @@ class Referee:
     async def _follow_stage(self, stage: StageCopy) -> None:
         while True:
             await self._changes.wait_until(lambda: stage.step < self._state.step)
-            previous_step = stage.step
+            previous_step, stage_index = stage.step, stage.layout.stage_index
+            audited_steps = self._state.ledger.list_audited_steps(stage_index)
             try:
-                await stage.catch_up()
+                await stage.catch_up(audited_steps.union(self._audited_steps.get(stage_index, ())))
             except (UnavailableError, OSError) as error:
-                self.events.emit("sync_failed", stage_index=stage.layout.stage_index, reason=str(error))
+                self.events.emit("sync_failed", stage_index=stage_index, reason=str(error))
             self._changes.notify()
             if stage.step <= previous_step:
                 await asyncio.sleep(POLL_INTERVAL_S / 2)

@@ -69,6 +69,11 @@ class Scorer:
         for sample in samples:
             if len(sample.path) == 4 * len(self._stages) and 0 <= sample.loss <= MAX_LOSS:
                 (self._training_losses if sample.probe_index is None else self._waiting_probes).append(sample)
+        step = min(stage.step for stage in self._stages)
+        while self._training_losses and self._training_losses[0].lease_step <= step - WINDOW_STEPS:
+            self._training_losses.popleft()
+        while self._probe_effects and self._probe_effects[0][0].lease_step <= step - PROBE_WINDOW_STEPS:
+            self._probe_effects.popleft()
 
     def add_updates(self, message: ScoreUpdates) -> None:
         self._waiting_updates[message.stage_index] = message.updates

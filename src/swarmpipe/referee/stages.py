@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
@@ -12,7 +12,7 @@ from swarmpipe.arrays import Floats
 from swarmpipe.errors import UnavailableError
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.protocol.contact import REFEREE_ID
-from swarmpipe.protocol.session_messages import GetSources, Sources, StepSummary
+from swarmpipe.protocol.session_messages import GetSources, Sources
 from swarmpipe.replication.catch_up import StageFollower
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
 from swarmpipe.replication.saved_weights import SavedWeights
@@ -46,7 +46,7 @@ class AccountedThread:
 
 
 class StageCopy:
-    """The latest saved step in memory, and retained_steps earlier ones on disk."""
+    """The latest saved step in memory, and on disk retained_steps earlier ones and those that open audits need."""
 
     def __init__(
         self, client: CoordinatorClient, archive: Archive, directory: Path, layout: StageLayout, retained_steps: int
@@ -57,19 +57,17 @@ class StageCopy:
         self._client = client
         self._archive = archive
         self._follower = StageFollower(client.endpoint, self.saved, self.checkpoints)
-        self._summaries: dict[int, StepSummary] = {}
-        self._history_length = retained_steps + 2 * layout.config.snapshot_steps
 
     @property
     def step(self) -> int:
         return self._follower.durable_step
 
-    async def catch_up(self) -> None:
+    async def catch_up(self, audited_steps: Iterable[int]) -> None:
+        """audited_steps are those at which an update with an open audit was lodged or saved."""
+        window = range(self.layout.config.max_staleness + 2)
+        self.checkpoints.pinned_steps = {step - age for step in audited_steps for age in window}
         stage_index = self.layout.stage_index
         sources = await self._client.call(GetSources(stage_index), Sources, affinity=stage_index)
-        self._summaries.update({summary.step: summary for summary in sources.history})
-        oldest_step = max(self._summaries, default=0) - self._history_length
-        self._summaries = {step: summary for step, summary in self._summaries.items() if step >= oldest_step}
         contacts = [contact for contact in sources.contacts if contact.node_id != REFEREE_ID]
         await self._follower.catch_up(Sources(sources.history, contacts))
 
@@ -78,14 +76,9 @@ class StageCopy:
         try:
             return self.saved.read_weights(step)
         except UnavailableError:
-            summaries = self._summaries.copy()  # catch_up changes it on another thread
-            steps = range(step - step % self.layout.config.snapshot_steps, step + 1)
-            if max(0, self.step - self._history_length) <= steps.start < min(summaries, default=self.step + 1):
-                # These steps precede a restart of the referee. Their files remain, and the log names them.
-                archived = read_summaries(self._archive, self.layout.stage_index, steps)
-                summaries |= {summary.step: summary for summary in archived}
-            is_known = step >= 0 and all(index in summaries for index in steps)
-            weights = self.checkpoints.restore([summaries[index] for index in steps]) if is_known else None
+            steps = range(max(0, step - step % self.layout.config.snapshot_steps), step + 1)
+            history = read_summaries(self._archive, self.layout.stage_index, steps)
+            weights = self.checkpoints.restore(history) if len(history) == len(steps) else None
         if weights is None:
             raise MissingWeightsError(f"the referee does not hold step {step} of stage {self.layout.stage_index}")
         return weights

@@ -11,7 +11,7 @@ from swarmpipe.config import Precision
 from swarmpipe.errors import ProtocolError, UnavailableError
 from swarmpipe.events import EventLog
 from swarmpipe.model.stage import StageExecutor
-from swarmpipe.protocol.audit_messages import AuditCase, AuditTask, ScreenCase, UpdateCase, Verdict
+from swarmpipe.protocol.audit_messages import AuditTask, ScreenCase, UpdateCase, Verdict
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.referee_messages import EvidencePart, FetchEvidence
 from swarmpipe.protocol.signing import Signed
@@ -43,7 +43,7 @@ URGENT_SLOT_COUNT = 16
 ROUTINE_SLOT_COUNT = 4
 LARGE_STAGE_SLOT_COUNT = 1  # each open case holds up to max_staleness + 1 copies of its stage
 MAX_WAITING_COUNT = 1024
-MAX_WAITING_RECHECK_COUNT = 16
+MAX_QUEUE_SHARE = 0.5  # of a task's timeout; the rest remains for its downloads and its replay
 LOG_WAIT_S = 5.0
 EVIDENCE_PART_BYTES = 4 << 20
 
@@ -110,20 +110,22 @@ class VerdictService:
         create_directory(get_evidence_path(directory, 0).parent)
 
     async def judge_task(self, task: AuditTask) -> Verdict:
-        """Return "failed" only once the flag is in the log. Raises UnavailableError if the supervisor must retry."""
-        if isinstance(task.case, AuditCase) and self._waiting_counts[task.is_urgent] >= MAX_WAITING_RECHECK_COUNT:
-            return Verdict("unable", reason="the referee is busy")
-        if self._waiting_counts[task.is_urgent] >= MAX_WAITING_COUNT:
-            raise UnavailableError(f"{MAX_WAITING_COUNT} cases are waiting")
-        start_time = time.monotonic()
-        self._waiting_counts[task.is_urgent] += 1
-        try:
-            async with self._urgent_slots if task.is_urgent else self._routine_slots:
-                if time.monotonic() - start_time > task.timeout_s:
-                    raise UnavailableError(f"the case waited longer than timeout_s={task.timeout_s}")
-                verdict, flag = await self._replay_case(task)
-        finally:
-            self._waiting_counts[task.is_urgent] -= 1
+        """Return "failed" only once the flag is in the log. Raises UnavailableError if that takes too long."""
+        deadline = time.monotonic() + task.timeout_s
+        async with contextlib.AsyncExitStack() as stack:
+            if self._waiting_counts[task.is_urgent] >= MAX_WAITING_COUNT:
+                return Verdict("deferred", reason=f"{MAX_WAITING_COUNT} cases are waiting")
+            self._waiting_counts[task.is_urgent] += 1
+            try:
+                async with asyncio.timeout(MAX_QUEUE_SHARE * task.timeout_s):
+                    # A signer that the supervisor knows must not be unknown here.
+                    await self.changes.wait_until(lambda: self.state.entry_count >= task.entry_count)
+                    await stack.enter_async_context(self._urgent_slots if task.is_urgent else self._routine_slots)
+            except TimeoutError:
+                return Verdict("deferred", reason="the referee is busy, or its log is behind")
+            finally:
+                self._waiting_counts[task.is_urgent] -= 1
+            verdict, flag = await self._replay_case(task, deadline)
         if flag is not None:
             await self._commit_flag(flag)
         return verdict
@@ -137,12 +139,10 @@ class VerdictService:
         except OSError as error:
             raise UnavailableError(f"the referee has no evidence against node {request.node_id}") from error
 
-    async def _replay_case(self, task: AuditTask) -> tuple[Verdict, Flag | None]:
-        # A signer that the supervisor knows must not be unknown here.
-        if not await self.changes.wait_until(lambda: self.state.entry_count >= task.entry_count, LOG_WAIT_S):
-            raise UnavailableError(f"the log has not reached entry_count={task.entry_count}")
+    async def _replay_case(self, task: AuditTask, deadline: float) -> tuple[Verdict, Flag | None]:
+        """deadline includes the wait for a slot, since the supervisor attributes a late report to the referee."""
         spill_directory = self._directory / "spill"
-        requester = create_requester(self._client.endpoint, task.contacts, task.timeout_s)
+        requester = create_requester(self._client.endpoint, task.contacts, deadline - time.monotonic())
         fetcher = ChunkFetcher(requester, spill_directory, is_bulk=not task.is_urgent)
         stage = await self._find_stage(task, fetcher)
         replayer = CaseReplayer(self, stage, self._caches[stage.layout.stage_index])
@@ -155,7 +155,7 @@ class VerdictService:
             "fp32",
             is_referee=True,
         )
-        verdict = await judge_case(task.case, task.seed, materials, task.timeout_s)
+        verdict = await judge_case(task.case, task.seed, materials, deadline - time.monotonic())
         node_id = verdict.node_id
         if verdict.outcome != "failed" or isinstance(task.case, ScreenCase):
             return verdict, None

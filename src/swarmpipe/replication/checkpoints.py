@@ -5,7 +5,7 @@ named by the roots in the log, so a candidate that was never committed is never 
 """
 
 import shutil
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -30,6 +30,7 @@ class Checkpoints:
     def __init__(self, directory: Path, layout: StageLayout, retained_steps: int = 0) -> None:
         self.directory = directory
         self.layout = layout
+        self.pinned_steps: Collection[int] = ()  # restore can rebuild these for as long as they are listed
         self._interval = layout.config.snapshot_steps
         self._retained_steps = max(retained_steps, self._interval)
         self._segments = {int(path.name): BlobDirectory(path) for path in directory.glob("[0-9]*")}
@@ -55,7 +56,8 @@ class Checkpoints:
         if self.layout.is_large:
             saved.attach_snapshot(segment.get(saved.root))
         oldest_step = saved.step - self._retained_steps
-        for step in [step for step in list(self._segments) if step + self._interval <= oldest_step]:
+        unpinned_steps = set(self._segments.copy()) - set(map(self._get_segment_step, self.pinned_steps))
+        for step in [step for step in unpinned_steps if step + self._interval <= oldest_step]:
             shutil.rmtree(self._segments.pop(step).directory, ignore_errors=True)
 
     def is_snapshot_step(self, step: int) -> bool:

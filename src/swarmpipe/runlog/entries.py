@@ -56,9 +56,17 @@ class AuditPass(Record, frozen=True):
     hop_count: int
 
 
+class AuditWaiver(Record, frozen=True):
+    """The lab could not judge this drawn update. Its hops are not credited; its node is compensated for them."""
+
+    node_id: int
+    sequence: int
+
+
 class AuditOutcomes(Record, frozen=True):
     passes: list[AuditPass] = []
     expired_ids: list[int] = []  # nodes with an audit unanswered for audit_deadline_s: their pending credit is void
+    waivers: list[AuditWaiver] = []
 
 
 class StageRecord(Record, frozen=True):

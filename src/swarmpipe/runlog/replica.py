@@ -1,6 +1,8 @@
 """A local copy of the log, with the state that it determines."""
 
 import asyncio
+import bisect
+import itertools
 from collections.abc import Callable, Iterator, Sequence
 
 from swarmpipe.errors import ProtocolError, UnavailableError, UserError
@@ -15,18 +17,20 @@ from swarmpipe.runlog.state import RunState
 from swarmpipe.storage.archive import Archive
 
 READ_LIMIT = 256
+SEARCH_READ_LIMIT = 8
 SNAPSHOT_ENTRIES = 1000
 
 Listener = Callable[[Entry, Sequence[StageRecord]], None]
 
 
 def read_records(archive: Archive, entry: Entry) -> list[StageRecord]:
-    records = []
-    for digest in entry.record_digests if isinstance(entry, StepSaved) else ():
-        if (data := archive.get_blob(digest)) is None:
-            raise UserError(f"the archive lacks stage record {digest.hex()[:16]}; restore it from another coordinator")
-        records.append(decode(data, StageRecord))
-    return records
+    return [_read_record(archive, digest) for digest in entry.record_digests] if isinstance(entry, StepSaved) else []
+
+
+def _read_record(archive: Archive, digest: bytes) -> StageRecord:
+    if (data := archive.get_blob(digest)) is None:
+        raise UserError(f"the archive lacks stage record {digest.hex()[:16]}; restore it from another coordinator")
+    return decode(data, StageRecord)
 
 
 def iterate_entries(archive: Archive, start: int = 0) -> Iterator[tuple[Entry, list[StageRecord]]]:
@@ -38,19 +42,23 @@ def iterate_entries(archive: Archive, start: int = 0) -> Iterator[tuple[Entry, l
 
 
 def read_summaries(archive: Archive, stage_index: int, steps: range) -> list[StepSummary]:
-    """Return the summaries of those steps that the archive holds. It reads backward, so recent steps cost little."""
-    saves: dict[int, StepSaved] = {}
-    stop = archive.count_entries()
-    while stop > 0 and steps.start - 1 not in saves:
-        start = max(0, stop - READ_LIMIT)
-        batch = map(decode_entry, archive.read_entries(start, stop - start))
-        saves.update({entry.step: entry for entry in batch if isinstance(entry, StepSaved)})
-        stop = start
-    summaries = []
-    for step in filter(saves.__contains__, steps):
-        record = read_records(archive, saves[step])[stage_index]
-        learning_rate = saves[step - 1].next_learning_rate if step else 0.0
-        summaries.append(StepSummary(step, learning_rate, record.update_root, record.weights_root))
+    """Return the summaries of those steps that the archive holds. A binary search finds the first."""
+
+    def iterate_saves(start: int) -> Iterator[StepSaved]:
+        while batch := archive.read_entries(start, SEARCH_READ_LIMIT):
+            yield from (entry for entry in map(decode_entry, batch) if isinstance(entry, StepSaved))
+            start += len(batch)
+
+    def find_next_step(start: int) -> int:
+        return next((entry.step for entry in iterate_saves(start)), steps.stop)
+
+    start = bisect.bisect_left(range(archive.count_entries()), steps.start - 1, key=find_next_step)
+    summaries, learning_rate = [], 0.0
+    for entry in itertools.takewhile(lambda entry: entry.step < steps.stop, iterate_saves(start)):
+        if entry.step in steps:
+            record = _read_record(archive, entry.record_digests[stage_index])
+            summaries.append(StepSummary(entry.step, learning_rate, record.update_root, record.weights_root))
+        learning_rate = entry.next_learning_rate
     return summaries
 
 

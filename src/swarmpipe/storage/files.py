@@ -11,6 +11,7 @@ from swarmpipe.errors import UserError
 from swarmpipe.protocol.blobs import Chunk
 
 TEMPORARY_SUFFIX = ".tmp"
+WRITE_BUFFER_BYTES = 1 << 18  # a blob can have hundreds of chunks of a few kilobytes
 
 
 def write_durably(path: Path, chunks: Iterable[Chunk], *, private: bool = False) -> None:
@@ -31,7 +32,7 @@ def write_file(path: Path, chunks: Iterable[Chunk], *, durable: bool, private: b
     temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(6)}{TEMPORARY_SUFFIX}")
     descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600 if private else 0o666)
     try:
-        with open(descriptor, "wb") as file:
+        with open(descriptor, "wb", buffering=WRITE_BUFFER_BYTES) as file:
             file.writelines(chunks)
             file.flush()
             if durable:
@@ -42,6 +43,13 @@ def write_file(path: Path, chunks: Iterable[Chunk], *, durable: bool, private: b
         raise
     if durable:
         sync_directory(path.parent)
+
+
+def sync_file(path: Path) -> None:
+    """Make a file from write_atomically survive a power cut."""
+    with path.open("rb") as file:
+        os.fsync(file.fileno())
+    sync_directory(path.parent)
 
 
 def sync_directory(path: Path) -> None:

@@ -22,7 +22,7 @@ from swarmpipe.transport.frames import TLS_RECORD_BYTES
 from swarmpipe.transport.link import Link, LinkStream
 
 # Increase with every incompatible change of a message or of the framing. The layout of HELLO never changes.
-WIRE_VERSION = 1
+WIRE_VERSION = 2
 MAGIC = b"SWRM"
 HELLO = struct.Struct("!4sH8sB")  # magic, wire version, session id, length of the link label that follows
 

@@ -20,6 +20,7 @@ from swarmpipe.verification.screens import Screen
 from swarmpipe.verification.updates import judge_audit, judge_receipt, judge_update
 
 MAX_REASON_LENGTH = 500
+SLOW_HOLDER_SHARE = 0.5  # of the timeout; if its downloads took less, a case that timed out is the judge's failure
 
 
 async def judge_case(case: Case, seed: bytes, materials: Materials, timeout_s: float | None = None) -> Verdict:
@@ -36,9 +37,13 @@ async def judge_case(case: Case, seed: bytes, materials: Materials, timeout_s: f
         outcome = "withheld" if isinstance(error, WithheldError) else "unanswered"
         node_id, reason = error.node_id, str(error)
     except TimeoutError:
-        node_id = materials.fetcher.get_pending_holder_id()
-        outcome, reason = "unanswered" if node_id else "unable", f"the case exceeded timeout_s={timeout_s:.3g}"
-    except (InvalidCaseError, MissingWeightsError, UnavailableError, FloatingPointError, OSError) as error:
+        node_id = materials.fetcher.find_slow_holder(SLOW_HOLDER_SHARE * (timeout_s or 0.0))
+        outcome, reason = "unanswered" if node_id else "deferred", f"the case exceeded timeout_s={timeout_s:.3g}"
+    except MissingWeightsError as error:
+        outcome, reason = "missing_step", str(error)
+    except (UnavailableError, OSError) as error:
+        outcome, reason = "deferred", str(error)
+    except (InvalidCaseError, FloatingPointError) as error:
         outcome, reason = "unable", str(error)
     finally:
         materials.fetcher.cancel_downloads()

@@ -1,6 +1,7 @@
 """The inputs of a verdict: hash-checked chunks, public keys, saved weights and an executor."""
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -74,7 +75,9 @@ class ChunkFetcher:
         self._spill_directory = spill_directory
         self._is_bulk = is_bulk
         self._downloads: dict[ChunkKey, asyncio.Task[Sequence[Chunk]]] = {}
-        self._holder_ids: dict[ChunkKey, int] = {}
+        self._open_requests: dict[ChunkKey, int] = {}  # the holder's id
+        self._latest_holder_id = 0
+        self._wait_s = self._wait_start_time = 0.0
         self._slots = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
 
     def fetch_range(
@@ -84,21 +87,32 @@ class ChunkFetcher:
         indices = range(chunk_count) if indices is None else indices
         key = (root, indices.start, indices.stop)
         if key not in self._downloads:
-            self._holder_ids[key] = holder_id
             self._downloads[key] = asyncio.create_task(self._download_range(holder_id, key, chunk_count))
         return self._downloads[key]
 
     async def fetch_chunk(self, holder_id: int, root: bytes, chunk_count: int = 1, index: int = 0) -> Chunk:
         return (await self.fetch_range(holder_id, root, chunk_count, range(index, index + 1)))[0]
 
-    def get_pending_holder_id(self) -> int:
-        """Return the holder of the earliest incomplete download, or 0."""
-        return next((holder_id for key, holder_id in self._holder_ids.items() if key not in self.ranges), 0)
+    def find_slow_holder(self, min_wait_s: float) -> int:
+        """Return the holder of the oldest open request, or of the last one, if requests were open for min_wait_s."""
+        wait_s = self._wait_s + (time.monotonic() - self._wait_start_time if self._open_requests else 0.0)
+        return next(iter(self._open_requests.values()), self._latest_holder_id) if wait_s >= min_wait_s else 0
 
     def cancel_downloads(self) -> None:
         for task in self._downloads.values():
             if not task.cancel() and not task.cancelled():
                 task.exception()  # marks the failure of an unused prefetch as retrieved
+
+    async def _request_timed(self, holder_id: int, key: ChunkKey, request: FetchChunks) -> Chunks:
+        if not self._open_requests:
+            self._wait_start_time = time.monotonic()
+        self._open_requests[key] = holder_id
+        try:
+            return await self._request_chunks(holder_id, request)
+        finally:
+            self._latest_holder_id = self._open_requests.pop(key)
+            if not self._open_requests:
+                self._wait_s += time.monotonic() - self._wait_start_time
 
     async def _download_range(self, holder_id: int, key: ChunkKey, chunk_count: int) -> Sequence[Chunk]:
         root, start, stop = key
@@ -109,7 +123,7 @@ class ChunkFetcher:
                 request_stop = min(stop, position + MAX_REQUEST_CHUNKS)
                 request = FetchChunks(root, position, request_stop, needs_digests, self._is_bulk)
                 try:
-                    reply = await self._request_chunks(holder_id, request)
+                    reply = await self._request_timed(holder_id, key, request)
                 except UnavailableError as error:
                     raise UnansweredError(holder_id, f"blob {root.hex()[:16]} is unavailable: {error}") from error
                 if needs_digests and hash_bytes(reply.digests) == root:

@@ -121,7 +121,7 @@ class Auditor:
 
     def handle_retention(self, connection: Connection, message: RetainEvidence) -> None:
         self.context.evidence.apply_retention(message)
-        if message.offset_tile_indices:
+        if message.update_ids:
             self._pin_changes.notify()
 
     def handle_task(self, connection: Connection, task: AuditTask) -> None:

@@ -136,7 +136,7 @@ class Worker:
         self._signer = Signer(self.node_id, identity.seed)
         self._sequences = itertools.count(identity.incarnation << 32)
         self._compute = self.replica_class.compute_class()
-        self._evidence = EvidenceStore(settings.directory / "evidence")
+        self._evidence = EvidenceStore(settings.directory / "evidence", settings.syncs_evidence)
         try:
             port = await self.endpoint.listen(settings.listen_host, settings.listen_port)
 

@@ -86,7 +86,10 @@ class Trainer:
         return encode_local_update(self.layout, self.accumulator)
 
     def close_update(self) -> tuple[LocalUpdate, list[Hop]] | None:
-        """Turn the accumulator into a local update. The caller lodges it and then calls load_local_weights."""
+        """Turn the accumulator into a local update. The caller lodges it and then calls load_local_weights.
+
+        Raises OSError, and keeps the accumulator, if the evidence cannot be written.
+        """
         if not self.hops or len(self.updates) >= self.config.max_unsaved_updates:
             return None
         register = self.context.evidence.register
@@ -95,12 +98,14 @@ class Trainer:
         except FloatingPointError:
             self._drop_accumulator("not_finite")
             return None
-        hops, self.hops = self.hops, []
-        self.accumulator.fill(0)
+        hops = self.hops
         hop_records = register(Blob([encode(hop.get_record()) for hop in hops]))
         header = self.create_header(hops, tiles, hop_records)
         signed_header = self.context.signer.sign(header)
         update = LocalUpdate(header, signed_header, register(encode_blob(signed_header)), tiles, hop_records)
+        self.context.evidence.write_update(self.layout, update, hops)
+        self.hops = []
+        self.accumulator.fill(0)
         self.updates += (update,)
         return update, hops
 

@@ -11,7 +11,7 @@ from swarmpipe.config import RunConfig
 from swarmpipe.ledger.hops import HopRow
 from swarmpipe.ledger.statements import NodeRow
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.entries import AuditPass, StageRecord
+from swarmpipe.runlog.entries import AuditPass, AuditWaiver, StageRecord
 from swarmpipe.testbed.checker.findings import Findings, Promise
 
 PAID_SHARE = 0.5
@@ -32,6 +32,7 @@ class NodeHistory:
     updates: dict[int, SavedWork] = field(default_factory=dict)  # by sequence
     passed_sequences: set[int] = field(default_factory=set)
     paid_sequences: set[int] = field(default_factory=set)  # those that a worker passed
+    waived_sequences: set[int] = field(default_factory=set)
     earned_credit: int = 0
     optional_credit: int = 0  # for audits that the referee had passed first, as it can when their subject moves
     flag_step: int | None = None
@@ -99,6 +100,8 @@ class CreditRules:
     def _add_record(self, record: StageRecord) -> None:
         for audit_pass in record.audits.passes:
             self._add_pass(audit_pass)
+        for waiver in record.audits.waivers:
+            self._add_waiver(waiver)
         for node_id in record.audits.expired_ids:
             self._nodes[node_id].expiry_step = record.step
         for work in record.work:
@@ -130,12 +133,23 @@ class CreditRules:
                 f"{audit_pass.auditor_id} on the same host"
             )
 
+    def _add_waiver(self, waiver: AuditWaiver) -> None:
+        """Only a saved, drawn update whose audit is still open is compensated."""
+        node = self._nodes[waiver.node_id]
+        work = node.updates.get(waiver.sequence)
+        is_closed = waiver.sequence in node.passed_sequences or waiver.sequence in node.waived_sequences
+        if work and work.is_drawn and not is_closed and node.expiry_step <= work.step:
+            node.waived_sequences.add(waiver.sequence)
+            node.earned_credit += work.hop_count
+
     def _find_row_fault(self, row: HopRow, node: NodeHistory) -> str:
         if (work := node.updates.get(row.sequence)) is None:
             return "is in no saved step"
         is_passed = row.sequence in node.passed_sequences
         if row.verification == "replayed" and not is_passed:
             return "is marked as replayed without a passed audit"
+        if row.sequence in node.waived_sequences:
+            return "" if row.state == "void" else "has a waived audit"
         if row.state == "pending":
             return "" if node.flag_step is None else "was not voided by the node's flag"
         if row.state == "void":

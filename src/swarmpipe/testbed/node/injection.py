@@ -50,7 +50,8 @@ class Injector:
 
     def install_hooks(self) -> contextlib.ExitStack:
         """The hooks stay in place until the returned stack is closed."""
-        write_file, begin_write, emit = files.write_file, Database.begin_write, events.EventLog.emit
+        write_file, sync_file = files.write_file, files.sync_file
+        begin_write, emit = Database.begin_write, events.EventLog.emit
         register, put_blobs, append_entries = Endpoint.register, Archive.put_blobs, Archive.append_entries
 
         def write_marked_file(path: Path, chunks: Iterable[Chunk], *, durable: bool, private: bool) -> None:
@@ -59,6 +60,10 @@ class Injector:
             if not durable:
                 with contextlib.suppress(FileNotFoundError):
                     path.chmod(path.stat().st_mode | UNSYNCED_MODE_BIT)
+
+        def sync_marked_file(path: Path) -> None:
+            sync_file(path)
+            path.chmod(path.stat().st_mode & ~UNSYNCED_MODE_BIT)
 
         def begin_checked_write(database: Database, *, durable: bool = True) -> object:
             self._check_disk_space(get_node_directory(self._directory, self._name))
@@ -90,6 +95,7 @@ class Injector:
 
         replacements: list[tuple[object, str, object]] = [
             (files, "write_file", write_marked_file),
+            (files, "sync_file", sync_marked_file),
             (Database, "begin_write", begin_checked_write),
             (events.EventLog, "emit", emit_observed),
             (Endpoint, "register", register_observed),

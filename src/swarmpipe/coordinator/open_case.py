@@ -1,0 +1,35 @@
+"""A supervisor's record of one audit, screen or recheck."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from swarmpipe.protocol.audit_messages import Case
+
+
+@dataclass
+class OpenCase:
+    """A drawn update (sequence is set) stays open until it is resolved. Any other case is a spot check and lapses."""
+
+    task_id: bytes
+    case: Case
+    seed: bytes
+    opened_s: float
+    step: int  # the latest saved step when the audited work was lodged
+    holder_ids: list[int]  # the first must be a member for the case to proceed
+    signer_ids: Iterable[int] = ()  # whose public keys an auditor needs, besides those of holder_ids
+    update_id: bytes = b""  # of holder_ids[0]; its evidence is retained while the case is open
+    sequence: int | None = None
+    deadline_s: float = float("inf")  # of a drawn update
+    hop_count: int = 0
+    first_sequence: int | None = None  # the holder keeps the tensors of this update and later ones in memory
+    needs_referee: bool = False
+    judge_id: int = 0  # 0 while unassigned
+    due_s: float = 0.0  # of the report, or of the next assignment
+    tried_ids: set[int] = field(default_factory=set)
+    referee_attempt_count: int = 0
+    invalid_count: int = 0  # the referee's verdicts "unable"
+    was_deferred: bool = False  # the referee failed to judge it while the holder was present
+    is_contested: bool = False  # a judge found a fault, or did not get the evidence
+    accused_id: int = 0
+    accuser_id: int = 0
+    is_alarm: bool = False  # the accusation comes from a screen or a statistic, not from an exact replay

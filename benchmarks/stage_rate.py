@@ -3,7 +3,7 @@
     python benchmarks/stage_rate.py --model tiny small medium
     python benchmarks/stage_rate.py --model 20b --vocabulary-size 49152 --stage first --precision bf16 --repeats 1
 
-A token costs one forward pass plus one backward pass with recomputation; on the last stage, one backward_loss. The
+A token costs one forward pass plus one backward pass; on the last stage, one backward_loss. The
 process also holds the saved weights and the accumulator in float32, so its peak RSS is a worker's.
 """
 
@@ -46,18 +46,18 @@ def measure_peak_flops(precision):
     return 2 * 512 * 256 * 768 / min(measure_seconds(multiply, 0.03) for _ in range(7))
 
 
-def count_flops(layout):
+def count_flops(layout, keep_activations=False):
     """Return the floating-point operations a token that the executor's matrix products need."""
     config = layout.config
     block_count = len(get_block_indices(config, layout.stage_index))
     weight_count = sum(matrix.stop - matrix.start for matrix in layout.matrices if matrix.kind != "embedding")
     attention_product = block_count * config.width * config.sequence_length  # causal, so half of 2 * width * length
-    if layout.is_last:
+    if layout.is_last or keep_activations:
         return 6 * weight_count + 7 * attention_product
     return 8 * weight_count - 2 * config.width * config.feed_forward_width + 9 * attention_product
 
 
-def create_training_step(config, stage_index, precision, device="cpu", operations=None):
+def create_training_step(config, stage_index, precision, keep_activations, device="cpu", operations=None):
     """Return a function that trains the stage on one microbatch."""
     layout = create_layout(config, stage_index)
     executor = StageExecutor(layout, precision, device, operations=operations)
@@ -73,8 +73,9 @@ def create_training_step(config, stage_index, precision, device="cpu", operation
             executor.backward_loss(values, tokens, accumulator)
         else:
             inputs = tokens if layout.is_first else values
-            executor.forward(inputs)
-            executor.backward(inputs, values, accumulator)
+            traces = [] if keep_activations else None
+            executor.forward(inputs, traces)
+            executor.backward(inputs, values, accumulator, traces)
 
     train_microbatch.saved_weights = weights  # stays resident, as in a worker
     return train_microbatch
@@ -88,12 +89,14 @@ def measure_stage(arguments, model, stage, precision):
         operations = TorchOperations(precision, arguments.device)
     elif arguments.kernels:
         operations = NativeOperations(arguments.kernels, arguments.thread_count)
-    train_microbatch = create_training_step(config, layout.stage_index, precision, arguments.device, operations)
+    train_microbatch = create_training_step(
+        config, layout.stage_index, precision, arguments.keep_activations, arguments.device, operations
+    )
     rates, peaks = [], []
     for _ in range(arguments.repeats):
         peaks.append(measure_peak_flops(precision))
         rates.append(config.microbatch_tokens / measure_seconds(train_microbatch, 0.4))
-    flops = statistics.median(rates) * count_flops(layout)
+    flops = statistics.median(rates) * count_flops(layout, arguments.keep_activations)
     return {
         "parameter_count": layout.parameter_count,
         "tokens_per_s": round(statistics.median(rates), 1),
@@ -111,6 +114,7 @@ def main():
     parser.add_argument("--stage", nargs="+", choices=STAGE_INDICES, default=["middle"])
     parser.add_argument("--precision", nargs="+", choices=["bf16", "fp32"], default=["bf16", "fp32"])
     parser.add_argument("--kernels", choices=["torch", "avx2", "avx512", "avx512_bf16"], help="default: the fastest")
+    parser.add_argument("--keep-activations", action="store_true", help="instead of recomputing them")
     parser.add_argument("--device", default="cpu")
     parser.add_argument("--vocabulary-size", type=int, default=256)
     parser.add_argument("--thread-count", type=int, default=1)

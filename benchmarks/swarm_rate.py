@@ -30,6 +30,8 @@ from swarmpipe.testbed.plan import create_plan
 from swarmpipe.testbed.scenario import read_scenario
 from swarmpipe.worker.process import USAGE_INTERVAL_S
 
+MAX_LISTED_NODES = 14  # the coordinator, the referee and the first workers
+MAX_LISTED_LOSSES = 8
 STAGE_RATE_S = 1.0  # of each repetition
 EVEN_PROFILES = "[[profiles]]\nupload_mbps = 40\ndownload_mbps = 1000\nrtt_ms = [100, 100]\n"
 UNEVEN_PROFILES = (
@@ -48,10 +50,10 @@ def write_scenario(path, arguments):
 
 
 def measure_core_rates(config, core, barrier):
-    """Return a middle stage's tokens a second on core: the median of three repetitions of each way to train."""
+    """Return a middle stage's tokens a second on core: the median of three repetitions, without recomputation."""
     os.sched_setaffinity(0, [core])
     configure_process(1)
-    train_microbatch = create_training_step(config, 1, select_precision())
+    train_microbatch = create_training_step(config, 1, select_precision(), keep_activations=True)
     rates = []
     for _ in range(3):
         barrier.wait()
@@ -94,7 +96,7 @@ def summarize_steady_state(run_directory, report, monitor, warmup_s):
     steps = [step for step in report["steps"] if warmup_s <= step["seconds"] <= end_s]
     first, last = steps[0], steps[-1]
     origin_time = next(record["origin_time"] for record in read_history(run_directory) if "origin_time" in record)
-    worker_s, lab_s, hop_count = monitor.measure_usage(origin_time + first["seconds"], origin_time + last["seconds"])
+    worker_s, node_s, hop_count = monitor.measure_usage(origin_time + first["seconds"], origin_time + last["seconds"])
     token_count, duration_s, config = (
         last["tokens"] - first["tokens"],
         last["seconds"] - first["seconds"],
@@ -107,7 +109,7 @@ def summarize_steady_state(run_directory, report, monitor, warmup_s):
         "saved_hop_fraction": round(saved_hop_count / hop_count, 3),
         "hop_ms": round(1000 * (worker_s["forward"] + worker_s["backward"]) / hop_count, 2),
         "cpu_percent": {kind: round(100 * seconds / worker_s.total(), 1) for kind, seconds in worker_s.most_common()},
-        "lab_cores": round(sum(lab_s.values()) / duration_s, 2),
+        "node_cpu_percent": [round(100 * node_s[name] / duration_s) for name in sorted(node_s)][:MAX_LISTED_NODES],
     }
 
 
@@ -142,6 +144,7 @@ def main():
         report = json.loads((run_directory / "report.json").read_text())
         steady = summarize_steady_state(run_directory, report, monitor, arguments.warmup_s or arguments.duration_s / 3)
     upload_limit, compute_limit = compute_roofline(scenario, core_rate, len(worker_cores))
+    losses = report["heldout_loss"]
     result = {
         "case": " ".join(sys.argv[1:]),
         "core_rate": round(core_rate),
@@ -150,8 +153,11 @@ def main():
         "roofline_fraction": round(steady["steady_goodput"] / min(upload_limit, compute_limit), 3),
         **steady,
         "goodput": round(report["goodput_tokens_per_s"]),
-        "heldout_loss": round(report["heldout_loss"][-1]["loss"], 4),
-        "losses": [(point["tokens"], round(point["loss"], 3)) for point in report["heldout_loss"][1:]],
+        "heldout_loss": round(losses[-1]["loss"], 4),
+        "token_count": losses[-1]["tokens"],
+        "losses": [
+            (point["tokens"], round(point["loss"], 3)) for point in losses[1 :: len(losses) // MAX_LISTED_LOSSES + 1]
+        ],
         "step_count": report["saved_step_count"],
         "latency_s": report["microbatch_latency_s"]["p50"],
         "audit_compute_fraction": report["audit_compute_fraction"],

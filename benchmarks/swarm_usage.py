@@ -30,7 +30,7 @@ class UsageMonitor:
 
     def sample_until_exit(self, launcher):
         while launcher.poll() is None:
-            self._add_started_nodes()
+            self._follow_history(launcher)
             now, core_times = time.time(), psutil.cpu_times(percpu=True)
             for kind in ("idle", "iowait", "steal"):
                 self._series["cores", kind].append((now, sum(getattr(core_times[i], kind) for i in self._worker_cores)))
@@ -42,36 +42,43 @@ class UsageMonitor:
             time.sleep(SAMPLE_INTERVAL_S if self._processes else 0.1)
 
     def measure_usage(self, start_time, end_time):
-        """Return the CPU seconds of the workers' cores by kind, those of each lab node, and the backward passes."""
+        """Return the CPU seconds of the workers' cores by kind, those of each node, and the backward passes."""
         series = self._series.copy()
         for name in filter(_is_worker, self._processes):
             for record in iterate_records(get_node_directory(self._run_directory, name) / EVENTS_FILE_NAME):
                 if record["event"] == "usage":
                     for kind, value in {**record["compute_s"], "backward_count": record["backward_count"]}.items():
                         series[name, kind].append((record["time"], value))
-        worker_s, lab_s = Counter(), {}
+        worker_s, node_s = Counter(), {}
         for (name, kind), samples in series.items():
             start_value, end_value = np.interp([start_time, end_time], *zip(*samples, strict=True))
             if name == "cores" or _is_worker(name):
                 worker_s[kind] += end_value - start_value
-            elif kind == "process":
-                lab_s[name] = end_value - start_value
+            if kind == "process":
+                node_s[name] = end_value - start_value
         backward_count, process_s = worker_s.pop("backward_count"), worker_s.pop("process")
         worker_s["idle"] += worker_s.pop("iowait")
         worker_s["other_threads"] = process_s - (worker_s.total() - worker_s["idle"] - worker_s["steal"])
         worker_s["other_processes"] = len(self._worker_cores) * (end_time - start_time) - worker_s.total()
-        return worker_s, lab_s, backward_count
+        return worker_s, node_s, backward_count
 
-    def _add_started_nodes(self):
+    def _follow_history(self, launcher):
         for record in read_history(self._run_directory):
+            if record["event"] == "stopped":  # the final evaluation may use the workers' cores
+                for thread in psutil.Process(launcher.pid).threads():
+                    _set_affinity(thread, self._worker_cores)
             if record["event"] == "started" and (name := record["name"]) not in self._processes:
                 self._processes[name] = process = psutil.Process(record["pid"])
                 if _is_worker(name):
                     index = int(name.removeprefix("worker-"))
                     cores = [self._worker_cores[index]] if self._is_exclusive else self._worker_cores
                     for thread in process.threads():
-                        with contextlib.suppress(ProcessLookupError):
-                            os.sched_setaffinity(thread.id, cores)
+                        _set_affinity(thread, cores)
+
+
+def _set_affinity(thread, cores):
+    with contextlib.suppress(ProcessLookupError):
+        os.sched_setaffinity(thread.id, cores)
 
 
 def _is_worker(name):

@@ -45,6 +45,7 @@ class RunConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     max_staleness: Annotated[int, Meta(ge=1, le=16)] = 2
     successor_count: Annotated[int, Meta(ge=1, le=32)] = 6
     queue_factor: Positive = 4.0  # target ratio of a microbatch's queueing time to its service time
+    kept_activation_mib: Annotated[int, Meta(ge=0, le=1 << 20)] = 0  # of each replica; passes beyond it are recomputed
 
     # Local and outer optimizer
     step_interval_s: Positive  # the minimum; the leader lengthens it to follow the microbatch round trip

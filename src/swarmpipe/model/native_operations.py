@@ -34,7 +34,7 @@ class NativeOperations:
         self._kernels.convert_weights(values, target.view(np.uint8))
 
     def import_array(self, values: NDArray[np.floating[Any]]) -> Floats:
-        return values.astype(np.float32, order="C")
+        return np.ascontiguousarray(values, np.float32)
 
     def export_array(self, values: Floats) -> Floats:
         return values

@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from swarmpipe.arrays import Floats
 
-# A numpy array or a torch tensor, as the implementation chooses. Callers use only slices, reshape, .T and +=.
+# A numpy array or a torch tensor. Callers use only slices, reshape, .T, += and nbytes.
 Array: TypeAlias = Any
 Indices = NDArray[np.int64]
 
@@ -20,7 +20,7 @@ class Operations(Protocol):
     def store_weights(self, target: Array, values: Floats) -> None: ...
 
     def import_array(self, values: NDArray[np.floating[Any]]) -> Array:
-        """Return a copy of values."""
+        """The result may share memory with values."""
 
     def export_array(self, values: Array) -> Floats: ...
 

@@ -1,7 +1,7 @@
 """Forward and backward passes of one pipeline stage."""
 
 from collections.abc import Iterator
-from typing import Literal
+from typing import Literal, TypeAlias
 
 import numpy as np
 
@@ -10,13 +10,27 @@ from swarmpipe.config import Precision
 from swarmpipe.model.accumulator import Accumulator
 from swarmpipe.model.block import MATRICES_PER_BLOCK, Block, Linear, Trace
 from swarmpipe.model.hardware import configure_process, create_operations, select_precision
-from swarmpipe.model.layout import ROTARY_BASE, StageLayout, Tile
+from swarmpipe.model.layout import ROTARY_BASE, StageLayout, Tile, get_block_indices
 from swarmpipe.model.operations import Array, Indices, Operations
 
-__all__ = ["StageExecutor", "configure_process", "select_precision"]
+__all__ = ["StageExecutor", "Traces", "configure_process", "get_kept_size_limit", "get_trace_size", "select_precision"]
 
 GROUP_TOKEN_COUNT = 512  # sequences are processed in groups of about this many tokens, which bounds transient memory
 MAX_LOGIT_COUNT = 2**25  # logits that exist at one time
+
+Traces: TypeAlias = list[list[Trace]]  # by group, then by block
+
+
+def get_trace_size(layout: StageLayout) -> int:
+    """Return the bytes of one microbatch's Traces, with its inputs."""
+    config = layout.config
+    column_count = 6 * config.width + 2 * config.feed_forward_width
+    return 4 * config.microbatch_tokens * column_count * len(get_block_indices(config, layout.stage_index))
+
+
+def get_kept_size_limit(layout: StageLayout) -> int:
+    """The last stage recomputes nothing, and a large stage lends its only copy of the weights to audits."""
+    return 0 if layout.is_last or layout.is_large else layout.config.kept_activation_mib << 20
 
 
 class StageExecutor:
@@ -24,7 +38,7 @@ class StageExecutor:
 
     Inputs are integer tokens [n, t] on the first stage and Floats[n, t, width] elsewhere, with t <= sequence_length.
     Up to rounding, a sequence's results do not depend on the other sequences.
-    Arguments are never modified, except for the accumulator.
+    Arguments are never modified, except for the accumulator and traces.
     operations overrides the implementation that precision and device select.
     """
 
@@ -40,6 +54,7 @@ class StageExecutor:
         self.precision = precision
         self._operations = operations = operations or create_operations(precision, device)
         self._weights = operations.create_weights(layout.parameter_count)
+        self.weight_bytes: int = self._weights.nbytes
         matrices = [matrix for matrix in layout.matrices if matrix.kind == "block"]
         self._blocks = [
             Block(operations, self._weights, matrices[start : start + MATRICES_PER_BLOCK])
@@ -58,11 +73,16 @@ class StageExecutor:
         for tile in self.layout.tiles:
             self.load_tile(tile, weights[tile.start : tile.stop])
 
-    def forward(self, inputs: Floats | Tokens) -> Floats:
-        """Return the output of the stage's last block."""
+    def forward(self, inputs: Floats | Tokens, traces: Traces | None = None) -> Floats:
+        """Return the output of the stage's last block. Append what backward needs to traces, which may view inputs."""
         outputs = self._create_activations(inputs)
         for group in self._split_groups(inputs):
-            self._store_rows(outputs[group], self._compute_outputs(inputs[group]))
+            if traces is None:
+                rows = self._compute_outputs(inputs[group])
+            else:
+                traces.append(self._compute_traces(inputs[group]))
+                rows = self._blocks[-1].compute_outputs(traces[-1][-1])
+            self._store_rows(outputs[group], rows)
         return outputs
 
     def compute_loss(self, inputs: Floats, targets: Tokens) -> Floats:
@@ -73,14 +93,19 @@ class StageExecutor:
             losses[group] = token_losses.reshape(-1, inputs.shape[1]).mean(1)
         return losses
 
-    def backward(self, inputs: Floats | Tokens, output_gradient: Floats, accumulator: Accumulator) -> Floats | None:
-        """Add the weight gradient to accumulator and return the input gradient, or None on the first stage."""
+    def backward(
+        self, inputs: Floats | Tokens, output_gradient: Floats, accumulator: Accumulator, traces: Traces | None = None
+    ) -> Floats | None:
+        """Add the weight gradient to accumulator and return the input gradient, or None on the first stage.
+
+        traces, from forward with the same inputs and weights, are consumed instead of being recomputed.
+        """
         input_gradient = self._create_activations(inputs)
-        output_gradient = output_gradient.reshape(input_gradient.shape)
+        input_gradient[:] = output_gradient.reshape(input_gradient.shape)
         for group in self._split_groups(inputs):
-            traces = self._compute_traces(inputs[group])
-            gradient = self._import_rows(output_gradient[group])
-            self._backpropagate(traces, inputs.shape[1], gradient, accumulator)
+            group_traces = self._compute_traces(inputs[group]) if traces is None else traces.pop(0)
+            gradient = self._import_rows(input_gradient[group])
+            self._backpropagate(group_traces, inputs.shape[1], gradient, accumulator)
             if self._embedding is None:
                 self._store_rows(input_gradient[group], gradient)
             else:

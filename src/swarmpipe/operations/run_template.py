@@ -26,6 +26,7 @@ KEY_DESCRIPTIONS = {
         "max_staleness": "K: a gradient may enter step v + 1 only if v - its version <= K.",
         "successor_count": "Replicas of the next stage that each replica is wired to.",
         "queue_factor": "Target ratio of a microbatch's queueing time to its service time.",
+        "kept_activation_mib": "Memory of each replica for forward passes that it then need not recompute.",
     },
     "Optimizer": {
         "step_interval_s": "Minimum seconds between steps. The leader lengthens it to follow the round trip.",

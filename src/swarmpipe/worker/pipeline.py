@@ -154,6 +154,7 @@ class Pipeline:
                 open_hop.service_s += open_hop.gradient.service_s
             await self._run_backward(open_hop)
         except (UnavailableError, ProtocolError, FloatingPointError, OSError) as error:
+            self.trainer.kept_passes.remove(hop.batch_id)
             self.context.events.emit("hop_dropped", batch_id=hop.batch_id, reason=str(error)[:80])
             open_hop.is_lost = type(error) is not UnavailableError
             for contact in open_hop.return_contacts[:1]:

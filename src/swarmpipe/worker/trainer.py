@@ -9,7 +9,7 @@ from swarmpipe.arrays import Floats, Tokens
 from swarmpipe.compression.activations import decode_activations, encode_activations, normalize_gradient
 from swarmpipe.errors import UnavailableError
 from swarmpipe.model.layout import Tile
-from swarmpipe.model.stage import StageExecutor
+from swarmpipe.model.stage import StageExecutor, Traces
 from swarmpipe.optimization.local import combine_updates, compute_local_tile, encode_local_update
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.encoding import encode, encode_blob, merge_ids
@@ -25,6 +25,7 @@ from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.storage.computed_chunks import ComputedChunks
 from swarmpipe.storage.spill import collect_blob
 from swarmpipe.worker.context import ReplicaContext
+from swarmpipe.worker.kept_passes import KeptPass, KeptPasses
 from swarmpipe.worker.work_items import Hop, LocalUpdate, LocalWeights, Pass
 
 
@@ -36,7 +37,8 @@ class Trainer:
         self.config = context.config
         self.layout = context.layout
         self.saved = saved
-        self.executor = StageExecutor(self.layout, context.precision, context.device)
+        self.executor = self._create_executor()
+        self.kept_passes = KeptPasses(self.layout)
         self.accumulator: Floats = np.zeros(self.layout.parameter_count, np.float32)
         self.hops: list[Hop] = []  # those in the accumulator
         self.updates: tuple[LocalUpdate, ...] = ()
@@ -50,14 +52,15 @@ class Trainer:
 
     def run_backward(self, hop: Hop) -> None:
         """Accumulate the hop. Raises UnavailableError, without accumulating, if a promise would refuse it."""
-        weights = self._get_weights()
+        kept = self.kept_passes.get(hop.batch_id)
+        weights = kept.weights if kept else self._get_weights()
         if not self.context.will_be_fresh(min(hop.version, weights.step)):
             raise UnavailableError("stale")
         if self.context.depends_on_flagged(hop.path):
             raise UnavailableError("flagged_dependency")
         if len(self.hops) >= MAX_UPDATE_HOPS:
             raise UnavailableError("too_many_unsaved")
-        inputs = self.decode_inputs(hop)
+        inputs = kept.inputs if kept else self.decode_inputs(hop)
         gradient = None if self.layout.is_last else self._decode_gradient(hop)
         try:
             input_gradient, loss = self.compute_backward(hop, inputs, gradient)
@@ -72,7 +75,12 @@ class Trainer:
         return float(self.executor.compute_loss(cast(Floats, self.decode_inputs(hop)), self.decode_targets(hop)).mean())
 
     def compute_forward(self, hop: Hop, inputs: Floats | Tokens) -> Floats:
-        return self.executor.forward(inputs)
+        if not self.kept_passes.has_capacity(self.executor):
+            return self.executor.forward(inputs)
+        traces: Traces = []
+        output = self.executor.forward(inputs, traces)
+        self.kept_passes.add(hop.batch_id, KeptPass(self.executor, self._get_weights(), inputs, traces))
+        return output
 
     def compute_backward(
         self, hop: Hop, inputs: Floats | Tokens, gradient: Floats | None
@@ -80,6 +88,9 @@ class Trainer:
         """Add the weight gradient to the accumulator. Return the input gradient and, on the last stage, the loss."""
         if gradient is None:
             return self.executor.backward_loss(cast(Floats, inputs), self.decode_targets(hop), self.accumulator)
+        if kept := self.kept_passes.get(hop.batch_id):
+            self.kept_passes.remove(hop.batch_id)
+            return kept.executor.backward(inputs, gradient, self.accumulator, kept.traces), 0.0
         return self.executor.backward(inputs, gradient, self.accumulator), 0.0
 
     def encode_update(self) -> Iterator[bytes]:
@@ -164,6 +175,8 @@ class Trainer:
         return combine_updates(self.config, tile, payloads, hop_counts, self.config.offset_bits)
 
     def load_executor(self, step: int, offset: Blob | None, rate_factor: float) -> None:
+        if self.kept_passes.uses_executor(self.executor):
+            self.executor = self._create_executor()
         for tile in self.layout.tiles:
             payload = offset.chunks[tile.index] if offset else None
             values = compute_local_tile(self.config, tile, self.saved.read_tile(tile, step), payload, rate_factor)
@@ -174,6 +187,9 @@ class Trainer:
 
     def decode_targets(self, hop: Hop) -> Tokens:
         return decode_tokens(self.config, hop.tokens)[:, 1:]
+
+    def _create_executor(self) -> StageExecutor:
+        return StageExecutor(self.layout, self.context.precision, self.context.device)
 
     def _create_offset(self, updates: Sequence[LocalUpdate]) -> Blob:
         """A large stage recomputes the tiles whenever they are read, which spares the disk."""

@@ -1,5 +1,6 @@
 """Rebuilds saved steps from the disks of stopped nodes: for the final held-out loss, and as evidence in a bundle."""
 
+import os
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -51,7 +52,7 @@ def record_final_loss(directory: Path, config: RunConfig, histories: Histories) 
 
     for step_count in range(len(histories[0]), 0, -1)[:RECENT_STEP_COUNT]:
         try:
-            loss = compute_heldout_loss(config, get_weights, tokens, "fp32")
+            loss = compute_heldout_loss(config, get_weights, tokens, "fp32", len(os.sched_getaffinity(0)))
         except MissingWeightsError:
             continue
         append_history(directory, "heldout_loss", step=histories[0][step_count - 1].step, loss=loss)

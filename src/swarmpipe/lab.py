@@ -21,6 +21,7 @@ DESCRIPTION_FILE_NAME = "run.json"
 SECRET_FILE_NAME = "run.secret"
 ARCHIVE_FILE_NAME = "archive.sqlite"
 AUTHORITY_DIRECTORY_NAME = "authority"
+LOG_MARKER_NAME = "log-exists"
 
 Address = tuple[str, int]
 
@@ -58,6 +59,14 @@ class LabDirectory:
 
     def load_authority(self) -> CertificateAuthority:
         return CertificateAuthority.load(self.path / AUTHORITY_DIRECTORY_NAME)
+
+    def has_log_marker(self) -> bool:
+        return (self.path / LOG_MARKER_NAME).exists()
+
+    def write_log_marker(self) -> None:
+        """Record that the run has a log, so that this coordinator never creates another."""
+        if not self.has_log_marker():
+            write_durably(self.path / LOG_MARKER_NAME, [])
 
 
 def parse_address(text: str) -> Address:

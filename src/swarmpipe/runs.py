@@ -13,6 +13,7 @@ from swarmpipe.operations.client import AdminClient, LiveRun
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog.replica import LogReplica
 from swarmpipe.storage.archive import Archive
+from swarmpipe.transport.certificates import CERTIFICATE_FILE
 
 LOG_CACHE_FILE_NAME = "log-cache.sqlite"
 
@@ -45,12 +46,21 @@ class RunLocation:
                 if not self.archive_paths:
                     raise
                 print(f"swarmpipe: no coordinator answered; reading the log in {self.name}", file=sys.stderr)
+        elif self._is_follower_directory():
+            print(f"swarmpipe: {self.name} is one node's copy of the log, and may lack later steps", file=sys.stderr)
         return self.open_stored_archive()
 
     def open_stored_archive(self) -> Archive:
         if not self.archive_paths:
             raise UserError(f"{self.name} holds no coordinator's log")
         return Archive(max(self.archive_paths, key=_count_entries), read_only=True)
+
+    def _is_follower_directory(self) -> bool:
+        """Return whether this is the directory of the referee, or of one coordinator among several."""
+        if not (Path(self.name) / CERTIFICATE_FILE).exists():
+            return False
+        lab = LabDirectory.open(Path(self.name))
+        return lab.credentials.peer.role == "referee" or len(lab.description.coordinators) > 1
 
     async def _copy_live_log(self, client: AdminClient) -> Archive:
         archive = Archive(self.require_live().admin.path / LOG_CACHE_FILE_NAME)

@@ -5,15 +5,21 @@ import shutil
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from safetensors.numpy import load_file
 
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.lab import create_lab_directories
 from swarmpipe.model.layout import create_layout
 from swarmpipe.operations.run_file import load_run_file
+from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.encoding import encode
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
 from swarmpipe.replication.saved_weights import SavedWeights
-from tests.cli.commands import get_error, run_command
+from swarmpipe.runlog.entries import StepSaved
+from swarmpipe.runlog.replica import iterate_entries, read_records
+from swarmpipe.storage.archive import Archive
+from tests.cli.commands import capture_command, get_error, run_command
 from tests.cli.deployment import reserve_ports
 from tests.ledger.run_log import RunLog
 
@@ -59,6 +65,28 @@ def test_nothing_usable_is_written_without_an_intact_copy(run, tmp_path):
         assert "no intact copy of stage 1 at step 1" in get_error(*command, run, "--output-directory", output_directory)
     assert not (tmp_path / "export/config.json").exists()
     assert not list(tmp_path.glob("*backup*"))
+
+
+def test_referee_that_is_one_step_behind_never_passes_for_the_latest_step(run, tmp_path):
+    shutil.rmtree(run / "workers/b")
+    for path in (run / "workers/a").iterdir():
+        shutil.move(path, run / "referee")
+    with contextlib.closing(Archive(run / "coordinator-0/archive.sqlite")) as archive:
+        with contextlib.closing(Archive(run / "referee/archive.sqlite")) as copy:
+            copy.append_entries(0, archive.read_entries(0, 100))
+            saves = [entry for entry, _ in iterate_entries(archive) if isinstance(entry, StepSaved)]
+            copy.put_blobs([archive.get_blob(digest) for entry in saves for digest in entry.record_digests])
+        records = [replace(record, step=2, weights_root=bytes(32)) for record in read_records(archive, saves[-1])]
+        blobs = list(map(encode, records))
+        archive.put_blobs(blobs)
+        entry = replace(saves[-1], step=2, record_digests=list(map(hash_bytes, blobs)))
+        archive.append_entries(archive.count_entries(), [encode(entry)])
+    for command in (["export"], ["admin", "backup"]):
+        options = ["--output-directory", tmp_path / command[-1]]
+        assert "no intact copy of stage 0 at step 2" in get_error(*command, run, *options)
+        exit_status, output, errors = capture_command(*command, run / "referee", *options)
+        assert exit_status == 0 and "step 1" in output and "may lack later steps" in errors
+    assert "step 1" in run_command("export", run, "--step=1", "--output-directory", tmp_path / "model")
 
 
 def test_backup_without_a_coordinator_does_not_report_lost_weights(run, tmp_path):

@@ -11,6 +11,7 @@ from swarmpipe.coordinator import replicated_log
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
 from swarmpipe.errors import UnavailableError, UserError
 from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.runlog import entries, replica
 from swarmpipe.runlog.client import CoordinatorClient
@@ -22,6 +23,7 @@ from tests.storage.support import retry_until_available, start_cluster
 from tests.transport.network import Network, wait_until
 
 CONFIG = create_config({"model": "tiny", "stage_count": 2})
+CREATED = entries.RunCreated(entries.LOG_FORMAT_VERSION, CONFIG, 1000, b"")
 WORKER_ID = 100
 
 
@@ -45,8 +47,8 @@ class Lab:
                 self._endpoints = [await self.network.start_node(index + 1, "coordinator") for index in range(3)]
                 for index in range(3):
                     self.open_log(index)
-                created = entries.RunCreated(entries.LOG_FORMAT_VERSION, CONFIG, 1000, b"")
-                await retry_until_available(self.logs[0].append, lambda: (created, []))
+                self.referee = (await self.network.start_node(REFEREE_ID, "referee")).contact  # it refuses requests
+                await retry_until_available(self.logs[0].create_run, CREATED, self.referee, False)
                 await self.save_step(0)
                 await test()
                 for endpoint in self._endpoints:
@@ -63,6 +65,9 @@ class Lab:
         self._stack.push_async_callback(log.close)
         self.logs[index] = ReplicatedLog(log, LogReplica(archive, CoordinatorClient(endpoint, peers)), endpoint, peers)
         return self.logs[index]
+
+    async def stop_coordinator(self, index):
+        await self._endpoints[index].close()
 
     async def save_step(self, index, batch_ids=()):
         """Propose the next step. In it, one worker of stage 0 has an update of batch_ids, unless that is saved."""
@@ -150,6 +155,23 @@ def test_archive_that_is_ahead_of_the_log_is_refused(lab):
     lab.run(run_case)
 
 
+def test_empty_archive_does_not_recreate_the_run_in_an_empty_log(lab):
+    async def run_case():
+        await lab.assert_agreement(0)
+        logs = [lab.open_log(index, prefix="/emptied") for index in (0, 1)]
+        with pytest.raises(UserError, match="has archived 2 entries; refusing to start again from step 0"):
+            await logs[0].create_run(CREATED, lab.referee, False)
+        await lab.stop_coordinator(2)
+        with pytest.raises(UserError, match="belongs to a started run"):
+            await logs[0].create_run(CREATED, lab.referee, True)
+        await lab.stop_coordinator(1)
+        with pytest.raises(UnavailableError, match="once 2 coordinators with empty archives are up, and 1 are"):
+            await logs[0].create_run(CREATED, lab.referee, False)
+        assert await logs[0].log.read(0, 1) == []
+
+    lab.run(run_case)
+
+
 def test_step_needs_its_records_on_a_majority_but_not_on_the_leader(lab, monkeypatch):
     def fail_write(blobs):
         raise OSError(errno.ENOSPC, "No space left on device")
@@ -162,8 +184,10 @@ def test_step_needs_its_records_on_a_majority_but_not_on_the_leader(lab, monkeyp
                 inner_patch.setattr(lab.logs[1].replica.archive, "put_blobs", fail_write)
                 await lab.save_step(0)
             assert "No space left" in lab.logs[0].append_error
-            with pytest.raises(OSError, match="No space left"):
+            with pytest.raises(UnavailableError, match=r"cannot write to the archive.*No space left"):
                 await lab.save_step(0)
+            with pytest.raises(UnavailableError, match=r"cannot write to the archive.*No space left"):
+                await lab.logs[0].catch_up()
         await lab.assert_agreement(1)
 
     lab.run(run_case)

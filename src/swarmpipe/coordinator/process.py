@@ -4,9 +4,10 @@ import asyncio
 import contextlib
 import gc
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 from swarmpipe.coordinator.election import propose_roles
 from swarmpipe.coordinator.leader import Proposal
@@ -75,17 +76,17 @@ class Coordinator:
         self.index = self.lab.credentials.peer.node_id - FIRST_COORDINATOR_ID
         self.stage_statuses: dict[int, StageStatus] = {}
         self.live_indices: list[int] = []
-        self.on_start: list[Callable[[Coordinator], Awaitable[None]]] = []
+        self.on_start: list[Callable[[Coordinator], Coroutine[Any, Any, None]]] = []
+        self.log_error = ""  # why this coordinator cannot follow the log, and therefore does not serve
         self._link = link
-        self._quorum_error = ""
 
     @property
     def is_leader(self) -> bool:
-        return self.state.leader_index == self.index and not self._quorum_error
+        return self.state.leader_index == self.index and not self.log_error
 
     def get_pause_reasons(self) -> list[str]:
-        if self._quorum_error:
-            return [f"this coordinator cannot reach the log: {self._quorum_error}"]
+        if self.log_error:
+            return [f"this coordinator cannot follow the log: {self.log_error}"]
         statuses = sorted(self.stage_statuses.items())
         reasons = [f"stage {index}: {status.pause_reason}" for index, status in statuses if status.pause_reason]
         if self.is_leader and self.log.append_error:
@@ -114,24 +115,25 @@ class Coordinator:
             await self._serve(dataset)
 
     async def _join_log(self, dataset: Dataset) -> None:
-        """Catch up before announcing or answering anything. The first to find an empty log creates the run."""
+        """Catch up before announcing or answering anything. At a first start, one coordinator creates the run."""
         config = self.lab.description.config
         if dataset.vocabulary_size > config.vocabulary_size:
             raise UserError(
                 f"the dataset has vocabulary_size={dataset.vocabulary_size}; the run has {config.vocabulary_size}"
             )
         created = entries.RunCreated(entries.LOG_FORMAT_VERSION, config, dataset.count_batches(config), dataset.digest)
-        reason = ""
         while True:
             try:
                 await self.log.check_consistency()
                 await self.log.catch_up()
-                await self.log.append(lambda: None if self.replica.state else (created, []))
+                if self.replica.state is None:
+                    await self.log.create_run(created, self.lab.description.referee, self.lab.has_log_marker())
+                self.lab.write_log_marker()
                 break
             except (UnavailableError, OSError) as error:
-                if reason != str(error):
-                    self.events.emit("log_unavailable", reason=(reason := str(error)))
+                self._set_log_error(str(error))
                 await asyncio.sleep(ANNOUNCE_INTERVAL_S)
+        self._set_log_error("")
         assert self.replica.state is not None
         self.state = self.replica.state
         if self.state.dataset_digest != dataset.digest:
@@ -148,8 +150,13 @@ class Coordinator:
             tasks.spawn_service(coroutine)
         tasks.spawn_service(self._announce_presence(tasks, supervisors))
         for start_service in self.on_start:
-            tasks.spawn(_await(start_service(self)))
+            tasks.spawn(start_service(self))
         await tasks.run()
+
+    def _set_log_error(self, reason: str) -> None:
+        if reason not in ("", self.log_error):
+            self.events.emit("log_unavailable", reason=reason)
+        self.log_error = reason
 
     def _record_entry(self, entry: entries.Entry, records: Sequence[entries.StageRecord]) -> None:
         if isinstance(entry, entries.StepSaved):
@@ -166,11 +173,11 @@ class Coordinator:
         while True:
             try:
                 await self.log.catch_up()
-                read_time, self._quorum_error = time.monotonic(), ""
-            except (UnavailableError, OSError) as error:
+                read_time, self.log_error = time.monotonic(), ""
+            except UnavailableError as error:
                 if time.monotonic() - read_time > QUORUM_TIMEOUT_S:
-                    self._quorum_error = str(error)
-            supervisors.set_serving(not self._quorum_error)
+                    self._set_log_error(str(error))
+            supervisors.set_serving(not self.log_error)
             await asyncio.sleep(ANNOUNCE_INTERVAL_S)
 
     async def _announce_presence(self, tasks: TaskSet, supervisors: SupervisorService) -> None:
@@ -180,7 +187,7 @@ class Coordinator:
         election: asyncio.Task[None] | None = None
         while True:
             with contextlib.suppress(UnavailableError):
-                if not self._quorum_error:
+                if not self.log_error:
                     archived_counts = await self.log.log.announce(self.index, self.replica.entry_count)
                     # A busy coordinator can miss announcements. Moving its stages would overload the next one.
                     self.live_indices = sorted(archived_counts.keys() | supervisors.list_reporting_indices())
@@ -200,12 +207,7 @@ class Coordinator:
             entry = propose_roles(self.state, self.index, self.live_indices, may_rebalance)
             return (entry, []) if entry else None
 
-        with contextlib.suppress(OSError):
-            if propose() and await self.log.append(propose):
-                self._role_change_time = time.monotonic()
-            if self.is_leader:
-                await self.log.compact(archived_counts)
-
-
-async def _await(awaitable: Awaitable[None]) -> None:
-    await awaitable
+        if propose() and await self.log.append(propose):
+            self._role_change_time = time.monotonic()
+        if self.is_leader:
+            await self.log.compact(archived_counts)

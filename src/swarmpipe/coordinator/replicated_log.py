@@ -2,25 +2,29 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 from swarmpipe.coordinator.leader import Proposal
 from swarmpipe.errors import UnavailableError, UserError
-from swarmpipe.protocol.contact import Contact, Role
+from swarmpipe.protocol.contact import COORDINATORS, Contact, Role
 from swarmpipe.protocol.encoding import encode
-from swarmpipe.runlog.entries import Entry
-from swarmpipe.runlog.messages import Blobs, GetBlobs, LogAdvanced, PutBlobs, ReadLog
+from swarmpipe.runlog.entries import Entry, RunCreated
+from swarmpipe.runlog.messages import Blobs, CountEntries, GetBlobs, LogAdvanced, PutBlobs, ReadLog
 from swarmpipe.runlog.replica import READ_LIMIT, LogReplica
 from swarmpipe.storage.log import CompactedError, OrderedLog
 from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
 
 MAX_MESSAGE_BYTES = 8 << 20
 PUT_TIMEOUT_S = 5.0
+COUNT_TIMEOUT_S = 3.0
 RETAINED_ENTRY_COUNT = 1000
 LAB_ROLES: tuple[Role, ...] = ("coordinator", "referee", "admin")
+LOST_LOG_HINT = "check the etcd endpoints and the data directories, or use `swarmpipe admin restore`"
 
 
 class ReplicatedLog:
+    """A failure of the archive's disk raises UnavailableError, like a failure of the log."""
+
     def __init__(self, log: OrderedLog, replica: LogReplica, endpoint: Endpoint, peers: Sequence[Contact]) -> None:
         self.log = log
         self.replica = replica
@@ -32,6 +36,7 @@ class ReplicatedLog:
         self._compacted_index = 0
         self._put_tasks: set[asyncio.Task[bool]] = set()
         endpoint.register(ReadLog, self._handle_read, LAB_ROLES, Priority.BULK)
+        endpoint.register(CountEntries, lambda *_: replica.entry_count, COORDINATORS)
         endpoint.register(GetBlobs, self._handle_get, LAB_ROLES, Priority.BULK)
         endpoint.register(PutBlobs, self._handle_put, ["coordinator"])
         endpoint.register(LogAdvanced, self._handle_hint, ["coordinator"])
@@ -41,10 +46,37 @@ class ReplicatedLog:
         count = self.replica.entry_count
         with contextlib.suppress(CompactedError):
             if count and await self.log.read(count - 1, 1) != self.replica.archive.read_entries(count - 1, 1):
-                raise UserError(
-                    f"the log lacks entry {count - 1} of this coordinator's archive; "
-                    "check the etcd endpoints, or use `swarmpipe admin restore`"
-                )
+                raise UserError(f"the log lacks entry {count - 1} of this coordinator's archive; {LOST_LOG_HINT}")
+
+    async def create_run(self, created: RunCreated, referee: Contact, has_log_marker: bool) -> None:
+        """Append the first entry to the empty log, unless the run already has a log that is lost or elsewhere.
+
+        An empty log does not prove a first start. A majority of the coordinators must have empty archives, and so must
+        every other coordinator that answers, and the referee.
+        """
+
+        async def count_entries(contact: Contact) -> int | None:
+            with contextlib.suppress(UnavailableError):
+                return await self._endpoint.call(contact, CountEntries(), int, COUNT_TIMEOUT_S)
+            return None
+
+        contacts = [*self._peers, referee]
+        counts = await asyncio.gather(*map(count_entries, contacts))
+        await self.catch_up()  # another coordinator may have just created the run
+        if self.replica.state:
+            return
+        proof = "this coordinator's directory belongs to a started run" if has_log_marker else ""
+        for contact, count in zip(contacts, counts, strict=True):
+            if count:
+                proof = f"{contact.host}:{contact.port} has archived {count} entries"
+        if proof:
+            raise UserError(f"the log is empty, but {proof}; refusing to start again from step 0; {LOST_LOG_HINT}")
+        if (empty_count := 1 + counts[:-1].count(0)) < self._majority:
+            raise UnavailableError(
+                f"the log is empty; a new run starts once {self._majority} coordinators with empty archives are up, "
+                f"and {empty_count} are; if the run has started before, {LOST_LOG_HINT}"
+            )
+        await self.append(lambda: None if self.replica.state else (created, []))
 
     async def catch_up(self) -> None:
         """Apply every entry that was committed before this call."""
@@ -53,10 +85,13 @@ class ReplicatedLog:
             try:
                 encoded_entries = await self.log.read(start, READ_LIMIT)
             except CompactedError as error:
-                if not await self.replica.pull_entries() and self.replica.entry_count == start:
+                with _translate_disk_errors():
+                    await self.replica.pull_entries()
+                if self.replica.entry_count == start:
                     raise UnavailableError(f"no reachable coordinator has archived entry {start}") from error
                 continue
-            await self.replica.extend(start, encoded_entries)
+            with _translate_disk_errors():
+                await self.replica.extend(start, encoded_entries)
             if len(encoded_entries) < READ_LIMIT:
                 return
 
@@ -83,7 +118,8 @@ class ReplicatedLog:
                 raise UnavailableError(f"another coordinator appended entry {index} first")
             for peer in self._peers:
                 self._endpoint.send(peer, LogAdvanced())
-            await self.replica.extend(index, [data])
+            with _translate_disk_errors():
+                await self.replica.extend(index, [data])
             return entry
 
     async def compact(self, archived_counts: Sequence[int]) -> None:
@@ -137,14 +173,20 @@ class ReplicatedLog:
         await self._store_blobs(message.blobs)
 
     async def _handle_hint(self, connection: Connection, message: LogAdvanced) -> None:
-        with contextlib.suppress(OSError):  # the periodic read reports a full disk
+        with contextlib.suppress(UnavailableError):  # the periodic read reports the failure
             await self.catch_up()
 
     async def _store_blobs(self, blobs: list[bytes]) -> None:
-        try:
+        with _translate_disk_errors():
             await asyncio.to_thread(self.replica.archive.put_blobs, blobs)
-        except OSError as error:
-            raise UnavailableError(f"cannot write to the archive: {error}") from error
+
+
+@contextlib.contextmanager
+def _translate_disk_errors() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise UnavailableError(f"cannot write to the archive: {error}") from error
 
 
 def _take_prefix(blobs: list[bytes]) -> list[bytes]:

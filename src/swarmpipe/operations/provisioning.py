@@ -90,6 +90,7 @@ async def replace_coordinator(survivor_directory: Path, index: int, output_direc
         authority.save(directory / AUTHORITY_DIRECTORY_NAME)
         for name in (DESCRIPTION_FILE_NAME, SECRET_FILE_NAME):
             write_durably(directory / name, [(survivor_directory / name).read_bytes()], private=True)
+        LabDirectory.open(directory).write_log_marker()
         write_etcd_files(directory, EtcdAuthority.load(survivor_directory), contacts, index, "existing")
         urls = [get_client_url(other) for other in contacts if other != contact]
         client = EtcdClient(urls, get_client_tls(survivor_directory))

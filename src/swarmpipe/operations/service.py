@@ -34,9 +34,8 @@ class OperatorService:
 
     def get_status(self) -> RunStatus:
         if self._collector is None:
-            raise UnavailableError(
-                "the coordinator has not read the log yet; with several, check that etcd has a quorum"
-            )
+            reason = self._coordinator.log_error or "with several, check that etcd has a quorum"
+            raise UnavailableError(f"the coordinator has not read the log yet; {reason}")
         if self._cached_status is None or time.monotonic() - self._cached_status[0] > STATUS_CACHE_S:
             coordinator = self._coordinator
             reasons = (

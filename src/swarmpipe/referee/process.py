@@ -31,7 +31,7 @@ from swarmpipe.referee.stages import AccountedThread, StageCopy
 from swarmpipe.referee.verdicts import VerdictService
 from swarmpipe.replication.download import select_chunks
 from swarmpipe.runlog.client import CoordinatorClient
-from swarmpipe.runlog.messages import LogAdvanced
+from swarmpipe.runlog.messages import CountEntries, LogAdvanced
 from swarmpipe.runlog.replica import LogReplica
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.files import lock_directory
@@ -104,6 +104,7 @@ class Referee:
 
     async def _serve(self, verdicts: AccountedThread, scoring: AccountedThread, evaluation: AccountedThread) -> None:
         settings, endpoint = self.settings, self.endpoint
+        endpoint.register(CountEntries, lambda *_: self._replica.entry_count, COORDINATORS)
         await endpoint.listen(settings.listen_host, self.lab.description.referee.port)
         self.events.emit("started")
         endpoint.register(LogAdvanced, lambda connection, message: self._log_hints.set(), COORDINATORS)

@@ -5,6 +5,10 @@ from swarmpipe.protocol.peer_messages import Message
 from swarmpipe.runlog.entries import Flag, OperatorEntry, StageRecord
 
 
+class CountEntries(Message, frozen=True):
+    """To a coordinator or the referee. Reply: the number of entries in its archive."""
+
+
 class ReadLog(Message, frozen=True):
     """Any coordinator answers from its archive. Reply: Blobs, the encoded entries from start."""
 

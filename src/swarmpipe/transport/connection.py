@@ -443,7 +443,9 @@ class Connection:
             self._send_reply(call_id, registration, result, priority)
             return
         self._handler_count += 1
-        self._node.start_task(self._finish_handler(call_id, registration, result, len(body), priority))
+        task = self._node.start_task(self._finish_handler(call_id, registration, result, len(body), priority))
+        if inspect.iscoroutine(result):  # a task that is cancelled before its first step never awaits result
+            task.add_done_callback(lambda _: result.close())
         self._defer_handlers()
 
     async def _finish_handler(

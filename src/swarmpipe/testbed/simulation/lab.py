@@ -36,11 +36,12 @@ class CoordinatorMachine(Machine):
         self.index = index
         self.peer = Peer(world.contacts[index].node_id, "coordinator", b"", "")
         self.archive = ModelArchive(self, world.log, world.oracle.blobs)
+        self.has_log_marker = False
         self._world = world
         self._wiped_digests: set[bytes] = set()
 
     def wipe_disk(self) -> None:
-        self._wiped_digests = self.list_digests()
+        self._wiped_digests, self.has_log_marker = self.list_digests(), False
         self.archive = ModelArchive(self, self._world.log, self._world.oracle.blobs)
 
     def list_digests(self) -> set[bytes]:
@@ -133,6 +134,8 @@ def _create_resources(world: World) -> dict[str, object]:
             credentials=SimpleNamespace(peer=get_machine().peer),
             load_secret=lambda: RunSecret(secret_key),
             load_authority=lambda: authority,
+            has_log_marker=lambda: get_machine().has_log_marker,
+            write_log_marker=lambda: setattr(get_machine(), "has_log_marker", True),
         )
 
     events = SimpleNamespace(emit=world.emit_event, emit_verbose=world.emit_event)

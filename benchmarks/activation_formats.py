@@ -2,10 +2,11 @@
 
     python benchmarks/activation_formats.py error --model small
     python benchmarks/activation_formats.py error --pretrained HuggingFaceTB/SmolLM2-135M-Instruct
-    python benchmarks/activation_formats.py train --model tiny --stage-count 12 --bits 0 6 5 4 3
+    python benchmarks/activation_formats.py train --model tiny --stage-count 12 --links exact fixed:5 4.5:3
 
-Training is synchronous Muon in one process, on the bytes of the standard library. journal/quantizer-kernels.md has
-the results.
+A link is "exact", "fixed:BITS" or "ACTIVATION_BITS:GRADIENT_BITS" with entropy coding.
+Training is synchronous Muon in one process, on the bytes of the standard library.
+journal/quantizer-kernels.md and journal/entropy-coding.md have the results.
 """
 
 import argparse
@@ -15,7 +16,7 @@ from pathlib import Path
 import numpy as np
 import torch
 
-from swarmpipe.compression.activations import decode_activations, encode_activations, normalize_gradient
+from swarmpipe.compression.activations import decode_tensor, encode_tensor, normalize_gradient
 from swarmpipe.config import ACTIVATION_CHUNK_ROWS, create_config
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
@@ -76,33 +77,54 @@ def simulate_format(values, bits, options):
     return (decoded @ rotation.T * gains + center).reshape(values.shape), rate
 
 
-def transmit(values, bits):
-    if not bits:
-        return values
-    return decode_activations(encode_activations(values, bits), values.shape[-1], bits).reshape(values.shape)
+class Link:
+    """Sends tensors through a production format, and records the bits a value of each."""
+
+    def __init__(self, name):
+        self.rates = {False: [], True: []}  # by is_gradient
+        self._config = None
+        if name != "exact":
+            first, second = name.split(":")
+            settings = (
+                {"entropy_coding": False, "activation_bits": int(second)}
+                if first == "fixed"
+                else {"activation_bits": float(first), "gradient_bits": float(second)}
+            )
+            self._config = create_config({"model": "small", "stage_count": 2, **settings})
+
+    def transmit(self, values, is_gradient):
+        if self._config is None:
+            self.rates[is_gradient].append(32)
+            return values
+        chunks = encode_tensor(self._config, values, is_gradient=is_gradient)
+        self.rates[is_gradient].append(8 * sum(map(len, chunks)) / values.size)
+        return decode_tensor(self._config, chunks, values.shape[-1]).reshape(values.shape)
+
+    def format_rates(self):
+        return f"bits={np.mean(self.rates[False]):.2f}/{np.mean(self.rates[True]):.2f}"
 
 
-def train_model(config, dataset, bits, step_count):
+def train_model(config, dataset, link, step_count):
     """Return the held-out loss without and with quantized links, and the last step's activations and gradients."""
     layouts = [create_layout(config, index) for index in range(config.stage_count)]
     stages = [StageExecutor(layout, select_precision()) for layout in layouts]
     weights = [create_initial_weights(layout) for layout in layouts]
     momenta = [np.zeros_like(values) for values in weights]
 
-    def run_forward(tokens, bits):
+    def run_forward(tokens, link):
         inputs = [tokens[:, :-1]]
         for stage in stages[:-1]:
-            inputs.append(transmit(stage.forward(inputs[-1]), bits))
+            inputs.append(link.transmit(stage.forward(inputs[-1]), is_gradient=False))
         return inputs
 
     for step in range(step_count):
         for stage, values in zip(stages, weights, strict=True):
             stage.load_weights(values)
         tokens = np.concatenate([dataset.read_batch(config, 4 * step + index) for index in range(4)])
-        inputs, accumulators = run_forward(tokens, bits), [np.zeros_like(values) for values in weights]
+        inputs, accumulators = run_forward(tokens, link), [np.zeros_like(values) for values in weights]
         gradients = [stages[-1].backward_loss(inputs[-1], tokens[:, 1:], accumulators[-1])[0]]
         for index in reversed(range(config.stage_count - 1)):
-            gradient = transmit(gradients[-1], bits)
+            gradient = link.transmit(gradients[-1], is_gradient=True)
             normalize_gradient(gradient)
             gradients.append(stages[index].backward(inputs[index], gradient, accumulators[index]))
         rate = 0.04 / config.width**0.5 * min((step + 1) / 10, 1 - step / step_count)
@@ -113,7 +135,9 @@ def train_model(config, dataset, bits, step_count):
                 update = orthogonalize_matrix(direction[matrix.start : matrix.stop].reshape(matrix.row_count, -1))
                 values[matrix.start : matrix.stop] -= rate * (5 if matrix.kind == "embedding" else 1) * update.ravel()
     tokens = dataset.read_heldout(config, "report", 128)
-    losses = [stages[-1].compute_loss(run_forward(tokens, link)[-1], tokens[:, 1:]).mean() for link in (0, bits)]
+    losses = [
+        stages[-1].compute_loss(run_forward(tokens, path)[-1], tokens[:, 1:]).mean() for path in (Link("exact"), link)
+    ]
     return losses, inputs[1:], gradients[:-1]
 
 
@@ -137,14 +161,21 @@ def measure_snr(exact, decoded, is_gradient):
 def print_errors(activations, gradients, bits):
     print(f"SNR in dB at {bits} bits, normalized at 6.02 dB a bit to {bits} bits with side information")
     additions = ["block", "columns", "center", "compand", "allocate", "center+entropy", "center+compand+allocate"]
-    for name in ["row", "block", "rotate", *(f"rotate+{addition}" for addition in additions), "production"]:
+    for name in [
+        "row",
+        "block",
+        "rotate",
+        *(f"rotate+{addition}" for addition in additions),
+        f"fixed:{bits}",
+        f"{bits}:{bits}",
+    ]:
         ratios = []
         for tensors in (activations, gradients):
             decibels = []
             for values in tensors:
-                if name == "production":
-                    decoded = transmit(values, bits)
-                    rate = 8 * sum(map(len, encode_activations(values, bits))) / values.size
+                if ":" in name:
+                    link, is_gradient = Link(name), tensors is gradients
+                    decoded, (rate,) = link.transmit(values, is_gradient), link.rates[is_gradient]
                 else:
                     decoded, rate = simulate_format(values, bits, name.split("+"))
                 decibels.append(measure_snr(values, decoded, tensors is gradients) - 6.02 * (rate - bits))
@@ -159,7 +190,8 @@ def main():
     parser.add_argument("--pretrained", help="a Hugging Face model to take activations from, instead of training one")
     parser.add_argument("--stage-count", type=int, default=4)
     parser.add_argument("--step-count", type=int, default=400)
-    parser.add_argument("--bits", type=int, nargs="+", default=[4], help="0 leaves the links unquantized")
+    parser.add_argument("--bits", type=int, nargs="+", default=[4], help="for the error mode")
+    parser.add_argument("--links", nargs="+", default=["4.5:3"], help="for the train mode")
     parser.add_argument("--seed", type=int, default=0)
     arguments = parser.parse_args()
     configure_process()
@@ -168,14 +200,18 @@ def main():
         prepare_stdlib_corpus(Path(directory))
         dataset = Dataset.open(directory)
         if arguments.mode == "train":
-            for bits in arguments.bits:
-                loss, link_loss = train_model(config, dataset, bits, arguments.step_count)[0]
-                print(f"{bits=} heldout_loss={loss:.4f} through_links={link_loss:.4f}", flush=True)
+            for name in arguments.links:
+                link = Link(name)
+                loss, link_loss = train_model(config, dataset, link, arguments.step_count)[0]
+                print(
+                    f"link={name} {link.format_rates()} heldout_loss={loss:.4f} through_links={link_loss:.4f}",
+                    flush=True,
+                )
             return
         if arguments.pretrained:
             tensors = capture_pretrained(arguments.pretrained)
         else:
-            tensors = train_model(config, dataset, 0, arguments.step_count)[1:]
+            tensors = train_model(config, dataset, Link("exact"), arguments.step_count)[1:]
         for bits in arguments.bits:
             print_errors(*tensors, bits)
 

@@ -1,12 +1,16 @@
 """Measure the quantizers in nanoseconds a value, on one thread: python benchmarks/quantizers.py"""
 
+import functools
 import timeit
 
 import numpy as np
 
-from swarmpipe.compression.activations import decode_activations, encode_activations, measure_activation_excess
+from swarmpipe.compression.activations import decode_tensor, encode_tensor, measure_tensor_excess
 from swarmpipe.compression.tiles import add_tile, encode_tile
+from swarmpipe.config import create_config
 from swarmpipe.presets import PRESETS
+
+FORMATS = [("fixed-rate", False, False), ("activations", True, False), ("gradients", True, True)]
 
 
 def measure_seconds(function, *arguments):
@@ -22,14 +26,17 @@ def main():
     for model, preset in PRESETS.items():
         width = preset["width"]
         values = generator.standard_normal((preset["microbatch_size"] * preset["sequence_length"], width), np.float32)
-        chunks = encode_activations(values, 5)
-        timings = format_timings(
-            values.size,
-            encode=(encode_activations, values, 5),
-            decode=(decode_activations, chunks, width, 5),
-            excess=(measure_activation_excess, chunks, values, 5),
-        )
-        print(f"{model} activations bits=5 {timings}")
+        for name, entropy_coding, is_gradient in FORMATS:
+            config = create_config({"model": model, "stage_count": 4, "entropy_coding": entropy_coding})
+            encode = functools.partial(encode_tensor, is_gradient=is_gradient)
+            chunks = encode(config, values)
+            timings = format_timings(
+                values.size,
+                encode=(encode, config, values),
+                decode=(decode_tensor, config, chunks),
+                excess=(functools.partial(measure_tensor_excess, is_gradient=is_gradient), config, chunks, values),
+            )
+            print(f"{model} {name} {timings}")
         tile = values[: min(preset["tile_rows"], width)]
         for bits in (1, 2, 4, 8):
             addition = (add_tile, tile.copy(), encode_tile(tile, bits), bits, 0.1)

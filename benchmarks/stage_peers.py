@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import msgspec
 import numpy as np
 
-from swarmpipe.compression.activations import encode_activations
+from swarmpipe.compression.activations import encode_tensor
 from swarmpipe.compression.tiles import encode_tile
 from swarmpipe.coordinator.aggregators import assign_tiles
 from swarmpipe.coordinator.stage_context import Member
@@ -124,7 +124,7 @@ class Peers:
         return self.noise
 
     def _sign_tensor(self, hop, stage_index, path_ids, input_root):
-        chunks = encode_activations(self.draw_noise(), self.config.activation_bits)
+        chunks = encode_tensor(self.config, self.draw_noise(), is_gradient=False)
         is_backward = stage_index > self.layout.stage_index
         identity = hop.batch_id, stage_index, is_backward, hop.version, pack_ids(path_ids), hop.token_digest
         receipt = Receipt(*identity, hop.version, b"", input_root, b"", Blob(chunks).root)

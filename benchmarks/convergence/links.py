@@ -4,7 +4,7 @@ import numpy as np
 
 from benchmarks.convergence.experiment import Experiment
 from swarmpipe.arrays import Floats, Tokens
-from swarmpipe.compression.activations import decode_activations, encode_activations
+from swarmpipe.compression.activations import decode_tensor, encode_tensor
 from swarmpipe.config import RunConfig
 
 
@@ -17,32 +17,32 @@ class Link:
 
     def __init__(self, experiment: Experiment, config: RunConfig) -> None:
         self._kind, self._bottleneck_width = experiment.link, experiment.bottleneck_width
-        self._bits = config.activation_bits
+        self._config = config
         self._generator = np.random.default_rng(config.seed)
         self._fixed_embedding = self._generator.standard_normal((config.vocabulary_size, config.width), np.float32)
 
     def transmit_activations(self, values: Floats, tokens: Tokens) -> Floats:
         if self._kind != "bottleneck":
-            return self._quantize_values(values)
-        return self._transmit_channels(values, self._fixed_embedding[tokens])
+            return self._quantize_values(values, is_gradient=False)
+        return self._transmit_channels(values, self._fixed_embedding[tokens], is_gradient=False)
 
     def transmit_gradient(self, values: Floats) -> Floats:
         if self._kind != "bottleneck":
-            return self._quantize_values(values)
-        return self._transmit_channels(values, np.zeros_like(values))
+            return self._quantize_values(values, is_gradient=True)
+        return self._transmit_channels(values, np.zeros_like(values), is_gradient=True)
 
-    def _transmit_channels(self, values: Floats, received: Floats) -> Floats:
+    def _transmit_channels(self, values: Floats, received: Floats, is_gradient: bool) -> Floats:
         channels = np.s_[..., : self._bottleneck_width]
-        received[channels] = self._quantize_values(np.ascontiguousarray(values[channels]))
+        received[channels] = self._quantize_values(np.ascontiguousarray(values[channels]), is_gradient)
         return received
 
-    def _quantize_values(self, values: Floats) -> Floats:
+    def _quantize_values(self, values: Floats, is_gradient: bool) -> Floats:
         if self._kind == "exact":
             return values.copy()
         if self._kind == "stochastic":
-            half_range = np.float32((2**self._bits - 1) / 2)
+            half_range = np.float32((2**self._config.activation_bits - 1) / 2)
             step = np.abs(values).max(-1, keepdims=True) / half_range + np.float32(1e-30)
             codes = np.floor(values / step + half_range + self._generator.random(values.shape, np.float32))
             return np.asarray((codes - half_range) * step, np.float32)
-        chunks = encode_activations(values, self._bits)
-        return decode_activations(chunks, values.shape[-1], self._bits).reshape(values.shape)
+        chunks = encode_tensor(self._config, values, is_gradient=is_gradient)
+        return decode_tensor(self._config, chunks, values.shape[-1]).reshape(values.shape)

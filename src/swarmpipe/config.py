@@ -41,7 +41,12 @@ class RunConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
 
     # Pipeline
     microbatch_size: Count  # sequences
-    activation_bits: Annotated[int, Meta(ge=3, le=8)]  # default: get_default_activation_bits
+    # create_config supplies the defaults of the next three. Those given here are for runs stored without them.
+    activation_bits: Annotated[float, Meta(ge=3, le=8)]
+    gradient_bits: Annotated[float, Meta(ge=2, le=8)] = 8.0
+    # False selects the fixed-rate format, with activation_bits in both directions. It takes half the CPU time and 1.5
+    # times the upload, so it suits only narrow models on compute-bound swarms; journal/entropy-coding.md.
+    entropy_coding: bool = False
     max_staleness: Annotated[int, Meta(ge=1, le=16)] = 2
     successor_count: Annotated[int, Meta(ge=1, le=32)] = 6
     queue_factor: Positive = 4.0  # target ratio of a microbatch's queueing time to its service time
@@ -96,6 +101,8 @@ class RunConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
             raise ValueError(f"width={self.width} and feed_forward_width={self.feed_forward_width} must divide by 16")
         if self.sequence_length % ACTIVATION_CHUNK_ROWS:
             raise ValueError(f"sequence_length={self.sequence_length} must be a multiple of {ACTIVATION_CHUNK_ROWS}")
+        if not self.entropy_coding and self.activation_bits % 1:
+            raise ValueError(f"activation_bits={self.activation_bits} must be an integer with entropy_coding=false")
 
     @property
     def microbatch_tokens(self) -> int:
@@ -112,9 +119,10 @@ class RunConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
         return max(step_count, MIN_RETAINED_STEPS) if step_count <= MAX_RETAINED_STEPS else MIN_RETAINED_STEPS
 
 
-def get_default_activation_bits(stage_count: int) -> int:
-    """Quantization noise accumulates over the stage boundaries; see journal/activation-compression.md."""
-    return 5 if stage_count <= 6 else 6 if stage_count <= 12 else 7
+def get_default_bits(stage_count: int, entropy_coding: bool) -> dict[str, float]:
+    """Quantization noise accumulates over the stage boundaries; see journal/entropy-coding.md."""
+    bits = 5.0 if stage_count <= 6 else 6.0 if stage_count <= 12 else 7.0
+    return {"activation_bits": bits - 0.5 if entropy_coding else bits, "gradient_bits": bits - 2}
 
 
 def create_config(values: Mapping[str, Any]) -> RunConfig:
@@ -122,10 +130,9 @@ def create_config(values: Mapping[str, Any]) -> RunConfig:
     model = values.get("model")
     if not isinstance(model, str) or model not in PRESETS:
         raise UserError(f"model={model!r} is not a preset; expected one of {', '.join(PRESETS)}")
+    values = {"entropy_coding": True, **PRESETS[model], **values}
     try:
-        config = msgspec.convert({"activation_bits": 8, **PRESETS[model], **values}, RunConfig)
+        config = msgspec.convert({"activation_bits": 8, **values}, RunConfig)
+        return msgspec.convert(get_default_bits(config.stage_count, config.entropy_coding) | values, RunConfig)
     except msgspec.ValidationError as error:
         raise UserError(f"invalid run configuration: {error}") from error
-    if "activation_bits" in values:
-        return config
-    return msgspec.structs.replace(config, activation_bits=get_default_activation_bits(config.stage_count))

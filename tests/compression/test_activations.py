@@ -1,182 +1,62 @@
+import msgspec
 import numpy as np
 import pytest
-from blake3 import blake3
 
 from swarmpipe.compression.activations import (
-    decode_activations,
-    encode_activations,
-    get_encoded_size,
-    measure_activation_excess,
+    decode_tensor,
+    encode_tensor,
+    get_max_tensor_size,
+    get_nominal_size,
+    measure_tensor_excess,
     normalize_gradient,
 )
+from swarmpipe.config import RunConfig, create_config
 from swarmpipe.errors import ProtocolError
+from tests.compression.tensors import create_gaussian, create_irregular
 
-ALL_BITS = pytest.mark.parametrize("bits", range(3, 9))
-SCALE_COUNT = 33  # a chunk starts with the bfloat16 scales of its center and its 32 rows
-GAINS = slice(68, 100)
-
-
-def create_gaussian(width=256, seed=0):
-    return np.random.default_rng(seed).standard_normal((64, width), np.float32)
+BOTH_FORMATS = pytest.mark.parametrize("entropy_coding", [False, True])
+BOTH_DIRECTIONS = pytest.mark.parametrize("is_gradient", [False, True])
 
 
-def create_irregular(seed):
-    """Return heavy-tailed values of a random width, with uneven rows, outlier channels, a mean and some zero rows."""
-    generator = np.random.default_rng(seed)
-    width = 16 * generator.integers(1, 40)
-    values = generator.standard_t(2, (64, width)) + generator.normal(0, 3, width) * generator.integers(2)
-    values *= generator.lognormal(0, generator.uniform(0, 3), (64, 1)) * generator.lognormal(0, 1, width)
-    values[generator.integers(64, size=seed % 3)] = 0
-    return (values * 10 ** generator.uniform(-15, 3)).astype(np.float32)
+def create_tensor_config(width=256, **settings):
+    shape = {"width": width, "head_width": 16, "sequence_length": 32, "microbatch_size": 2}
+    return create_config({"model": "small", "stage_count": 4, **shape, **settings})
 
 
-def transmit(values, bits):
-    return decode_activations(encode_activations(values, bits), values.shape[-1], bits)
-
-
-def measure_snr(exact, decoded):
-    return 20 * np.log10(np.linalg.norm(exact.astype(float)) / np.linalg.norm(decoded.astype(float) - exact))
-
-
-def replace_scales(chunk, change):
-    scales = np.frombuffer(chunk, "<u2", SCALE_COUNT).copy()
-    return change(scales).astype("<u2").tobytes() + chunk[2 * SCALE_COUNT :]
-
-
-@ALL_BITS
-def test_irregular_values_have_a_fixed_size_bounded_error_and_no_excess(bits):
-    for seed in range(30):
-        values = create_irregular(seed)
-        chunks = encode_activations(values, bits)
-        assert [len(chunk) for chunk in chunks] == [get_encoded_size(32, values.shape[1], bits)] * 2
-        assert sum(map(len, chunks)) == get_encoded_size(*values.shape, bits)
-        assert measure_snr(values, transmit(values, bits)) > 6 * bits - 6.5, f"{seed=}"
-        assert not measure_activation_excess(chunks, values, bits).any(), f"{seed=}"
-
-
-@ALL_BITS
-@pytest.mark.parametrize("width", [64, 256, 576, 5888])
-def test_outlier_channel_and_massive_row_leave_the_other_rows_accurate(bits, width):
-    values = create_gaussian(width)
-    values[:, 5] *= 100
-    values[0] *= 1000
-    assert measure_snr(values[1:], transmit(values, bits)[1:]) > 6 * bits - 7
-
-
-@ALL_BITS
-def test_shared_mean_and_uneven_rows_lower_the_error(bits):
-    values = create_gaussian()
-    baseline = measure_snr(values, transmit(values, bits))
-    for structured in (values + 3 * create_gaussian(seed=1)[0], values * np.tile([[1], [0.1]], (32, 1))):
-        assert measure_snr(structured, transmit(structured, bits)) > baseline + 5
-
-
-@ALL_BITS
-def test_chunks_are_independent(bits):
-    values = create_irregular(0)
-    chunks = encode_activations(values.reshape(2, 32, -1), bits)
-    assert encode_activations(values[32:], bits) == chunks[1:]
-    decoded = decode_activations([memoryview(chunks[1])], values.shape[1], bits)
-    np.testing.assert_array_equal(decoded, transmit(values, bits)[32:])
-
-
-@pytest.mark.parametrize(("width", "expected"), [(256, "c98a7df4fa7d77fc"), (48, "1aa9cbc70daeccb6")])
-def test_encoding_and_decoding_are_identical_on_every_machine(width, expected):
-    integers = np.frombuffer(blake3(b"activations").digest(2 * 32 * width), "<i2").reshape(32, width)
-    values = integers / np.arange(100, 900, 25, dtype=np.float32)[:, None]
-    assert blake3(encode_activations(values, 5)[0] + transmit(values, 5).tobytes()).hexdigest(8) == expected
-
-
-@pytest.mark.parametrize("value", [0, 1e-42])
-def test_zero_and_subnormal_values_decode_to_zero(value):
-    assert not transmit(np.full((32, 64), value, np.float32), 4).any()
-
-
-@pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf, 1e20, 3e38])
-def test_unrepresentable_value_is_rejected(value):
-    values = create_gaussian()
-    values[40, 3] = value
-    with pytest.raises(FloatingPointError):
-        encode_activations(values, 4)
-
-
-@ALL_BITS
-def test_excess_never_exceeds_a_small_multiple_of_the_true_error(bits):
-    for seed in range(20):
-        exact = create_gaussian(64, seed) + create_gaussian(64)[0]
-        noise = 0.01 * create_gaussian(64, seed + 100)
-        excess = measure_activation_excess(encode_activations(exact + noise, bits), exact, bits)
-        assert (excess < 1.5 * np.linalg.norm(noise, axis=1)).all(), f"{seed=}"
-
-
-@ALL_BITS
-def test_excess_exposes_scaling_and_one_corrupted_row(bits):
-    exact = create_gaussian()
-    norms = np.linalg.norm(exact, axis=1)
-    assert np.mean(measure_activation_excess(encode_activations(1.05 * exact, bits), exact, bits) / norms) > 0.01
-    corrupted = exact.copy()
-    corrupted[7] = exact[8]
-    excess = measure_activation_excess(encode_activations(corrupted, bits), exact, bits) / norms
-    assert excess[7] > 1 and np.delete(excess, 7).max() < 0.1
-
-
-@ALL_BITS
-def test_inflated_scales_do_not_hide_error(bits):
-    exact = create_gaussian()
-    for octave_count in (1, 4, 20):
-        chunks = [
-            replace_scales(chunk, lambda scales, shift=128 * octave_count: scales + shift)
-            for chunk in encode_activations(exact, bits)
-        ]
-        error = np.linalg.norm(decode_activations(chunks, 256, bits) - exact, axis=1)
-        assert (measure_activation_excess(chunks, exact, bits) > 0.5 * error).all()
-
-
-@ALL_BITS
-def test_false_gains_are_exposed(bits):
-    exact = create_gaussian()[:32]
-    (chunk,) = encode_activations(exact, bits)
-    forged = [chunk[: GAINS.start] + b"\x7f" * 32 + chunk[GAINS.stop :]]
-    change = np.linalg.norm(decode_activations(forged, 256, bits) - transmit(exact, bits), axis=1)
-    np.testing.assert_allclose(measure_activation_excess(forged, exact, bits), change, rtol=0.05)
-
-
-def test_errors_of_a_recurring_row_average_out():
-    """A fixed rotation or a missing gain leaves a bias, which the outer optimizer amplifies."""
-    values = np.random.default_rng(0).standard_normal((2000, 32, 64), np.float32)
-    values[:, 9] = row = 0.3 * create_gaussian(64)[0]
-    errors = transmit(values, 3)[9::32] - row
-    assert np.linalg.norm(errors.mean(0)) < 0.06 * np.linalg.norm(errors, axis=1).mean()
-
-
-def test_excess_of_a_non_finite_replay_is_infinite():
-    exact = create_gaussian()
-    chunks = encode_activations(exact, 4)
-    exact[3, 3] = np.nan
-    assert measure_activation_excess(chunks, exact, 4)[3] == np.inf
-
-
-@ALL_BITS
-def test_arbitrary_bytes_are_rejected_or_decode_to_finite_values(bits):
-    generator, exact = np.random.default_rng(bits), create_gaussian(48)[:32]
-    for _ in range(200):
-        chunk = generator.bytes(get_encoded_size(32, 48, bits))
-        with pytest.raises(ProtocolError, match="scale"):
-            decode_activations([chunk], 48, bits)
-        modulus = generator.choice([1, 2, 300, 0x5381])  # 0x5380 is the largest valid scale
-        valid = replace_scales(chunk, lambda scales, modulus=modulus: scales % modulus)
-        assert np.isfinite(decode_activations([valid], 48, bits)).all()
-        assert (measure_activation_excess([valid], exact, bits) > 1).all()
-
-
-def test_wrong_sizes_are_rejected():
-    exact = create_gaussian()
-    first, second = encode_activations(exact, 4)
-    for chunks in ([], [b""], [first + second], [first[:-1], first[-1:] + second]):
-        with pytest.raises(ProtocolError, match="sizes="):
-            decode_activations(chunks, 256, 4)
+@BOTH_FORMATS
+@BOTH_DIRECTIONS
+def test_gaussian_tensor_has_the_nominal_size(entropy_coding, is_gradient):
+    config, values = create_tensor_config(entropy_coding=entropy_coding), create_gaussian()
+    chunks = encode_tensor(config, values.reshape(2, 32, -1), is_gradient=is_gradient)
+    assert sum(map(len, chunks)) == pytest.approx(get_nominal_size(config, is_gradient=is_gradient), rel=0.02)
+    assert np.abs(decode_tensor(config, chunks) - values).max() < 1
+    assert not measure_tensor_excess(config, chunks, values, is_gradient=is_gradient).any()
     with pytest.raises(ProtocolError, match="chunk_count=1"):
-        measure_activation_excess([first], exact, 4)
+        measure_tensor_excess(config, chunks[:1], values, is_gradient=is_gradient)
+
+
+@BOTH_FORMATS
+@BOTH_DIRECTIONS
+def test_irregular_tensors_stay_within_the_limit_of_the_receiver(entropy_coding, is_gradient):
+    for seed in range(40):
+        values = create_irregular(seed)
+        config = create_tensor_config(values.shape[1], entropy_coding=entropy_coding)
+        size = sum(map(len, encode_tensor(config, values, is_gradient=is_gradient)))
+        assert size <= get_max_tensor_size(config, is_gradient=is_gradient), f"{seed=}"
+
+
+def test_activation_at_the_precision_of_a_gradient_has_an_excess():
+    config, values = create_tensor_config(), create_gaussian()
+    chunks = encode_tensor(config, values, is_gradient=True)
+    excess = measure_tensor_excess(config, chunks, values, is_gradient=False)
+    assert (excess > 0.03 * np.linalg.norm(values, axis=1)).all()
+
+
+def test_run_stored_without_entropy_coding_keeps_the_fixed_rate_format():
+    stored = msgspec.to_builtins(create_tensor_config()) | {"activation_bits": 5}
+    del stored["entropy_coding"], stored["gradient_bits"]
+    chunks = encode_tensor(msgspec.convert(stored, RunConfig), create_gaussian(), is_gradient=True)
+    assert [len(chunk) for chunk in chunks] == [100 + 32 * 256 * 5 // 8] * 2
 
 
 @pytest.mark.parametrize("scale", [0, 1e-30, 1, 1e30])

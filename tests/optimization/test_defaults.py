@@ -4,7 +4,7 @@ from swarmpipe.config import create_config
 from swarmpipe.errors import UserError
 
 
-@pytest.mark.parametrize(("stage_count", "expected_bits"), [(2, 5), (6, 5), (7, 6), (12, 6), (24, 7)])
+@pytest.mark.parametrize(("stage_count", "expected_bits"), [(2, 4.5), (6, 4.5), (7, 5.5), (12, 5.5), (24, 6.5)])
 def test_default_activation_bits_follow_the_stage_count(stage_count, expected_bits):
     assert create_config({"model": "small", "stage_count": stage_count}).activation_bits == expected_bits
 

@@ -1,66 +1,61 @@
-"""Unclipped quantizer for activations and their gradients, at an average of 3 to 8 bits a value.
+"""The tensors that cross a stage boundary, activations and their gradients, in the format that the run selects.
 
-Each chunk of ACTIVATION_CHUNK_ROWS rows is encoded alone, to a fixed size:
-
-1. A Hadamard rotation, seeded by the data, spreads outlier channels and makes each row nearly Gaussian.
-2. A weighted mean of the rows is sent once and subtracted.
-3. Each residual's scale is its largest magnitude, so nothing clips. Levels are denser near zero.
-4. Rows share the chunk's bits according to their scales. The decoder derives the same allocation from the scales.
-5. A gain for each row makes it unbiased. Without this gain and the varying seed, 4-bit gradients diverge.
-
-Every result is bit-identical on every CPU. native/activation_codec.h defines the byte layout, and
-journal/quantizer-kernels.md gives the gain of each step.
+A tensor is a list of independent chunks of ACTIVATION_CHUNK_ROWS rows. variable_rate.py is the default format, and
+fixed_rate.py the one for entropy_coding=false.
 """
 
 import math
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Sequence
 
 import numpy as np
 
 from swarmpipe.arrays import Floats, Payload
-from swarmpipe.config import ACTIVATION_CHUNK_ROWS
+from swarmpipe.compression import fixed_rate, variable_rate
+from swarmpipe.config import ACTIVATION_CHUNK_ROWS, RunConfig
 from swarmpipe.errors import ProtocolError
-from swarmpipe.native import quantizers
 
-_HEADER_SIZE = 4 + 3 * ACTIVATION_CHUNK_ROWS  # the seed, the center's scale, and each row's scale and gain
-
-
-def get_encoded_size(row_count: int, width: int, bits: int) -> int:
-    """Return the total size in bytes of the chunks of row_count rows, a multiple of ACTIVATION_CHUNK_ROWS."""
-    return row_count // ACTIVATION_CHUNK_ROWS * _HEADER_SIZE + row_count * width * bits // 8
+MAX_EXTRA_BITS = 3  # a value, beyond the nominal size; after the rotation, honest tensors need under 1
 
 
-def encode_activations(values: Floats, bits: int) -> list[bytes]:
-    """Encode values[..., width]. Raises FloatingPointError if a value is non-finite or a scale exceeds 2**40."""
-    rows = _flatten_rows(values)
-    payload = bytearray(get_encoded_size(len(rows), rows.shape[1], bits))
-    quantizers.encode_activations(rows, payload, bits)
-    joined, chunk_size = bytes(payload), get_encoded_size(ACTIVATION_CHUNK_ROWS, rows.shape[1], bits)
-    return [joined[start : start + chunk_size] for start in range(0, len(joined), chunk_size)]
+def get_nominal_size(config: RunConfig, *, is_gradient: bool) -> int:
+    """Return the bytes of one microbatch of incompressible values. Real tensors take 5-20% less with entropy coding."""
+    if config.entropy_coding:
+        return variable_rate.estimate_size(config.microbatch_tokens, config.width, _get_bits(config, is_gradient))
+    return fixed_rate.get_encoded_size(config.microbatch_tokens, config.width, int(config.activation_bits))
 
 
-def decode_activations(chunks: Sequence[Payload], width: int, bits: int) -> Floats:
-    """Return [rows, width]. Raises ProtocolError if a chunk has the wrong size or an invalid scale."""
-    with _join_chunks(chunks, width, bits) as payload:
-        values = np.empty((len(chunks) * ACTIVATION_CHUNK_ROWS, width), np.float32)
-        quantizers.decode_activations(values, payload, bits)
-    return values
+def get_max_tensor_size(config: RunConfig, *, is_gradient: bool) -> int:
+    """Return the bytes of the largest microbatch that a receiver accepts."""
+    extra_size = config.microbatch_tokens * config.width * MAX_EXTRA_BITS // 8 if config.entropy_coding else 0
+    return get_nominal_size(config, is_gradient=is_gradient) + extra_size
 
 
-def measure_activation_excess(chunks: Sequence[Payload], exact: Floats, bits: int) -> Floats:
+def encode_tensor(config: RunConfig, values: Floats, *, is_gradient: bool) -> list[bytes]:
+    """Encode values[..., width]. Raises FloatingPointError if a value is non-finite or of the order of 2**40."""
+    if config.entropy_coding:
+        return variable_rate.encode_rows(_flatten_rows(values), _get_bits(config, is_gradient), is_gradient)
+    return fixed_rate.encode_rows(_flatten_rows(values), int(config.activation_bits))
+
+
+def decode_tensor(config: RunConfig, chunks: Sequence[Payload], width: int | None = None) -> Floats:
+    """Return [row_count, width], by default config.width. Raises ProtocolError if a chunk is malformed."""
+    if config.entropy_coding:
+        return variable_rate.decode_rows(chunks, width or config.width)
+    return fixed_rate.decode_rows(chunks, width or config.width, int(config.activation_bits))
+
+
+def measure_tensor_excess(config: RunConfig, chunks: Sequence[Payload], exact: Floats, *, is_gradient: bool) -> Floats:
     """Return each row's L2 distance from `exact` to the quantization cells that chunks name.
 
-    It is 0 if chunks encode `exact`. A scale, gain or center that `exact` does not justify adds to the distance, so a
-    sender cannot widen its cells. It is infinite if `exact` is not finite. Validates like decode_activations.
+    It is 0 if chunks encode `exact`, and infinite if `exact` is not finite. A sender cannot widen its cells beyond what
+    `exact` justifies. Raises ProtocolError if a chunk is malformed.
     """
     rows = _flatten_rows(exact)
     if len(chunks) * ACTIVATION_CHUNK_ROWS != len(rows):
         raise ProtocolError(f"chunk_count={len(chunks)} does not match row_count={len(rows)}")
-    excesses = np.empty(len(rows), np.float32)
-    with _join_chunks(chunks, rows.shape[1], bits) as payload:
-        quantizers.measure_excess(rows, payload, excesses, bits)
-    return excesses
+    if config.entropy_coding:
+        return variable_rate.measure_excess(chunks, rows, _get_bits(config, is_gradient), is_gradient)
+    return fixed_rate.measure_excess(chunks, rows, int(config.activation_bits))
 
 
 def normalize_gradient(gradient: Floats) -> None:
@@ -72,18 +67,9 @@ def normalize_gradient(gradient: Floats) -> None:
         gradient *= math.sqrt(gradient.size / np.einsum("ij,ij->i", rows, rows).sum(dtype=np.float64))
 
 
+def _get_bits(config: RunConfig, is_gradient: bool) -> float:
+    return config.gradient_bits if is_gradient else config.activation_bits
+
+
 def _flatten_rows(values: Floats) -> Floats:
     return np.ascontiguousarray(values, np.float32).reshape(-1, values.shape[-1])
-
-
-@contextmanager
-def _join_chunks(chunks: Sequence[Payload], width: int, bits: int) -> Iterator[bytes]:
-    """Yield the concatenated chunks, and report a wrong size or a kernel's invalid scale as ProtocolError."""
-    expected_size = get_encoded_size(ACTIVATION_CHUNK_ROWS, width, bits)
-    sizes = set(map(len, chunks))
-    if sizes != {expected_size}:
-        raise ProtocolError(f"activation chunks have sizes={sorted(sizes)[:4]}; expected {expected_size}")
-    try:
-        yield b"".join(chunks)
-    except FloatingPointError as error:
-        raise ProtocolError("an activation chunk has a scale that is negative, not finite or above 2**40") from error

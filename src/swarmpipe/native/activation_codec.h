@@ -1,41 +1,22 @@
-/* The activation format; compression/activations.py describes the method.
+/* The fixed-rate tensor format; compression/activations.py describes the method.
 
    A chunk has 1 + CHUNK_ROWS records: the center, then each row's residual. It holds a little-endian Header, then
-   the records' codes in 16 interleaved bit streams of 16-bit words. Column c belongs to stream c % 16. */
+   the records' codes as bit_streams.h packs them. */
 #pragma once
-#include "rotation.h"
+#include "bit_streams.h"
+#include "chunk_transform.h"
 
-#define CHUNK_ROWS 32
-#define RECORD_COUNT (1 + CHUNK_ROWS)
 #define CENTER_BITS 4
 #define MAX_BITS_BELOW 2 /* a row gets from bits - MAX_BITS_BELOW to bits + MAX_BITS_ABOVE bits a value */
 #define MAX_BITS_ABOVE 4
-#define MAX_ACTIVATION_SCALE 0x1p40f
 #define SCALE_ROUNDING (1 + 0x1p-7f) /* a scale is the record's magnitude, rounded up to bfloat16 */
 #define CURVATURE 1.7f               /* of the compander; fits a Gaussian whose magnitude is 3 to 4 deviations */
-#define STREAM_COUNT 16
 
 typedef struct {
     uint16_t scales[RECORD_COUNT]; /* bfloat16 */
     uint16_t seed;                 /* of the rotation */
     int8_t gains[CHUNK_ROWS];      /* see get_gain */
 } Header;
-
-typedef struct {
-    uint8_t *position;
-    uint32_t pending[STREAM_COUNT];
-    int pending_bits;
-} Streams;
-
-typedef struct {
-    Rotation rotation;
-    Size width;
-    int bits;
-    float *records; /* [RECORD_COUNT][width] */
-    float *center;  /* decoded */
-    float *scratch;
-    int32_t *codes;
-} Codec;
 
 INLINE Size get_chunk_size(Size width, int bits) { return sizeof(Header) + CHUNK_ROWS * width * bits / 8; }
 
@@ -52,46 +33,6 @@ INLINE float get_value(float position, int bits, float scale) {
 
 /* A decoded residual is multiplied by a gain near 1, stored in units that shrink with its quantization error. */
 INLINE float get_gain(float stored, int bits) { return 1 + stored / (64 << bits); }
-
-/* Lane loops are not unrolled, so that the compiler vectorizes them. */
-INLINE void write_codes(Streams *streams, const int32_t *restrict codes, Size count, int bits) {
-    for (Size start = 0; start < count; start += STREAM_COUNT) {
-#pragma GCC unroll 1
-        for (int lane = 0; lane < STREAM_COUNT; lane++)
-            streams->pending[lane] |= (uint32_t)codes[start + lane] << streams->pending_bits;
-        streams->pending_bits += bits;
-        if (streams->pending_bits < 16) continue;
-        uint16_t words[STREAM_COUNT];
-#pragma GCC unroll 1
-        for (int lane = 0; lane < STREAM_COUNT; lane++) {
-            words[lane] = streams->pending[lane];
-            streams->pending[lane] >>= 16;
-        }
-        memcpy(streams->position, words, sizeof words);
-        streams->position += sizeof words;
-        streams->pending_bits -= 16;
-    }
-}
-
-INLINE void read_codes(Streams *streams, int32_t *restrict codes, Size count, int bits) {
-    for (Size start = 0; start < count; start += STREAM_COUNT) {
-        if (streams->pending_bits < bits) {
-            uint16_t words[STREAM_COUNT];
-            memcpy(words, streams->position, sizeof words);
-#pragma GCC unroll 1
-            for (int lane = 0; lane < STREAM_COUNT; lane++)
-                streams->pending[lane] |= (uint32_t)words[lane] << streams->pending_bits;
-            streams->position += sizeof words;
-            streams->pending_bits += 16;
-        }
-#pragma GCC unroll 1
-        for (int lane = 0; lane < STREAM_COUNT; lane++) {
-            codes[start + lane] = streams->pending[lane] & ((1 << bits) - 1);
-            streams->pending[lane] >>= bits;
-        }
-        streams->pending_bits -= bits;
-    }
-}
 
 /* Shares the chunk's bits among the records: a row gets one more bit for each doubling of its scale.
 
@@ -111,27 +52,6 @@ INLINE void allocate_bits(const uint16_t *scales, int bits, int32_t *record_bits
     }
 }
 
-/* Fills codec.records with the rotated rows and their center: the mean weighted by 1 / magnitude^2, which ignores rows
-   of extreme norm and never exceeds the smallest row by much. */
-INLINE void transform_chunk(Codec codec, const float *values, uint16_t seed) {
-    seed_rotation(codec.rotation, seed);
-    float magnitudes[CHUNK_ROWS], minimum = INFINITY, weight_sum = 0, *restrict center = codec.records;
-    for (int row = 0; row < CHUNK_ROWS; row++) {
-        float *record = codec.records + (1 + row) * codec.width;
-        apply_rotation(codec.rotation, values + row * codec.width, record);
-        magnitudes[row] = find_magnitude(record, codec.width) + MIN_MAGNITUDE;
-        minimum = MIN(minimum, magnitudes[row]);
-    }
-    memset(center, 0, 4 * codec.width);
-    for (int row = 0; row < CHUNK_ROWS; row++) {
-        float ratio = minimum / magnitudes[row], weight = ratio * ratio;
-        const float *record = codec.records + (1 + row) * codec.width;
-        for (Size column = 0; column < codec.width; column++) center[column] += weight * record[column];
-        weight_sum += weight;
-    }
-    for (Size column = 0; column < codec.width; column++) center[column] /= weight_sum;
-}
-
 INLINE void quantize_record(Codec codec, const float *record, int bits, float scale) {
     float inverse = scale ? 1 / scale : 0, half = 1 << (bits - 1);
     for (Size column = 0; column < codec.width; column++)
@@ -142,10 +62,6 @@ INLINE void quantize_record(Codec codec, const float *record, int bits, float sc
 INLINE void decode_record(Codec codec, int bits, float scale, float *restrict record) {
     for (Size column = 0; column < codec.width; column++)
         record[column] = get_value(codec.codes[column] + 0.5f, bits, scale);
-}
-
-INLINE void subtract_center(Codec codec, float *record) {
-    for (Size column = 0; column < codec.width; column++) record[column] -= codec.center[column];
 }
 
 /* Returns the unrounded stored gain that makes <record, decoded> = <record, record>. Under a random rotation this
@@ -159,18 +75,12 @@ INLINE float fit_gain(Codec codec, float *record, int bits, float scale) {
     return stored > 127 ? 127 : stored > -127 ? stored : -127;
 }
 
-/* The seed follows the data, so that the errors of recurring rows average out over a run. */
-INLINE uint16_t derive_seed(const float *values, Size width) {
-    uint32_t hash = 0;
-    for (int row = 0; row < CHUNK_ROWS; row++) hash += mix_bits(get_float_bits(values[row * width + row % 16]) + row);
-    return hash >> 16;
-}
-
 DISPATCHED bool encode_chunk(Codec codec, const float *values, uint8_t *chunk) {
     Header header = {.seed = derive_seed(values, codec.width)};
     int32_t record_bits[RECORD_COUNT];
     Streams streams = {chunk + sizeof header};
-    transform_chunk(codec, values, header.seed);
+    rotate_rows(codec, values, header.seed);
+    compute_center(codec);
     for (int index = 0; index < RECORD_COUNT; index++) {
         float *record = codec.records + index * codec.width;
         if (index) subtract_center(codec, record);
@@ -250,7 +160,8 @@ DISPATCHED bool measure_chunk(Codec codec, uint8_t *chunk, const float *exact, f
     int32_t record_bits[RECORD_COUNT];
     Streams streams;
     if (!open_chunk(codec, chunk, &header, record_bits, &streams)) return false;
-    transform_chunk(codec, exact, header.seed);
+    rotate_rows(codec, exact, header.seed);
+    compute_center(codec);
     float center_excess = measure_record(codec, codec.records, CENTER_BITS, get_scale(header.scales[0]));
     for (int index = 1; index < RECORD_COUNT; index++) {
         float *record = codec.records + index * codec.width, scale = get_scale(header.scales[index]);
@@ -263,16 +174,13 @@ DISPATCHED bool measure_chunk(Codec codec, uint8_t *chunk, const float *exact, f
     return true;
 }
 
-typedef enum { ENCODE, DECODE, MEASURE } Action;
-
 static const char *process_chunks(Action action, Array values, Array payload, int bits, float *excesses) {
     Size width = values.column_count, chunk_size = get_chunk_size(width, bits);
     REQUIRE(bits >= 3 && bits <= 8 && width > 0 && width % 16 == 0 && values.row_count % CHUNK_ROWS == 0);
     REQUIRE(has_shape(payload, 1, values.row_count / CHUNK_ROWS * chunk_size));
-    float *buffer = aligned_alloc(64, 4 * width * (5 + RECORD_COUNT));
+    float *buffer = aligned_alloc(64, 4 * width * CODEC_ROW_COUNT);
     REQUIRE(buffer != NULL);
-    Codec codec = {create_rotation(width, buffer), width, bits, buffer + 5 * width, buffer + 2 * width,
-                   buffer + 3 * width, (int32_t *)(buffer + 4 * width)};
+    Codec codec = create_codec(width, bits, buffer);
     bool is_valid = true;
     for (Size row = 0; row < values.row_count && is_valid; row += CHUNK_ROWS) {
         uint8_t *chunk = (uint8_t *)payload.data + row / CHUNK_ROWS * chunk_size;

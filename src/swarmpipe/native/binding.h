@@ -37,13 +37,13 @@ INLINE bool has_shape(Array array, Size row_count, Size column_count) {
 
 INLINE Size round_up(Size value, Size multiple) { return (value + multiple - 1) / multiple * multiple; }
 
-/* Argument codes: f and F are contiguous float32 (read-only and writable), b and B contiguous bytes, i contiguous
-   int64, s strided float32 or bfloat16 (stored as uint16), and n a number. */
+/* Argument codes: f and F are contiguous float32 (read-only and writable), b and B contiguous bytes, i and I
+   contiguous int64, s strided float32 or bfloat16 (stored as uint16), and n a number. */
 static int acquire_array(PyObject *object, char code, Py_buffer *view, Array *array) {
     int flags = code == 's' ? PyBUF_STRIDES : PyBUF_C_CONTIGUOUS;
-    if (code == 'F' || code == 'B') flags |= PyBUF_WRITABLE;
+    if (code == 'F' || code == 'B' || code == 'I') flags |= PyBUF_WRITABLE;
     if (PyObject_GetBuffer(object, view, flags | PyBUF_FORMAT) < 0) return -1;
-    const char *formats = code == 's' ? "fH" : code == 'i' ? "lq" : code == 'f' || code == 'F' ? "f" : "B";
+    const char *formats = code == 's' ? "fH" : strchr("iI", code) ? "lq" : strchr("fF", code) ? "f" : "B";
     const char *format = view->format + (view->format[0] == '=' || view->format[0] == '<');
     if (view->ndim < 1 || view->ndim > 2 || !strchr(formats, format[0])) {
         PyErr_Format(PyExc_TypeError, "buffer has format=%s and ndim=%d; expected a format in %s and ndim 1 or 2",

@@ -2,6 +2,8 @@
    fused multiply-add, so their results are bit-identical on every little-endian CPU. */
 #include "activation_codec.h"
 #include "tile_codec.h"
+#include "variable_codec.h"
 
 DEFINE_MODULE(MODULE_NAME, METHOD(encode_tile), METHOD(decode_tile), METHOD(encode_activations),
-              METHOD(decode_activations), METHOD(measure_excess))
+              METHOD(decode_activations), METHOD(measure_excess), METHOD(encode_variable), METHOD(decode_variable),
+              METHOD(measure_variable_excess))

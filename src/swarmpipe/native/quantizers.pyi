@@ -1,4 +1,9 @@
-"""Each function raises FloatingPointError for a value or scale that is not finite or exceeds its format's bound."""
+"""Each function raises FloatingPointError for a value or scale that is not finite or exceeds its format's bound,
+and for a malformed chunk.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
 
 from swarmpipe.arrays import Floats, Payload
 
@@ -7,3 +12,10 @@ def decode_tile(target: Floats, payload: Payload, bits: int, factor: float, accu
 def encode_activations(values: Floats, payload: bytearray, bits: int, /) -> None: ...
 def decode_activations(values: Floats, payload: bytes, bits: int, /) -> None: ...
 def measure_excess(exact: Floats, payload: bytes, excesses: Floats, bits: int, /) -> None: ...
+def encode_variable(
+    values: Floats, payload: memoryview, offsets: NDArray[np.int64], step_ratio: float, is_gradient: bool, /
+) -> None: ...
+def decode_variable(values: Floats, payload: bytes, offsets: NDArray[np.int64], /) -> None: ...
+def measure_variable_excess(
+    exact: Floats, payload: bytes, offsets: NDArray[np.int64], excesses: Floats, step_ratio: float, is_gradient: bool, /
+) -> None: ...

@@ -10,7 +10,7 @@ from typing import Any
 
 import msgspec
 
-from swarmpipe.compression.activations import get_encoded_size
+from swarmpipe.compression.activations import get_nominal_size
 from swarmpipe.config import RunConfig, create_config
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.errors import UserError
@@ -114,7 +114,7 @@ def _check_config(config: RunConfig) -> None:
         raise UserError(f"probation_audit_rate={config.probation_audit_rate} is below audit_rate={config.audit_rate}")
     if 0 < config.total_steps <= config.warmup_steps:
         raise UserError(f"total_steps={config.total_steps} must exceed warmup_steps={config.warmup_steps}, or be 0")
-    activation_size = get_encoded_size(config.microbatch_tokens, config.width, config.activation_bits)
+    activation_size = max(get_nominal_size(config, is_gradient=is_gradient) for is_gradient in (False, True))
     if 2 * activation_size > MAX_PAYLOAD_BYTES:  # A repair carries an activation and its gradient.
         raise UserError(
             f"microbatch_size={config.microbatch_size} and sequence_length={config.sequence_length} make an "

@@ -22,7 +22,9 @@ KEY_DESCRIPTIONS = {
     },
     "Pipeline": {
         "microbatch_size": "Sequences a microbatch. One hop is one stage's work on one microbatch.",
-        "activation_bits": "Bits a value of activations and their gradients, 3 to 8.",
+        "activation_bits": "Precision of activations, 3 to 8, as the bits that an incompressible value takes.",
+        "gradient_bits": "The same for their gradients, 2 to 8.",
+        "entropy_coding": "false saves CPU time and sends both at a fixed activation_bits, which must be an integer.",
         "max_staleness": "K: a gradient may enter step v + 1 only if v - its version <= K.",
         "successor_count": "Replicas of the next stage that each replica is wired to.",
         "queue_factor": "Target ratio of a microbatch's queueing time to its service time.",

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from swarmpipe.compression.activations import get_encoded_size
+from swarmpipe.compression.activations import get_nominal_size
 from swarmpipe.compression.tiles import get_tile_size
 from swarmpipe.config import Precision, RunConfig
 from swarmpipe.events import MAX_FILE_BYTES
@@ -31,7 +31,8 @@ def get_quantized_size(layout: StageLayout, bits: int) -> int:
 
 
 def get_activation_size(config: RunConfig) -> int:
-    return get_encoded_size(config.microbatch_tokens, config.width, config.activation_bits)
+    """Return the mean of an activation's and a gradient's size."""
+    return (get_nominal_size(config, is_gradient=False) + get_nominal_size(config, is_gradient=True)) // 2
 
 
 def count_blocks(layout: StageLayout) -> int:

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from swarmpipe.arrays import Floats, Payload, Tokens
-from swarmpipe.compression.activations import decode_activations, encode_activations, normalize_gradient
+from swarmpipe.compression.activations import decode_tensor, encode_tensor, normalize_gradient
 from swarmpipe.config import ACTIVATION_CHUNK_ROWS, Precision, RunConfig
 from swarmpipe.errors import ProtocolError
 from swarmpipe.model.accumulator import Accumulator, PartialAccumulator
@@ -34,7 +34,7 @@ class PassInputs:
     gradient_chunks: Sequence[Payload] | None  # None going forward and on the last stage
 
     def decode_tensor(self, config: RunConfig, chunks: Sequence[Payload]) -> Floats:
-        rows = decode_activations(chunks, config.width, config.activation_bits)
+        rows = decode_tensor(config, chunks)
         return rows.reshape(len(self.tokens), -1, config.width)
 
 
@@ -140,14 +140,14 @@ class PassReplay:
 
     async def check(self, accumulator: Accumulator | None = None) -> None:
         """Replay the pass and compare its output and loss with the signed ones."""
-        context, receipt, bits = self._context, self.receipt, self._context.config.activation_bits
+        context, receipt, config = self._context, self.receipt, self._context.config
         exact, exact_loss = await self.replay(context.materials.precision, accumulator)
         if exact is None or self._output is None:
             return
         kind = "gradient" if receipt.is_backward else "activation"
 
         def measure_errors(chunks: Sequence[Payload], loss: float) -> Errors:
-            errors = measure_output_errors(kind, chunks, exact, bits)
+            errors = measure_output_errors(config, kind, chunks, exact)
             if context.layout.is_last:
                 errors["loss"] = min(abs(loss - exact_loss) / max(exact_loss, 1.0), 1e9) if np.isfinite(loss) else 1e9
             return errors
@@ -156,7 +156,7 @@ class PassReplay:
             control, control_loss = await self.replay("bf16", None)
             assert control is not None
             return await context.replayer.compute(
-                lambda: measure_errors(encode_activations(control, bits), control_loss)
+                lambda: measure_errors(encode_tensor(config, control, is_gradient=receipt.is_backward), control_loss)
             )
 
         claimed = await self._output

@@ -11,9 +11,9 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from swarmpipe.arrays import Floats, Payload, Tokens
-from swarmpipe.compression.activations import decode_activations
+from swarmpipe.compression.activations import decode_tensor
 from swarmpipe.compression.tiles import decode_tile
-from swarmpipe.config import ACTIVATION_CHUNK_ROWS, RunConfig
+from swarmpipe.config import ACTIVATION_CHUNK_ROWS
 from swarmpipe.errors import ProtocolError
 from swarmpipe.model.accumulator import PartialAccumulator
 from swarmpipe.model.layout import StageLayout, Tile
@@ -143,13 +143,13 @@ class Screen:
         def measure_errors(executor: StageExecutor, read_tile: TileReader) -> Errors:
             """Most hops already pass against their own inputs, which saves the backward pass."""
             rows = _read_input_rows(layout, read_tile, inputs)
-            claimed_rows = None if output_chunks is None else _decode_rows(config, output_chunks)
+            claimed_rows = None if output_chunks is None else decode_tensor(config, output_chunks)
             claimed_tile = None
             if update_tile is not None:
                 claimed_tile = decode_tile(update_tile, tile.row_count, tile.column_count, config.update_bits)
             is_gradient_plausible = claimed_rows is None or (
                 inputs.gradient_chunks is not None
-                and measure_direction_error(claimed_rows, _decode_rows(config, inputs.gradient_chunks))
+                and measure_direction_error(claimed_rows, decode_tensor(config, inputs.gradient_chunks))
                 < PLAUSIBLE_DIRECTION_ERROR
             )
             is_tile_plausible = claimed_tile is None or score_subspaces(claimed_tile.T, rows.T) > PLAUSIBLE_SCORE
@@ -239,17 +239,13 @@ def _screen_forward(
     exact, _ = run_pass(executor, inputs, None)
     assert exact is not None
     rows = _read_input_rows(executor.layout, read_tile, inputs)
-    return measure_change_error(rows, _decode_rows(executor.layout.config, output_chunks), exact)
+    return measure_change_error(rows, decode_tensor(executor.layout.config, output_chunks), exact)
 
 
 def _read_input_rows(layout: StageLayout, read_tile: TileReader, inputs: PassInputs) -> Floats:
     if inputs.input_chunks is None:
         return read_embeddings(layout, read_tile, inputs.tokens[0, :-1])
-    return _decode_rows(layout.config, inputs.input_chunks)
-
-
-def _decode_rows(config: RunConfig, chunks: Sequence[Payload]) -> Floats:
-    return decode_activations(chunks, config.width, config.activation_bits)
+    return decode_tensor(layout.config, inputs.input_chunks)
 
 
 def read_embeddings(layout: StageLayout, read_tile: TileReader, tokens: Tokens) -> Floats:

@@ -6,7 +6,8 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 
 from swarmpipe.arrays import Floats, Payload
-from swarmpipe.compression.activations import measure_activation_excess
+from swarmpipe.compression.activations import measure_tensor_excess
+from swarmpipe.config import RunConfig
 
 # Every worker is held to the bf16 tolerance, because a cheater would declare the loosest precision.
 TOLERANCES = {
@@ -52,12 +53,12 @@ def measure_cosine(first: Floats, second: Floats) -> float:
     return product / max(measure_norm(first) * measure_norm(second), 1e-60)
 
 
-def measure_output_errors(kind: str, chunks: Sequence[Payload], exact: Floats, bits: int) -> Errors:
+def measure_output_errors(config: RunConfig, kind: str, chunks: Sequence[Payload], exact: Floats) -> Errors:
     """Return the error beyond half a quantization step, relative to exact[rows, width]: overall and in the worst row.
 
     A row is measured against at least the RMS row norm, since a small gradient row is a difference of large terms.
     """
-    excess = measure_activation_excess(chunks, exact, bits).astype(np.float64)
+    excess = measure_tensor_excess(config, chunks, exact, is_gradient=kind == "gradient").astype(np.float64)
     squared_norms = np.einsum("ij,ij->i", exact, exact, dtype=np.float64)
     mean_square = max(float(squared_norms.mean()), 1e-60)
     return {

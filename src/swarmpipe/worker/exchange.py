@@ -3,6 +3,7 @@
 import time
 from collections.abc import Callable, Collection
 
+from swarmpipe.compression.activations import get_nominal_size
 from swarmpipe.errors import UnavailableError
 from swarmpipe.protocol.peer_messages import Backward, CheckHop, Forward, ForwardAck, Repair
 from swarmpipe.protocol.session_messages import Wiring
@@ -32,6 +33,13 @@ class Exchange:
         self.changes = changes
         self._release_slot = release_slot
         self._return_latency = MovingAverage(max(0.6, context.config.step_interval_s / 20))
+        config, layout = context.config, context.layout
+        self._activation_size = MovingAverage(0 if layout.is_last else get_nominal_size(config, is_gradient=False))
+        self._gradient_size = MovingAverage(0 if layout.is_first else get_nominal_size(config, is_gradient=True))
+
+    @property
+    def hop_upload_bytes(self) -> float:
+        return self._activation_size.value + self._gradient_size.value
 
     @property
     def _gradient_timeout_s(self) -> float:
@@ -77,6 +85,7 @@ class Exchange:
         result = open_hop.hop.forward
         assert result is not None and result.output is not None
         chunks = list(map(bytes, result.output.chunks))
+        self._activation_size.add(result.output.byte_count)
         return_contacts = [self.context.contact, *open_hop.return_contacts[:1]]
         return Forward(open_hop.ticket, open_hop.hop.tokens, result.signed_receipt, chunks, return_contacts)
 
@@ -154,6 +163,7 @@ class Exchange:
         assert hop.backward is not None and hop.backward.output is not None and hop.grant is not None
         backlog_s = endpoint.get_upload_backlog_s()
         chunks = list(map(bytes, hop.backward.output.chunks))
+        self._gradient_size.add(hop.backward.output.byte_count)
         queue_s, service_s = min(open_hop.queue_s + backlog_s, 1e6), min(open_hop.service_s, 1e6)
         message = Backward(hop.grant, hop.backward.signed_receipt, chunks, queue_s, service_s)
         for contact in open_hop.return_contacts:

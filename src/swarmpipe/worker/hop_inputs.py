@@ -1,7 +1,7 @@
 """Validation of the activations and gradients that neighbours send."""
 
-from swarmpipe.compression.activations import get_encoded_size
-from swarmpipe.config import ACTIVATION_CHUNK_ROWS, RunConfig
+from swarmpipe.compression.activations import get_max_tensor_size
+from swarmpipe.config import ACTIVATION_CHUNK_ROWS
 from swarmpipe.errors import ProtocolError
 from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.encoding import unpack_ids
@@ -17,10 +17,6 @@ from swarmpipe.protocol.work import (
 from swarmpipe.transport.certificates import Peer
 from swarmpipe.worker.context import ReplicaContext
 from swarmpipe.worker.work_items import Hop
-
-
-def get_tensor_size(config: RunConfig) -> int:
-    return get_encoded_size(config.microbatch_tokens, config.width, config.activation_bits)
 
 
 def read_forward(context: ReplicaContext, sender: Peer, message: Forward) -> Hop:
@@ -71,9 +67,11 @@ def attach_gradient(context: ReplicaContext, hop: Hop, message: Backward) -> Non
 def _read_tensor(context: ReplicaContext, chunks: list[bytes], receipt: Receipt) -> Blob:
     config = context.config
     expected_count = config.microbatch_tokens // ACTIVATION_CHUNK_ROWS
-    if len(chunks) != expected_count or sum(map(len, chunks)) != get_tensor_size(config):
+    max_size = get_max_tensor_size(config, is_gradient=receipt.is_backward)
+    if len(chunks) != expected_count or sum(map(len, chunks)) > max_size:
         raise ProtocolError(
-            f"the tensor of batch {receipt.batch_id} has the wrong size; expected {expected_count} chunks"
+            f"the tensor of batch {receipt.batch_id} has the wrong size; "
+            f"expected {expected_count} chunks of at most {max_size} bytes in total"
         )
     blob = context.evidence.register_tensor(chunks)
     if blob.root != receipt.output_root:

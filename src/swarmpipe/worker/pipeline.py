@@ -14,7 +14,7 @@ from swarmpipe.transport.endpoint import Connection
 from swarmpipe.worker.compute import Urgency
 from swarmpipe.worker.context import Handlers, ReplicaContext
 from swarmpipe.worker.exchange import Exchange
-from swarmpipe.worker.hop_inputs import attach_gradient, get_tensor_size, read_forward, verify_gradient
+from swarmpipe.worker.hop_inputs import attach_gradient, read_forward, verify_gradient
 from swarmpipe.worker.open_hop import OpenHop
 from swarmpipe.worker.routing import MovingAverage, RecentQuantile, Router
 from swarmpipe.worker.trainer import Trainer
@@ -46,7 +46,6 @@ class Pipeline:
         self.return_delays = RecentQuantile(RETURN_QUANTILE)  # first stage only
         self.changes = Notifier()  # of the successors' slots and of open_hops
         self._exchange = Exchange(context, self.router, self.changes, self._release_slot)
-        self._upload_bytes = get_tensor_size(config) * (2 - layout.is_first - layout.is_last)
         self.handlers: Handlers = {
             Forward: (self.handle_forward, WORKERS),
             Backward: (self.handle_backward, WORKERS),
@@ -65,7 +64,7 @@ class Pipeline:
 
     @property
     def _upload_s(self) -> float:
-        return self._upload_bytes / self.context.endpoint.get_upload_rate()
+        return self._exchange.hop_upload_bytes / self.context.endpoint.get_upload_rate()
 
     @property
     def return_s(self) -> float:

@@ -6,7 +6,7 @@ from typing import cast
 import numpy as np
 
 from swarmpipe.arrays import Floats, Tokens
-from swarmpipe.compression.activations import decode_activations, encode_activations, normalize_gradient
+from swarmpipe.compression.activations import decode_tensor, encode_tensor, normalize_gradient
 from swarmpipe.errors import UnavailableError
 from swarmpipe.model.layout import Tile
 from swarmpipe.model.stage import StageExecutor, Traces
@@ -205,7 +205,7 @@ class Trainer:
 
     def _decode_tensor(self, blob: Blob) -> Floats:
         config = self.config
-        values = decode_activations(blob.chunks, config.width, config.activation_bits)
+        values = decode_tensor(config, blob.chunks)
         return values.reshape(config.microbatch_size, config.sequence_length, config.width)
 
     def _get_weights(self) -> LocalWeights:
@@ -218,7 +218,7 @@ class Trainer:
     ) -> Pass:
         blob = None
         if output is not None:
-            chunks = encode_activations(output, self.config.activation_bits)
+            chunks = encode_tensor(self.config, output, is_gradient=is_backward)
             blob = self.context.evidence.register_tensor(chunks)
         hop.version = min(hop.version, weights.step)
         receipt = Receipt(

@@ -18,7 +18,7 @@ from typing import NoReturn
 import msgspec
 import numpy as np
 
-from swarmpipe.compression.activations import decode_activations, encode_activations
+from swarmpipe.compression.activations import decode_tensor, encode_tensor
 from swarmpipe.config import RunConfig, create_config
 from swarmpipe.errors import UserError
 from swarmpipe.eventloop import run_event_loop
@@ -51,8 +51,8 @@ def warm_libraries(config: RunConfig) -> None:
         tokens = np.ones((config.microbatch_size, config.sequence_length), np.int64)
         if layout.is_first:
             outputs = executor.forward(tokens)
-            chunks = encode_activations(outputs, config.activation_bits)
-            activations = decode_activations(chunks, config.width, config.activation_bits).reshape(outputs.shape)
+            chunks = encode_tensor(config, outputs, is_gradient=False)
+            activations = decode_tensor(config, chunks).reshape(outputs.shape)
             executor.backward(tokens, activations, accumulator)
         else:
             executor.compute_loss(activations, tokens)

@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, NamedTuple
 
-from swarmpipe.compression.activations import get_encoded_size
+from swarmpipe.compression.activations import get_nominal_size
 from swarmpipe.errors import UnavailableError
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.blobs import hash_bytes
@@ -38,7 +38,7 @@ class ModelPipeline:
         self._replica = replica
         self._world = world = replica.world
         config = world.config
-        tensor_bytes = get_encoded_size(config.microbatch_tokens, config.width, config.activation_bits)
+        tensor_bytes = get_nominal_size(config, is_gradient=False)
         self._upload_s = tensor_bytes / world.settings.upload_rate
         self._open_tickets: dict[Ticket, None] = {}  # those that this process has sent forward
         if replica.layout.is_first:

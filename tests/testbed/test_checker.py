@@ -1,6 +1,7 @@
 """Each test plants one violation in a correct run, and expects the checker to report it under the right promise."""
 
 import json
+import os
 import shutil
 
 import pytest
@@ -49,6 +50,21 @@ def test_command_reports_each_promise(run, capsys):
     output = capsys.readouterr().out
     assert "3. at most once: VIOLATED (count=100)" in output
     assert output.count("reissues batch 0") == MAX_FINDINGS_PER_PROMISE
+
+
+def test_parallel_check_has_the_same_findings(run, monkeypatch):
+    run.lease_batches(*[0] * 100)
+    run.flag_node(run.path[1])
+    for step in (2, 3):
+        run.edit_record(step, 0, audits=entries.AuditOutcomes([entries.AuditPass(run.path[0], 1, run.path[0], 1)]))
+    run.write_files()
+    expected = check.examine_run(run.directory)
+    assert all(any(text in line for line in expected.list_violations()) for text in ("never cheated", "same host"))
+    monkeypatch.setattr(check, "MIN_PARALLEL_ARCHIVE_BYTES", 0)
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: {0, 1})
+    monkeypatch.setattr(check, "iterate_log", None)  # only other processes can run the check now
+    actual = check.examine_run(run.directory)
+    assert (actual.list_violations(), actual.coverage) == (expected.list_violations(), expected.coverage)
 
 
 def test_command_rejects_a_directory_without_a_run(run, capsys):

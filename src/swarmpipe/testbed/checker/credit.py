@@ -1,6 +1,8 @@
 """Compares the exported ledger with the saved steps, audit outcomes and flags in the log."""
 
+import itertools
 import math
+import operator
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -15,6 +17,9 @@ from swarmpipe.runlog.entries import AuditPass, AuditWaiver, StageRecord
 from swarmpipe.testbed.checker.findings import Findings, Promise
 
 PAID_SHARE = 0.5
+
+# Consecutive rows that differ only in their batch are judged together.
+get_shared_fields = operator.attrgetter(*set(HopRow.__struct_fields__) - {"epoch", "batch_index"})
 
 
 class SavedWork(msgspec.Struct, gc=False):
@@ -39,8 +44,8 @@ class NodeHistory:
     expiry_step: int = -1
 
 
-def hash_hop(batch_id: int, stage_index: int, step: int) -> int:
-    return hash((batch_id, stage_index, step))
+def hash_hops(batch_ids: Sequence[int], stage_index: int, step: int) -> int:
+    return sum([hash((batch_id, stage_index, step)) for batch_id in batch_ids])
 
 
 class CreditRules:
@@ -68,16 +73,17 @@ class CreditRules:
     def check_export(self, hop_rows: Iterable[HopRow], node_rows: Iterable[NodeRow]) -> None:
         """Judge the ledger that was exported after the last entry. Call it once."""
         final_counts: Counter[int] = Counter()
-        for row in hop_rows:
-            self._findings.coverage["ledger rows"] += 1
-            final_counts[row.node_id] += row.state == "final"
-            batch_id = row.epoch * self._batches_per_epoch + row.batch_index
+        for _, (row, *other_rows) in itertools.groupby(hop_rows, get_shared_fields):
+            batch_ids = [item.epoch * self._batches_per_epoch + item.batch_index for item in (row, *other_rows)]
+            self._findings.coverage["ledger rows"] += len(batch_ids)
+            final_counts[row.node_id] += len(batch_ids) * (row.state == "final")
             node = self._nodes[row.node_id]
             if fault := self._find_row_fault(row, node):
-                self._report(f"the {row.state} credit of node {row.node_id} for batch {batch_id} {fault}")
+                for batch_id in batch_ids:
+                    self._report(f"the {row.state} credit of node {row.node_id} for batch {batch_id} {fault}")
             if work := node.updates.get(row.sequence):
-                work.hop_count -= 1
-                work.checksum -= hash_hop(batch_id, row.stage_index, row.step)
+                work.hop_count -= len(batch_ids)
+                work.checksum -= hash_hops(batch_ids, row.stage_index, row.step)
         totals = {}
         for node_row in node_rows:
             totals[node_row.node_id] = node_row.final + node_row.pending + node_row.void
@@ -110,7 +116,7 @@ class CreditRules:
                 if update.sequence in node.updates:
                     self._report(f"step {record.step} saves sequence={update.sequence} of node {work.node_id} again")
                 paid_ids = update.batch_ids if work.delivered_share >= PAID_SHARE else []
-                checksum = sum(hash_hop(batch_id, record.stage_index, record.step) for batch_id in paid_ids)
+                checksum = hash_hops(paid_ids, record.stage_index, record.step)
                 node.updates[update.sequence] = SavedWork(
                     len(node.updates), record.step, update.is_drawn, len(paid_ids), checksum
                 )

@@ -85,7 +85,7 @@ class EventRules:
                     f"step {step} of stage {record.stage_index} has weights_root={root[:16]} in the log and "
                     f"{applied_root[:16]} at node {node_id}",
                 )
-        for holder in record.holders if observations.is_kept("step_stored", step=step) else ():
+        for holder in record.holders if step % observations.periods["step_stored"] == 0 else ():
             is_stored = (holder.node_id, step, root) in observations.stored_roots
             if not is_stored and self._truth.is_worker_recorded(holder.node_id):
                 self._findings.add_violation(
@@ -94,21 +94,22 @@ class EventRules:
 
     def _check_work(self, record: StageRecord, work: NodeWork) -> None:
         observations = self._observations
-        if observations.is_kept("contributed", step=record.step):
+        if record.step % observations.periods["contributed"] == 0:
             contributed_ids = observations.contributions.get((work.node_id, record.round_id.hex()), [])
             if sorted(contributed_ids) != sorted(update.update_id.hex() for update in work.updates):
                 self._report_mismatch(f"other updates of node {work.node_id} than those that it contributed")
+        hop_period = observations.periods["backward"]
         for update in work.updates:
             lodge_time = self._check_header(work.node_id, update)
             for batch_id in update.batch_ids:
-                if observations.is_kept("backward", batch_id=batch_id):
+                if batch_id % hop_period == 0:
                     self._check_hop(work.node_id, record.stage_index, batch_id, lodge_time)
 
     def _check_header(self, node_id: int, update: SavedUpdate) -> float | None:
         """Return when the update was lodged, if that is recorded."""
         subject = f"update {update.sequence} of node {node_id}"
         if (event := self._observations.lodged.get((node_id, update.sequence))) is None:
-            if self._observations.is_kept("update_lodged", sequence=update.sequence):
+            if update.sequence % self._observations.periods["update_lodged"] == 0:
                 self._report_mismatch(f"{subject}, which was never lodged")
             return None
         if (event.update_id, event.batch_ids) != (update.update_id.hex(), update.batch_ids):

@@ -1,6 +1,7 @@
 """The violations that a check has found."""
 
 from collections import Counter
+from collections.abc import Iterable
 from enum import IntEnum
 
 MAX_FINDINGS_PER_PROMISE = 20
@@ -31,6 +32,12 @@ class Findings:
         if self.counts[promise] <= MAX_FINDINGS_PER_PROMISE:
             self._messages.setdefault(promise, []).append(message)
 
+    def add_findings(self, other: "Findings") -> None:
+        self.counts.update(other.counts)
+        self.coverage.update(other.coverage)
+        for promise, messages in other._messages.items():
+            self._messages[promise] = (self._messages.get(promise, []) + messages)[:MAX_FINDINGS_PER_PROMISE]
+
     def list_violations(self) -> list[str]:
         lines = []
         for promise, messages in sorted(self._messages.items()):
@@ -38,3 +45,10 @@ class Findings:
             summary = [f"{omitted_count} more violations are omitted"] if omitted_count else []
             lines += [f"promise {promise.value} ({promise.label}): {message}" for message in messages + summary]
         return lines
+
+
+def merge_findings(parts: Iterable[Findings]) -> Findings:
+    total = Findings()
+    for part in parts:
+        total.add_findings(part)
+    return total

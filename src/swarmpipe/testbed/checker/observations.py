@@ -12,7 +12,7 @@ from swarmpipe.events import EVENTS_FILE_NAME
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.testbed.checker.truth import GroundTruth
 from swarmpipe.testbed.layout import get_node_directory
-from swarmpipe.testbed.results.bundle import is_sampled
+from swarmpipe.testbed.results.bundle import SAMPLING_KEYS, get_sampling_period
 
 
 class Event(msgspec.Struct, gc=False):
@@ -60,7 +60,9 @@ class Observations:
         self.proposal_times: dict[tuple[str, int], float] = {}  # the first, by coordinator name and step
         self.save_times: dict[int, float] = {}  # when a coordinator first applied each step
         self.resumptions: list[tuple[str, float, int]] = []  # coordinator name, its start time, the step it reached
-        self._stride = truth.manifest.sampling_stride
+        # Sampling kept an event, if it happened, when the value of its key is a multiple of its period.
+        stride = truth.manifest.sampling_stride
+        self.periods = {event: get_sampling_period(key, stride) for event, key in SAMPLING_KEYS.items()}
         self._paths: dict[str, tuple[int, ...]] = {}
         for name, node in truth.nodes.items():
             events = iterate_events(get_node_directory(directory, name) / EVENTS_FILE_NAME)
@@ -68,10 +70,6 @@ class Observations:
                 self._add_worker_events(events)
             elif node.role == "coordinator":
                 self._add_coordinator_events(name, events)
-
-    def is_kept(self, event: str, **key: int) -> bool:
-        """Return whether sampling kept this event, if it happened."""
-        return is_sampled({"event": event, **key}, self._stride)
 
     def _add_worker_events(self, events: Iterator[Event]) -> None:
         for event in events:

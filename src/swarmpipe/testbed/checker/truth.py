@@ -5,6 +5,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
 
+from swarmpipe.runlog.entries import Entry, NodesAdmitted
 from swarmpipe.testbed.history import Record, read_history
 from swarmpipe.testbed.layout import Manifest
 from swarmpipe.testbed.plan import create_plan
@@ -45,6 +46,12 @@ class GroundTruth:
     def add_worker(self, node_id: int, name: str) -> None:
         if name in self.nodes and self.nodes[name].role == "worker":
             self.names[node_id], self.host_ids[node_id] = name, self.nodes[name].host_id
+
+    def add_admitted_workers(self, entry: Entry) -> None:
+        """The history lacks a worker whose machine is missing, or that was killed before its first event."""
+        for node in entry.nodes if isinstance(entry, NodesAdmitted) else ():
+            if node.node_id not in self.names:
+                self.add_worker(node.node_id, node.account)
 
     def is_recorded(self, name: str) -> bool:
         """Return whether the directory has the files of the node's machine."""

@@ -2,26 +2,20 @@
 
 import bisect
 import math
-import multiprocessing
-import os
 import re
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import ProcessPoolExecutor
+from collections.abc import Iterable, Sequence
 from pathlib import Path
-from typing import TypeVar
 
 import msgspec
 
 from swarmpipe.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.history import Record, iterate_records
 from swarmpipe.testbed.layout import get_node_directory
-
-Task = TypeVar("Task")
-Result = TypeVar("Result")
+from swarmpipe.testbed.parallel import map_in_parallel
 
 LATENCY_BUCKET_RATIO = 1.01
-MIN_TASKS_PER_PROCESS = 16
+MIN_NODES_PER_PROCESS = 16
 
 
 class Cheating(msgspec.Struct):
@@ -154,13 +148,5 @@ def summarize_machine(directory: Path, history: Sequence[Record]) -> Activity:
         elif event == "event_ended" and record["action"] == "partition":
             for running_name in running_names.intersection(record["names"]):
                 tasks[running_name].marks.append((record["time"], "heal"))
-    return merge_activities(map_in_parallel(summarize_node, list(tasks.values())))
-
-
-def map_in_parallel(function: Callable[[Task], Result], tasks: Sequence[Task]) -> Iterator[Result]:
-    process_count = min(len(os.sched_getaffinity(0)), len(tasks) // MIN_TASKS_PER_PROCESS)
-    if process_count <= 1:
-        yield from map(function, tasks)
-        return
-    with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as pool:
-        yield from pool.map(function, tasks, chunksize=4)
+    with map_in_parallel(summarize_node, list(tasks.values()), MIN_NODES_PER_PROCESS) as activities:
+        return merge_activities(activities)

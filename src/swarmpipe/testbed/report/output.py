@@ -6,7 +6,7 @@ import msgspec
 
 from swarmpipe.runlog.state import RunState
 from swarmpipe.storage.files import write_durably
-from swarmpipe.testbed.checker.check import check_run
+from swarmpipe.testbed.checker.check import start_examination
 from swarmpipe.testbed.history import Record, read_history
 from swarmpipe.testbed.layout import REPORT_FILE_NAME
 from swarmpipe.testbed.report.activity import Activity
@@ -17,8 +17,9 @@ MAX_LEDGER_ROWS = 24
 
 def write_report(directory: Path, activity: Activity) -> Record:
     """Check the promises, write the report and print its summary."""
-    builder = ReportBuilder(directory, read_history(directory), activity)
-    report = builder.build_report(check_run(directory))
+    with start_examination(directory) as wait_for_findings:
+        builder = ReportBuilder(directory, read_history(directory), activity)
+        report = builder.build_report(wait_for_findings().list_violations())
     write_durably(directory / REPORT_FILE_NAME, [msgspec.json.format(msgspec.json.encode(report)), b"\n"])
     print_ledger(builder.state)
     print_summary(report)

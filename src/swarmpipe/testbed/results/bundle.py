@@ -1,12 +1,15 @@
 """One compact archive a machine, and the run directory that the archives of all machines merge into."""
 
 import contextlib
+import functools
 import io
 import lzma
 import sqlite3
 import tarfile
+import tempfile
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -16,10 +19,13 @@ from swarmpipe.lab import ARCHIVE_FILE_NAME, DESCRIPTION_FILE_NAME
 from swarmpipe.testbed import layout
 from swarmpipe.testbed.history import Record, iterate_records, read_history
 from swarmpipe.testbed.layout import Manifest
+from swarmpipe.testbed.parallel import map_in_parallel
 from swarmpipe.testbed.report.activity import Activity, merge_activities
 
 BUNDLE_SUFFIX = ".bundle.tar.xz"
 ACTIVITY_FILE_NAME = "activity.msgpack"
+MACHINE_FILE_NAMES = (ACTIVITY_FILE_NAME, layout.HISTORY_FILE_NAME, layout.MANIFEST_FILE_NAME)  # in every bundle
+MIN_BUNDLES_PER_PROCESS = 8
 MAX_LOG_BYTES = 4096
 MAX_SAMPLING_STRIDE = 1 << 20
 HOP_STRIDE_FACTOR = 16
@@ -35,11 +41,25 @@ SAMPLING_KEYS = {
 }
 
 
+class UnpackedBundle(NamedTuple):
+    manifest: Manifest
+    history: list[Record]
+    activity: Activity
+    events_paths: list[Path]  # of the workers
+
+
+def get_sampling_period(key: str, stride: int) -> int:
+    """An event is sampled if its key is a multiple of the result.
+
+    Strides are powers of two, so a sample with a larger stride is a subset, and the same on every machine.
+    """
+    return stride * HOP_STRIDE_FACTOR if key == "batch_id" and stride > 1 else stride
+
+
 def is_sampled(record: Record, stride: int) -> bool:
-    """Strides are powers of two, so a sample with a larger stride is a subset, and the same on every machine."""
     if (key := SAMPLING_KEYS.get(record["event"])) is None:
         return record["event"] not in SUMMARIZED_EVENTS
-    return stride == 1 or bool(record[key] % (stride * HOP_STRIDE_FACTOR if key == "batch_id" else stride) == 0)
+    return stride == 1 or bool(record[key] % get_sampling_period(key, stride) == 0)
 
 
 def write_bundle(directory: Path, activity: Activity, path: Path, limit_bytes: int) -> None:
@@ -102,22 +122,22 @@ def find_bundles(paths: Sequence[Path]) -> list[Path]:
 
 def merge_bundles(paths: Sequence[Path], directory: Path) -> Activity:
     """Unpack the bundles into the empty directory and return the activity of all machines."""
+    with map_in_parallel(functools.partial(_extract_bundle, directory), paths, MIN_BUNDLES_PER_PROCESS) as results:
+        bundles = list(results)
     manifests: dict[int, Manifest] = {}
     history: list[Record] = []
-    activities = []
-    for path in paths:
-        manifest = _extract_bundle(path, directory)
-        if manifest.run_id != next(iter(manifests.values()), manifest).run_id:
+    for path, bundle in zip(paths, bundles, strict=True):
+        manifest = bundle.manifest
+        if manifest.run_id != bundles[0].manifest.run_id:
             raise UserError(f"{path} and {paths[0]} belong to different runs")
         if manifest.machine_index in manifests:
             raise UserError(f"{path} is a second bundle of machine_index={manifest.machine_index}")
         manifests[manifest.machine_index] = manifest
-        history += [record | {"machine_index": manifest.machine_index} for record in read_history(directory)]
-        activities.append(msgspec.msgpack.decode((directory / ACTIVITY_FILE_NAME).read_bytes(), type=Activity))
-    (directory / ACTIVITY_FILE_NAME).unlink()
+        history += [record | {"machine_index": manifest.machine_index} for record in bundle.history]
     stride = max(manifest.sampling_stride for manifest in manifests.values())
-    for events_path in directory.glob(f"workers/*/{EVENTS_FILE_NAME}") if stride > 1 else ():
-        events_path.write_bytes(_sample_events(events_path, stride))
+    denser_paths = [bundle.events_paths for bundle in bundles if bundle.manifest.sampling_stride < stride]
+    with map_in_parallel(functools.partial(_resample_events, stride), denser_paths, MIN_BUNDLES_PER_PROCESS) as tasks:
+        list(tasks)
     history.sort(key=lambda record: record["time"])
     (directory / layout.HISTORY_FILE_NAME).write_bytes(_encode_records(history))
     missing_indices = sorted(set(range(len(manifest.addresses))) - manifests.keys())
@@ -125,14 +145,28 @@ def merge_bundles(paths: Sequence[Path], directory: Path) -> Activity:
         manifest, machine_index=0, is_merged=True, sampling_stride=stride, missing_machine_indices=missing_indices
     )
     layout.save_manifest(directory, merged)
-    return merge_activities(activities)
+    return merge_activities(bundle.activity for bundle in bundles)
 
 
-def _extract_bundle(path: Path, directory: Path) -> Manifest:
-    try:
-        with tarfile.open(path, "r:xz") as bundle:
-            bundle.getmember(ACTIVITY_FILE_NAME)
-            bundle.extractall(directory, filter="data")
-    except (OSError, EOFError, KeyError, lzma.LZMAError, tarfile.TarError) as error:
-        raise UserError(f"cannot unpack bundle {path}: {error}") from error
-    return layout.load_manifest(directory)
+def _extract_bundle(directory: Path, path: Path) -> UnpackedBundle:
+    """Decompress the bundle once. Other processes extract other bundles into directory at the same time."""
+    with tempfile.TemporaryDirectory(dir=directory) as name:
+        machine_directory = Path(name)
+        try:
+            with tarfile.open(path, "r:xz") as bundle:
+                for member in bundle:
+                    target = machine_directory if member.name in MACHINE_FILE_NAMES else directory
+                    (target / tarfile.data_filter(member, str(target)).name).parent.mkdir(parents=True, exist_ok=True)
+                    bundle.extract(member, target, filter="data")
+                names = bundle.getnames()
+            activity = msgspec.msgpack.decode((machine_directory / ACTIVITY_FILE_NAME).read_bytes(), type=Activity)
+        except (OSError, EOFError, lzma.LZMAError, tarfile.TarError, msgspec.DecodeError) as error:
+            raise UserError(f"cannot unpack bundle {path}: {error}") from error
+        events_paths = [directory / name for name in names if Path(name).match(f"workers/*/{EVENTS_FILE_NAME}")]
+        manifest, history = layout.load_manifest(machine_directory), read_history(machine_directory)
+        return UnpackedBundle(manifest, history, activity, events_paths)
+
+
+def _resample_events(stride: int, events_paths: Sequence[Path]) -> None:
+    for path in events_paths:
+        path.write_bytes(_sample_events(path, stride))

@@ -1,14 +1,17 @@
 import dataclasses
 
+import msgspec
 import pytest
 
 from swarmpipe.config import create_config
 from swarmpipe.model.layout import create_layout
+from swarmpipe.planning.calibration import calibrate_swarm, read_calibration
 from swarmpipe.planning.requirements import count_hop_operations, estimate_requirements
-from swarmpipe.planning.roofline import Machine, Swarm, estimate_run
-from tests.cli.commands import run_command
+from swarmpipe.planning.roofline import SHARED_CORES, Machine, Swarm, estimate_run
+from tests.cli.commands import get_error, run_command
 
 CONFIG = create_config({"model": "20b", "stage_count": 24, "activation_bits": 8})
+TINY_CONFIG = create_config({"model": "tiny", "stage_count": 3, "step_interval_s": 2})
 CPU_DESKTOP = Machine(operation_rate=1e12, upload_mbps=40, rtt_s=0.125)
 
 
@@ -48,3 +51,53 @@ def test_command_plans_a_preset_and_a_scenario(tmp_path):
     path = tmp_path / "scenario.toml"
     path.write_text('duration_s = 9\n[run]\nmodel = "tiny"\nstage_count = 2\n[swarm]\nreplicas_per_stage = [5, 3]')
     assert "stage 1" in run_command("plan", path)
+
+
+def test_shared_cores_limit_the_whole_swarm_and_not_its_smallest_stage():
+    def estimate_goodput(replica_counts, core_share):
+        swarm = Swarm(replica_counts=replica_counts, machines=[CPU_DESKTOP], churn_per_hour=0, core_share=core_share)
+        estimate = estimate_run(CONFIG, swarm)
+        assert estimate.bottleneck_resource == SHARED_CORES
+        return estimate.goodput_tokens_per_s
+
+    goodput = estimate_goodput([160] * 24, 0.25)
+    assert estimate_goodput([120, 200] * 12, 0.25) == pytest.approx(goodput, rel=0.01)
+    assert 2 < estimate_goodput([160] * 24, 0.5) / goodput < 2.5  # each step has a fixed cost
+
+
+def write_report(path, run_queue_wait=0.5, step_count=20):
+    """12 workers use 0.1 cores each, half of it in passes, and save 20 microbatches every 2 s."""
+    worker = {"cpu": 0.1, "run_queue_wait": run_queue_wait}
+    report = {
+        "duration_s": 40,
+        "config": TINY_CONFIG,
+        "steps": [{"seconds": 2 * i, "tokens": 20 * i * TINY_CONFIG.microbatch_tokens} for i in range(step_count)],
+        "resources": [{"seconds": seconds, "worker_count": 12, "worker": worker} for seconds in range(5, 40, 5)],
+        "compute_s": {"forward": 8, "backward": 16, "audit": 1},
+    }
+    path.write_bytes(msgspec.json.encode(report))
+    return path
+
+
+def test_calibration_reproduces_its_own_run_and_scales_with_the_cores(tmp_path):
+    calibration = read_calibration(write_report(tmp_path / "report.json"))
+    batch_operations = sum(count_hop_operations(create_layout(TINY_CONFIG, index)) for index in range(3))
+    assert calibration.operation_rate == pytest.approx(10 * batch_operations / 0.6, rel=0.25)
+    for replica_count in (4, 40):
+        swarm = Swarm(replica_counts=[replica_count] * 3, machines=[CPU_DESKTOP], churn_per_hour=0)
+        estimate = estimate_run(TINY_CONFIG, calibrate_swarm(swarm, calibration))
+        expected_goodput = 10 * TINY_CONFIG.microbatch_tokens * replica_count / 4
+        assert estimate.goodput_tokens_per_s == pytest.approx(expected_goodput, rel=0.05)
+
+
+def test_workers_that_rarely_waited_for_a_core_have_a_whole_one(tmp_path):
+    assert read_calibration(write_report(tmp_path / "report.json", run_queue_wait=0.01)).core_share == 1
+
+
+def test_command_validates_the_calibration(tmp_path):
+    command, path = ("plan", "--model", "tiny", "--calibration"), tmp_path / "report.json"
+    assert "is not a report.json" in get_error(*command, path)
+    assert "raise duration_s" in get_error(*command, write_report(path, step_count=7))
+    assert SHARED_CORES in run_command(*command, write_report(path))
+    assert SHARED_CORES not in run_command(*command, path, "--core-share", 1)
+    assert "is above 1" in get_error(*command, path, "--core-share", 2)

@@ -30,11 +30,24 @@ def add_commands(subparsers: Subparsers) -> None:
     parser.add_argument("--tokens", metavar="N", type=parse_positive_number, help="(default: 20 a parameter)")
     swarm = parser.add_argument_group("the swarm", "A scenario supplies its own defaults.")
     swarm.add_argument("--replicas", metavar="N", type=parse_count, help=f"a stage (default: {DEFAULT_REPLICA_COUNT})")
-    swarm.add_argument(
+    speed = swarm.add_mutually_exclusive_group()
+    speed.add_argument(
+        "--calibration",
+        metavar="REPORT",
+        type=Path,
+        help="take the CPU costs and --core-share from the report.json of a small testbed run on the same machines",
+    )
+    speed.add_argument(
         "--gflops",
         metavar="RATE",
         type=parse_positive_number,
         help="of a worker, as `doctor` prints it (default: both 1,000 and 25,000)",
+    )
+    swarm.add_argument(
+        "--core-share",
+        metavar="FRACTION",
+        type=parse_positive_number,
+        help="the cores of a machine over its workers, if they share cores (default: 1)",
     )
     swarm.add_argument(
         "--upload-mbps", metavar="MBPS", type=parse_positive_number, help=f"(default: {DEFAULT_UPLOAD_MBPS:g})"
@@ -43,12 +56,17 @@ def add_commands(subparsers: Subparsers) -> None:
 
 
 def run_plan(arguments: argparse.Namespace) -> None:
+    from dataclasses import replace
+
     from swarmpipe.config import MIN_HOLDER_COUNT, create_config
     from swarmpipe.operations.run_file import load_run_file, read_toml
+    from swarmpipe.planning.calibration import calibrate_swarm, read_calibration
     from swarmpipe.planning.report import render_plan
 
     if arguments.replicas and arguments.replicas < MIN_HOLDER_COUNT:
         raise UserError(f"--replicas {arguments.replicas} is below the {MIN_HOLDER_COUNT} copies that a step needs")
+    if arguments.core_share and arguments.core_share > 1:
+        raise UserError(f"--core-share {arguments.core_share:g} is above 1; --gflops covers all of a worker's cores")
     if arguments.model:
         values = {"stage_count": arguments.stage_count or 24, "vocabulary_size": arguments.vocabulary_size or 256}
         config = create_config({"model": arguments.model, **values})
@@ -60,6 +78,10 @@ def run_plan(arguments: argparse.Namespace) -> None:
     else:
         config = load_run_file(arguments.path).config
         swarms = create_desktop_swarms(config, arguments)
+    if arguments.calibration:
+        swarms = {"calibrated": calibrate_swarm(next(iter(swarms.values())), read_calibration(arguments.calibration))}
+    if arguments.core_share:
+        swarms = {name: replace(swarm, core_share=arguments.core_share) for name, swarm in swarms.items()}
     print(render_plan(config, swarms, arguments.tokens))
 
 
@@ -96,4 +118,4 @@ def read_scenario_swarm(arguments: argparse.Namespace) -> tuple["RunConfig", dic
     ]
     replica_counts = [arguments.replicas or count for count in scenario.get_replica_counts()]
     swarm = Swarm(replica_counts=replica_counts, machines=machines, churn_per_hour=scenario.swarm.churn_per_hour)
-    return config, {"one core a worker": swarm}
+    return config, {"scenario": swarm}

@@ -1,9 +1,11 @@
 """The steady state of a swarm, from the compute and the uplink of its machines.
 
 Each replica runs hops until its compute or its uplink is full, after the work that every step costs it. The slowest
-stage sets the goodput. The step interval follows the microbatch round trip, as the leader's does.
+stage sets the goodput, unless the workers share cores and together need more CPU time than those have. The step
+interval follows the microbatch round trip, as the leader's does.
 """
 
+import itertools
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
@@ -23,21 +25,23 @@ from swarmpipe.protocol.work import get_token_dtype
 EFFICIENCY = 0.9  # measured goodput over the roofline: idle replicas, dropped and refused hops
 RETURN_ROUND_TRIPS = 1.9  # after a commit, until the gradients of the previous step have returned
 
-# Estimates for one core.
-HOP_OVERHEAD_S = 1.2e-3  # signatures, TLS and the event loop
-ACTIVATION_VALUE_S = 8e-9  # quantizing, hashing and encrypting one value of a hop, in both directions
+# Estimates for one core, which Machine.overhead_factor scales. A hop sends and receives one message a neighbour.
+MESSAGE_S = 0.6e-3  # signatures, TLS and the event loop
+ACTIVATION_VALUE_S = 4e-9  # quantizing, hashing and encrypting one value of a message
 LOCAL_UPDATE_PARAMETER_S = 5e-9
 SAVE_PARAMETER_S = 10e-9
 
 WIRE_EFFICIENCY = 0.95  # TCP/IP and TLS headers
 RECEIPT_BYTES = 1000  # of one message, besides its tensors
 SAVE_ROUND_TRIP_COUNT = 4
+SHARED_CORES = "shared cores"
 
 
 @dataclass(frozen=True, kw_only=True)
 class Machine:
     fraction: float = 1.0  # of each stage's replicas
     operation_rate: float  # FLOP/s on the model's matrices
+    overhead_factor: float = 1.0  # multiplies the CPU time of everything else
     upload_mbps: float
     rtt_s: float
     slowdown: float = 1.0  # multiplies all compute time
@@ -52,13 +56,14 @@ class Swarm:
     replica_counts: Sequence[int]
     machines: Sequence[Machine]
     churn_per_hour: float
+    core_share: float = 1.0  # of a worker. Below 1, the time that one worker leaves idle goes to the others
 
 
 @dataclass(frozen=True, kw_only=True)
 class Estimate:
     roofline_tokens_per_s: float
     bottleneck_stage_index: int
-    bottleneck_resource: str  # "compute" or "upload"
+    bottleneck_resource: str  # "compute", "upload" or SHARED_CORES
     hop_s: float  # of compute, at the bottleneck stage
     round_trip_s: float
     save_s: float
@@ -69,6 +74,15 @@ class Estimate:
     @property
     def goodput_tokens_per_s(self) -> float:
         return EFFICIENCY * self.roofline_tokens_per_s
+
+
+def estimate_hop_overhead_s(layout: StageLayout) -> float:
+    config, neighbour_count = layout.config, 2 - layout.is_first - layout.is_last
+    return neighbour_count * (MESSAGE_S + ACTIVATION_VALUE_S * config.microbatch_tokens * config.width)
+
+
+def estimate_step_overhead_s(layout: StageLayout) -> float:
+    return (layout.config.local_steps * LOCAL_UPDATE_PARAMETER_S + SAVE_PARAMETER_S) * layout.parameter_count
 
 
 @dataclass(frozen=True)
@@ -103,9 +117,13 @@ class _Stage:
         return self.averaging_bytes + state_bytes + screen_bytes + config.audit_rate * config.local_steps * audit_bytes
 
     def get_hop_seconds(self, machine: Machine) -> float:
-        config = self.layout.config
-        overhead_s = HOP_OVERHEAD_S + ACTIVATION_VALUE_S * config.microbatch_tokens * config.width
+        overhead_s = machine.overhead_factor * estimate_hop_overhead_s(self.layout)
         return machine.slowdown * (count_hop_operations(self.layout) / machine.operation_rate + overhead_s)
+
+    def get_step_seconds(self, machine: Machine) -> float:
+        """Return the compute time of a step's local updates, save and screen."""
+        overhead_s = machine.slowdown * machine.overhead_factor * estimate_step_overhead_s(self.layout)
+        return overhead_s + self.get_hop_seconds(machine) * self.layout.config.screening
 
     def get_step_upload_rate(self, interval_s: float) -> float:
         joins_per_s = self.swarm.churn_per_hour / 2 / 3600
@@ -113,9 +131,7 @@ class _Stage:
 
     def get_hop_rates(self, machine: Machine, interval_s: float) -> dict[str, float]:
         """Return the hops a second that each resource of the machine allows."""
-        config, hop_s = self.layout.config, self.get_hop_seconds(machine)
-        parameter_s = config.local_steps * LOCAL_UPDATE_PARAMETER_S + SAVE_PARAMETER_S
-        step_s = machine.slowdown * parameter_s * self.layout.parameter_count + hop_s * config.screening
+        config, hop_s, step_s = self.layout.config, self.get_hop_seconds(machine), self.get_step_seconds(machine)
         free_upload_rate = machine.upload_rate - self.get_step_upload_rate(interval_s)
         return {
             "compute": max(0.0, 1 - step_s / interval_s) / hop_s / (1 + config.audit_rate),
@@ -144,10 +160,20 @@ class _Stage:
             * (
                 self.averaging_bytes / machine.upload_rate
                 + SAVE_ROUND_TRIP_COUNT * machine.rtt_s
-                + machine.slowdown * SAVE_PARAMETER_S * self.layout.parameter_count
+                + machine.slowdown * machine.overhead_factor * SAVE_PARAMETER_S * self.layout.parameter_count
             )
             for machine in self.swarm.machines
         )
+
+
+def _get_shared_capacity(stages: Sequence[_Stage], swarm: Swarm, interval_s: float) -> float:
+    """Return the microbatches a second that all the workers' cores allow. A slowdown uses no CPU time."""
+    free_cores, batch_s = swarm.core_share * sum(swarm.replica_counts), 0.0
+    for stage, machine in itertools.product(stages, swarm.machines):
+        weight = machine.fraction / machine.slowdown
+        free_cores -= weight * stage.replica_count * stage.get_step_seconds(machine) / interval_s
+        batch_s += weight * stage.get_hop_seconds(machine) * (1 + stage.layout.config.audit_rate)
+    return max(0.0, free_cores) / batch_s
 
 
 def estimate_run(config: RunConfig, swarm: Swarm) -> Estimate:
@@ -160,10 +186,13 @@ def estimate_run(config: RunConfig, swarm: Swarm) -> Estimate:
     bottleneck = min(stages, key=lambda stage: stage.get_capacity(interval_s))
     main_machine = max(swarm.machines, key=lambda machine: machine.fraction)
     hop_rates, capacity = bottleneck.get_hop_rates(main_machine, interval_s), bottleneck.get_capacity(interval_s)
+    resource = min(hop_rates, key=hop_rates.__getitem__)
+    if swarm.core_share < 1 and (shared_capacity := _get_shared_capacity(stages, swarm, interval_s)) < capacity:
+        capacity, resource = shared_capacity, SHARED_CORES
     return Estimate(
         roofline_tokens_per_s=capacity * config.microbatch_tokens,
         bottleneck_stage_index=bottleneck.layout.stage_index,
-        bottleneck_resource=min(hop_rates, key=hop_rates.__getitem__),
+        bottleneck_resource=resource,
         hop_s=bottleneck.get_hop_seconds(main_machine),
         round_trip_s=round_trip_s,
         save_s=save_s,

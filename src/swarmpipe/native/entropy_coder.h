@@ -99,12 +99,15 @@ INLINE void read_words(WordStream *stream, const PrefixCode *code, uint8_t *pair
     uint64_t words;
     memcpy(&words, stream->data + (stream->bit_count >> 3), 8);
     words >>= stream->bit_count & 7;
+    uint32_t decoded = 0, sum = 0;
     for (int index = 0; index < 4; index++) {
-        int entry = code->entries[words & ((1 << MAX_WORD_BITS) - 1)];
-        pairs[index] = entry >> 8;
+        uint32_t entry = code->entries[words & ((1 << MAX_WORD_BITS) - 1)];
+        decoded |= entry >> 8 << 8 * index;
         words >>= entry & 63;
-        stream->bit_count += entry & 63;
+        sum += entry;
     }
+    memcpy(pairs, &decoded, 4);
+    stream->bit_count += sum & 255;
 }
 
 /* Column c pairs with column c + count / 2. count is a multiple of 16, and pairs is scratch. Overwrites codes. */
@@ -134,10 +137,9 @@ INLINE void read_row(CodeStreams *streams, int model, int32_t *restrict codes, S
     }
     streams->words[0] = first, streams->words[1] = second;
     read_codes(&streams->low_bits, codes, count, shift);
-    for (Size index = 0; index < count / 2; index++) {
-        codes[index] += ((pairs[index] & 15) - 8) * (1 << shift);
-        codes[index + count / 2] += ((pairs[index] >> 4) - 8) * (1 << shift);
-    }
+    for (Size index = 0; index < count / 2; index++) codes[index] += ((pairs[index] & 15) - 8) * (1 << shift);
+    codes += count / 2;
+    for (Size index = 0; index < count / 2; index++) codes[index] += ((pairs[index] >> 4) - 8) * (1 << shift);
 }
 
 /* Writes the incomplete words of the low bits. */

@@ -113,7 +113,7 @@ class Swarm:
             for sender, successors in draw_wiring({}, senders, capacities, 6, 0.0, random.Random(0)).items():
                 self.replicas[sender].router.set_successors([Contact(i, "", 0) for i in successors])
         for index in stages[0]:
-            self.clock.start(self.feed(self.replicas[index], Window(stage_count, queue_factor)))
+            self.clock.start(self.feed(self.replicas[index], Window(stage_count, queue_factor, max_size=512)))
 
     def feed(self, replica, window):
         def run_microbatch():

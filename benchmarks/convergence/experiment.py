@@ -12,6 +12,7 @@ from swarmpipe.model.evaluation import compute_heldout_loss
 from swarmpipe.model.stage import select_precision
 
 HELDOUT_TOKEN_COUNT = 131_072
+INTERMEDIATE_HELDOUT_TOKEN_COUNT = 4_096
 
 
 class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -30,6 +31,7 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     slow_fraction: float = 0.0  # share of replicas that receive a quarter of the traffic of the others
     link: Literal["production", "exact", "stochastic", "bottleneck"] = "production"
     bottleneck_width: int = 0
+    evaluation_interval_steps: int = 0  # also reports "heldout_losses" at this interval, on fewer tokens; 0 disables it
 
     def load_dataset(self, data_directory: Path) -> Dataset:
         return Dataset.open(str(data_directory / self.corpus))
@@ -41,10 +43,12 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         return create_config({**values, "total_steps": total_steps})
 
 
-def read_heldout_tokens(config: RunConfig, dataset: Dataset) -> Tokens:
-    return dataset.read_heldout(config, "report", HELDOUT_TOKEN_COUNT // config.sequence_length)
+def read_heldout_tokens(config: RunConfig, dataset: Dataset, token_count: int = HELDOUT_TOKEN_COUNT) -> Tokens:
+    return dataset.read_heldout(config, "report", token_count // config.sequence_length)
 
 
-def measure_heldout_loss(config: RunConfig, dataset: Dataset, weights: list[Floats]) -> float:
-    tokens = read_heldout_tokens(config, dataset)
+def measure_heldout_loss(
+    config: RunConfig, dataset: Dataset, weights: list[Floats], token_count: int = HELDOUT_TOKEN_COUNT
+) -> float:
+    tokens = read_heldout_tokens(config, dataset, token_count)
     return round(compute_heldout_loss(config, weights.__getitem__, tokens, select_precision()), 4)

@@ -4,7 +4,12 @@ from typing import Any
 
 import numpy as np
 
-from benchmarks.convergence.experiment import Experiment, measure_heldout_loss, read_heldout_tokens
+from benchmarks.convergence.experiment import (
+    INTERMEDIATE_HELDOUT_TOKEN_COUNT,
+    Experiment,
+    measure_heldout_loss,
+    read_heldout_tokens,
+)
 from benchmarks.convergence.links import Link
 from benchmarks.convergence.processes import Mailbox
 from benchmarks.convergence.timeline import Event, create_timeline
@@ -82,6 +87,8 @@ class SwarmEmulator:
         self._kept_inputs: dict[tuple[int, int], Any] = {}
         self._losses: list[float] = []
         self._drifts: list[float] = []
+        interval = experiment.evaluation_interval_steps
+        self._evaluated_steps = range(interval, config.total_steps + 1, interval) if interval else range(0)
 
     def run_training(self) -> dict[str, Any] | None:
         timeline = create_timeline(self._experiment, self._config)
@@ -94,6 +101,7 @@ class SwarmEmulator:
             elif event.kind == "save":
                 self._publish_tiles(event.index)
                 self._save_step(event.index)
+                self._evaluate_step(event.index)
             elif replica_of_hop := self._replicas.get((event.stage_index, event.path[event.stage_index])):
                 (self._run_forward if event.kind == "forward" else self._run_backward)(replica_of_hop, event)
         if self._mailbox.rank:
@@ -106,7 +114,13 @@ class SwarmEmulator:
             "training_losses": [
                 round(float(part.mean()), 3) for part in np.array_split(self._losses, CURVE_POINT_COUNT)
             ],
+            "heldout_losses": [self._mailbox.receive_message(("loss", step)) for step in self._evaluated_steps],
         }
+
+    def _evaluate_step(self, step: int) -> None:
+        if step in self._evaluated_steps and step % self._mailbox.process_count == self._mailbox.rank:
+            loss = measure_heldout_loss(self._config, self._dataset, self._saved, INTERMEDIATE_HELDOUT_TOKEN_COUNT)
+            self._mailbox.send_message(0, ("loss", step), round(loss, 3))
 
     def _measure_loss(self) -> float:
         """Return the held-out loss of the saved weights. A bottleneck is part of the model, and stays in place."""

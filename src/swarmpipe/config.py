@@ -8,7 +8,7 @@ import msgspec
 from msgspec import Meta
 
 from swarmpipe.errors import UserError
-from swarmpipe.presets import PRESETS
+from swarmpipe.presets import PRESETS, get_default_rates
 
 Count = Annotated[int, Meta(ge=1)]
 Index = Annotated[int, Meta(ge=0)]
@@ -50,9 +50,12 @@ class RunConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     max_staleness: Annotated[int, Meta(ge=1, le=16)] = 2
     successor_count: Annotated[int, Meta(ge=1, le=32)] = 6
     queue_factor: Positive = 4.0  # target ratio of a microbatch's queueing time to its service time
+    # Microbatches in flight for each first-stage replica. A low limit trades goodput for smaller steps, which use
+    # tokens better. Lower it when tokens are scarcer than time; journal/token-efficiency.md.
+    max_window_size: Count = 512
     kept_activation_mib: Annotated[int, Meta(ge=0, le=1 << 20)] = 0  # of each replica; passes beyond it are recomputed
 
-    # Local and outer optimizer
+    # Local and outer optimizer. get_default_rates adjusts four of these defaults to stage_count.
     step_interval_s: Positive  # the minimum; the leader lengthens it to follow the microbatch round trip
     local_steps: Annotated[int, Meta(ge=1, le=64)] = 4
     local_learning_rate: Fraction  # of a step; each local update takes 1 / local_steps of it
@@ -62,6 +65,7 @@ class RunConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     embedding_rate_ratio: Positive = 4.0  # multiplies learning_rate
     head_rate_ratio: Positive = 2.0  # multiplies both learning rates, as does the next
     query_key_rate_ratio: Positive = 1.5
+    residual_rate_ratio: Positive = 1.0  # the same for the attention output and down projections
     last_stage_rate_ratio: Positive = 2.0  # multiplies the local rate; earlier stages interpolate towards 1
     momentum: Annotated[float, Meta(ge=0, lt=1)] = 0.9
     gradient_weight: Fraction = 0.5  # share of the newest gradient in a muon step; the rest is momentum
@@ -130,9 +134,10 @@ def create_config(values: Mapping[str, Any]) -> RunConfig:
     model = values.get("model")
     if not isinstance(model, str) or model not in PRESETS:
         raise UserError(f"model={model!r} is not a preset; expected one of {', '.join(PRESETS)}")
-    values = {"entropy_coding": True, **PRESETS[model], **values}
+    preset = {"entropy_coding": True, **PRESETS[model]}
     try:
-        config = msgspec.convert({"activation_bits": 8, **values}, RunConfig)
-        return msgspec.convert(get_default_bits(config.stage_count, config.entropy_coding) | values, RunConfig)
+        config = msgspec.convert({"activation_bits": 8, **preset, **values}, RunConfig)
+        bits = get_default_bits(config.stage_count, config.entropy_coding)
+        return msgspec.convert({**bits, **preset, **get_default_rates(model, config.stage_count), **values}, RunConfig)
     except msgspec.ValidationError as error:
         raise UserError(f"invalid run configuration: {error}") from error

@@ -2,6 +2,9 @@
 
 from typing import Any
 
+REFERENCE_STAGE_COUNT = 4  # at which the presets' rates are tuned
+MAX_TUNED_STAGE_COUNT = 24
+
 PRESETS: dict[str, dict[str, Any]] = {
     "tiny": {
         "width": 64,
@@ -57,3 +60,21 @@ PRESETS: dict[str, dict[str, Any]] = {
         "snapshot_steps": 16,
     },
 }
+
+
+def get_default_rates(model: str, stage_count: int) -> dict[str, float]:
+    """Return the optimizer defaults of a pipeline with more than REFERENCE_STAGE_COUNT stages.
+
+    All stages respond to the same delayed error, and their corrections add up in the residual stream. With the
+    presets' rates, a deep pipeline therefore overshoots and its loss oscillates; see journal/deep-pipelines.md.
+    """
+    if stage_count <= REFERENCE_STAGE_COUNT:
+        return {}
+    preset, depth_ratio = PRESETS[model], min(stage_count, MAX_TUNED_STAGE_COUNT) / REFERENCE_STAGE_COUNT
+    rates = {
+        "residual_rate_ratio": depth_ratio**-0.5,
+        "gradient_weight": 0.5 * depth_ratio**-0.4,
+        "learning_rate": preset["learning_rate"] * depth_ratio**-0.15,
+        "local_learning_rate": preset["local_learning_rate"] * depth_ratio**0.3,
+    }
+    return {key: float(f"{value:.3g}") for key, value in rates.items()}

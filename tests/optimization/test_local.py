@@ -12,7 +12,7 @@ from swarmpipe.optimization.local import (
     encode_local_update,
     get_update_weight,
 )
-from swarmpipe.optimization.schedule import MIN_RATE_FACTOR, get_local_rate, get_rate_factor
+from swarmpipe.optimization.schedule import MIN_RATE_FACTOR, get_local_rate, get_rate_factor, get_tile_rate_ratio
 
 CONFIG = create_config({"model": "tiny", "stage_count": 2, "tile_rows": 48, "update_bits": 8, "offset_bits": 8})
 LAYOUT = create_layout(CONFIG, 0)
@@ -93,6 +93,12 @@ def test_local_rate_follows_the_stage_and_the_matrix():
     assert rates[0] == [0, 1.5, 1.5, 1, 1, 1, 1, 1]
     assert rates[1] == pytest.approx([2, 2, *[4 / 3] * 5])
     assert rates[2] == [3, 3, 2, 2, 2, 2, 2, 10]
+
+
+def test_residual_rate_ratio_applies_to_the_output_and_down_projections():
+    config = create_config({"model": "tiny", "stage_count": 3, "query_key_rate_ratio": 1, "residual_rate_ratio": 0.25})
+    ratios = [get_tile_rate_ratio(config, tile) for tile in create_layout(config, 1).tiles]
+    assert ratios == [1, 1, 1, 0.25, 1, 1, 0.25]
 
 
 def test_local_rate_of_the_head_falls_with_the_vocabulary_size():

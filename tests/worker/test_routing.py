@@ -40,7 +40,7 @@ def test_repeated_failures_lengthen_the_avoidance():
 
 
 def test_window_settles_just_above_the_bandwidth_delay_product():
-    window, capacity, base_delay_s, service_s = Window(stage_count=4, queue_factor=2.0), 50.0, 1.0, 0.08
+    window, capacity, base_delay_s, service_s = Window(stage_count=4, queue_factor=2.0, max_size=512), 50.0, 1.0, 0.08
     for _ in range(3000):
         queue_s = max(0.0, window.size / capacity - base_delay_s)
         window.record_completion(queue_s, service_s, int(window.size))
@@ -48,8 +48,15 @@ def test_window_settles_just_above_the_bandwidth_delay_product():
 
 
 def test_unused_window_does_not_grow():
-    window = Window(stage_count=4, queue_factor=2.0)
+    window = Window(stage_count=4, queue_factor=2.0, max_size=512)
     initial_size = window.size
     for _ in range(100):
         window.record_completion(0.0, 0.1, in_flight_count=1)
     assert window.size == initial_size
+
+
+def test_window_never_exceeds_max_size():
+    window = Window(stage_count=4, queue_factor=2.0, max_size=3)
+    assert window.size == 3
+    window.record_completion(queue_s=0.0, service_s=0.1, in_flight_count=3)
+    assert window.size == 3

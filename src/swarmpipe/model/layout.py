@@ -42,6 +42,7 @@ class Tile:
     matrix_index: int
     stage_index: int
     is_query_or_key: bool
+    is_residual_output: bool  # the attention output and down projections, which add to the residual stream
 
     @property
     def size(self) -> int:
@@ -80,6 +81,7 @@ def create_layout(config: RunConfig, stage_index: int) -> StageLayout:
     position = 0
     for name, row_count, column_count, kind in _list_shapes(config, stage_index):
         is_query_or_key = name.endswith(("q_proj.weight", "k_proj.weight"))
+        is_residual_output = name.endswith(("o_proj.weight", "down_proj.weight"))
         # Bands of nearly equal height, so that no tile is a thin remainder.
         band_count = math.ceil(row_count / config.tile_rows)
         for band_index in range(band_count):
@@ -87,7 +89,8 @@ def create_layout(config: RunConfig, stage_index: int) -> StageLayout:
             end_row = row_count * (band_index + 1) // band_count
             start, stop = position + first_row * column_count, position + end_row * column_count
             shape = (end_row - first_row, column_count)
-            tiles.append(Tile(len(tiles), start, stop, *shape, kind, len(matrices), stage_index, is_query_or_key))
+            roles = (is_query_or_key, is_residual_output)
+            tiles.append(Tile(len(tiles), start, stop, *shape, kind, len(matrices), stage_index, *roles))
         matrices.append(Matrix(name, position, position + row_count * column_count, row_count, column_count, kind))
         position = matrices[-1].stop
     return StageLayout(config, stage_index, position, tuple(matrices), tuple(tiles))

@@ -28,6 +28,7 @@ KEY_DESCRIPTIONS = {
         "max_staleness": "K: a gradient may enter step v + 1 only if v - its version <= K.",
         "successor_count": "Replicas of the next stage that each replica is wired to.",
         "queue_factor": "Target ratio of a microbatch's queueing time to its service time.",
+        "max_window_size": "Microbatches in flight for each first-stage replica; a low limit makes steps smaller.",
         "kept_activation_mib": "Memory of each replica for forward passes that it then need not recompute.",
     },
     "Optimizer": {
@@ -38,6 +39,7 @@ KEY_DESCRIPTIONS = {
         "learning_rate": "Outer learning rate. `swarmpipe admin learning-rate` changes it during the run.",
         "embedding_rate_ratio": "Multiplies the outer learning rate of the embedding, which takes no local steps.",
         "query_key_rate_ratio": "Multiplies both learning rates of the query and key projections.",
+        "residual_rate_ratio": "Multiplies both learning rates of the attention output and down projections.",
         "last_stage_rate_ratio": "Multiplies the local rate of the last stage, whose gradients have no delay.",
         "gradient_weight": "Share of the newest gradient in an outer step; the rest is momentum.",
         "head_rate_ratio": "Multiplies both learning rates of the head.",

@@ -44,4 +44,6 @@ def get_tile_rate_ratio(config: RunConfig, tile: Tile) -> float:
     """Return the local and outer rates of `tile` as a multiple of the configured rates."""
     if tile.is_query_or_key:
         return config.query_key_rate_ratio
+    if tile.is_residual_output:
+        return config.residual_rate_ratio
     return {"block": 1.0, "embedding": config.embedding_rate_ratio, "head": config.head_rate_ratio}[tile.kind]

@@ -26,7 +26,7 @@ class Feeder:
     def __init__(self, context: ReplicaContext, pipeline: Pipeline) -> None:
         self.context = context
         self.pipeline = pipeline
-        self.window = Window(context.config.stage_count, context.config.queue_factor)
+        self.window = Window(context.config.stage_count, context.config.queue_factor, context.config.max_window_size)
         self._leases: deque[tuple[Ticket, bytes]] = deque()
 
     async def run(self) -> None:

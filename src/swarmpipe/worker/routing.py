@@ -151,10 +151,10 @@ class Window:
     MIN_GAIN = 0.2
     MAX_FAST_GROWTH = 8  # microbatches a round trip
     FAIRNESS = 0.3  # an additive increase, which equalizes the windows of different replicas
-    MAX_SIZE = 512
 
-    def __init__(self, stage_count: int, queue_factor: float) -> None:
-        self.size = stage_count + 2.0
+    def __init__(self, stage_count: int, queue_factor: float, max_size: int) -> None:
+        self.size = min(max_size, stage_count + 2.0)
+        self._max_size = max_size
         self._queue_factor = queue_factor
 
     def record_completion(self, queue_s: float, service_s: float, in_flight_count: int) -> None:
@@ -163,4 +163,4 @@ class Window:
         gain = max(self.MIN_GAIN, min(error, self.MAX_FAST_GROWTH / self.size), -error / 2)
         change = gain * error + self.FAIRNESS / self.size
         if change < 0 or in_flight_count >= 0.75 * self.size:
-            self.size = min(self.MAX_SIZE, max(1.0, self.size + change))
+            self.size = min(self._max_size, max(1.0, self.size + change))

@@ -7,7 +7,7 @@ from swarmpipe.config import create_config
 from swarmpipe.model.layout import create_layout
 from swarmpipe.planning.calibration import calibrate_swarm, read_calibration
 from swarmpipe.planning.requirements import count_hop_operations, estimate_requirements
-from swarmpipe.planning.roofline import SHARED_CORES, Machine, Swarm, estimate_run
+from swarmpipe.planning.roofline import Machine, Swarm, estimate_run
 from tests.cli.commands import get_error, run_command
 
 CONFIG = create_config({"model": "20b", "stage_count": 24, "activation_bits": 8})
@@ -27,7 +27,7 @@ def test_hop_costs_eight_operations_a_parameter_and_token():
 
 def test_cpu_desktops_are_compute_bound_and_gpu_desktops_upload_bound():
     cpu, gpu = estimate_swarm(), estimate_swarm(operation_rate=25e12)
-    assert (cpu.bottleneck_resource, gpu.bottleneck_resource) == ("compute", "upload")
+    assert [estimate.bottleneck.split(",")[0] for estimate in (cpu, gpu)] == ["compute", "upload"]
     assert 0.8 < cpu.roofline_tokens_per_s / 167 / (1e12 / 8 / 833e6) < 1
     assert 0.7 < gpu.roofline_tokens_per_s / 167 / (5e6 / 2 / 5888) < 1
     assert gpu.hop_upload_rate + gpu.step_upload_rate < 5e6
@@ -36,7 +36,7 @@ def test_cpu_desktops_are_compute_bound_and_gpu_desktops_upload_bound():
 
 def test_smallest_stage_sets_the_goodput():
     estimate = estimate_swarm([80 if index == 9 else 167 for index in range(24)])
-    assert estimate.bottleneck_stage_index == 9
+    assert estimate.bottleneck == "compute, stage 9"
     assert estimate.goodput_tokens_per_s == pytest.approx(estimate_swarm().goodput_tokens_per_s * 80 / 167, rel=0.02)
 
 
@@ -57,12 +57,12 @@ def test_shared_cores_limit_the_whole_swarm_and_not_its_smallest_stage():
     def estimate_goodput(replica_counts, core_share):
         swarm = Swarm(replica_counts=replica_counts, machines=[CPU_DESKTOP], churn_per_hour=0, core_share=core_share)
         estimate = estimate_run(CONFIG, swarm)
-        assert estimate.bottleneck_resource == SHARED_CORES
+        assert estimate.bottleneck == "shared cores"
         return estimate.goodput_tokens_per_s
 
     goodput = estimate_goodput([160] * 24, 0.25)
     assert estimate_goodput([120, 200] * 12, 0.25) == pytest.approx(goodput, rel=0.01)
-    assert 2 < estimate_goodput([160] * 24, 0.5) / goodput < 2.5  # each step has a fixed cost
+    assert estimate_goodput([160] * 24, 0.5) == pytest.approx(2 * goodput, rel=0.1)
 
 
 def write_report(path, run_queue_wait=0.5, step_count=20):
@@ -98,6 +98,22 @@ def test_command_validates_the_calibration(tmp_path):
     command, path = ("plan", "--model", "tiny", "--calibration"), tmp_path / "report.json"
     assert "is not a report.json" in get_error(*command, path)
     assert "raise duration_s" in get_error(*command, write_report(path, step_count=7))
-    assert SHARED_CORES in run_command(*command, write_report(path))
-    assert SHARED_CORES not in run_command(*command, path, "--core-share", 1)
+    assert "shared cores" in run_command(*command, write_report(path))
+    assert "shared cores" not in run_command(*command, path, "--core-share", 1)
     assert "is above 1" in get_error(*command, path, "--core-share", 2)
+
+
+def test_starved_workers_lengthen_the_step_instead_of_stopping():
+    machine = dataclasses.replace(CPU_DESKTOP, operation_rate=1e11, overhead_factor=9)
+    estimate = estimate_run(
+        TINY_CONFIG, Swarm(replica_counts=[9] * 3, machines=[machine], churn_per_hour=0, core_share=0.005)
+    )
+    assert estimate.step_interval_s > 2 * TINY_CONFIG.step_interval_s
+    assert estimate.goodput_tokens_per_s > 0
+
+
+def test_window_limits_the_microbatches_in_flight():
+    config = msgspec.structs.replace(TINY_CONFIG, max_window_size=1)
+    estimate = estimate_run(config, Swarm(replica_counts=[4] * 3, machines=[CPU_DESKTOP], churn_per_hour=0))
+    assert estimate.bottleneck == "max_window_size"
+    assert estimate.roofline_tokens_per_s < 4 * config.microbatch_tokens / (3 * CPU_DESKTOP.rtt_s)

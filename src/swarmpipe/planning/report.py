@@ -6,7 +6,7 @@ from swarmpipe.config import RunConfig
 from swarmpipe.formatting import format_bytes, format_duration, format_table
 from swarmpipe.model.layout import create_layout
 from swarmpipe.planning.requirements import estimate_referee_requirements, estimate_requirements
-from swarmpipe.planning.roofline import SHARED_CORES, Estimate, Swarm, estimate_run
+from swarmpipe.planning.roofline import Estimate, Swarm, estimate_run
 from swarmpipe.protocol.work import get_token_dtype
 
 TOKENS_PER_PARAMETER = 20  # the usual compute-optimal budget
@@ -63,7 +63,7 @@ def _describe_swarm(
     log_rate = (
         update_rate * UPDATE_RECORD_BYTES + hop_rate * HOP_RECORD_BYTES + tile_count * TILE_RECORD_BYTES / interval_s
     )
-    machines, resource = swarm.machines, estimate.bottleneck_resource
+    machines = swarm.machines
     return {
         "Assumptions": "",
         "  workers": f"{worker_count:,}",
@@ -75,9 +75,7 @@ def _describe_swarm(
         "Training": "",
         "  goodput, tokens/s": f"{goodput:,.0f}",
         "  roofline, tokens/s": f"{estimate.roofline_tokens_per_s:,.0f}",
-        "  limited by": resource
-        if resource == SHARED_CORES
-        else f"{resource}, stage {estimate.bottleneck_stage_index}",
+        "  limited by": estimate.bottleneck,
         "  compute a hop": format_duration(estimate.hop_s),
         "  microbatch round trip": format_duration(estimate.round_trip_s),
         "  averaging and saving": format_duration(estimate.save_s),

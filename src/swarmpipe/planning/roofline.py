@@ -28,13 +28,13 @@ RETURN_ROUND_TRIPS = 1.9  # after a commit, until the gradients of the previous 
 # Estimates for one core, which Machine.overhead_factor scales. A hop sends and receives one message a neighbour.
 MESSAGE_S = 0.6e-3  # signatures, TLS and the event loop
 ACTIVATION_VALUE_S = 4e-9  # quantizing, hashing and encrypting one value of a message
+STEP_S = 7e-3  # the signatures, messages and files of a step, whatever the size of the stage
 LOCAL_UPDATE_PARAMETER_S = 5e-9
 SAVE_PARAMETER_S = 10e-9
 
 WIRE_EFFICIENCY = 0.95  # TCP/IP and TLS headers
 RECEIPT_BYTES = 1000  # of one message, besides its tensors
 SAVE_ROUND_TRIP_COUNT = 4
-SHARED_CORES = "shared cores"
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -62,8 +62,7 @@ class Swarm:
 @dataclass(frozen=True, kw_only=True)
 class Estimate:
     roofline_tokens_per_s: float
-    bottleneck_stage_index: int
-    bottleneck_resource: str  # "compute", "upload" or SHARED_CORES
+    bottleneck: str  # the resource, and its stage if it has one
     hop_s: float  # of compute, at the bottleneck stage
     round_trip_s: float
     save_s: float
@@ -82,7 +81,8 @@ def estimate_hop_overhead_s(layout: StageLayout) -> float:
 
 
 def estimate_step_overhead_s(layout: StageLayout) -> float:
-    return (layout.config.local_steps * LOCAL_UPDATE_PARAMETER_S + SAVE_PARAMETER_S) * layout.parameter_count
+    parameter_s = layout.config.local_steps * LOCAL_UPDATE_PARAMETER_S + SAVE_PARAMETER_S
+    return STEP_S + parameter_s * layout.parameter_count
 
 
 @dataclass(frozen=True)
@@ -142,25 +142,27 @@ class _Stage:
         rates = [m.fraction * min(self.get_hop_rates(m, interval_s).values()) for m in self.swarm.machines]
         return self.replica_count * sum(rates)
 
-    def get_latency_s(self) -> float:
+    def get_latency_s(self, has_queue: bool) -> float:
         """Return a microbatch's time in the stage. A machine gets microbatches in proportion to its speed."""
         weighted_latency_s = weight_sum = 0.0
         for machine in self.swarm.machines:
             hop_s, send_s = self.get_hop_seconds(machine), self.hop_bytes / machine.upload_rate
             weight = machine.fraction / max(hop_s, send_s)
-            weighted_latency_s += weight * (
-                hop_s + send_s + machine.rtt_s + self.layout.config.queue_factor * max(hop_s, send_s)
-            )
+            core_wait_s = hop_s / self.swarm.core_share - hop_s
+            queue_s = max(self.layout.config.queue_factor * max(hop_s, send_s), core_wait_s)
+            weighted_latency_s += weight * (hop_s + send_s + machine.rtt_s + has_queue * queue_s)
             weight_sum += weight
         return weighted_latency_s / weight_sum
 
     def get_save_s(self) -> float:
+        """A worker that shares its core also waits for it during all of a step's compute."""
         return sum(
             machine.fraction
             * (
                 self.averaging_bytes / machine.upload_rate
                 + SAVE_ROUND_TRIP_COUNT * machine.rtt_s
                 + machine.slowdown * machine.overhead_factor * SAVE_PARAMETER_S * self.layout.parameter_count
+                + self.get_step_seconds(machine) * (1 / self.swarm.core_share - 1)
             )
             for machine in self.swarm.machines
         )
@@ -178,7 +180,7 @@ def _get_shared_capacity(stages: Sequence[_Stage], swarm: Swarm, interval_s: flo
 
 def estimate_run(config: RunConfig, swarm: Swarm) -> Estimate:
     stages = [_Stage(create_layout(config, index), count, swarm) for index, count in enumerate(swarm.replica_counts)]
-    round_trip_s = sum(stage.get_latency_s() for stage in stages)
+    round_trip_s = sum(stage.get_latency_s(has_queue=True) for stage in stages)
     save_s = max(stage.get_save_s() for stage in stages)
     interval_s = max(
         config.step_interval_s, (RETURN_ROUND_TRIPS * round_trip_s + save_s) / config.max_staleness, save_s
@@ -186,13 +188,15 @@ def estimate_run(config: RunConfig, swarm: Swarm) -> Estimate:
     bottleneck = min(stages, key=lambda stage: stage.get_capacity(interval_s))
     main_machine = max(swarm.machines, key=lambda machine: machine.fraction)
     hop_rates, capacity = bottleneck.get_hop_rates(main_machine, interval_s), bottleneck.get_capacity(interval_s)
-    resource = min(hop_rates, key=hop_rates.__getitem__)
+    resource = f"{min(hop_rates, key=hop_rates.__getitem__)}, stage {bottleneck.layout.stage_index}"
     if swarm.core_share < 1 and (shared_capacity := _get_shared_capacity(stages, swarm, interval_s)) < capacity:
-        capacity, resource = shared_capacity, SHARED_CORES
+        capacity, resource = shared_capacity, "shared cores"
+    min_round_trip_s = sum(stage.get_latency_s(has_queue=False) for stage in stages)
+    if (window_capacity := swarm.replica_counts[0] * config.max_window_size / min_round_trip_s) < capacity:
+        capacity, resource = window_capacity, "max_window_size"
     return Estimate(
         roofline_tokens_per_s=capacity * config.microbatch_tokens,
-        bottleneck_stage_index=bottleneck.layout.stage_index,
-        bottleneck_resource=resource,
+        bottleneck=resource,
         hop_s=bottleneck.get_hop_seconds(main_machine),
         round_trip_s=round_trip_s,
         save_s=save_s,

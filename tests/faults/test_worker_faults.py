@@ -84,15 +84,15 @@ def test_draining_worker_loses_no_hop_audit_or_optimizer_state(tmp_path):
 def test_crashes_and_a_full_disk_void_no_honest_credit(tmp_path):
     events = [
         {"at_step": 2, "action": "fill_disk", "stage": 0, "count": 2, "duration_s": 5},
-        {"at_step": 4, "action": "restart", "stage": 0, "duration_s": 5},
+        {"at_step": 3, "action": "restart", "stage": 0, "duration_s": 5},
         {"at_step": 7, "action": "restart", "stage": 1, "count": 2, "duration_s": 1},
     ]
 
     def is_done(swarm):
         end_time = max(swarm.find_fault_period(index)[1] for index in range(len(events)))
-        return len(swarm.find_records("step_saved", end_time)) >= 12
+        return len(swarm.find_records("step_saved", end_time)) >= 8
 
-    swarm = run_swarm(tmp_path, [5, 5], events, is_done, run={"audit_rate": 0.5})
+    swarm = run_swarm(tmp_path, [5, 5], events, is_done, run={"audit_rate": 1.0})
     state = swarm.load_state()
     assert swarm.find_records("audit_forfeited") == swarm.find_records("audit_waived") == []
     for node_id in state.nodes:

@@ -1,4 +1,5 @@
 import asyncio
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -145,3 +146,72 @@ def test_many_updates_share_one_open_request_a_source(tmp_path):
 
     network.run(run_case)
     assert open_counts == [0, 1] * 4 + [0]
+
+
+async def start_holder(network, node_id, directory, history):
+    """Return the contact and the requested roots of a replica that follows history from the files in directory."""
+    holder, roots = await create_follower(network, node_id, directory), set()
+    await holder.catch_up(Sources(history, []))
+
+    def serve(request):
+        roots.add(request.root)
+        return download.select_chunks(holder.checkpoints.get_blob(request.root), request)
+
+    holder.endpoint.register(FetchChunks, lambda _, request: serve(request), ["worker"])
+    return holder.endpoint.contact, roots
+
+
+def test_joiner_downloads_the_latest_step_without_updates_even_after_a_commit(tmp_path):
+    _, _, history, weights = train_steps(tmp_path / "holder", 15)
+    network = Network(tmp_path)
+
+    async def run_case():
+        contact, roots = await start_holder(network, 100, tmp_path / "holder", history)
+        joiner = await create_follower(network, 101, tmp_path / "joiner")
+        await joiner.catch_up(Sources(history[:15], [contact]))
+        assert roots == {history[14].weights_root}
+        await joiner.catch_up(Sources(history, [contact]))
+        assert np.array_equal(Checkpoints(tmp_path / "joiner", LAYOUT).restore(history), weights[15])
+
+    network.run(run_case)
+
+
+def test_downloaded_step_is_durable_only_once_its_snapshot_is_written(tmp_path):
+    _, _, history, weights = train_steps(tmp_path / "holder", 15)
+    network = Network(tmp_path)
+
+    async def run_case():
+        sources = Sources(history, [(await start_holder(network, 100, tmp_path / "holder", history))[0]])
+        joiner = await create_follower(network, 101, tmp_path / "joiner")
+        with (
+            mock.patch.object(Checkpoints, "put_snapshot", side_effect=OSError("full")),
+            pytest.raises(OSError, match="full"),
+        ):
+            await joiner.catch_up(sources)
+        assert joiner.durable_step == -1
+        await joiner.catch_up(sources)
+        assert np.array_equal(Checkpoints(tmp_path / "joiner", LAYOUT).restore(history), weights[15])
+
+    network.run(run_case)
+
+
+@pytest.mark.parametrize("held_step", [None, 13], ids=["referee", "lagging replica"])
+def test_step_is_recovered_from_a_joiner_that_has_no_earlier_one(tmp_path, held_step):
+    _, saved, history, weights = train_steps(tmp_path / "holder", 15)
+    Checkpoints(tmp_path / "joiner", LAYOUT).put_snapshot(saved)
+    network = Network(tmp_path)
+
+    async def run_case():
+        sources = Sources(history[6:], [(await start_holder(network, 100, tmp_path / "joiner", history))[0]])
+        endpoint, checkpoints = await network.start_node(101), Checkpoints(tmp_path / "other", LAYOUT)
+        follower = StageFollower(endpoint, SavedWeights(LAYOUT), checkpoints, needs_earlier_steps=not held_step)
+        if held_step:
+            train_steps(tmp_path / "other", held_step)
+            follower.checkpoints = Checkpoints(tmp_path / "other", LAYOUT)
+            with pytest.raises(UnavailableError):
+                await follower.catch_up(sources)
+            assert follower.durable_step == held_step, "one failure may be transient"
+        await follower.catch_up(sources)
+        assert np.array_equal(follower.saved.read_weights(15), weights[15])
+
+    network.run(run_case)

@@ -56,7 +56,7 @@ class StageCopy:
         self.checkpoints = Checkpoints(get_checkpoint_directory(directory, layout.stage_index), layout, retained_steps)
         self._client = client
         self._archive = archive
-        self._follower = StageFollower(client.endpoint, self.saved, self.checkpoints)
+        self._follower = StageFollower(client.endpoint, self.saved, self.checkpoints, needs_earlier_steps=True)
 
     @property
     def step(self) -> int:

@@ -20,9 +20,14 @@ MAX_PREFETCH_BYTES = 64 << 20
 
 
 class StageFollower:
-    """Keeps saved and checkpoints at the same step. After catch_up returns, that step is durable here."""
+    """Keeps saved and checkpoints at the same step. After catch_up returns, that step is durable here.
 
-    def __init__(self, endpoint: Endpoint, saved: SavedWeights, checkpoints: Checkpoints) -> None:
+    Without weights, it downloads the latest step. needs_earlier_steps prefers a snapshot and the updates since.
+    """
+
+    def __init__(
+        self, endpoint: Endpoint, saved: SavedWeights, checkpoints: Checkpoints, needs_earlier_steps: bool = False
+    ) -> None:
         self.endpoint = endpoint
         self.saved = saved
         self.checkpoints = checkpoints
@@ -30,6 +35,8 @@ class StageFollower:
         self.download_fraction = 0.0  # of the snapshot being downloaded
         self.on_step: Callable[[StepSummary], None] = lambda summary: None
         self.find_tile: Callable[[bytes], bytes | None] = lambda digest: None  # a published tile already at hand
+        self._needs_earlier_steps = needs_earlier_steps
+        self._stalled_step = -1  # whose next update no source had
         self._sources: list[Source] = []
         self._fetches: dict[int, asyncio.Task[Blob]] = {}  # of updates, by step
         layout = saved.layout
@@ -51,11 +58,13 @@ class StageFollower:
             try:
                 await self._apply_updates(history)
             except UnavailableError:
-                # Peers delete old updates. Only a later snapshot can then help.
-                oldest_served_step = history[-1].step - self.saved.layout.config.snapshot_steps
-                if not 0 <= self.saved.step < oldest_served_step:
+                # Peers delete old updates, and joiners never had them. Only a later step can then help.
+                step, snapshot_steps = self.saved.step, self.saved.layout.config.snapshot_steps
+                is_lasting = step < history[-1].step - snapshot_steps or step == self._stalled_step
+                self._stalled_step = step
+                if step < 0 or not is_lasting:
                     raise
-                await self._load_snapshot([summary for summary in history if summary.step >= oldest_served_step])
+                await self._fetch_snapshot([summary for summary in history if summary.step > step])
                 await self._apply_updates(history)
         finally:
             self._prefetch_updates([])
@@ -77,15 +86,17 @@ class StageFollower:
             await self._finish_step(history)
 
     async def _finish_step(self, history: Sequence[StepSummary], is_on_disk: bool = False) -> None:
-        """Check the held step against the log, and write its snapshot if one is due."""
+        """Check the held step against the log, and write its snapshot if one is due or no earlier step is on disk."""
         summary = next((summary for summary in history if summary.step == self.saved.step), None)
         if summary is None or self.saved.root != summary.weights_root:
             step, self.durable_step = self.saved.step, -1
             self.saved.reset()
             raise UnavailableError(f"the weights in memory do not match step {step}; reloading them")
         self.on_step(summary)
-        if self.checkpoints.is_snapshot_step(summary.step) and not is_on_disk:
+        has_snapshot = is_on_disk or self.durable_step < 0 or self.checkpoints.is_snapshot_step(summary.step)
+        if has_snapshot and not is_on_disk:
             await asyncio.to_thread(self.checkpoints.put_snapshot, self.saved)
+        self.checkpoints.serve_step(summary, self.saved.get_snapshot().digests, has_snapshot)
         self.durable_step = summary.step
 
     async def _load_snapshot(self, history: Sequence[StepSummary]) -> None:
@@ -93,10 +104,17 @@ class StageFollower:
         self.saved.reset()
         if await asyncio.to_thread(self.checkpoints.load_snapshot, self.saved, history):
             return await self._finish_step(history, is_on_disk=True)
-        snapshots = [summary for summary in history if self.checkpoints.is_snapshot_step(summary.step)]
-        snapshots.sort(key=lambda summary: (self._get_partial_path(summary).exists(), summary.step), reverse=True)
-        error = UnavailableError("the history holds no snapshot")
-        for summary in snapshots:
+        await self._fetch_snapshot(history)
+
+    async def _fetch_snapshot(self, history: Sequence[StepSummary]) -> None:
+        """Try an interrupted download first, and then the step that needs the fewest bytes."""
+        latest = history[-1]
+        candidates = [summary for summary in reversed(history) if self.checkpoints.is_snapshot_step(summary.step)]
+        if not self.checkpoints.is_snapshot_step(latest.step):
+            is_seeded = bool(candidates) and candidates[0].step == 0
+            candidates.insert(len(candidates) if is_seeded or self._needs_earlier_steps else 0, latest)
+        interrupted = [summary for summary in history if self._get_partial_path(summary).exists()]
+        for summary in interrupted + [summary for summary in candidates if summary not in interrupted]:
             self._prefetch_updates([later for later in history if later.step > summary.step])
             try:
                 if summary.step == 0:
@@ -118,6 +136,8 @@ class StageFollower:
             self.endpoint, self._sources, summary.weights_root, [4 * tile.size for tile in tiles], hash_weight_tile
         )
         await download.fetch_digests(MAX_SOURCE_COUNT)  # which also dials all of them at once
+        self.durable_step = -1
+        self.saved.reset()
         values = np.zeros(self.saved.layout.parameter_count, np.float32)
         views = [view_bytes(values[tile.start : tile.stop]) for tile in tiles]
         path = self._get_partial_path(summary)

@@ -1,21 +1,27 @@
 """A stage's saved steps on disk.
 
-Directory S holds the snapshot of step S, and the published updates of steps S + 1 to S + snapshot_steps. Files are
-named by the roots in the log, so a candidate that was never committed is never read.
+Directory S holds the snapshot of step S, and the published updates of steps S + 1 to S + snapshot_steps. A node
+that joined between two snapshot steps has the snapshot of a later step there. Files are named by the roots in the log,
+so a candidate that was never committed is never read.
 """
 
+import functools
 import shutil
+from collections import deque
 from collections.abc import Collection, Sequence
 from pathlib import Path
 
 import numpy as np
 
 from swarmpipe.arrays import Floats
+from swarmpipe.errors import UnavailableError
 from swarmpipe.model.layout import StageLayout, create_initial_weights
-from swarmpipe.protocol.blobs import Blob
+from swarmpipe.optimization.published import apply_published_tile
+from swarmpipe.protocol.blobs import Blob, Chunk
 from swarmpipe.protocol.session_messages import StepSummary
-from swarmpipe.replication.saved_weights import SavedWeights
+from swarmpipe.replication.saved_weights import SavedWeights, view_bytes
 from swarmpipe.storage.blob_directory import BlobDirectory
+from swarmpipe.storage.computed_chunks import ComputedChunks
 
 SERVED_SEGMENT_COUNT = 3
 
@@ -34,13 +40,22 @@ class Checkpoints:
         self._interval = layout.config.snapshot_steps
         self._retained_steps = max(retained_steps, self._interval)
         self._segments = {int(path.name): BlobDirectory(path) for path in directory.glob("[0-9]*")}
+        # The steps from a snapshot up to each recent step, with the tile roots of that step.
+        self._served_steps: deque[tuple[list[StepSummary], bytes]] = deque(maxlen=self._interval)
 
     def get_blob(self, root: bytes) -> Blob | None:
-        """Return a recent snapshot or update, unverified: the peer that asked for it verifies it."""
+        """Return a recent step or update, unverified: the peer that asked for it verifies it."""
         for _, segment in sorted(self._segments.copy().items(), reverse=True)[:SERVED_SEGMENT_COUNT]:
             if blob := segment.get(root):
                 return blob
+        for history, tile_roots in self._served_steps.copy():
+            if history[-1].weights_root == root:
+                return Blob(self._compute_tiles(history), tile_roots)
         return None
+
+    def serve_step(self, summary: StepSummary, tile_roots: bytes, has_snapshot: bool) -> None:
+        """Make get_blob return this step. Without a snapshot, it must follow the previous one."""
+        self._served_steps.append(([summary] if has_snapshot else [*self._served_steps[-1][0], summary], tile_roots))
 
     def put_update(self, step: int, update: Blob) -> None:
         self._open_segment(step - 1).put(update)
@@ -50,7 +65,7 @@ class Checkpoints:
         return segment.get_verified(summary.update_root) if segment else None
 
     def put_snapshot(self, saved: SavedWeights) -> None:
-        """Persist the held step, which must be a snapshot step, and delete the segments that it makes obsolete."""
+        """Persist the held step, and delete the segments that it makes obsolete."""
         segment = self._open_segment(saved.step)
         segment.put(saved.get_snapshot())
         if self.layout.is_large:
@@ -66,7 +81,7 @@ class Checkpoints:
     def load_snapshot(self, saved: SavedWeights, history: Sequence[StepSummary]) -> bool:
         """Load the latest intact snapshot of a step in history. Return whether there is one."""
         for summary in reversed(history):
-            segment = self._segments.get(summary.step)
+            segment = self._segments.get(self._get_segment_step(summary.step))
             blob = segment.get(summary.weights_root) if segment else None
             if blob is None or list(map(len, blob.chunks)) != [4 * tile.size for tile in self.layout.tiles]:
                 continue
@@ -95,6 +110,27 @@ class Checkpoints:
     def create_initial_step(self, saved: SavedWeights) -> None:
         saved.reset(0, create_initial_weights(self.layout))
         self.put_snapshot(saved)
+
+    def _compute_tiles(self, history: Sequence[StepSummary]) -> ComputedChunks:
+        """Rebuild the last step of history tile by tile. Unlike the weights in memory, it outlasts a commit."""
+        segment = self._segments.get(self._get_segment_step(history[0].step))
+
+        @functools.cache
+        def read_blob(root: bytes) -> Blob:
+            if segment is None or (blob := segment.get(root)) is None:
+                raise UnavailableError(f"step {history[-1].step} is no longer held here")
+            return blob
+
+        def compute_tile(index: int) -> Chunk:
+            values = np.frombuffer(read_blob(history[0].weights_root).chunks[index], np.float32).copy()
+            for summary in history[1:]:
+                payload = read_blob(summary.update_root).chunks[index]
+                apply_published_tile(
+                    self.layout.config, self.layout.tiles[index], values, payload, summary.learning_rate
+                )
+            return view_bytes(values)
+
+        return ComputedChunks(len(self.layout.tiles), compute_tile)
 
     def _get_segment_step(self, step: int) -> int:
         return step - step % self._interval

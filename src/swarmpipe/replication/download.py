@@ -31,10 +31,10 @@ def select_chunks(blob: Blob | None, request: FetchChunks) -> Chunks:
     chunks: list[bytes] = []
     byte_count = 0
     for index in range(request.start, min(request.stop, len(blob.chunks))):
-        byte_count += len(blob.chunks[index])
+        byte_count += len(chunk := blob.chunks[index])
         if chunks and byte_count > MAX_REPLY_BYTES:
             break
-        chunks.append(bytes(blob.chunks[index]))
+        chunks.append(bytes(chunk))
     return Chunks(chunks, blob.digests if request.needs_digests else b"")
 
 

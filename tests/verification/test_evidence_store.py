@@ -78,6 +78,27 @@ def test_crash_before_the_draw_is_known_loses_no_evidence(tmp_path, stage_index)
     assert swarm.judge_update(stage_index, update).outcome == "passed"
 
 
+def test_deleted_tiles_are_written_again_for_a_late_gradient(tmp_path):
+    swarm = Miniature(tmp_path)
+    _, sequence = create_case(swarm)
+    swarm.run_microbatch()
+    trainer = swarm.trainers[1]
+    trainer.close_update()
+    trainer.load_local_weights()
+    early_weights = trainer.weights
+    trainer.rebase(0, sequence + 1)
+    swarm.run_microbatch()
+    trainer.close_update()
+    apply_retention(swarm, [], sequence + 2)
+    assert (count_files(swarm, "records"), count_files(swarm, "tiles")) == (0, 1)
+    trainer.load_executor(0, early_weights.offset, 1.0)
+    trainer.weights = early_weights
+    swarm.run_microbatch()
+    update, _ = trainer.close_update()
+    restart_store(swarm)
+    assert swarm.judge_update(1, update).outcome == "passed"
+
+
 def test_drawn_evidence_survives_a_full_disk_and_a_restart(tmp_path, monkeypatch):
     swarm = Miniature(tmp_path)
     case, sequence = create_case(swarm)
@@ -122,9 +143,7 @@ def test_pinned_evidence_survives_steps_and_a_restart(tmp_path):
     store.advance(101, sequence)
     assert swarm.judge(1, case).outcome == "passed", "a new supervisor may still reopen the audit"
     store.advance(101 + evidence.UNPINNED_STEPS, sequence)
-    for _ in range(2):  # the first call releases the records, which hold the tiles
-        asyncio.run(store.flush())
-        gc.collect()
+    asyncio.run(store.flush())
     assert not list((tmp_path / "evidence-1").rglob("*.blob"))
 
 

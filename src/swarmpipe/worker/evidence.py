@@ -167,7 +167,8 @@ class EvidenceStore:
             if record.sequence <= self._drawn_sequence and update_id not in self._pins
         ]
         with contextlib.suppress(OSError):
-            await asyncio.to_thread(self._files.delete_records, released_records, self.get)
+            if released_records:
+                await asyncio.to_thread(self._files.delete_records, released_records)
             excess_bytes = sum(bundle.heap_bytes for bundle in self._bundles.values()) - MAX_HEAP_BYTES
             for bundle in list(self._bundles.values()):
                 if excess_bytes > 0 and bundle.heap_bytes:

@@ -6,6 +6,7 @@ update are a file of their own, because the offsets of later updates sum them. O
 """
 
 import contextlib
+import threading
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -50,7 +51,7 @@ class Record:
     sequence: int  # -1 if an earlier process wrote it
     blobs: list[Blob]  # the header first
     path: Path
-    tiles_paths: list[Path]
+    tiles_roots: list[bytes]
     is_synced: bool = False
 
 
@@ -63,10 +64,13 @@ class EvidenceFiles:
         self._tiles = BlobDirectory(directory / "tiles")
         self._register = register
         self._is_durable = is_durable
-        self._tiles_roots = set(self._tiles.list_roots())
+        self._lock = threading.Lock()  # a deletion must not take the tiles that a concurrent write relies on
+        self._stored_roots = set(self._tiles.list_roots())
+        self._roots_by_record: dict[Path, list[bytes]] = {}
+        self._latest_roots: list[bytes] = []  # of the latest record; the next one names most of them again
 
     def write_record(self, layout: StageLayout, update: LocalUpdate, hops: Sequence[Hop]) -> Record:
-        """Raises OSError. The updates that the offsets of hops sum must have been written before."""
+        """Raises OSError."""
         weights = [result.weights for hop in hops for result in (hop.forward, hop.backward) if result]
         tiles = {term.tiles.root: term.tiles for item in weights for term in item.updates}
         tiles[update.tiles.root] = update.tiles
@@ -85,10 +89,13 @@ class EvidenceFiles:
         chunks = [encode(index), *pack_blobs(inline_blobs)]
         digests = [hash_bytes(chunks[0]), hash_bytes(chunks[1]), *(blob.digests for blob in inline_blobs)]
         packed = Blob(chunks, b"".join(digests))
-        self._write_tiles(update.tiles)
-        self._records.put(packed, durable=self._is_durable)
-        tiles_paths = list(map(self._tiles.get_path, tiles))
-        return Record(update.header.sequence, blobs, self._records.get_path(packed.root), tiles_paths, self._is_durable)
+        path = self._records.get_path(packed.root)
+        with self._lock:
+            for root in tiles.keys() - self._stored_roots:
+                self._write_tiles(tiles[root])
+            self._records.put(packed, durable=self._is_durable)
+            self._roots_by_record[path] = self._latest_roots = index.tiles_roots
+        return Record(update.header.sequence, blobs, path, index.tiles_roots, self._is_durable)
 
     def load_records(self) -> list[Record]:
         """Return the intact records of earlier processes, and delete the others."""
@@ -97,28 +104,31 @@ class EvidenceFiles:
             packed = self._records.get_verified(root)
             if packed and (record := self._read_record(packed, tiles)):
                 records.append(record)
+                self._roots_by_record[record.path] = record.tiles_roots
             else:
                 self._records.get_path(root).unlink(missing_ok=True)
+        self.delete_records([])  # tiles that no record names may be truncated
         return records
 
     def sync_record(self, record: Record) -> None:
         """Make record survive a power cut. This allocates nothing, so it succeeds on a full disk."""
-        for path in (*record.tiles_paths, record.path):
+        for path in (*map(self._tiles.get_path, record.tiles_roots), record.path):
             files.sync_file(path)
         record.is_synced = True
 
-    def delete_records(self, records: Sequence[Record], is_held: Callable[[bytes], object]) -> None:
-        """Also delete the tiles whose root is no longer held in memory, since no later record can name them."""
-        for record in records:
-            record.path.unlink(missing_ok=True)
-        for root in self._tiles_roots.copy():
-            if not is_held(root):
-                self._tiles_roots.discard(root)
+    def delete_records(self, records: Sequence[Record]) -> None:
+        """Also delete the tiles that no other record names."""
+        with self._lock:
+            for record in records:
+                self._roots_by_record.pop(record.path, None)
+                record.path.unlink(missing_ok=True)
+            for root in self._stored_roots.difference(self._latest_roots, *self._roots_by_record.values()):
+                self._stored_roots.remove(root)
                 self._tiles.get_path(root).unlink(missing_ok=True)
 
     def _write_tiles(self, tiles: Blob) -> None:
-        self._tiles_roots.add(tiles.root)
         self._tiles.put(tiles, durable=self._is_durable)
+        self._stored_roots.add(tiles.root)
         if tiles.byte_count > MAX_HEAP_BYTES and (stored := self._tiles.get(tiles.root)):
             tiles.chunks = stored.chunks  # releases the spill file, which would be a second copy on disk
 
@@ -134,7 +144,7 @@ class EvidenceFiles:
         layout = create_layout(index.config, index.stage_index)
         blobs = [*unpack_blobs(packed, 1), *(_rebuild_offset(layout, offset, tiles) for offset in index.offsets)]
         blobs = [*map(self._register, blobs), *(tiles[root] for root in index.tiles_roots)]
-        return Record(-1, blobs, path, list(map(self._tiles.get_path, index.tiles_roots)))
+        return Record(-1, blobs, path, index.tiles_roots)
 
     def _load_unversioned_records(self) -> list[Record]:
         """Earlier releases wrote one synced file after each draw, with a single tile of each summed update."""

@@ -80,18 +80,18 @@ def write_report(path, run_queue_wait=0.5, step_count=20):
 
 
 def test_calibration_reproduces_its_own_run_and_scales_with_the_cores(tmp_path):
-    calibration = read_calibration(write_report(tmp_path / "report.json"))
+    calibration = read_calibration(write_report(tmp_path / "report.json"), TINY_CONFIG)
     batch_operations = sum(count_hop_operations(create_layout(TINY_CONFIG, index)) for index in range(3))
     assert calibration.operation_rate == pytest.approx(10 * batch_operations / 0.6, rel=0.25)
     for replica_count in (4, 40):
         swarm = Swarm(replica_counts=[replica_count] * 3, machines=[CPU_DESKTOP], churn_per_hour=0)
         estimate = estimate_run(TINY_CONFIG, calibrate_swarm(swarm, calibration))
         expected_goodput = 10 * TINY_CONFIG.microbatch_tokens * replica_count / 4
-        assert estimate.goodput_tokens_per_s == pytest.approx(expected_goodput, rel=0.05)
+        assert estimate.goodput_tokens_per_s == pytest.approx(expected_goodput, rel=0.01)
 
 
 def test_workers_that_rarely_waited_for_a_core_have_a_whole_one(tmp_path):
-    assert read_calibration(write_report(tmp_path / "report.json", run_queue_wait=0.01)).core_share == 1
+    assert read_calibration(write_report(tmp_path / "report.json", run_queue_wait=0.01), TINY_CONFIG).core_share == 1
 
 
 def test_command_validates_the_calibration(tmp_path):
@@ -100,6 +100,7 @@ def test_command_validates_the_calibration(tmp_path):
     assert "raise duration_s" in get_error(*command, write_report(path, step_count=7))
     assert "shared cores" in run_command(*command, write_report(path))
     assert "shared cores" not in run_command(*command, path, "--core-share", 1)
+    assert "has width=64; expected 256" in get_error("plan", "--model", "small", "--calibration", path)
     assert "is above 1" in get_error(*command, path, "--core-share", 2)
 
 

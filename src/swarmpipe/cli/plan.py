@@ -79,7 +79,8 @@ def run_plan(arguments: argparse.Namespace) -> None:
         config = load_run_file(arguments.path).config
         swarms = create_desktop_swarms(config, arguments)
     if arguments.calibration:
-        swarms = {"calibrated": calibrate_swarm(next(iter(swarms.values())), read_calibration(arguments.calibration))}
+        calibration = read_calibration(arguments.calibration, config)
+        swarms = {"calibrated": calibrate_swarm(next(iter(swarms.values())), calibration)}
     if arguments.core_share:
         swarms = {name: replace(swarm, core_share=arguments.core_share) for name, swarm in swarms.items()}
     print(render_plan(config, swarms, arguments.tokens))

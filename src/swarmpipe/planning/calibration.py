@@ -14,6 +14,7 @@ from swarmpipe.planning.roofline import EFFICIENCY, Swarm, estimate_hop_overhead
 
 WARMUP_FRACTION = 0.25  # of the run's duration; windows and step intervals are still adapting
 MIN_STEP_COUNT = 4  # after the warm-up
+SHAPE_KEYS = ("width", "feed_forward_width", "sequence_length")
 PASS_KINDS = ("forward", "backward")
 
 
@@ -45,11 +46,14 @@ class Calibration:
     core_share: float  # 1 unless the workers waited for a core longer than they ran
 
 
-def read_calibration(path: Path) -> Calibration:
+def read_calibration(path: Path, planned_config: RunConfig) -> Calibration:
     try:
         report = msgspec.json.decode(path.read_bytes(), type=Report)
     except (OSError, msgspec.DecodeError) as error:
         raise UserError(f"{path} is not a report.json of the testbed: {error}") from error
+    for key in SHAPE_KEYS:
+        if (value := getattr(report.config, key)) != (expected := getattr(planned_config, key)):
+            raise UserError(f"{path} has {key}={value}; expected {expected}, since CPU costs depend on a stage's shape")
     steps = [step for step in report.steps if step.seconds >= WARMUP_FRACTION * report.duration_s]
     if len(steps) < MIN_STEP_COUNT or steps[-1].tokens <= steps[0].tokens:
         raise UserError(

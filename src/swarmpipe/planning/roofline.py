@@ -28,7 +28,6 @@ RETURN_ROUND_TRIPS = 1.9  # after a commit, until the gradients of the previous 
 # Estimates for one core, which Machine.overhead_factor scales. A hop sends and receives one message a neighbour.
 MESSAGE_S = 0.6e-3  # signatures, TLS and the event loop
 ACTIVATION_VALUE_S = 4e-9  # quantizing, hashing and encrypting one value of a message
-STEP_S = 7e-3  # the signatures, messages and files of a step, whatever the size of the stage
 LOCAL_UPDATE_PARAMETER_S = 5e-9
 SAVE_PARAMETER_S = 10e-9
 
@@ -81,8 +80,7 @@ def estimate_hop_overhead_s(layout: StageLayout) -> float:
 
 
 def estimate_step_overhead_s(layout: StageLayout) -> float:
-    parameter_s = layout.config.local_steps * LOCAL_UPDATE_PARAMETER_S + SAVE_PARAMETER_S
-    return STEP_S + parameter_s * layout.parameter_count
+    return (layout.config.local_steps * LOCAL_UPDATE_PARAMETER_S + SAVE_PARAMETER_S) * layout.parameter_count
 
 
 @dataclass(frozen=True)
@@ -173,7 +171,7 @@ def _get_shared_capacity(stages: Sequence[_Stage], swarm: Swarm, interval_s: flo
     free_cores, batch_s = swarm.core_share * sum(swarm.replica_counts), 0.0
     for stage, machine in itertools.product(stages, swarm.machines):
         weight = machine.fraction / machine.slowdown
-        free_cores -= weight * stage.replica_count * stage.get_step_seconds(machine) / interval_s
+        free_cores -= weight * stage.replica_count * stage.get_step_seconds(machine) / interval_s / EFFICIENCY
         batch_s += weight * stage.get_hop_seconds(machine) * (1 + stage.layout.config.audit_rate)
     return max(0.0, free_cores) / batch_s
 

@@ -57,6 +57,18 @@ Each of the three changes in the second row acts on its own column. Upload is th
 offset. By size, the second row splits into update audits 4.6%, screens 3.3%, the referee's copy of each step 2.3% and
 tile audits 2% (estimated from counts, not measured separately).
 
+Counting each case's downloads later gave this split, as a share of all upload. Nine workers ran for 100 s on two cores,
+so probation weighs heavily, and `small` had only 7 hops an update. Tensors were entropy-coded.
+
+| Preset | Update audits: inputs; outputs; tiles and offsets | Rechecks | Screens | Tile and receipt audits | The referee's steps and scores, and digests |
+|---|---|---|---|---|---|
+| `small` | 3.6; 0.8; 3.0 | 2.8 | 1.7 | 2.6 | 2.8 |
+| `tiny` | 2.0; 0.4; 0.6 | 0.6 | 1.1 | 0.5 | 1.8 |
+
+I looked for bytes that no check uses, and found one case: a screen reads a quarter of its tile, which is 0.8% of the
+upload for `small`, but a tile is one Merkle leaf. The inputs are already compressed, and the sum over an update needs all
+of them. Every other cut samples less, which lowers detection. Nothing was changed.
+
 ## What went wrong
 
 - **Retaining evidence by step** kept two steps of tensors, 40 MB on a fast `tiny` worker. The supervisor now releases an

@@ -51,6 +51,19 @@ during its download. Serving the current weights from memory would remove the up
 step, so a download that spans a commit would start again. More frequent snapshots (`snapshot_steps`) trade disk writes
 for this time.
 
+Sources now rebuild a recent step from their snapshot and updates, one tile a request, which a commit does not disturb.
+The joiner stores it as its first snapshot. The guess that the seven updates were fetched in sequence was wrong: they
+were concurrent, and the cost was their bytes. Measured with `benchmarks/join_download.py`, alternating, three times each:
+
+| Steps after a snapshot | Snapshot and updates | Latest step |
+|---|---|---|
+| 0 | 2.56 to 2.60 s | 2.54 to 2.59 s |
+| 4 | 3.29 to 3.30 s | 2.55 to 2.64 s |
+| 7 | 3.79 to 3.85 s | 2.62 to 2.65 s |
+
+Such a joiner has no earlier updates to serve, so a replica that fails twice to get one downloads the latest step too.
+The referee still prefers the snapshot, since audits need the steps in between.
+
 ## An outage inside the cut schedule
 
 The leader delays each cut by the 98th percentile of recent gradient delays. After a stage was offline for 20 s, one

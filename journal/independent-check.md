@@ -48,10 +48,10 @@ fault within 24 s. `plant.py` plants 17 violations, and the checker finds all of
    coordinator with an empty archive from creating the run again in a wrong, empty etcd.
 3. **A restarted referee could not judge old audits (fixed).** It kept the files of old steps, but their roots only in
    memory. One honest node had 3,804 credits pending against 1,681 final. It now reads the roots from its archive. Steps
-   that were saved and pruned while the referee was down remain missing, and an audit that needs one forfeits the credit.
+   that were saved and pruned while the referee was down remain missing, and an audit that needs one is now waived.
 4. **A worker crashed after a restart (fixed).** Its new update equalled a term of its stored evidence, which keeps only
    one tile, and the store returned that copy. The worker was a seeded cheater; an honest one needs identical bytes.
-5. **Honest credit is voided by a crash (documented).** A worker that dies between a draw and its fsync, or restarts after
+5. **Honest credit is voided by a crash (fixed since; see credit-loss.md).** A worker that dies between a draw and its fsync, or restarts after
    a full disk, cannot serve the evidence and loses all pending credit. Two manuals denied this.
 6. **The referee's copy can be one step behind (open).** It is fetched after the commit. Wiping every replica of a stage
    0.1 and 0.5 s after a save left no copy in two of three runs. Those paused and said why; only a backup helps.

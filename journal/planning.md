@@ -1,0 +1,91 @@
+# Predicting goodput on shared cores, and the speed of the operator's commands
+
+All figures are **measured** unless labelled otherwise. Local ones come from one core of a shared AMD EPYC VM, where other
+load changes CPU times by tens of percent.
+
+## `plan` was eight times too high
+
+**Problem.** For the calm 4,008-worker run, `plan` gave 5.6M tokens/s against 739,000. It assumed a core for each worker,
+200 GFLOP/s, and 1.7 ms of other CPU time a hop. The reports show where the factor came from:
+
+| Quantity | Assumed | 240 workers | 1,008 | 4,008 |
+|---|---|---|---|---|
+| Cores a worker | 1 | 0.078 | 0.076 | 0.070 |
+| Forward and backward, ms a saved hop | 2.4 | 7.6 | 8.1 | 7.8 |
+| All of a worker's CPU time, ms a saved hop | 4.1 | 15.4 | 16.9 | 16.1 |
+
+The cost of a hop hardly depends on the size of the swarm, so a small run can measure it. The workers got only 1.2 of a
+machine's 2 cores, although they waited for a core most of the time. The virtual network runs on the same cores; how the
+rest divides between it, the launcher and idle time was not recorded.
+
+| Option | Prediction for 4,008 workers | |
+|---|---|---|
+| Nominal share of 2 / 16.8 cores | 4.4M, 6 times too high | Misses the slower cores |
+| That, and the passes' measured 72 GFLOP/s, as `doctor` would give | 2.1M, 2.9 times too high | Misses half of a hop's CPU time, and the network's cores |
+| A microbenchmark of a hop on one machine | Not built | It would run with warm caches and no network, so it misses the same |
+| Fit a constant to the scale runs | Not built | It would describe those machines only |
+| **Read the CPU time and the share from a small run's report** | 835,000, +13% | Chosen |
+
+Workers that share cores give their idle time to each other, so the limit is the sum of all stages' CPU time, not the
+slowest stage. That also explains why stage sizes mattered little in those runs.
+
+### What failed
+
+I tested the model on runs with the whole swarm, lab included, on one core. Goodput is in tokens/s.
+
+| Run | Calibration | Measured | First model | With waiting | And a fixed cost a step | Final |
+|---|---|---|---|---|---|---|
+| `tiny`, 8 x 3 | `tiny`, 3 x 4 | 3,900 | 2,660 | 4,160 | 4,690 | 4,070 |
+| `tiny`, 4 x 9 | the same | 11,200 | 0 | 7,430 | 5,640 | 7,020 |
+| `small`, 4 x 3 | the same | 2,340 | 0 | 520 | 740 | refused |
+| `tiny`, 8 x 3, steps of 6 s | `tiny`, 4 x 3, steps of 6 s | 4,150 | | | 5,630 | 6,010 |
+| `tiny`, 3 x 8, steps of 6 s | the same | 17,600 | | | 17,400 | 18,800 |
+| `small`, 4 x 3, steps of 6 s | the same | 3,590 | | | 1,070 | refused |
+
+- **The first model predicted zero.** It kept steps of 1 s, whose fixed work exceeded the cores. Real steps grew to 5 s.
+  Hops and saves now wait for a core, which gave 4.3 to 6.0 s. I chose that change after seeing the first three runs.
+- **A calibration does not transfer between presets.** `small` multiplies faster than `tiny`, and most of `tiny`'s cost a
+  step is not proportional to its parameters. I guessed that a fixed 7 ms a step would repair that. The last three runs
+  tested the guess, and `small` was still 70% low. The constant is gone, and `plan` refuses another shape.
+- **The remaining errors are -37% to +45%.** The lab's share of the core varied between these runs (the workers got 0.70
+  to 0.81 cores), and with 6 to 8 hops a worker and step, one run cannot separate the cost of a hop from that of a step.
+  The second 8 x 3 run cost 21.7 ms a hop against its calibration's 13.9, and I did not find out why. The scale runs have 22 to
+  37 hops a worker and step, and the lab on other machines.
+
+## `status` took 1.4 s of CPU time
+
+The suspects were a status of 4,000 replicas and a slow machine. Neither was the main cause: the status takes as long as one
+of 6 workers, and the test machines had no bytecode. CPU seconds, the median of 9, for 4,008 workers:
+
+| Code | With bytecode | Without any |
+|---|---|---|
+| Before | 0.54 | 1.86 |
+| Without importing numpy, the dataset reader and the ledger | 0.40 | 1.04 |
+| And without garbage collections, during imports and at exit | 0.27 | 0.66 |
+
+The rows were timed minutes apart. What remains is the interpreter, `asyncio`, `msgspec` and `cryptography`. A second TLS
+client for this command could avoid the last, about a quarter of the time, but would duplicate the certificate checks.
+
+## `merge` took 7 minutes
+
+The bundles of that run were gone, so `benchmarks/merge.py` makes up a correct run of 4,008 workers. CPU seconds for 20 of
+its 108 steps, 2.6M hops, under a sampling profiler:
+
+| Part | Before | After | Change |
+|---|---|---|---|
+| Unpacking | 17.1 | 11.1 | Looking up one member decompressed each bundle a second time. Bundles now unpack in parallel |
+| The checker | 25.1 | 4.8 for steps, 8.1 for the ledger | Two processes. Decoding records took 12.6 s, mostly in garbage collections that its allocations triggered |
+| The report | 3.3 | 1.8 | The same collections. It runs beside the checker |
+
+The ledger rules now judge consecutive rows of one update together, and sampling is one modulo instead of a dictionary for
+each hop. No rule changed: the planted violations are all still found, and a real 12-machine run gives the same report and
+the same coverage. On 8 cores the longest path is one coordinator's bundle and then the ledger, about 11 s against 47 s
+(**projected**). Splitting the ledger by node would shorten it further, but the checker must read the production export,
+which has one stream.
+
+## Smaller faults
+
+- The `pymp-*` directories came from the hivemind baseline, not from the testbed's forkserver, which does not use
+  `multiprocessing`. They appeared in groups of 37, at the times of its runs.
+- The report already preferred event times to the leader's clock. It fell back to that clock for a step without a
+  `step_saved` event, which happens when the only coordinator restarts during a commit.

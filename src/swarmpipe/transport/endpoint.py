@@ -7,6 +7,7 @@ import logging
 import os
 import socket
 import ssl
+import sys
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Sequence
@@ -27,6 +28,7 @@ from swarmpipe.transport.connection import DEFAULT_MAX_FRAME_BYTES, Connection, 
 from swarmpipe.transport.errors import CallTimeoutError, IncompatiblePeerError
 from swarmpipe.transport.frames import Priority
 from swarmpipe.transport.link import Link, convert_mbps
+from swarmpipe.transport.pacing import SAMPLE_INTERVAL_S
 from swarmpipe.transport.pool import ConnectionPool
 from swarmpipe.transport.scheduler import Scheduler
 from swarmpipe.transport.stream import HandshakePacer, Stream
@@ -284,6 +286,8 @@ class Endpoint:
     def _create_stream(self, is_client: bool, on_handshake: HandshakeCallback) -> Stream:
         if self._sweep_timer is None:
             self._sweep_timer = asyncio.get_running_loop().call_later(SWEEP_INTERVAL_S, self._run_sweep)
+            if self._link is None and self.credentials.peer.role == "worker" and sys.platform == "linux":
+                self._node.start_task(self._pace_uplink())
         context = self._client_context if is_client else self._server_context
         return Stream(
             context, is_client, self._session_id, self._link, self._node.scheduler.reserve_uplink, on_handshake
@@ -367,6 +371,13 @@ class Endpoint:
                 waiter.set_result(outcome)
             else:
                 waiter.set_exception(type(outcome)(*outcome.args))
+
+    async def _pace_uplink(self) -> None:
+        while True:
+            sampled_at = time.monotonic()
+            await asyncio.sleep(SAMPLE_INTERVAL_S)
+            samples = [connection.stream.sample_delivery() for connection in self._node.connections]
+            self._node.scheduler.update_pacing(samples, time.monotonic() - sampled_at)
 
     def _run_sweep(self) -> None:
         self._sweep_timer = asyncio.get_running_loop().call_later(SWEEP_INTERVAL_S, self._run_sweep)

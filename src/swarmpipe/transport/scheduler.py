@@ -1,8 +1,9 @@
 """The node-wide send queue, which decides whose fragment uses the uplink next.
 
 With a known rate, a virtual clock records when the uplink becomes free. Each change to the queue first replays
-the time since the last one, so a late wake-up changes neither the order nor the rate. With an unknown rate,
-fragments are written until the socket's small unsent buffer is full, and the kernel shares the uplink between peers.
+the time since the last one, so a late wake-up changes neither the order nor the rate. The rate is configured or
+comes from pacing.py. With an unknown rate, fragments are written until the socket's small unsent buffer is full, and
+the kernel shares the uplink between peers.
 """
 
 import asyncio
@@ -11,6 +12,7 @@ from collections import deque
 
 from swarmpipe.transport.frames import MAX_FRAGMENT_BYTES, Priority, Signal, encode_fragment, encode_signal
 from swarmpipe.transport.link import Link, convert_mbps, get_wire_size
+from swarmpipe.transport.pacing import ConnectionSample, Pacer
 from swarmpipe.transport.stream import Stream
 
 FRAGMENT_S = 0.004  # the longest wait of a CONTROL frame behind a fragment, down to MIN_FRAGMENT_BYTES
@@ -53,6 +55,7 @@ class Frame:
 class Scheduler:
     def __init__(self, link: Link | None, upload_mbps: float | None) -> None:
         self.cap = convert_mbps(upload_mbps)
+        self._pacer = Pacer()
         self.queued_bytes = 0
         self.written_bytes = 0
         self.stalled_outboxes: set[Outbox] = set()
@@ -67,7 +70,8 @@ class Scheduler:
 
     def get_rate_limit(self) -> float | None:
         link_rate = None if self._link is None else self._link.upload_rate
-        return min(link_rate, self.cap) if link_rate and self.cap else link_rate or self.cap
+        rate = min(link_rate, self.cap) if link_rate and self.cap else link_rate or self.cap
+        return min(rate, self._pacer.rate) if rate and self._pacer.rate else rate or self._pacer.rate
 
     def get_upload_rate(self) -> float:
         return self.get_rate_limit() or self._rate_estimate
@@ -95,6 +99,9 @@ class Scheduler:
         if throughput > self._rate_estimate or (had_backlog and self.queued_bytes and throughput > 0):
             self._rate_estimate = max(MIN_RATE_ESTIMATE, (self._rate_estimate + throughput) / 2)
         self._sample = (now, self.written_bytes, self.queued_bytes > 0)
+
+    def update_pacing(self, samples: list[ConnectionSample], duration_s: float) -> None:
+        self._pacer.add_sample(samples, duration_s, has_backlog=any(self._queues))
 
     def reserve_uplink(self, byte_count: int) -> float:
         """Charge bytes that bypass the queues, and return the time at which they have left."""

@@ -19,7 +19,8 @@ from cryptography import x509
 from swarmpipe.errors import UnavailableError
 from swarmpipe.transport.errors import IncompatiblePeerError
 from swarmpipe.transport.frames import TLS_RECORD_BYTES
-from swarmpipe.transport.link import Link, LinkStream
+from swarmpipe.transport.link import Link, LinkStream, get_wire_size
+from swarmpipe.transport.pacing import ConnectionSample
 
 # Increase with every incompatible change of a message or of the framing. The layout of HELLO never changes.
 WIRE_VERSION = 2
@@ -32,6 +33,7 @@ WRITE_BUFFER_BYTES = 8 * 1024
 CIPHERTEXT_SLICE_BYTES = TLS_RECORD_BYTES + 256  # a MemoryBIO never shrinks, so it gets one record at a time
 LINGER_S = 5.0
 HANDSHAKE_BUDGET_S = 0.02
+TCP_INFO = struct.Struct("=68xI48xQ16xII")  # Linux: rtt, bytes_acked, notsent_bytes and min_rtt; times in microseconds
 
 
 class StreamListener(Protocol):
@@ -112,6 +114,7 @@ class Stream(asyncio.Protocol):
         self._on_handshake = on_handshake
         self._hello: bytes | None = b""
         self._is_socket_full = False
+        self._acknowledged_bytes = 0
         self._incoming = ssl.MemoryBIO()
         self._outgoing = ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=not is_client)
@@ -136,6 +139,15 @@ class Stream(asyncio.Protocol):
         """Write without queueing in the scheduler, which still charges the bytes to the uplink."""
         if ciphertext:
             self.write(ciphertext, self._reserve_uplink(len(ciphertext)))
+
+    def sample_delivery(self) -> ConnectionSample:
+        """Return what the peer has acknowledged since the previous call. Requires Linux."""
+        if self._transport is None or self._transport.is_closing():
+            return ConnectionSample(0, 0, 0.0)
+        info = self._transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO.size)
+        rtt_us, acknowledged_bytes, unsent_bytes, min_rtt_us = TCP_INFO.unpack(info.ljust(TCP_INFO.size, b"\0"))
+        byte_count, self._acknowledged_bytes = acknowledged_bytes - self._acknowledged_bytes, acknowledged_bytes
+        return ConnectionSample(get_wire_size(byte_count), unsent_bytes, (rtt_us - min_rtt_us) / 1e6)
 
     def close(self, reason: str, error_type: type[UnavailableError] = UnavailableError) -> None:
         if self.is_closed:

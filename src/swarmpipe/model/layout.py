@@ -106,6 +106,18 @@ def get_block_indices(config: RunConfig, stage_index: int) -> range:
     return range(start, start + (end_count if stage_index == config.stage_count - 1 else config.blocks_per_stage))
 
 
+def get_trace_size(layout: StageLayout) -> int:
+    """Return the bytes of the intermediate values of one microbatch that its backward pass needs."""
+    config = layout.config
+    column_count = 6 * config.width + 2 * config.feed_forward_width
+    return 4 * config.microbatch_tokens * column_count * len(get_block_indices(config, layout.stage_index))
+
+
+def get_kept_size_limit(layout: StageLayout) -> int:
+    """The last stage recomputes nothing, and a large stage lends its only copy of the weights to audits."""
+    return 0 if layout.is_last or layout.is_large else layout.config.kept_activation_mib << 20
+
+
 def create_initial_weights(layout: StageLayout) -> Floats:
     """Return uniform random weights, bit-identical on every CPU.
 

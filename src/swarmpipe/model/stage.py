@@ -10,27 +10,15 @@ from swarmpipe.config import Precision
 from swarmpipe.model.accumulator import Accumulator
 from swarmpipe.model.block import MATRICES_PER_BLOCK, Block, Linear, Trace
 from swarmpipe.model.hardware import configure_process, create_operations, select_precision
-from swarmpipe.model.layout import ROTARY_BASE, StageLayout, Tile, get_block_indices
+from swarmpipe.model.layout import ROTARY_BASE, StageLayout, Tile
 from swarmpipe.model.operations import Array, Indices, Operations
 
-__all__ = ["StageExecutor", "Traces", "configure_process", "get_kept_size_limit", "get_trace_size", "select_precision"]
+__all__ = ["StageExecutor", "Traces", "configure_process", "select_precision"]
 
 GROUP_TOKEN_COUNT = 512  # sequences are processed in groups of about this many tokens, which bounds transient memory
 MAX_LOGIT_COUNT = 2**25  # logits that exist at one time
 
 Traces: TypeAlias = list[list[Trace]]  # by group, then by block
-
-
-def get_trace_size(layout: StageLayout) -> int:
-    """Return the bytes of one microbatch's Traces, with its inputs."""
-    config = layout.config
-    column_count = 6 * config.width + 2 * config.feed_forward_width
-    return 4 * config.microbatch_tokens * column_count * len(get_block_indices(config, layout.stage_index))
-
-
-def get_kept_size_limit(layout: StageLayout) -> int:
-    """The last stage recomputes nothing, and a large stage lends its only copy of the weights to audits."""
-    return 0 if layout.is_last or layout.is_large else layout.config.kept_activation_mib << 20
 
 
 class StageExecutor:

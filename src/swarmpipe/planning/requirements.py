@@ -6,7 +6,7 @@ from swarmpipe.compression.activations import get_nominal_size
 from swarmpipe.compression.tiles import get_tile_size
 from swarmpipe.config import Precision, RunConfig
 from swarmpipe.events import MAX_FILE_BYTES
-from swarmpipe.model.layout import StageLayout, create_layout
+from swarmpipe.model.layout import StageLayout, create_layout, get_kept_size_limit
 
 PROCESS_BYTES = 550e6  # the interpreter, torch, the connections, and up to 256 MiB of audit evidence
 LARGE_STAGE_BYTES = 2e9  # the tensors that a large stage keeps on the heap, and the gradients of an audit
@@ -40,11 +40,11 @@ def count_blocks(layout: StageLayout) -> int:
 
 
 def count_hop_operations(layout: StageLayout) -> float:
-    """Return the FLOP of one hop: forward, the recomputed forward, and backward at twice that cost."""
+    """Return the FLOP of one hop: forward, backward at twice that cost, and forward again unless it was kept."""
     config = layout.config
     multiplied_count = sum(matrix.stop - matrix.start for matrix in layout.matrices if matrix.kind != "embedding")
     forward_count = 2 * multiplied_count + 2 * count_blocks(layout) * config.sequence_length * config.width
-    return config.microbatch_tokens * forward_count * (3 if layout.is_last else 4)
+    return config.microbatch_tokens * forward_count * (3 if layout.is_last or get_kept_size_limit(layout) else 4)
 
 
 def estimate_requirements(config: RunConfig, precision: Precision) -> Requirements:
@@ -91,6 +91,7 @@ def _estimate_stage(layout: StageLayout, precision: Precision) -> Requirements:
     trace_bytes = (
         4 * config.microbatch_tokens * count_blocks(layout) * (8 * config.width + 4 * config.feed_forward_width)
     )
+    trace_bytes += get_kept_size_limit(layout)
     round_bytes = published_bytes + get_quantized_size(layout, config.contribution_bits)
     checkpoint_bytes = RETAINED_SEGMENT_COUNT * (snapshot_bytes + config.snapshot_steps * published_bytes)
     update_bytes = get_quantized_size(layout, config.update_bits) + get_quantized_size(layout, config.offset_bits)

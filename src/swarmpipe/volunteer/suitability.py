@@ -16,7 +16,7 @@ from swarmpipe.config import RunConfig, create_config
 from swarmpipe.errors import UnavailableError, UserError
 from swarmpipe.formatting import escape_text, format_bytes, format_duration
 from swarmpipe.model.layout import create_layout
-from swarmpipe.model.stage import StageExecutor, configure_process, select_precision
+from swarmpipe.model.stage import StageExecutor, Traces, configure_process, get_kept_size_limit, select_precision
 from swarmpipe.operations.client import call_first_available
 from swarmpipe.operations.messages import DescribeRun, RunOffer
 from swarmpipe.planning.requirements import count_hop_operations, estimate_requirements, list_distinct_layouts
@@ -120,7 +120,8 @@ def measure_operation_rate(config: RunConfig, thread_count: int, device: str) ->
     durations_s: list[float] = []
     while len(durations_s) < 3 or sum(durations_s) < BENCHMARK_DURATION_S:
         start_time = time.perf_counter()
-        executor.backward(inputs, executor.forward(inputs), accumulator)
+        traces: Traces | None = [] if get_kept_size_limit(layout) else None
+        executor.backward(inputs, executor.forward(inputs, traces), accumulator, traces)
         durations_s.append(time.perf_counter() - start_time)
     return count_hop_operations(layout) / float(np.median(durations_s))
 

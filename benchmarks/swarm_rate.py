@@ -3,11 +3,12 @@
     python benchmarks/swarm_rate.py --model small --stage-count 4
     python benchmarks/swarm_rate.py --model tiny --stage-count 24 --uneven --set activation_bits=8
 
-The roofline is the lesser of the upload limit at the run's activation bits and the best single-process rate of a
-middle stage, measured with one process on each of the workers' cores at once. Each worker has one core if there are
-enough, and otherwise they share all of theirs. The coordinator, the referee and the launcher, which a real run has on
-other machines, use --lab-core-count further cores. Links are 40 Mbps with a 100 ms round trip; with --uneven, a fifth
-of the machines has a third of the compute and 10 Mbps.
+The roofline is the lesser of the upload limit, at the bits a value that Forward and Backward messages took, and the
+best single-process rate of a middle stage. That rate is measured before and after the run, with one process on each of
+the workers' cores at once. Each worker has one core if there are enough, and otherwise they share all of theirs.
+The coordinator, the referee and the launcher, which a real run has on other machines, use --lab-core-count further
+cores. Links are 40 Mbps with a 100 ms round trip; with --uneven, a fifth of the machines has a third of the compute and
+10 Mbps.
 """
 
 import argparse
@@ -68,15 +69,15 @@ def measure_core_rate(config, cores):
         return statistics.fmean(pool.starmap(measure_core_rates, [(config, core, barrier) for core in cores], 1))
 
 
-def compute_roofline(scenario, core_rate, core_count):
+def compute_roofline(scenario, core_rate, core_count, sent_bits):
     """Return the upload limit and the compute limit in tokens a second, for the initial placement."""
     config = scenario.create_run_config()
     nodes = create_plan(scenario).nodes.values()
     upload_limits, compute_limits = [], []
     for stage_index in range(config.stage_count):
         workers = [worker for worker in nodes if worker.stage_index == stage_index]
-        direction_count = 1 if stage_index in (0, config.stage_count - 1) else 2
-        token_bits = direction_count * config.width * config.activation_bits
+        value_bits = sent_bits[0] * (stage_index < config.stage_count - 1) + sent_bits[1] * (stage_index > 0)
+        token_bits = config.width * value_bits
         upload_limits.append(sum(worker.upload_mbps * 1e6 / token_bits for worker in workers))
         compute_limits.append(sum(core_rate / worker.slowdown for worker in workers))
     return min(upload_limits), min(*compute_limits, core_rate * core_count / config.stage_count)
@@ -96,14 +97,17 @@ def summarize_steady_state(run_directory, report, monitor, warmup_s):
     steps = [step for step in report["steps"] if warmup_s <= step["seconds"] <= end_s]
     first, last = steps[0], steps[-1]
     origin_time = next(record["origin_time"] for record in read_history(run_directory) if "origin_time" in record)
-    worker_s, node_s, hop_count = monitor.measure_usage(origin_time + first["seconds"], origin_time + last["seconds"])
+    worker_s, node_s, counters = monitor.measure_usage(origin_time + first["seconds"], origin_time + last["seconds"])
     token_count, duration_s, config = (
         last["tokens"] - first["tokens"],
         last["seconds"] - first["seconds"],
         report["config"],
     )
-    saved_hop_count = config["stage_count"] * token_count / (config["microbatch_size"] * config["sequence_length"])
+    hop_tokens = config["microbatch_size"] * config["sequence_length"]
+    saved_hop_count = config["stage_count"] * token_count / hop_tokens
+    hop_count, value_count = counters["backward_count"], counters["forward_count"] * hop_tokens * config["width"]
     return {
+        "sent_bits": [round(8 * counters[key] / value_count, 2) for key in ("Forward", "Backward")],
         "steady_goodput": round(token_count / duration_s),
         "steady_step_count": len(steps) - 1,
         "saved_hop_fraction": round(saved_hop_count / hop_count, 3),
@@ -139,15 +143,18 @@ def main():
         path, run_directory = Path(directory, "scenario.toml"), arguments.output_directory or Path(directory, "run")
         write_scenario(path, arguments)
         scenario = read_scenario(path)
-        core_rate = measure_core_rate(scenario.create_run_config(), worker_cores)
+        core_rates = [measure_core_rate(scenario.create_run_config(), worker_cores)]
         monitor = run_swarm(path, run_directory, worker_cores, worker_count)
+        core_rates.append(measure_core_rate(scenario.create_run_config(), worker_cores))
         report = json.loads((run_directory / "report.json").read_text())
         steady = summarize_steady_state(run_directory, report, monitor, arguments.warmup_s or arguments.duration_s / 3)
-    upload_limit, compute_limit = compute_roofline(scenario, core_rate, len(worker_cores))
+    upload_limit, compute_limit = compute_roofline(
+        scenario, statistics.fmean(core_rates), len(worker_cores), steady["sent_bits"]
+    )
     losses = report["heldout_loss"]
     result = {
         "case": " ".join(sys.argv[1:]),
-        "core_rate": round(core_rate),
+        "core_rates": list(map(round, core_rates)),
         "upload_limit": round(upload_limit),
         "compute_limit": round(compute_limit),
         "roofline_fraction": round(steady["steady_goodput"] / min(upload_limit, compute_limit), 3),

@@ -13,6 +13,7 @@ from swarmpipe.testbed.history import iterate_records, read_history
 from swarmpipe.testbed.layout import get_node_directory
 
 SAMPLE_INTERVAL_S = 1.0
+COUNTER_KEYS = ("forward_count", "backward_count", "Forward", "Backward")  # passes, and bytes by message type
 
 
 class UsageMonitor:
@@ -42,12 +43,13 @@ class UsageMonitor:
             time.sleep(SAMPLE_INTERVAL_S if self._processes else 0.1)
 
     def measure_usage(self, start_time, end_time):
-        """Return the CPU seconds of the workers' cores by kind, those of each node, and the backward passes."""
+        """Return the CPU seconds of the workers' cores by kind, those of each node, and the workers' counters."""
         series = self._series.copy()
         for name in filter(_is_worker, self._processes):
             for record in iterate_records(get_node_directory(self._run_directory, name) / EVENTS_FILE_NAME):
                 if record["event"] == "usage":
-                    for kind, value in {**record["compute_s"], "backward_count": record["backward_count"]}.items():
+                    counters = {key: (record | record["sent_bytes"]).get(key, 0) for key in COUNTER_KEYS}
+                    for kind, value in (record["compute_s"] | counters).items():
                         series[name, kind].append((record["time"], value))
         worker_s, node_s = Counter(), {}
         for (name, kind), samples in series.items():
@@ -56,11 +58,11 @@ class UsageMonitor:
                 worker_s[kind] += end_value - start_value
             if kind == "process":
                 node_s[name] = end_value - start_value
-        backward_count, process_s = worker_s.pop("backward_count"), worker_s.pop("process")
+        counters, process_s = {key: worker_s.pop(key) for key in COUNTER_KEYS}, worker_s.pop("process")
         worker_s["idle"] += worker_s.pop("iowait")
         worker_s["other_threads"] = process_s - (worker_s.total() - worker_s["idle"] - worker_s["steal"])
         worker_s["other_processes"] = len(self._worker_cores) * (end_time - start_time) - worker_s.total()
-        return worker_s, node_s, backward_count
+        return worker_s, node_s, counters
 
     def _follow_history(self, launcher):
         for record in read_history(self._run_directory):

@@ -126,6 +126,9 @@ def create_slow_worker_class(slowdown: float) -> type[Worker]:
             time.sleep((slowdown - 1) * (time.thread_time() - start_s))
             return result
 
+        def get_cpu_time(self) -> float:
+            return slowdown * time.thread_time()
+
     class SlowReplica(Replica):
         compute_class = SlowComputeThread
 

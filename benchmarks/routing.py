@@ -2,8 +2,9 @@
 
     python benchmarks/routing.py --stage-count 24 --uneven
 
-A replica has a compute queue and an uplink, and both serve backward passes first. The default times are those of
-`small` at 40 Mbps. Averaging and audits are left out, so 100% is the limit of the slowest stage's uplinks.
+A replica has a compute queue and an uplink, which serves gradients first; --order sets that of the passes.
+The default times are those of `small` at 40 Mbps on a CPU with bf16, and --compute-factor 4 makes it compute-bound.
+Averaging and audits are left out, so 100% is the limit of the slowest stage.
 """
 
 import argparse
@@ -64,8 +65,8 @@ class Clock:
 
 
 class Server:
-    def __init__(self, clock):
-        self.clock, self.queues, self.is_busy = clock, ([], []), False
+    def __init__(self, clock, order="backward"):
+        self.clock, self.queues, self.is_busy, self.order = clock, ([], []), False, order
 
     def serve(self, priority, duration_s):
         """Return the time spent queued."""
@@ -74,7 +75,8 @@ class Server:
             yield self.queues[priority].append
         self.is_busy, queue_s = True, self.clock.now - start_s
         yield duration_s
-        if waiting := self.queues[BACKWARD] or self.queues[FORWARD]:
+        preferred = {"backward": BACKWARD, "forward": FORWARD, "alternate": 1 - priority}[self.order]
+        if waiting := self.queues[preferred] or self.queues[1 - preferred]:
             self.clock.start(waiting.pop(0))
         else:
             self.is_busy = False
@@ -82,10 +84,11 @@ class Server:
 
 
 class Replica:
-    def __init__(self, clock, is_slow, is_end, is_uneven):
-        self.compute, self.uplink, self.open_count = Server(clock), Server(clock), 0
+    def __init__(self, clock, is_slow, is_end, arguments):
+        self.compute, self.uplink, self.open_count = Server(clock, arguments.order), Server(clock), 0
         self.slowdown, self.send_s = (3, 4 * SEND_S) if is_slow else (1, SEND_S)
-        self.rtt_s = random.uniform(0.12 if is_slow else 0.05, 0.2) if is_uneven else 0.1
+        self.slowdown *= arguments.compute_factor
+        self.rtt_s = random.uniform(0.12 if is_slow else 0.05, 0.2) if arguments.uneven else 0.1
         self.service_s = max((FORWARD_S + BACKWARD_S) * self.slowdown, self.send_s * (1 if is_end else 2))
         self.router = Router(random.Random(random.random()), 0.6, 1.0)
 
@@ -102,7 +105,7 @@ class Swarm:
                 self.clock,
                 arguments.uneven and i % count < count / 5,
                 i // count in (0, stage_count - 1),
-                arguments.uneven,
+                arguments,
             )
             for i in range(stage_count * count)
         ]
@@ -173,6 +176,8 @@ def main():
     parser.add_argument("--stage-count", type=int, default=4)
     parser.add_argument("--replica-count", type=int, default=10)
     parser.add_argument("--uneven", action="store_true", help="a fifth has a third of the compute and 10 Mbps")
+    parser.add_argument("--order", choices=["alternate", "backward", "forward"], default="alternate", help="of passes")
+    parser.add_argument("--compute-factor", type=float, default=1.0, help="multiplies the time of each pass")
     parser.add_argument("--queue-factors", type=float, nargs="+", default=[1, 2, 4, 8])
     parser.add_argument("--duration-s", type=float, default=120)
     arguments = parser.parse_args()

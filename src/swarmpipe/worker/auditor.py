@@ -53,7 +53,7 @@ class WorkerReplayer:
         self._cache = cache
         self._copies: dict[int, TileReader] = {}
         self._lock = asyncio.Lock()
-        self._urgency, self._kind = (Urgency.SCREEN, "screen") if is_screen else (Urgency.AUDIT, "audit")
+        self._urgency, self._kind = (Urgency.SCREEN, "screen") if is_screen else (Urgency.PASS, "audit")
 
     async def open_step(self, step: int) -> TileReader:
         """An audit of a small stage copies the step, since its downloads may outlast several steps."""

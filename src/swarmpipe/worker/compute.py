@@ -14,13 +14,15 @@ T = TypeVar("T")
 
 
 class Urgency(IntEnum):
-    """Lower runs first. Backward passes precede forward ones, so that gradients age least."""
+    """Lower runs first. The kinds of job of one urgency are served round-robin.
+
+    Forward and backward passes therefore alternate. With priority for backward ones, microbatches travel in bursts,
+    and a compute-bound swarm idles for a sixth of the time; journal/roofline.md.
+    """
 
     UPDATE = 0
     SCREEN = 1
-    BACKWARD = 2
-    AUDIT = 3
-    FORWARD = 4
+    PASS = 2
 
 
 class JobTimes(NamedTuple):
@@ -36,8 +38,10 @@ class ComputeThread:
         self.cpu_seconds: dict[str, float] = defaultdict(float)
         self.queued_count = 0
         self._loop = asyncio.get_running_loop()
-        self._jobs: queue.PriorityQueue[tuple[int, int, Callable[[], None] | None]] = queue.PriorityQueue()
+        self._jobs: queue.PriorityQueue[tuple[int, int, int, Callable[[], None] | None]] = queue.PriorityQueue()
         self._job_numbers = itertools.count()
+        self._round_index = 0  # of the latest job of Urgency.PASS that has begun
+        self._last_round_indices: dict[str, int] = defaultdict(int)  # of the latest job of each kind
         threading.Thread(target=self._run_jobs, name="compute", daemon=True).start()
 
     async def run(self, urgency: Urgency, kind: str, function: Callable[..., T], *arguments: Any) -> T:
@@ -48,26 +52,29 @@ class ComputeThread:
     ) -> tuple[T, JobTimes]:
         future: asyncio.Future[tuple[T, JobTimes]] = self._loop.create_future()
         queue_time = time.monotonic()
+        round_index = self._last_round_indices[kind] = max(self._last_round_indices[kind] + 1, self._round_index)
 
         def complete_future(setter: Callable[[Any], None], value: object) -> None:
             if not future.done():
                 setter(value)
 
         def run_job() -> None:
+            if urgency is Urgency.PASS:
+                self._round_index = round_index
             if future.cancelled():
                 return
-            start_time, start_cpu_s = time.monotonic(), time.thread_time()
+            start_time, start_cpu_s = time.monotonic(), self.get_cpu_time()
             try:
                 result = self.execute(lambda: self._call_accounted(kind, function, *arguments))
             except Exception as error:
                 self._loop.call_soon_threadsafe(complete_future, future.set_exception, error)
             else:
                 times = JobTimes(
-                    start_time - queue_time, time.monotonic() - start_time, time.thread_time() - start_cpu_s
+                    start_time - queue_time, time.monotonic() - start_time, self.get_cpu_time() - start_cpu_s
                 )
                 self._loop.call_soon_threadsafe(complete_future, future.set_result, (result, times))
 
-        self._jobs.put((urgency, next(self._job_numbers), run_job))
+        self._jobs.put((urgency, round_index, next(self._job_numbers), run_job))
         self.queued_count += 1
         try:
             return await future
@@ -82,8 +89,12 @@ class ComputeThread:
         """Run one job on the compute thread. The testbed overrides this to emulate a slower machine."""
         return job()
 
+    def get_cpu_time(self) -> float:
+        """Return the compute thread's CPU seconds, to which the testbed adds those that it emulates."""
+        return time.thread_time()
+
     def stop(self) -> None:
-        self._jobs.put((-1, 0, None))
+        self._jobs.put((-1, 0, 0, None))
 
     def _call_accounted(self, kind: str, function: Callable[..., T], *arguments: Any) -> T:
         start_seconds = time.thread_time()
@@ -93,7 +104,7 @@ class ComputeThread:
             self.cpu_seconds[kind] += time.thread_time() - start_seconds
 
     def _run_jobs(self) -> None:
-        while job := self._jobs.get()[2]:
+        while job := self._jobs.get()[-1]:
             try:
                 job()
             except RuntimeError:

@@ -172,7 +172,7 @@ class Pipeline:
         hop = open_hop.hop
         if not self.context.will_be_fresh(hop.version):
             raise UnavailableError("stale")
-        _, times = await self.context.compute.run_timed(Urgency.FORWARD, "forward", self.trainer.run_forward, hop)
+        _, times = await self.context.compute.run_timed(Urgency.PASS, "forward", self.trainer.run_forward, hop)
         self.forward_time.add(times.run_s)
         open_hop.add_pass(times)
         open_hop.changes.notify()
@@ -181,7 +181,7 @@ class Pipeline:
 
     async def _run_backward(self, open_hop: OpenHop) -> None:
         hop = open_hop.hop
-        _, times = await self.context.compute.run_timed(Urgency.BACKWARD, "backward", self.trainer.run_backward, hop)
+        _, times = await self.context.compute.run_timed(Urgency.PASS, "backward", self.trainer.run_backward, hop)
         self.backward_time.add(times.run_s)
         open_hop.add_pass(times)
         open_hop.service_s += max(open_hop.cpu_s, self._upload_s)
@@ -217,9 +217,7 @@ class Pipeline:
         self._release_slot(open_hop)
         reply = await self.context.session.call(Claim(open_hop.ticket, hop.upstream), ClaimReply)
         if reply.is_probe:
-            self._record_loss(
-                hop, await self.context.compute.run(Urgency.FORWARD, "probe", self.trainer.run_probe, hop)
-            )
+            self._record_loss(hop, await self.context.compute.run(Urgency.PASS, "probe", self.trainer.run_probe, hop))
             raise UnavailableError("probe")
         if reply.grant is None:
             raise UnavailableError("claim_lost")

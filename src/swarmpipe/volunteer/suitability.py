@@ -15,8 +15,8 @@ import psutil
 from swarmpipe.config import RunConfig, create_config
 from swarmpipe.errors import UnavailableError, UserError
 from swarmpipe.formatting import escape_text, format_bytes, format_duration
-from swarmpipe.model.layout import create_layout
-from swarmpipe.model.stage import StageExecutor, Traces, configure_process, get_kept_size_limit, select_precision
+from swarmpipe.model.layout import create_layout, get_kept_size_limit
+from swarmpipe.model.stage import StageExecutor, Traces, configure_process, select_precision
 from swarmpipe.operations.client import call_first_available
 from swarmpipe.operations.messages import DescribeRun, RunOffer
 from swarmpipe.planning.requirements import count_hop_operations, estimate_requirements, list_distinct_layouts

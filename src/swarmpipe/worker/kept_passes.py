@@ -3,8 +3,8 @@
 from dataclasses import dataclass
 
 from swarmpipe.arrays import Floats, Tokens
-from swarmpipe.model.layout import StageLayout
-from swarmpipe.model.stage import StageExecutor, Traces, get_kept_size_limit, get_trace_size
+from swarmpipe.model.layout import StageLayout, get_kept_size_limit, get_trace_size
+from swarmpipe.model.stage import StageExecutor, Traces
 from swarmpipe.worker.work_items import LocalWeights
 
 

@@ -69,12 +69,18 @@ A waiver must not credit unverified hops, and must not cost pay. So the update's
 same amount as audit credit. That is safe only if a cheater cannot cause a waiver:
 
 - **By waiting** until the step is pruned. Keeping 72 hours of 2 s steps would be 130,000 steps. The referee instead pins
-  the K + 2 steps of each open audit, which it learns from the ledger and, for unsaved draws, from the supervisor.
+  the steps around each open audit, which it learns from the ledger and, for unsaved draws, from the supervisor.
 - **By waiting for a failover.** The deadline was soft state, and a new supervisor reopened audits only when their node
   joined, so a vanished node's audit never expired. It now reopens all, and subtracts the steps since the draw.
 - **By naming an old step.** The receipts bind it to the update's version, so such an update is stale and unpaid.
+- **By naming a later step**, and staying offline until it is saved and pruned. The first version missed this: it pinned
+  only earlier steps, so every forgery of a `tiny` or `small` run could have been paid. A step more than K + 1 after the
+  update's version now counts as withheld evidence, and the steps up to that limit are pinned.
 - **By stalling** until the referee's report is late. The referee's timeout now includes its queue, so it reports in time.
 - **By leaving while the referee is down.** The audit is waived only if no auditor reported a fault or missing evidence.
+- **By making the referee busy, and leaving.** This also worked at first. One accomplice that serves its own audit slowly
+  holds a large stage's only slot, and a subject that stalls until its auditors drop the step leaves no objection. Only a
+  referee that sends no report now counts as down. An honest node that leaves for good during a busy period forfeits.
 
 Forgeries are therefore paid only if the referee really misses their steps. That is the lab's loss, as it should be.
 

@@ -65,9 +65,9 @@ def test_steps_of_an_open_audit_outlast_the_retention(tmp_path):
         stage = StageCopy(client, archive, tmp_path, LAYOUT, 4)
         while stage.step < 28:
             await stage.catch_up([9])
-        assert all(np.array_equal(stage.read_weights(step), weights[step]) for step in range(6, 10))
+        assert all(np.array_equal(stage.read_weights(step), weights[step]) for step in range(6, 14))
         with pytest.raises(MissingWeightsError):
-            stage.read_weights(13)
+            stage.read_weights(17)
         while stage.step < 32:
             await stage.catch_up([])
         with pytest.raises(MissingWeightsError):

@@ -205,6 +205,16 @@ def test_failure_of_the_judge_blames_nobody(swarm, error, expected_outcome):
     assert (verdict.outcome, verdict.node_id) == (expected_outcome, 0)
 
 
+@pytest.mark.parametrize(("weights_step", "expected_outcome"), [(3, "missing_step"), (4, "withheld")])
+def test_receipt_cannot_obtain_a_waiver_by_naming_a_step_that_is_not_pinned(swarm, weights_step, expected_outcome):
+    update = swarm.create_updates()[1]
+    record = decode(update.hop_records.chunks[0], HopRecord)
+    forged = replace(record, backward=resign_receipt(swarm, record.backward, weights_step=weights_step))
+    records = swarm.trainers[1].context.evidence.register(Blob([encode(forged), update.hop_records.chunks[1]]))
+    verdict = judge_forged_header(swarm, replace(update.header, hops_root=records.root))
+    assert verdict.outcome == expected_outcome
+
+
 def test_single_receipt_convicts_only_its_signer(tmp_path):
     swarm = Miniature(tmp_path, {1: "noise_activation"})
     honest = swarm.run_microbatch()[1]

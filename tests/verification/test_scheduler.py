@@ -237,6 +237,22 @@ def test_node_that_vanishes_when_drawn_loses_its_credit_at_the_deadline():
     assert harness.audits.get_outcomes().expired_ids == [SUBJECT_ID]
 
 
+@pytest.mark.parametrize("is_absent", [True, False], ids=["absent", "unanswered"])
+def test_time_spent_waiting_for_a_judge_does_not_count_towards_the_deadline(is_absent):
+    harness = Harness(audit_rate=1.0, audit_deadline_s=12.0)
+    harness.lodge()
+    harness.advance(11)
+    if is_absent:
+        del harness.stage.members[SUBJECT_ID]
+    else:
+        while harness.count_tasks():
+            harness.report("unanswered")
+    harness.advance(11)
+    assert not harness.audits.get_outcomes().expired_ids
+    harness.advance(2)
+    assert harness.audits.get_outcomes().expired_ids == [SUBJECT_ID]
+
+
 def test_new_supervisor_reopens_saved_draws_with_the_same_seed():
     harness = Harness(audit_rate=1.0)
     update = harness.lodge()
@@ -299,16 +315,23 @@ def test_only_the_referee_can_waive_and_never_for_an_invalid_case():
     assert (outcomes.expired_ids, outcomes.waivers) == ([SUBJECT_ID], [])
 
 
+@pytest.mark.parametrize("is_referee_down", [True, False], ids=["down", "busy"])
 @pytest.mark.parametrize("peer_outcome", ["missing_step", "failed", "withheld", "unanswered"])
-def test_node_that_leaves_while_the_referee_fails_keeps_its_credit_unless_an_auditor_objected(peer_outcome):
+def test_node_that_leaves_keeps_its_credit_only_if_the_referee_was_down_and_no_auditor_objected(
+    peer_outcome, is_referee_down
+):
+    """Accomplices can keep the referee busy, by serving their own audits slowly."""
     harness = Harness(audit_rate=1.0, audit_deadline_s=1000.0)
     harness.lodge()
     while (assignment := harness.pop_task())[0] != REFEREE_ID:
         harness.report(peer_outcome, assignment)
-    harness.report("deferred", assignment)
+    if is_referee_down:
+        harness.advance(100)
+    else:
+        harness.report("deferred", assignment)
     del harness.stage.members[SUBJECT_ID]
     harness.advance(1001)
-    outcomes, is_waived = harness.audits.get_outcomes(), peer_outcome == "missing_step"
+    outcomes, is_waived = harness.audits.get_outcomes(), is_referee_down and peer_outcome == "missing_step"
     assert (len(outcomes.waivers), len(outcomes.expired_ids)) == (is_waived, not is_waived)
 
 

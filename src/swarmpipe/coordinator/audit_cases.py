@@ -120,6 +120,8 @@ class CaseTracker:
             holder_id = entry.holder_ids[0]
             if entry.task_id not in self.cases:
                 continue
+            if entry.sequence is not None and holder_id in stage.members and entry.task_id not in self.overdue:
+                self.extend_deadline(entry)  # It is waiting for a judge.
             if holder_id in stage.state.flags or stage.state.nodes[holder_id].stage_index != stage.stage_index:
                 self._close(entry)
             elif entry.sequence is not None and stage.now > entry.deadline_s:
@@ -129,6 +131,7 @@ class CaseTracker:
                     self._assign(entry)
             elif entry.due_s <= stage.now or (entry.judge_id != REFEREE_ID and entry.judge_id not in stage.members):
                 self._node_states.record_timeout(entry.judge_id)
+                entry.was_referee_down |= entry.judge_id == REFEREE_ID
                 self._apply_verdict(entry, Verdict("deferred", reason="no report"))
         self._open_rechecks()
 
@@ -280,7 +283,6 @@ class CaseTracker:
         elif verdict.outcome == "unanswered":
             self.overdue[entry.task_id] = entry
         elif verdict.outcome != "unable":
-            entry.was_deferred = True
             self.extend_deadline(entry)
             # The ledger can waive only an update that is saved, so one that awaits its step is retried.
             member = self._stage.members.get(entry.case.node_id)
@@ -316,13 +318,10 @@ class CaseTracker:
         self._rechecks.offer(recheck)
 
     def _apply_deadline(self, entry: OpenCase) -> None:
-        node_id = entry.case.node_id
-        if node_id in self._stage.members and entry.task_id not in self.overdue:  # it is waiting for a judge
-            self.extend_deadline(entry)
-        elif entry.was_deferred and not entry.is_contested:
-            self._waive_audit(entry, "the node left before the referee could judge it")
+        if entry.was_referee_down and not entry.is_contested:
+            self._waive_audit(entry, "the node left while the referee was down")
         else:
-            self._forfeit_credit(node_id, "an audit passed its deadline")
+            self._forfeit_credit(entry.case.node_id, "an audit passed its deadline")
 
     def _waive_audit(self, entry: OpenCase, reason: str) -> None:
         assert entry.sequence is not None

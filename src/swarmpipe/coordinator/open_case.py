@@ -28,7 +28,7 @@ class OpenCase:
     tried_ids: set[int] = field(default_factory=set)
     referee_attempt_count: int = 0
     invalid_count: int = 0  # the referee's verdicts "unable"
-    was_deferred: bool = False  # the referee failed to judge it while the holder was present
+    was_referee_down: bool = False  # a busy referee does not count, since accomplices can occupy its slots
     is_contested: bool = False  # a judge found a fault, or did not get the evidence
     accused_id: int = 0
     accuser_id: int = 0

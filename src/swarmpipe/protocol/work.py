@@ -122,6 +122,11 @@ def is_fresh(version: int, parent_step: int, max_staleness: int) -> bool:
     return 0 <= parent_step - version <= max_staleness
 
 
+def get_step_span(config: RunConfig) -> int:
+    """Return how far the steps in an update's receipts can be from its version, and from the step that saves it."""
+    return config.max_staleness + 1
+
+
 def get_token_dtype(config: RunConfig) -> str:
     return "u1" if config.vocabulary_size <= 1 << 8 else "<u2" if config.vocabulary_size <= 1 << 16 else "<u4"
 

@@ -13,6 +13,7 @@ from swarmpipe.errors import UnavailableError
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.session_messages import GetSources, Sources
+from swarmpipe.protocol.work import get_step_span
 from swarmpipe.replication.catch_up import StageFollower
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
 from swarmpipe.replication.saved_weights import SavedWeights
@@ -63,9 +64,12 @@ class StageCopy:
         return self._follower.durable_step
 
     async def catch_up(self, audited_steps: Iterable[int]) -> None:
-        """audited_steps are those at which an update with an open audit was lodged or saved."""
-        window = range(self.layout.config.max_staleness + 2)
-        self.checkpoints.pinned_steps = {step - age for step in audited_steps for age in window}
+        """audited_steps are those at which an update with an open audit was lodged or saved.
+
+        Later steps are pinned too, since a cheater can name one in a receipt and stay offline until it is pruned.
+        """
+        span = get_step_span(self.layout.config)
+        self.checkpoints.pinned_steps = {step + offset for step in audited_steps for offset in range(-span, span + 2)}
         stage_index = self.layout.stage_index
         sources = await self._client.call(GetSources(stage_index), Sources, affinity=stage_index)
         contacts = [contact for contact in sources.contacts if contact.node_id != REFEREE_ID]

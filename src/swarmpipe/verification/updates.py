@@ -14,10 +14,10 @@ from swarmpipe.protocol.audit_messages import Attestation, AuditCase, ReceiptCas
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.protocol.work import HopRecord, Receipt, UpdateHeader
+from swarmpipe.protocol.work import HopRecord, Receipt, UpdateHeader, get_step_span
 from swarmpipe.verification.case_context import CaseContext, InvalidCaseError, attribute_errors
 from swarmpipe.verification.links import validate_header, validate_hop
-from swarmpipe.verification.materials import gather_in_order
+from swarmpipe.verification.materials import MissingWeightsError, WithheldError, gather_in_order
 from swarmpipe.verification.passes import PassReplay, fetch_manifest
 from swarmpipe.verification.screens import list_screened_tiles
 from swarmpipe.verification.sums import check_tile_sum, measure_tile_error
@@ -127,7 +127,12 @@ class UpdateAudit:
             receipts = [item for item in receipts if item[0].weights_id in weights_ids]
         receipts.sort(key=lambda item: (item[0].weights_step, item[0].weights_id))  # loads each offset once
         self._passes = [PassReplay(context, node_id, receipt, tokens) for receipt, tokens in receipts]
-        await gather_in_order(replay.fetch_weights() for replay in self._passes)
+        try:
+            await gather_in_order(replay.fetch_weights() for replay in self._passes)
+        except MissingWeightsError as error:  # the audit may be waived, so the subject must not choose the step
+            if (step := receipts[-1][0].weights_step) - header.version > get_step_span(context.config):
+                raise WithheldError(node_id, f"an update of version={header.version} names step={step}") from error
+            raise
 
     async def _check_tiles(self, header: UpdateHeader, accumulator: PartialAccumulator) -> None:
         context = self._context

@@ -48,7 +48,7 @@ I tested the model on runs with the whole swarm, lab included, on one core. Good
   step is not proportional to its parameters. I guessed that a fixed 7 ms a step would repair that. The last three runs
   tested the guess, and `small` was still 70% low. The constant is gone, and `plan` refuses another shape.
 - **The remaining errors are -37% to +45%.** The lab's share of the core varied between these runs (the workers got 0.70
-  to 0.81 cores), and with 6 to 8 hops a worker and step, one run cannot separate the cost of a hop from that of a step.
+  to 0.81 cores), and with as few as 6 hops a worker and step, one run cannot separate the cost of a hop from that of a step.
   The second 8 x 3 run cost 21.7 ms a hop against its calibration's 13.9, and I did not find out why. The scale runs have 22 to
   37 hops a worker and step, and the lab on other machines.
 
@@ -79,7 +79,8 @@ its 108 steps, 2.6M hops, under a sampling profiler:
 
 The ledger rules now judge consecutive rows of one update together, and sampling is one modulo instead of a dictionary for
 each hop. No rule changed: the planted violations are all still found, and a real 12-machine run gives the same report and
-the same coverage. On 8 cores the longest path is one coordinator's bundle and then the ledger, about 11 s against 47 s
+the same coverage. On one core, alternating, the whole command took 41, 49 and 38 s before and 26, 32 and 30 s after.
+On 8 cores the longest path is one coordinator's bundle and then the ledger, about 11 s against 47 s
 (**projected**). Splitting the ledger by node would shorten it further, but the checker must read the production export,
 which has one stream.
 
@@ -88,4 +89,5 @@ which has one stream.
 - The `pymp-*` directories came from the hivemind baseline, not from the testbed's forkserver, which does not use
   `multiprocessing`. They appeared in groups of 37, at the times of its runs.
 - The report already preferred event times to the leader's clock. It fell back to that clock for a step without a
-  `step_saved` event, which happens when the only coordinator restarts during a commit.
+  `step_saved` event, which a coordinator does not emit for entries that it reads at start-up. The run that showed -7,153 s
+  restarted its only coordinator under a skewed clock; its events were gone, so that cause is an inference.

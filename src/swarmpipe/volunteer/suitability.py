@@ -111,7 +111,8 @@ def measure_operation_rate(config: RunConfig, thread_count: int, device: str) ->
     medium_config = create_config({"model": "medium", "stage_count": 3})
     config = config if config.width <= medium_config.width else medium_config
     configure_process(thread_count)
-    layout = create_layout(msgspec.structs.replace(config, stage_count=3), 1)
+    # The backward pass below recomputes the forward pass, so the operation count must include it.
+    layout = create_layout(msgspec.structs.replace(config, stage_count=3, kept_activation_mib=0), 1)
     executor = StageExecutor(layout, select_precision(device), device)
     generator = np.random.default_rng(0)
     executor.load_weights(0.02 * generator.standard_normal(layout.parameter_count, np.float32))

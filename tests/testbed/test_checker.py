@@ -288,6 +288,23 @@ def test_ledger_that_ignores_an_open_audit(run, monkeypatch):
     assert_violation(run, Promise.CREDIT_AND_EXCLUSION, "has a drawn audit that has not passed")
 
 
+@pytest.mark.parametrize(("is_drawn", "expected"), [(True, "has a waived audit"), (False, "but its saved work earns")])
+def test_ledger_that_misapplies_a_waiver(run, monkeypatch, is_drawn, expected):
+    """The planted ledger keeps a drawn update's hops credited, and compensates an update that was not drawn."""
+    for batch_id in range(4, 6):
+        run.train_batch(batch_id, is_drawn=is_drawn and batch_id == 4)
+    sequence = run.records[run.step - 1, 0].work[0].updates[0].sequence
+    run.edit_record(run.step, 0, audits=entries.AuditOutcomes(waivers=[entries.AuditWaiver(run.path[0], sequence)]))
+    assert list_violations(run) == []
+
+    def apply_waiver_without_voiding(ledger, waiver):
+        ledger.balances[waiver.node_id].close_audit(waiver.sequence)
+        ledger.balances[waiver.node_id].pending_lots[-1].audit_credit += 1
+
+    monkeypatch.setattr(book.Ledger, "_apply_waiver", apply_waiver_without_voiding)
+    assert_violation(run, Promise.CREDIT_AND_EXCLUSION, expected)
+
+
 def test_ledger_that_ignores_a_flag(run, monkeypatch):
     run.train_batch(4, [run.cheater_id, run.path[1]])
     run.flag_node(run.cheater_id)

@@ -41,6 +41,7 @@ class Swarm:
         self.node_ids = {cheater["strategy"]: cheater["node_id"] for cheater in self.report["cheaters"]}
         assert self.report["honest_flagged_count"] == 0
         assert self.report["promise_violations"] == []
+        assert self.find_events("audit_waived") == []
         assert all(cheater["dishonest_operation_count"] for cheater in self.report["cheaters"])
 
     def list_unflagged(self):
@@ -63,6 +64,13 @@ def test_screens_alone_convict_gross_cheats(tmp_path):
     cheaters = dict.fromkeys(["zero_activation", "noise_activation", "cached_output", "skip_layers", "never_lodge"], 0)
     cheaters |= dict.fromkeys(["flip_gradient", "random_update", "zero_update", "label_flip"], 1)
     Swarm(tmp_path, 45, cheaters, "audit_rate = 0.0").assert_all_convicted()
+
+
+def test_convicted_cheaters_earn_nothing_at_the_default_audit_rate(tmp_path):
+    """The other tests change audit_rate, which leaves at most five updates pending and so some credit final."""
+    swarm = Swarm(tmp_path, 25, {"noise_activation": 0, "cached_output": 0, "random_update": 1}, "")
+    swarm.assert_all_convicted()
+    assert [swarm.state.ledger.get_credit(node_id).final for node_id in swarm.state.flags] == [0, 0, 0]
 
 
 def test_audits_convict_subtle_cheats(tmp_path):

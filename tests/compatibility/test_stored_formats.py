@@ -1,0 +1,130 @@
+"""The files that commit 1b5e7c7 stored must still open, with the same content.
+
+The archive holds a stopped local run of two stages at width=16, with one flagged cheater: the coordinator, one
+worker of stage 0, and the referee's evidence and stage 1. That commit also wrote run.toml and the two ledger exports.
+Its keys belong to no other run. Never regenerate it; add an archive for a later format instead.
+"""
+
+import asyncio
+import contextlib
+import csv
+import io
+import tarfile
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from swarmpipe.lab import ARCHIVE_FILE_NAME, LabDirectory
+from swarmpipe.model.layout import create_layout
+from swarmpipe.operations.run_file import load_run_file
+from swarmpipe.protocol.audit_messages import UpdateCase
+from swarmpipe.referee.verdicts import get_evidence_path
+from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
+from swarmpipe.replication.download import select_chunks
+from swarmpipe.runlog.replica import load_state, read_summaries
+from swarmpipe.storage.archive import Archive
+from swarmpipe.storage.sqlite_log import SqliteLog
+from swarmpipe.verification.evidence import LocalReplayer, replay_evidence
+from swarmpipe.verification.judge import judge_case
+from swarmpipe.verification.materials import ChunkFetcher, Materials
+from swarmpipe.worker.evidence import EvidenceStore
+from swarmpipe.worker.identity import open_identity
+from swarmpipe.worker.settings import WorkerSettings
+from tests.cli.commands import run_command
+
+LAST_STEP = 6
+CHEATER_ID = 101
+WORKER_ID = 104
+AUTHORITY_FINGERPRINT = bytes.fromhex("c536fece06c199ef658b99b3f892e28faa81aaa4ec51b2adf05bdcc046f4bf2e")
+
+
+@pytest.fixture
+def run(tmp_path):
+    with tarfile.open(Path(__file__).with_name("run-1b5e7c7.tar.xz")) as file:
+        file.extractall(tmp_path, filter="data")
+    lab = LabDirectory.open(tmp_path / "lab/coordinator-0")
+    with contextlib.closing(Archive(lab.path / ARCHIVE_FILE_NAME)) as archive:
+        yield SimpleNamespace(
+            directory=tmp_path,
+            lab=lab,
+            archive=archive,
+            state=load_state(archive),
+            referee=tmp_path / "lab/referee",
+            worker=tmp_path / "workers/worker-0000",
+        )
+
+
+def restore_weights(run, node_directory, stage_index, step):
+    """Return None unless the weights have the root in the log."""
+    layout = create_layout(run.state.config, stage_index)
+    checkpoints = Checkpoints(get_checkpoint_directory(node_directory, stage_index), layout)
+    return checkpoints.restore(read_summaries(run.archive, stage_index, range(step + 1)))
+
+
+def test_log_equals_its_archive(run):
+    async def read_log():
+        async with contextlib.AsyncExitStack() as stack:
+            log = SqliteLog(run.lab.path / "log.sqlite")
+            stack.push_async_callback(log.close)
+            return await log.read(0)
+
+    assert (run.state.step, set(run.state.flags)) == (LAST_STEP, {CHEATER_ID})
+    assert asyncio.run(read_log()) == run.archive.read_entries(0, run.state.entry_count)
+
+
+def test_run_keeps_its_tensor_format_and_rates(run):
+    config = run.lab.description.config
+    assert config == run.state.config
+    assert (config.entropy_coding, config.activation_bits, config.residual_rate_ratio) == (False, 5, 1.0)
+    assert load_run_file(run.directory / "run.toml").config.stage_count == 2
+
+
+@pytest.mark.parametrize(("name", "options"), [("ledger.csv", []), ("hops.csv", ["--hops"])])
+def test_ledger_export_is_unchanged(run, name, options):
+    expected_rows = list(csv.DictReader(io.StringIO((run.directory / name).read_text())))
+    assert list(csv.DictReader(io.StringIO(run_command("ledger", "export", run.directory, *options)))) == expected_rows
+    for node_id in run.state.nodes if name == "ledger.csv" else ():  # the state comes from the stored snapshot
+        (row,) = (row for row in expected_rows if row["node_id"] == str(node_id))
+        credit = run.state.ledger.get_credit(node_id)
+        assert [credit.final, credit.pending, credit.void] == [int(row[key]) for key in ("final", "pending", "void")]
+
+
+def test_checkpoints_rebuild_the_saved_steps(run):
+    assert restore_weights(run, run.worker, 0, LAST_STEP) is not None
+    assert restore_weights(run, run.referee, 1, LAST_STEP - 1) is not None
+
+
+def test_flag_evidence_replays(run):
+    replay = replay_evidence(get_evidence_path(run.referee, CHEATER_ID))
+    assert replay.is_confirmed and replay.evidence_id == run.state.flags[CHEATER_ID].evidence_id
+
+
+def test_worker_keeps_its_identity(run):
+    invite = SimpleNamespace(authority_fingerprint=AUTHORITY_FINGERPRINT)
+    identity, credentials = asyncio.run(open_identity(WorkerSettings(directory=run.worker, invite=invite), None))
+    assert (identity.incarnation, credentials.peer.node_id) == (2, WORKER_ID)
+    assert credentials.peer.public_key == run.state.nodes[WORKER_ID].public_key
+
+
+def test_worker_evidence_passes_its_open_audits(run):
+    store, secret = EvidenceStore(run.worker / "evidence"), run.lab.load_secret()
+    layout = create_layout(run.state.config, 0)
+    steps = {step: restore_weights(run, run.worker, 0, step) for step in range(LAST_STEP + 1)}
+
+    async def request_chunks(holder_id, request):
+        return select_chunks(store.get(request.root), request)
+
+    assert store.pinned_count == 2
+    for update_id in store._pins:
+        materials = Materials(
+            layout,
+            ChunkFetcher(request_chunks, run.directory),
+            LocalReplayer(layout, steps),
+            {node_id: node.public_key for node_id, node in run.state.nodes.items()},
+            secret.grant_signer.public_key,
+            "fp32",
+            is_referee=True,
+        )
+        verdict = asyncio.run(judge_case(UpdateCase(WORKER_ID, update_id), secret.derive("seed", update_id), materials))
+        assert verdict.outcome == "passed", verdict.reason

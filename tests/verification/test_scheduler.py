@@ -361,6 +361,49 @@ def test_failover_does_not_restart_the_deadline_of_a_vanished_node():
     assert harness.audits.get_outcomes().expired_ids == [SUBJECT_ID]
 
 
+def test_failover_counts_the_deadline_from_the_last_saved_work():
+    harness = Harness(audit_rate=1.0, audit_deadline_s=1000.0, step_interval_s=1.0)
+    ledger = harness.stage.state.ledger
+    balance = Balance(open_audits={0: b"update"}, open_audit_steps={0: (1, 10)}, last_work_step=2000)
+    ledger.balances[SUBJECT_ID] = balance
+    ledger.unsettled_ids.add(SUBJECT_ID)
+    del harness.stage.members[SUBJECT_ID]
+    harness.set_step(2000)
+    harness.start_scheduler()
+    harness.save_step()
+    harness.advance(999)
+    assert not harness.audits.get_outcomes().expired_ids
+
+
+def test_accusation_that_the_referee_can_never_judge_ends_once_its_update_is_stale():
+    """A suspect's updates are never resolved, so waiting for that would exclude it forever."""
+    harness = Harness(audit_rate=1.0)
+    harness.stage.members[SUBJECT_ID].lodged[0] = harness.lodge()
+    harness.report("failed")
+    for step, expected_ids in ((0, {SUBJECT_ID}), (1, set())):
+        harness.set_step(harness.stage.config.max_staleness + step)
+        harness.advance(5)
+        harness.report("missing_step")
+        assert harness.audits.excluded_ids == expected_ids
+    assert not harness.audits.get_outcomes().waivers
+
+
+def test_undecided_accusation_holds_at_most_two_saves():
+    """A hold is longer than the step interval, which follows the save time, so endless holds would compound."""
+    harness = Harness(audit_rate=1.0)
+    harness.set_step(0)
+    harness.lodge()
+    harness.report("failed")
+    holds = []
+    for step in range(1, 5):
+        harness.audits.on_round_started(b"round", {})
+        holds.append(harness.audits.is_blocking())
+        harness.set_step(step)
+        harness.save_step()
+    assert holds == [True, True, False, False]
+    assert harness.audits.excluded_ids == {SUBJECT_ID}
+
+
 def test_second_update_cannot_inherit_the_pass_of_its_sequence():
     harness = Harness(audit_rate=1.0)
     update = harness.lodge()

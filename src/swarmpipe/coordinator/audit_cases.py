@@ -284,10 +284,18 @@ class CaseTracker:
             self.overdue[entry.task_id] = entry
         elif verdict.outcome != "unable":
             self.extend_deadline(entry)
-            # The ledger can waive only an update that is saved, so one that awaits its step is retried.
-            member = self._stage.members.get(entry.case.node_id)
-            if verdict.outcome == "missing_step" and member and entry.sequence not in member.lodged:
-                self._waive_audit(entry, verdict.reason)
+            if verdict.outcome == "missing_step":
+                self._apply_missing_step(entry, verdict.reason)
+
+    def _apply_missing_step(self, entry: OpenCase, reason: str) -> None:
+        """The ledger can waive only an update that is saved, so one that can still enter a step is retried."""
+        stage = self._stage
+        if entry.sequence is None or not (member := stage.members.get(entry.case.node_id)):
+            return
+        if not (update := member.lodged.get(entry.sequence)):
+            self._waive_audit(entry, reason)
+        elif stage.state.step - update.header.version > stage.config.max_staleness:  # no round resolves a suspect's
+            self._close(entry)
 
     def _is_evasion(self, entry: OpenCase, node_id: int) -> bool:
         """Return whether an honest node would still hold the data of this spot check."""
@@ -299,6 +307,7 @@ class CaseTracker:
     def _dispute(self, entry: OpenCase, accused_id: int, accuser_id: int) -> None:
         self._unassign(entry)
         entry.accused_id, entry.accuser_id, entry.needs_referee = accused_id, accuser_id, True
+        entry.accused_step = self._stage.state.step
         self.disputes[entry.task_id] = entry
         self._node_states[accuser_id].open_accusation_count += 1
         self._assign(entry)

@@ -40,6 +40,7 @@ SCREEN_WAIT_SHARE = 0.25  # of the step interval
 MIN_HOLD_S = 4.0
 HOLD_STEPS = 1.0
 MAX_HOLDS_PER_STEP = 3
+MAX_HELD_STEPS = 2  # by one accusation. A hold lengthens the step interval, which lengthens the next hold.
 MAX_OVERDUE_SHARE = 0.34  # if more nodes seem unreachable, the referee is; their credit stays frozen, but they work
 MAX_OPEN_CASES_PER_NODE = 32  # beyond this, probation and scores add no draws
 MIN_DEADLINE_SHARE = 0.125  # of audit_deadline_s, that remains for an audit after a failover
@@ -192,7 +193,10 @@ class AuditScheduler:
         now, tracker = self._stage.now, self._tracker
         if now < self._screen_deadline_s and not tracker.cases.keys().isdisjoint(self._screen_ids):
             return True
-        return now < self._hold_deadline_s and any(entry.judge_id for entry in tracker.disputes.values())
+        first_step = self._stage.state.step - MAX_HELD_STEPS + 1
+        return now < self._hold_deadline_s and any(
+            entry.judge_id and entry.accused_step >= first_step for entry in tracker.disputes.values()
+        )
 
     def get_outcomes(self) -> AuditOutcomes:
         outcomes = self._tracker.outcomes.values()
@@ -215,8 +219,9 @@ class AuditScheduler:
             return
         for sequence, update_id in stage.state.ledger.get_open_audits(node_id):
             entry = self._create_audit(node_id, sequence, update_id)
-            _, step = stage.state.ledger.get_balance(node_id).open_audit_steps.get(sequence, (0, entry.step))
-            elapsed_s = (stage.state.step - step) * config.step_interval_s
+            balance = stage.state.ledger.get_balance(node_id)
+            _, step = balance.open_audit_steps.get(sequence, (0, entry.step))
+            elapsed_s = (stage.state.step - max(step, balance.last_work_step)) * config.step_interval_s
             entry.deadline_s -= min(elapsed_s, (1 - MIN_DEADLINE_SHARE) * config.audit_deadline_s)
             entry.needs_referee = True
             self._tracker.open_case(entry)

@@ -32,4 +32,5 @@ class OpenCase:
     is_contested: bool = False  # a judge found a fault, or did not get the evidence
     accused_id: int = 0
     accuser_id: int = 0
+    accused_step: int = 0  # the latest saved step at the accusation
     is_alarm: bool = False  # the accusation comes from a screen or a statistic, not from an exact replay

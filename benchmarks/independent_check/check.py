@@ -8,13 +8,13 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-from benchmarks.independent_check import commands, credit, durability, partitions, training
+from benchmarks.independent_check import commands, credit, durability, honest_pay, partitions, training
 from benchmarks.independent_check.recording import Findings, Recording
 
 
 def check_recording(recording: Recording) -> Findings:
     findings = Findings()
-    for module in (durability, training, credit, partitions, commands):
+    for module in (durability, training, credit, honest_pay, partitions, commands):
         for check in module.CHECKS:
             check(recording, findings)
     return findings

@@ -6,9 +6,16 @@ from collections import Counter, defaultdict
 
 from benchmarks.independent_check.recording import Findings, Recording, parse_rows, select_events
 
+GROSS_STRATEGIES = ("zero_activation", "noise_activation", "scaled_activation", "skip_layers", "flip_gradient")
+DETECTION_STEPS = 8  # twice the maximum that docs/verification.md reports for intermittent cheaters
+
 
 def list_passes(recording: Recording) -> list:
     return [audit for step in recording.steps for record in step.records for audit in record.audits.passes]
+
+
+def list_waivers(recording: Recording) -> list:
+    return [waiver for step in recording.steps for record in step.records for waiver in record.audits.waivers]
 
 
 def check_hop_rows(recording: Recording, findings: Findings) -> None:
@@ -21,7 +28,8 @@ def check_hop_rows(recording: Recording, findings: Findings) -> None:
                 expected |= {(batch_id, stage_index): (work.node_id, index, update) for batch_id in update.batch_ids}
         for record in step.records:
             void_steps |= dict.fromkeys(record.audits.expired_ids, index)
-    flagged_ids = {flag.node_id for flag in recording.list_flags()}
+    flagged_ids = recording.list_flagged_ids()
+    waived = {(waiver.node_id, waiver.sequence) for waiver in list_waivers(recording)}
     passed = {(audit.node_id, audit.sequence) for audit in list_passes(recording)}
     window = math.ceil(2 / recording.config.audit_rate)
     for row in parse_rows(recording.select_calls("final_hops")[0]):
@@ -32,6 +40,8 @@ def check_hop_rows(recording: Recording, findings: Findings) -> None:
             continue
         is_replayed = (node_id, update.sequence) in passed
         findings.require("4 replayed means a pass", (row["verification"] == "replayed") == is_replayed, str(row))
+        if (node_id, update.sequence) in waived and not is_replayed:
+            findings.require("4 waived hop is void", row["state"] == "void", str(row))
         if row["state"] == "final":
             findings.require("4 final hop has no open draw", is_replayed or not update.is_drawn, str(row))
             later_count = sum(other.sequence > update.sequence for _, other in updates[node_id])
@@ -39,7 +49,9 @@ def check_hop_rows(recording: Recording, findings: Findings) -> None:
             is_held = any(b - a >= recording.config.holding_steps for a, b in itertools.pairwise(steps))
             findings.require("4 final hop has left escrow", later_count >= window or is_held, str(row))
         elif row["state"] == "void":
-            findings.require("4 void needs a flag or expiry", node_id in flagged_ids or node_id in void_steps, str(row))
+            is_forfeited = node_id in flagged_ids or void_steps.get(node_id, -1) >= step
+            is_justified = is_forfeited or (node_id, update.sequence) in waived
+            findings.require("4 void needs a flag, expiry or waiver", is_justified, str(row))
         else:
             findings.require("4 flagged node has nothing pending", node_id not in flagged_ids, str(row))
     findings.require(
@@ -57,6 +69,13 @@ def check_totals(recording: Recording, findings: Findings) -> None:
         if recording.names.get(audit.auditor_id) in recording.worker_events:
             is_apart = recording.get_host(audit.auditor_id) != recording.get_host(audit.node_id)
             findings.require("4 auditor is on another host", is_apart, str(audit))
+    waived = {(waiver.node_id, waiver.sequence) for waiver in list_waivers(recording)} - seen
+    compensation = Counter()
+    for step in recording.steps:
+        for _, work, update in step.list_updates():
+            if (work.node_id, update.sequence) in waived and work.delivered_share >= 0.5:
+                compensation[work.node_id] += len(update.batch_ids)
+    audit_credit += compensation
     paid = Counter()
     for call in recording.select_calls("final_period"):
         paid.update({row["node_id"]: row["payable"] for row in parse_rows(call)})
@@ -72,9 +91,8 @@ def check_totals(recording: Recording, findings: Findings) -> None:
         )
         findings.require("4 periods sum to final", paid[node_id] == row["final"], f"{row} paid={paid[node_id]}")
         is_honest = not recording.is_cheater(recording.names[node_id]) if node_id in recording.names else True
-        findings.measurements["honest_void_credit"] = (
-            findings.measurements.get("honest_void_credit", 0) + row["void"] * is_honest
-        )
+        findings.add_measurement("honest_void_credit", (row["void"] - compensation[node_id]) * is_honest)
+    findings.add_measurement("waiver_count", len(waived))
 
 
 def check_live_exports(recording: Recording, findings: Findings) -> None:
@@ -103,6 +121,24 @@ def check_flags(recording: Recording, findings: Findings) -> None:
         findings.require("4 flag's evidence replays", is_replayed, f"{name} {flag.reason}")
 
 
+def check_detection(recording: Recording, findings: Findings) -> None:
+    """A constant, gross cheater is flagged if it cheats for DETECTION_STEPS saved steps while the referee is up."""
+    outages = [(fault["time"], end_time) for fault, end_time in recording.list_faults() if "referee" in fault["names"]]
+    flagged_names = {recording.names[flag.node_id] for flag in recording.list_flags()}
+    for name, events in recording.worker_events.items():
+        if recording.plans[name]["strategy"] in GROSS_STRATEGIES:
+            times = [event["time"] for event in select_events(events, "cheated")]
+            steps = {
+                step
+                for step in range(1, len(recording.steps))
+                for time in times
+                if recording.save_times[step - 1] < time <= recording.save_times[step]
+                and not any(start <= time <= end for start, end in outages)
+            }
+            is_detected = name in flagged_names or len(steps) < DETECTION_STEPS
+            findings.require("4 gross cheater is flagged", is_detected, f"{name} cheated in {len(steps)} steps")
+
+
 def check_suspects(recording: Recording, findings: Findings) -> None:
     """A round that starts between an honest auditor's failed audit and its flag leaves the suspect's updates out."""
     events = [event for events in recording.coordinator_events.values() for event in events]
@@ -122,4 +158,4 @@ def check_suspects(recording: Recording, findings: Findings) -> None:
             findings.require("4 suspect's updates are left out", not saved_steps, f"{saved_steps=} {verdict}")
 
 
-CHECKS = [check_hop_rows, check_totals, check_live_exports, check_flags, check_suspects]
+CHECKS = [check_hop_rows, check_totals, check_live_exports, check_flags, check_detection, check_suspects]

@@ -132,6 +132,18 @@ def check_restarts(recording: Recording, findings: Findings) -> None:
         findings.require("1 announced step is in the log", step < len(recording.steps), f"{step=} {time=}")
 
 
+def check_joiners(recording: Recording, findings: Findings) -> None:
+    """A worker that starts loads a step that is at least as recent as the latest one at its start."""
+    for name, events in recording.worker_events.items():
+        start_time = 0.0
+        for event in events:
+            if event["event"] == "started":
+                start_time = event["time"]
+            elif event["event"] == "synced":
+                expected = max((step for step, time in recording.save_times.items() if time < start_time), default=0)
+                findings.require("1 joiner loads the latest step", event["step"] >= expected, f"{name} {event}")
+
+
 def check_exports(recording: Recording, findings: Findings) -> None:
     for call in recording.select_calls("export"):
         step = int(call["stdout"].split("step ")[1].split()[0])
@@ -144,4 +156,4 @@ def check_exports(recording: Recording, findings: Findings) -> None:
             findings.require("1 export has the saved weights", [hash_tiles(layout, values)] == expected, f"{step=}")
 
 
-CHECKS = [check_holders, check_disks, check_restarts, check_exports]
+CHECKS = [check_holders, check_disks, check_restarts, check_joiners, check_exports]

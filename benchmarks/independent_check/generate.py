@@ -1,4 +1,4 @@
-"""Print a scenario with random machines, cheaters and overlapping faults. Its last 35 s have no fault.
+"""Print a scenario with random machines, cheaters and overlapping faults. Its last 45 s have no fault.
 
 python -m benchmarks.independent_check.generate SEED > scenario.toml
 """
@@ -7,7 +7,7 @@ import argparse
 import json
 import random
 
-DURATION_S = 125
+DURATION_S = 135
 LAST_FAULT_S = 78
 MAX_FAULT_DURATION_S = 12
 STRATEGIES = (
@@ -77,6 +77,9 @@ def generate_scenario(seed: int) -> str:
         "audit_rate": generator.choice([0.05, 0.2]),
         "holding_steps": 12,
         "rebalance_after_s": generator.choice([4, 20]),
+        "audit_deadline_s": generator.choice([40, 1000]),
+        "kept_activation_mib": generator.choice([0, 1, 32]),
+        "entropy_coding": generator.random() < 0.8,
     }
     swarm = {"replicas_per_stage": 6, "coordinator_count": 3, "churn_per_hour": 4, "pin_cores": False}
     tables = [("# Generated.", {"seed": seed, "duration_s": DURATION_S}), ("[run]", run), ("[swarm]", swarm)]
@@ -86,6 +89,10 @@ def generate_scenario(seed: int) -> str:
         start_s = generator.choice(fault_times) - 2  # so that the conviction overlaps a fault
         tables.append(("[[cheaters]]", {"strategy": strategy, "count": 1, "start_s": start_s}))
     tables += [("[[events]]", draw_event(generator, at_s)) for at_s in fault_times]
+    at_s = generator.randrange(6, LAST_FAULT_S - MAX_FAULT_DURATION_S)
+    outage = {"at_s": at_s, "action": "pause_referee", "duration_s": generator.randint(1, 2 * MAX_FAULT_DURATION_S)}
+    tables += [("[[interventions]]", {"at_s": generator.randrange(30, LAST_FAULT_S), "action": "overturn_flag"})]
+    tables += [("[[interventions]]", outage)]
     return "\n\n".join(format_table(header, values) for header, values in tables)
 
 

@@ -1,13 +1,16 @@
 """Promise 5, and the recovery from every fault."""
 
+import itertools
 import json
 import math
+import statistics
 
 from benchmarks.independent_check.durability import HOLDER_COUNT
 from benchmarks.independent_check.recording import Findings, Recording, select_events
 
 ONSET_S = 0.3  # for a fault to take effect after the testbed records it
 RECOVERY_TIMEOUT_S = 30
+MAX_SLOWDOWN = 3
 
 
 def check_agreement(recording: Recording, findings: Findings) -> None:
@@ -24,16 +27,9 @@ def check_agreement(recording: Recording, findings: Findings) -> None:
             findings.require("5 worker applied the logged step", [event["weights_root"]] == expected, f"{name} {event}")
 
 
-def list_faults(recording: Recording) -> list[tuple[dict, float]]:
-    """Return each fault and its end time."""
-    end_times = {event["event_index"]: event["time"] for event in select_events(recording.history, "event_ended")}
-    starts = select_events(recording.history, "event_started")
-    return [(fault, end_times.get(fault["event_index"], fault["time"])) for fault in starts]
-
-
 def check_minorities(recording: Recording, findings: Findings) -> None:
     coordinators = set(recording.coordinator_events)
-    for fault, end_time in list_faults(recording):
+    for fault, end_time in recording.list_faults():
         targets = coordinators & set(fault["names"])
         if fault["action"] not in ("partition", "pause") or not targets:
             continue
@@ -54,8 +50,8 @@ def check_minorities(recording: Recording, findings: Findings) -> None:
 def check_recovery(recording: Recording, findings: Findings) -> None:
     """Require a step with work in every stage within RECOVERY_TIMEOUT_S, unless the run ends or a fault is active."""
     times = [recording.save_times[i] for i, step in enumerate(recording.steps) if all(r.work for r in step.records)]
-    stop_time = select_events(recording.history, "stopped")[-1]["time"]
-    faults = list_faults(recording)
+    stop_time = recording.get_stop_time()
+    faults = recording.list_faults()
     last_step = len(recording.steps) - 1
     stage_indices = range(recording.config.stage_count)
     if any(len(recording.list_wiped_hosts(last_step, index)) >= HOLDER_COUNT for index in stage_indices):
@@ -70,7 +66,24 @@ def check_recovery(recording: Recording, findings: Findings) -> None:
         findings.require("5 training resumes", delay_s <= RECOVERY_TIMEOUT_S, f"{fault=} {delay_s=:.1f}")
         findings.measurements["max_recovery_s"] = round(max(findings.measurements.get("max_recovery_s", 0), delay_s), 1)
     for event in select_events(recording.history, "exited"):
-        findings.require("5 no process crashes", not event["is_crash"], str(event))
+        is_injected = any(  # The testbed does not know of the recorder's SIGKILL.
+            event["name"] == "referee" and fault["names"] == ["referee"] and fault["time"] <= event["time"] <= end_time
+            for fault, end_time in faults
+        )
+        findings.require("5 no process crashes", is_injected or not event["is_crash"], str(event))
+    for path in [*recording.directory.glob("*.log"), *recording.directory.glob("run/logs/*.log")]:
+        findings.require("5 no process logs a traceback", "Traceback" not in path.read_text(), str(path))
 
 
-CHECKS = [check_agreement, check_minorities, check_recovery]
+def check_step_interval(recording: Recording, findings: Findings) -> None:
+    """No fault may leave the steps slower for good. Fewer workers or a slow one can lengthen them somewhat."""
+    calm_time = recording.get_calm_time()
+    times = [recording.save_times[step] for step in range(len(recording.steps))]
+    gaps = [later - earlier for earlier, later in itertools.pairwise(times)]
+    final_gaps = [gap for gap, time in zip(gaps, times, strict=False) if time > calm_time][-3:]
+    if len(final_gaps) >= 2:
+        is_recovered = min(final_gaps) <= MAX_SLOWDOWN * statistics.median(gaps)
+        findings.require("5 step interval recovers", is_recovered, f"{final_gaps=} median={statistics.median(gaps)}")
+
+
+CHECKS = [check_agreement, check_minorities, check_recovery, check_step_interval]

@@ -1,156 +1,86 @@
-"""Run a scenario, and record what an operator sends and receives and which checkpoint files the workers write.
+"""Run a scenario with `swarmpipe local`, and record it.
 
-python -m benchmarks.independent_check.record SCENARIO OUTPUT_DIRECTORY [--operate]
+python -m benchmarks.independent_check.record SCENARIO OUTPUT_DIRECTORY [--operate] [--previous-source DIR]
 """
 
 import argparse
-import contextlib
-import itertools
-import json
 import os
-import shutil
-import subprocess
-import sys
 import threading
 import time
-from collections.abc import Callable
+import tomllib
 from pathlib import Path
 
-COMMAND = str(Path(sys.executable).with_name("swarmpipe"))
-COMMAND_TIMEOUT_S = 90
+from benchmarks.independent_check.interventions import perform_intervention
+from benchmarks.independent_check.recorder import Recorder
+from benchmarks.independent_check.recording import read_lines, select_events
+
+SHUTDOWN_S = 3  # for the nodes to notice that their launcher was killed
 
 
-class Recorder:
-    def __init__(self, output_directory: Path) -> None:
-        self.output_directory = output_directory
-        self.run_directory = output_directory / "run"
-        self.live_run = str(self.run_directory / "lab" / "admin")
-        self.is_stopped = threading.Event()
-        self.lock = threading.Lock()
-        self.counter = itertools.count(1)
-        self.latest_step = 0
-
-    def run_command(self, kind: str, *arguments: object) -> dict:
-        """Append the command's interval, exit code and output to commands.jsonl. exit_code is None on a timeout."""
-        call = {"kind": kind, "arguments": [str(argument) for argument in arguments], "start": time.time()}
-        try:
-            result = subprocess.run(
-                [COMMAND, *call["arguments"]], capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S
-            )
-            call |= {"exit_code": result.returncode, "stdout": result.stdout, "stderr": result.stderr}
-        except subprocess.TimeoutExpired:
-            call |= {"exit_code": None, "stdout": "", "stderr": ""}
-        call["end"] = time.time()
-        with self.lock, (self.output_directory / "commands.jsonl").open("a") as file:
-            file.write(json.dumps(call) + "\n")
-        return call
-
-    def poll_status(self) -> None:
-        call = self.run_command("status", "status", self.live_run, "--json")
-        if call["exit_code"] == 0:
-            self.latest_step = max(self.latest_step, json.loads(call["stdout"])["step"])
-
-    def poll_ledger(self) -> None:
-        export = ("ledger", "export", self.live_run, "--format", "jsonl")
-        self.run_command("ledger", *export)
-        if next(self.counter) % 3 == 0:
-            self.run_command("period", *export, "--from-step", self.latest_step // 2, "--to-step", self.latest_step)
-
-    def link_checkpoints(self) -> None:
-        """Hard-link each checkpoint file into observed/, so that it outlives pruning and a wiped disk."""
-        for parent, _, file_names in os.walk(self.run_directory / "workers"):
-            if Path(parent).parent.name != "checkpoints":
-                continue
-            target = self.output_directory / "observed" / Path(parent).relative_to(self.run_directory / "workers")
-            target.mkdir(parents=True, exist_ok=True)
-            for file_name in file_names:
-                with contextlib.suppress(FileNotFoundError, FileExistsError):
-                    if file_name.endswith(".blob"):
-                        inode = os.stat(Path(parent, file_name)).st_ino
-                        os.link(Path(parent, file_name), target / f"{inode}-{file_name}")
-
-    def change_run(self) -> None:
-        index = next(self.counter)
-        self.run_command("invite", "invite", "create", self.live_run, "--account", f"account-{index}")
-        self.run_command("learning_rate", "admin", "learning-rate", self.live_run, f"0.004{index:04d}")
-        if index % 5 == 0:
-            self.run_command("pause", "admin", "pause", self.live_run)
-            self.is_stopped.wait(4)
-            while self.run_command("resume", "admin", "resume", self.live_run)["exit_code"] != 0:
-                if self.is_stopped.wait(1):
-                    return
-
-    def copy_run(self) -> None:
-        index = next(self.counter)
-        copies = self.output_directory / "copies"
-        self.run_command("backup", "admin", "backup", self.live_run, "--output-directory", copies / f"backup-{index}")
-        self.run_command("export", "export", self.live_run, "--output-directory", copies / f"model-{index}")
-
-    def start_loop(self, action: Callable[[], None], interval_s: float) -> threading.Thread:
-        def repeat_action() -> None:
-            while not self.is_stopped.wait(interval_s):
-                action()
-
-        thread = threading.Thread(target=repeat_action)
-        thread.start()
-        return thread
-
-    def has_event(self, event: str) -> bool:
-        history = self.run_directory / "history.jsonl"
-        return history.exists() and f'"{event}"' in history.read_text()
-
-    def record_final_answers(self) -> None:
-        export = ("ledger", "export", self.run_directory, "--format", "jsonl")
-        self.run_command("final_ledger", *export)
-        self.run_command("final_hops", *export, "--hops")
-        step = json.loads(self.run_command("final_status", "status", self.run_directory, "--json")["stdout"])["step"]
-        for first_step, last_step in ((0, step // 3), (step // 3 + 1, step)):
-            self.run_command("final_period", *export, "--from-step", first_step, "--to-step", last_step)
-        for call in read_calls(self.output_directory):
-            if call["kind"] == "period" and call["exit_code"] == 0:
-                self.run_command("repeated_period", *export, *call["arguments"][-4:])
-        for path in sorted(self.output_directory.glob("copies/backup-*")):
-            backup_step = json.loads(self.run_command("backup_status", "status", path, "--json")["stdout"])["step"]
-            period = ("--format", "jsonl", "--from-step", 0, "--to-step", backup_step)
-            self.run_command("repeated_period", "ledger", "export", path, *period)
-            self.run_command("repeated_period", "ledger", "export", self.run_directory, *period)
-            self.run_command("export", "export", path, "--output-directory", f"{path}-model")
-        for path in sorted(self.run_directory.glob("lab/referee/evidence/*.evidence")):
-            self.run_command("replay", "admin", "replay", path)
-        self.run_command("export", "export", self.run_directory, "--output-directory", self.output_directory / "model")
+def wait_for_event(recorder: Recorder, kind: str) -> dict | None:
+    """Return None if the launcher exits first."""
+    while recorder.processes["local"].poll() is None:
+        if events := select_events(read_lines(recorder.run_directory / "history.jsonl"), kind):
+            return events[0]
+        time.sleep(0.5)
+    return None
 
 
-def read_calls(output_directory: Path) -> list[dict]:
-    return [json.loads(line) for line in (output_directory / "commands.jsonl").read_text().splitlines()]
+def export_ledgers(recorder: Recorder, kind: str) -> None:
+    for options in ([], ["--hops"], ["--accounts"]):
+        recorder.run_command(kind, "ledger", "export", recorder.run_directory, "--format", "jsonl", *options)
 
 
-def record_scenario(scenario: Path, output_directory: Path, is_operated: bool) -> None:
-    output_directory.mkdir(parents=True)
-    recorder = Recorder(output_directory)
-    scenario = Path(shutil.copy(scenario, output_directory / "scenario.toml"))
-    if "small_dataset" in scenario.read_text():
-        corpus = output_directory / "corpus.txt"
+def upgrade_swarm(recorder: Recorder) -> None:
+    """Kill the swarm of the previous version, and resume its directory with this one."""
+    history = read_lines(recorder.run_directory / "history.jsonl")
+    with recorder.record_fault("restart", [event["name"] for event in select_events(history, "planned")]):
+        recorder.kill_processes(["local"])
+        time.sleep(SHUTDOWN_S)
+        export_ledgers(recorder, "before_upgrade")
+        recorder.environment = dict(os.environ)
+        export_ledgers(recorder, "after_upgrade")
+        recorder.start_process("local", "local", "--resume", "--output-directory", recorder.run_directory)
+
+
+def write_scenario(recorder: Recorder, text: str) -> Path:
+    """Write the part of the scenario that the testbed understands, and its dataset."""
+    directory = recorder.output_directory
+    (directory / "scenario.toml").write_text(text.split("[[interventions]]")[0])
+    if "small_dataset" in text:
+        corpus = directory / "corpus.txt"
         corpus.write_text("".join(f"{index} squared is {index * index}.\n" for index in range(20_000)))
-        recorder.run_command(
-            "data", "data", "prepare", corpus, "--output-directory", output_directory / "small_dataset"
-        )
-    with (output_directory / "local.log").open("w") as log:
-        arguments = [COMMAND, "local", "--scenario", scenario, "--output-directory", recorder.run_directory]
-        swarm = subprocess.Popen(arguments, stdout=log, stderr=log)
+        recorder.run_command("data", "data", "prepare", corpus, "--output-directory", directory / "small_dataset")
+    return directory / "scenario.toml"
+
+
+def record_scenario(text: str, output_directory: Path, is_operated: bool, previous_source: Path | None) -> None:
+    output_directory.mkdir(parents=True)
+    recorder, scenario = Recorder(output_directory), tomllib.loads(text)
+    if previous_source:
+        recorder.environment["PYTHONPATH"] = str(previous_source)
+    path = write_scenario(recorder, text)
+    recorder.start_process("local", "local", "--scenario", path, "--output-directory", recorder.run_directory)
     threads = [recorder.start_loop(recorder.link_checkpoints, 0.4)]
     try:
-        while swarm.poll() is None and not recorder.has_event("clock_started"):
-            time.sleep(0.5)
-        threads += [recorder.start_loop(recorder.poll_status, 0.7), recorder.start_loop(recorder.poll_ledger, 2)]
+        origin_time = wait_for_event(recorder, "clock_started")["origin_time"]
+        threads += recorder.start_polls()
         if is_operated:
             threads += [recorder.start_loop(recorder.change_run, 2), recorder.start_loop(recorder.copy_run, 8)]
-        while swarm.poll() is None and not recorder.has_event("stopped"):
-            time.sleep(0.5)
+        for options in scenario.get("interventions", []):
+            threads.append(threading.Thread(target=perform_intervention, args=(recorder, origin_time), kwargs=options))
+            threads[-1].start()
+        if previous_source:
+            time.sleep(scenario["duration_s"] / 2)
+            upgrade_swarm(recorder)
+        wait_for_event(recorder, "stopped")
+        recorder.is_stopped.set()
+        recorder.processes["local"].wait()
     finally:
         recorder.is_stopped.set()
-    swarm.wait()
-    for thread in threads:
-        thread.join()
+        for thread in threads:
+            thread.join()
+        recorder.kill_processes(list(recorder.processes))
     recorder.link_checkpoints()
     recorder.record_final_answers()
 
@@ -160,8 +90,10 @@ def main() -> None:
     parser.add_argument("scenario", type=Path)
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--operate", action="store_true", help="also send invites, pauses, backups and exports")
+    parser.add_argument("--previous-source", type=Path, help="the built src/ of a version that runs the first half")
     arguments = parser.parse_args()
-    record_scenario(arguments.scenario, arguments.output_directory.resolve(), arguments.operate)
+    output_directory = arguments.output_directory.resolve()
+    record_scenario(arguments.scenario.read_text(), output_directory, arguments.operate, arguments.previous_source)
 
 
 if __name__ == "__main__":

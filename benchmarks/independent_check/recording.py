@@ -29,6 +29,9 @@ class Findings:
         if not condition:
             self.violations[rule].append(detail)
 
+    def add_measurement(self, name: str, value: float) -> None:
+        self.measurements[name] = self.measurements.get(name, 0) + value
+
 
 @dataclass
 class Step:
@@ -75,7 +78,8 @@ class Recording:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         run = directory / "run"
-        self.history = sorted(read_lines(run / "history.jsonl"), key=lambda event: event["time"])
+        history = read_lines(run / "history.jsonl") + read_lines(directory / "history.jsonl")
+        self.history = sorted(history, key=lambda event: event["time"])
         self.calls = read_lines(directory / "commands.jsonl")
         self.plans = {event["name"]: event for event in select_events(self.history, "planned")}
         self.names = {event["node_id"]: event["name"] for event in select_events(self.history, "identity")}
@@ -131,6 +135,32 @@ class Recording:
 
     def list_flags(self) -> list[entries.Flag]:
         return [flag for entry in self.log if isinstance(entry, entries.NodesFlagged) for flag in entry.flags]
+
+    def list_flagged_ids(self) -> set[int]:
+        """Return the nodes that are flagged at the end of the log."""
+        flagged_ids = set()
+        for entry in self.log:
+            if isinstance(entry, entries.NodesFlagged):
+                flagged_ids |= {flag.node_id for flag in entry.flags}
+            elif isinstance(entry, entries.FlagOverturned):
+                flagged_ids.discard(entry.node_id)
+        return flagged_ids
+
+    def list_faults(self) -> list[tuple[dict, float]]:
+        """Return each fault and its end time."""
+        end_times = {event["event_index"]: event["time"] for event in select_events(self.history, "event_ended")}
+        starts = select_events(self.history, "event_started")
+        return [(fault, end_times.get(fault["event_index"], fault["time"])) for fault in starts]
+
+    def list_disruptions(self) -> list[tuple[dict, float]]:
+        """Return the faults other than the arrivals and departures of workers, which never end."""
+        return [(fault, time) for fault, time in self.list_faults() if fault["action"] not in ("join", "leave", "kill")]
+
+    def get_calm_time(self) -> float:
+        return max((end_time for _, end_time in self.list_disruptions()), default=0.0)
+
+    def get_stop_time(self) -> float:
+        return select_events(self.history, "stopped")[-1]["time"]
 
     def select_calls(self, kind: str) -> list[dict]:
         """Return the successful commands of one kind, in order."""

@@ -107,6 +107,8 @@ def check_batches(recording: Recording, findings: Findings) -> None:
             batch_id in open_leases and last_lease_step - open_leases[batch_id] <= max_staleness + REISSUE_DELAY_STEPS
         )
         findings.require("3 unsaved batch is reissued", batch_id in saved_batches or is_recent, f"{batch_id=}")
+    findings.add_measurement("pair_count", len(saved_batches) * recording.config.stage_count)
+    findings.add_measurement("missing_pair_count", len(saved_batches) * recording.config.stage_count - len(saved_hops))
     findings.measurements["epoch_count"] = round(max(open_leases) / recording.log[0].batches_per_epoch, 2)
 
 

@@ -9,7 +9,8 @@ from swarmpipe.eventloop import run_event_loop
 from swarmpipe.testbed.node.shaper import LinkSettings, ShapedLink
 from swarmpipe.transport import connection as connection_module
 from swarmpipe.transport import stream
-from swarmpipe.transport.endpoint import Priority, call_anonymously
+from swarmpipe.transport.anonymous import call_anonymously
+from swarmpipe.transport.endpoint import Priority
 from swarmpipe.transport.errors import CallTimeoutError, IncompatiblePeerError, RefusedError
 from tests.transport.network import Echo, Network, Note, handle_echo, wait_until
 

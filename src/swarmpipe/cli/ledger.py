@@ -1,9 +1,7 @@
 """The `ledger` commands."""
 
 import argparse
-import gc
 import sys
-from collections.abc import Callable
 from datetime import UTC, datetime
 
 from swarmpipe.cli.arguments import (
@@ -15,6 +13,7 @@ from swarmpipe.cli.arguments import (
     parse_index,
 )
 from swarmpipe.errors import UserError
+from swarmpipe.garbage_collection import suspend_garbage_collection
 
 
 def add_commands(subparsers: Subparsers) -> None:
@@ -49,20 +48,7 @@ def parse_time(text: str) -> datetime:
     return time if time.tzinfo else time.replace(tzinfo=UTC)
 
 
-def pause_collector(run: Callable[[argparse.Namespace], None]) -> Callable[[argparse.Namespace], None]:
-    """Replaying the log creates no reference cycle, and the cycle collector would take three quarters of its time."""
-
-    def run_without_collector(arguments: argparse.Namespace) -> None:
-        gc.disable()
-        try:
-            run(arguments)
-        finally:
-            gc.enable()
-
-    return run_without_collector
-
-
-@pause_collector
+@suspend_garbage_collection()  # collections would take three quarters of the time to replay the log
 def run_export(arguments: argparse.Namespace) -> None:
     from swarmpipe.ledger.formats import write_rows
     from swarmpipe.ledger.hops import HopRow, iterate_hops
@@ -90,7 +76,7 @@ def run_export(arguments: argparse.Namespace) -> None:
         write_rows(compute_node_rows(archive, period), NodeRow, arguments.format, sys.stdout)
 
 
-@pause_collector
+@suspend_garbage_collection()
 def run_explain(arguments: argparse.Namespace) -> None:
     from swarmpipe.ledger.explanation import explain_balance
 

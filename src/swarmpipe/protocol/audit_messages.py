@@ -4,7 +4,6 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Message
 from swarmpipe.protocol.signing import Signed, Statement
@@ -118,7 +117,3 @@ class RetainEvidence(Message, frozen=True):
     update_ids: list[bytes]  # the audited updates, to be kept on disk
     first_sequence: int
     drawn_sequence: int = -1  # the draws up to this sequence are made, and update_ids has those that selected an update
-
-
-def select_offset_tile_index(seed: bytes, tile_count: int) -> int:
-    return int.from_bytes(hash_bytes(seed + b"offset tile")[:8], "little") % tile_count

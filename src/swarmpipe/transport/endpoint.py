@@ -17,16 +17,16 @@ import msgspec
 
 from swarmpipe.errors import ProtocolError, UnavailableError, UserError
 from swarmpipe.protocol.contact import Contact, Role
+from swarmpipe.transport.anonymous import AuthorityCertificate, GetAuthority
 from swarmpipe.transport.certificates import (
     ANONYMOUS_PEER,
     Credentials,
-    create_anonymous_context,
     read_peer,
-    verify_certificate,
 )
 from swarmpipe.transport.connection import DEFAULT_MAX_FRAME_BYTES, Connection, NodeState, Registration
-from swarmpipe.transport.errors import CallTimeoutError, IncompatiblePeerError
+from swarmpipe.transport.errors import CallTimeoutError
 from swarmpipe.transport.frames import Priority
+from swarmpipe.transport.handshake import HandshakeCallback, open_stream
 from swarmpipe.transport.link import Link, convert_mbps
 from swarmpipe.transport.pacing import SAMPLE_INTERVAL_S
 from swarmpipe.transport.pool import ConnectionPool
@@ -34,13 +34,12 @@ from swarmpipe.transport.scheduler import Scheduler
 from swarmpipe.transport.stream import HandshakePacer, Stream
 from swarmpipe.transport.traversal import NatTraversal
 
-__all__ = ["Connection", "Endpoint", "Priority", "call_anonymously"]
+__all__ = ["Connection", "Endpoint", "Priority"]
 
 logger = logging.getLogger(__name__)
 
 Message = TypeVar("Message", bound=msgspec.Struct)
 Reply = TypeVar("Reply")
-HandshakeCallback = Callable[[Stream, UnavailableError | None], None]
 DialWaiters = list[asyncio.Future[Connection] | tuple[msgspec.Struct, Priority]]  # callers and one-way messages
 
 SWEEP_INTERVAL_S = 1.0
@@ -49,49 +48,6 @@ HANDSHAKE_TIMEOUT_S = 15.0
 CLOSE_TIMEOUT_S = 1.0
 LISTEN_BACKLOG = 4096
 MAX_WAITING_MESSAGE_COUNT = 1024  # one-way messages to a peer that is being dialled
-
-
-class GetAuthority(msgspec.Struct, frozen=True):
-    pass
-
-
-class AuthorityCertificate(msgspec.Struct, frozen=True):
-    pem: bytes
-
-
-async def _open_stream(
-    target: tuple[str, int] | socket.socket,
-    create_stream: Callable[[HandshakeCallback], Stream],
-    create_connection: Callable[[Stream], Connection],
-) -> Connection:
-    """Run the handshake with an address or on a duplicate of a connected socket. The caller applies the timeout."""
-    loop = asyncio.get_running_loop()
-    outcome: asyncio.Future[Connection | UnavailableError] = loop.create_future()
-
-    def finish_handshake(stream: Stream, error: UnavailableError | None) -> None:
-        if not outcome.done():
-            try:
-                outcome.set_result(error or create_connection(stream))
-            except UnavailableError as rejection:
-                outcome.set_result(rejection)
-                stream.close(str(rejection))
-
-    stream = create_stream(finish_handshake)
-    try:
-        if isinstance(target, socket.socket):
-            # Cancelling this call would let both uvloop and the socket object close the same descriptor.
-            await asyncio.shield(loop.create_connection(lambda: stream, sock=target.dup()))
-        else:
-            await loop.create_connection(lambda: stream, *target)
-        result = await outcome
-    except BaseException as error:
-        stream.close("the dial was abandoned")
-        if isinstance(error, OSError | ValueError | OverflowError):  # the last two: an invalid host or port
-            raise UnavailableError(str(error) or type(error).__name__) from error
-        raise
-    if isinstance(result, UnavailableError):
-        raise result
-    return result
 
 
 class Endpoint:
@@ -269,7 +225,7 @@ class Endpoint:
             stream.is_relayed = is_relayed
             return self._add_connection(stream, node_id)
 
-        return await _open_stream(target, functools.partial(self._create_stream, is_client), create_connection)
+        return await open_stream(target, functools.partial(self._create_stream, is_client), create_connection)
 
     def start_task(self, coroutine: Coroutine[object, object, None]) -> asyncio.Task[None]:
         """Run coroutine until it returns or the endpoint closes."""
@@ -390,47 +346,3 @@ class Endpoint:
 
 def _describe_contact(contact: Contact) -> str:
     return f"node {contact.node_id} at {contact.host}:{contact.port}"
-
-
-async def call_anonymously(
-    host: str,
-    port: int,
-    authority_fingerprint: bytes,
-    message: msgspec.Struct,
-    reply_type: type[Reply],
-    timeout_s: float,
-    link: Link | None = None,
-) -> tuple[Reply, bytes]:
-    """Call a coordinator without a certificate. Return its reply and the authority's PEM certificate.
-
-    message is sent only after the server has proved that it is a coordinator of the authority with that fingerprint.
-    """
-    node = NodeState(Scheduler(link, None))
-
-    def create_stream(on_handshake: HandshakeCallback) -> Stream:
-        return Stream(
-            create_anonymous_context(), True, os.urandom(8), link, node.scheduler.reserve_uplink, on_handshake
-        )
-
-    try:
-        async with asyncio.timeout(timeout_s):
-            connection = await _open_stream(
-                (host, port), create_stream, lambda stream: Connection(node, stream, ANONYMOUS_PEER, lambda _: None)
-            )
-            authority = await connection.call(GetAuthority(), AuthorityCertificate, timeout_s)
-            certificate = connection.stream.get_peer_certificate()
-            assert certificate is not None, "a TLS 1.3 server always presents a certificate"
-            verify_certificate(certificate, authority.pem, authority_fingerprint)
-            connection.peer = read_peer(certificate)
-            if connection.peer.role != "coordinator":
-                raise ProtocolError(f"the server has role={connection.peer.role}; expected coordinator")
-            return await connection.call(message, reply_type, timeout_s), authority.pem
-    except TimeoutError:
-        raise CallTimeoutError(f"{host}:{port} did not answer within {timeout_s:.3g} s") from None
-    except ProtocolError as error:
-        raise IncompatiblePeerError(f"{host}:{port}: {error}") from error
-    except UnavailableError as error:
-        raise type(error)(f"{host}:{port}: {error}") from error
-    finally:
-        for open_connection in list(node.connections):
-            open_connection.close()

@@ -10,7 +10,7 @@ from swarmpipe.compression.tiles import decode_tile, encode_tile
 from swarmpipe.errors import ProtocolError
 from swarmpipe.model.accumulator import PartialAccumulator
 from swarmpipe.model.layout import Tile
-from swarmpipe.protocol.audit_messages import Attestation, AuditCase, ReceiptCase, UpdateCase, select_offset_tile_index
+from swarmpipe.protocol.audit_messages import Attestation, AuditCase, ReceiptCase, UpdateCase
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.signing import Signed
@@ -153,7 +153,7 @@ class UpdateAudit:
         context, generator = self._context, self._context.create_random("offset")
         manifest = await fetch_manifest(context, self._node_id, generator.choice(self._sampled_receipts))
         if manifest.offset_root:
-            tile = context.layout.tiles[select_offset_tile_index(context.seed, len(context.layout.tiles))]
+            tile = context.layout.tiles[_select_offset_tile_index(context.seed, len(context.layout.tiles))]
             offset = await context.fetcher.fetch_range(self._node_id, manifest.offset_root, len(context.layout.tiles))
             bits = context.config.offset_bits
             await check_tile_sum(context, self._node_id, "offset", manifest.update_ids, tile, offset[tile.index], bits)
@@ -192,6 +192,10 @@ class UpdateAudit:
         exact_unit = exact[indices] / max(measure_norm(exact), 1e-30)
         claimed_unit = claimed[indices] / max(measure_norm(claimed), 1e-30)
         return bytes((exact_unit - measure_cosine(exact, claimed) * claimed_unit).astype("<f4").tobytes())
+
+
+def _select_offset_tile_index(seed: bytes, tile_count: int) -> int:
+    return int.from_bytes(hash_bytes(seed + b"offset tile")[:8], "little") % tile_count
 
 
 def _sample_indices(context: CaseContext, tile: Tile) -> Sequence[int]:

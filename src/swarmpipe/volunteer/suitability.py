@@ -15,14 +15,14 @@ import psutil
 from swarmpipe.config import RunConfig, create_config
 from swarmpipe.errors import UnavailableError, UserError
 from swarmpipe.formatting import escape_text, format_bytes, format_duration
-from swarmpipe.model.layout import create_layout, get_kept_size_limit
-from swarmpipe.model.stage import StageExecutor, Traces, configure_process, select_precision
+from swarmpipe.model.layout import create_layout
+from swarmpipe.model.stage import StageExecutor, configure_process, select_precision
 from swarmpipe.operations.client import call_first_available
 from swarmpipe.operations.messages import DescribeRun, RunOffer
 from swarmpipe.planning.requirements import count_hop_operations, estimate_requirements, list_distinct_layouts
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.invite import Invite
-from swarmpipe.transport.endpoint import call_anonymously
+from swarmpipe.transport.anonymous import call_anonymously
 from swarmpipe.volunteer.limits import Limits
 from swarmpipe.volunteer.state_files import measure_directory
 
@@ -121,8 +121,7 @@ def measure_operation_rate(config: RunConfig, thread_count: int, device: str) ->
     durations_s: list[float] = []
     while len(durations_s) < 3 or sum(durations_s) < BENCHMARK_DURATION_S:
         start_time = time.perf_counter()
-        traces: Traces | None = [] if get_kept_size_limit(layout) else None
-        executor.backward(inputs, executor.forward(inputs, traces), accumulator, traces)
+        executor.backward(inputs, executor.forward(inputs), accumulator)
         durations_s.append(time.perf_counter() - start_time)
     return count_hop_operations(layout) / float(np.median(durations_s))
 

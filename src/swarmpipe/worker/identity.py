@@ -11,8 +11,8 @@ from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.session_messages import JoinReply, JoinRequest
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.storage.files import check_format_version, write_durably
+from swarmpipe.transport.anonymous import call_anonymously
 from swarmpipe.transport.certificates import Credentials
-from swarmpipe.transport.endpoint import call_anonymously
 from swarmpipe.transport.errors import IncompatiblePeerError
 from swarmpipe.transport.link import Link
 from swarmpipe.worker.settings import WorkerSettings

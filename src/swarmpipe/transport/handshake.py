@@ -1,0 +1,46 @@
+"""Opens one stream and waits for its handshake."""
+
+import asyncio
+import socket
+from collections.abc import Callable
+
+from swarmpipe.errors import UnavailableError
+from swarmpipe.transport.connection import Connection
+from swarmpipe.transport.stream import Stream
+
+HandshakeCallback = Callable[[Stream, UnavailableError | None], None]
+
+
+async def open_stream(
+    target: tuple[str, int] | socket.socket,
+    create_stream: Callable[[HandshakeCallback], Stream],
+    create_connection: Callable[[Stream], Connection],
+) -> Connection:
+    """Run the handshake with an address or on a duplicate of a connected socket. The caller applies the timeout."""
+    loop = asyncio.get_running_loop()
+    outcome: asyncio.Future[Connection | UnavailableError] = loop.create_future()
+
+    def finish_handshake(stream: Stream, error: UnavailableError | None) -> None:
+        if not outcome.done():
+            try:
+                outcome.set_result(error or create_connection(stream))
+            except UnavailableError as rejection:
+                outcome.set_result(rejection)
+                stream.close(str(rejection))
+
+    stream = create_stream(finish_handshake)
+    try:
+        if isinstance(target, socket.socket):
+            # Cancelling this call would let both uvloop and the socket object close the same descriptor.
+            await asyncio.shield(loop.create_connection(lambda: stream, sock=target.dup()))
+        else:
+            await loop.create_connection(lambda: stream, *target)
+        result = await outcome
+    except BaseException as error:
+        stream.close("the dial was abandoned")
+        if isinstance(error, OSError | ValueError | OverflowError):  # the last two: an invalid host or port
+            raise UnavailableError(str(error) or type(error).__name__) from error
+        raise
+    if isinstance(result, UnavailableError):
+        raise result
+    return result

@@ -7,6 +7,8 @@ gradients that are one to two steps old. The local optimizer must also be statel
 4 x 3 replicas, bytes, 100 s. Seeds differ by 0.005 to 0.035, so smaller differences are noise. `results.jsonl` has the
 runs of the final code. `earlier_results.jsonl` has the sweeps that led to it; they used earlier code and cannot be
 replayed exactly, and a `prototype` key marks a patch that was tried outside the package. Compare only within a table.
+This entry predates entropy-coded activations, so its peer runs are named `peer-fixed-rate/*`.
+[deep-pipelines.md](deep-pipelines.md) has the rates of more than 4 stages.
 
 ## From 1.34 to 1.17
 
@@ -98,7 +100,7 @@ of a 600-step, 2-stage `small` run on text (3.099 after 3.7M tokens).
 ## Against AdamW on text
 
 AdamW is synchronous, with 8,192 or 16,384 tokens a step and the best of two to four settings. The `small` swarm runs
-took 25 minutes each and **predate the fix above**; they were not repeated. 50M tokens are 1.2 epochs.
+took 25 minutes each and **predate the fix above**. 50M tokens are 1.2 epochs.
 
 | Model | AdamW at 50M | Replicas | Tokens | Steps | Loss | Code |
 |---|---|---|---|---|---|---|
@@ -112,6 +114,5 @@ took 25 minutes each and **predate the fix above**; they were not repeated. 50M 
 | | | 128 | 65M | 248 | 3.309 | before |
 | | | 128 | 130M | 496 | 3.112 | before |
 
-No run shows AdamW's loss within 1.3 times its tokens. `small` with 4 replicas is 0.08 behind at equal tokens before the
-fix, and is the first thing to rerun. At 32 and 128 replicas the limit is the number of steps: `tiny` on bytes gains
+None of these shows AdamW's loss within 1.3 times its tokens; [token-efficiency.md](token-efficiency.md) has the later runs. At 32 and 128 replicas the limit is the number of steps: `tiny` on bytes gains
 nothing from five times the tokens in 59 steps (1.712 against 1.688).

@@ -68,3 +68,15 @@ One setting per preset then trained at every shape tried. These runs predate the
 | `tiny`, 24 x 3, 4 s round trip | 4 | 74 | 3.5M | 1.455 |
 | `small`, 6 x 12, 2 s round trip, a fifth of the replicas slow (nearby rates) | 2 to 10 | 60 | 12M | 1.216 |
 | `medium`, 2 x 3 | 3 | 40 | 0.8M | 1.691 |
+
+## Repeated on the final optimizer
+
+The tables above predate 1-bit offsets, 4-bit contributions and entropy-coded activations.
+[docs/convergence.md](../docs/convergence.md#staleness-and-local-steps) has the repeated sweep, and both defaults stand:
+
+- 8 local steps against 4 gave 1.173 against 1.160 with one seed, and 1.190 against 1.202 with another. The earlier
+  advantage of 8 was noise, or has gone.
+- K = 4 is again worse than K = 2 when the round trip is long, but by 0.03 instead of 0.07. K = 1 now costs 0.02 with the
+  usual round trip, which is within the noise, and wastes 29% of the batches.
+- Less drift is not better: the loss is lowest at 1.2 to 1.6%, and worst without any.
+- With many replicas and a small window, a replica has too few hops for 4 local steps; see [token-efficiency.md](token-efficiency.md).

@@ -67,8 +67,8 @@ PRESETS: dict[str, dict[str, Any]] = {
 def get_default_rates(model: str, stage_count: int) -> dict[str, float]:
     """Return the optimizer defaults of a pipeline with more than REFERENCE_STAGE_COUNT stages.
 
-    All stages respond to the same delayed error, and their corrections add up in the residual stream. With the
-    presets' rates, a deep pipeline therefore overshoots and its loss oscillates; see journal/deep-pipelines.md.
+    With the presets' rates, the delayed outer step of a deep pipeline overshoots, and its loss oscillates. These make
+    that step smaller and smoother, and strengthen the local steps that damp it; see journal/deep-pipelines.md.
     """
     if stage_count <= REFERENCE_STAGE_COUNT:
         return {}

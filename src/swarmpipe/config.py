@@ -117,6 +117,11 @@ class RunConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
         return (self.max_staleness + 2) * self.local_steps
 
     @property
+    def revertible_step_count(self) -> int:
+        """How many steps before its latest one a replica can rebuild for an audit."""
+        return self.max_staleness + 3
+
+    @property
     def referee_retained_steps(self) -> int:
         """Cover audit_deadline_s, unless steps are so short that this would fill the disk."""
         step_count = math.ceil(self.audit_deadline_s / self.step_interval_s)

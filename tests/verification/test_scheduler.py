@@ -519,6 +519,18 @@ def test_referee_that_reaches_nobody_does_not_unwire_the_stage():
     assert not harness.audits.excluded_ids
 
 
+@pytest.mark.parametrize(("extra_steps", "is_for_referee"), [(0, False), (1, True)])
+def test_audit_that_no_replica_can_replay_goes_to_the_referee(extra_steps, is_for_referee):
+    harness = Harness(audit_rate=1.0)
+    for member in harness.stage.members.values():
+        member.step = 100
+    harness.set_step(4)
+    harness.lodge()
+    harness.set_step(4 + harness.stage.config.revertible_step_count + extra_steps)
+    harness.report("deferred")
+    assert (harness.pop_task()[0] == REFEREE_ID) == is_for_referee
+
+
 def test_audits_of_one_subject_queue_for_its_uplink():
     harness = Harness(audit_rate=1.0)
     for _ in range(5):

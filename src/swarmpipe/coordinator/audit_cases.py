@@ -167,7 +167,9 @@ class CaseTracker:
                 self._close(entry)
             entry.due_s = stage.now + QUEUE_DELAY_S
             return
-        if entry.needs_referee or len(entry.tried_ids) >= PEER_ATTEMPT_COUNT:
+        # A replica would use the holder's uplink before it finds that it lacks the step, so a backlog would grow.
+        is_too_old = stage.state.step - entry.step > stage.config.revertible_step_count
+        if entry.needs_referee or is_too_old or len(entry.tried_ids) >= PEER_ATTEMPT_COUNT:
             entry.judge_id = REFEREE_ID
         else:
             unusable_ids = entry.tried_ids | self.list_accused_ids() | stage.state.flags.keys()

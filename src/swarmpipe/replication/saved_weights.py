@@ -32,7 +32,7 @@ class SavedWeights:
         self._snapshot: Blob | None = None  # replaces _values
         self._later_updates: list[tuple[float, Blob]] = []  # since _snapshot, with their learning rates
         self._tile_roots = b""
-        self._recent: deque[tuple[float, Blob]] = deque(maxlen=layout.config.max_staleness + 3)
+        self._recent: deque[tuple[float, Blob]] = deque(maxlen=layout.config.revertible_step_count)
         self._lock = threading.RLock()
 
     @property

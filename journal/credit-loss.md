@@ -86,7 +86,7 @@ Forgeries are therefore paid only if the referee really misses their steps. That
 
 Reading the code for such paths showed another. Passes are recorded by sequence number, so a worker could reconnect and
 lodge a forged update under a sequence that had just passed. The supervisor now refuses that. Its memory of unsaved draws
-is soft, so the trick still works across a failover, once, for a node that had a pass in that step.
+is soft, so the trick still worked across a failover. A pass in the log now names its update, and covers no other.
 
 ## Rechecks
 

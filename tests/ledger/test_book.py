@@ -61,6 +61,16 @@ def test_pass_counts_before_with_or_after_its_update(log, pass_step):
     assert {row.verification for row in iterate_hops(log.archive)} == {"replayed"}
 
 
+@pytest.mark.parametrize(("update_id", "expected_final"), [(b"update 1", 5), (b"replaced update", 0)])
+def test_early_pass_covers_only_the_update_that_it_names(log, update_id, expected_final):
+    log.save_step(passes=[AuditPass(100, 1, 102, 5, update_id)])
+    log.save_step(log.create_work(100, [5], drawn_sequences=[1]))
+    for _ in range(4):
+        log.save_step()
+    assert log.get_amounts(100) == (expected_final, 5 - expected_final, 0)
+    assert not log.state.ledger.get_balance(100).early_pass_ids
+
+
 def test_flag_voids_pending_hop_and_audit_credit_and_an_overturn_restores_it(log):
     log.save_step(log.create_work(100, [1] * 6, drawn_sequences=[6]))
     log.save_step(passes=[AuditPass(102, 1, 100, 20)])

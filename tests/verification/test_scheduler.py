@@ -413,6 +413,18 @@ def test_second_update_cannot_inherit_the_pass_of_its_sequence():
         harness.audits.on_lodged(LodgedUpdate(SUBJECT_ID, b"forged", update.header))
 
 
+def test_second_update_cannot_inherit_a_saved_pass_after_a_failover():
+    harness = Harness(audit_rate=1.0)
+    update = harness.lodge()
+    harness.report("passed")
+    record = StageRecord(1, 1, b"", b"", b"", [], [], b"", [], harness.audits.get_outcomes())
+    harness.stage.state.ledger.apply_step(harness.stage.config, 1, [record])
+    harness.start_scheduler()
+    with pytest.raises(ProtocolError, match="two updates with sequence=0"):
+        harness.audits.on_lodged(LodgedUpdate(SUBJECT_ID, b"forged", update.header))
+    assert harness.audits.on_lodged(update)
+
+
 def pass_audits(harness):
     """Audit one update of each node. Return the audited node by auditor, and the assignments of rechecks."""
     subject_ids, rechecks = {}, []

@@ -264,7 +264,9 @@ class CaseTracker:
         if entry.sequence is None:
             self._node_states[entry.holder_ids[0]].evasion_count = 0
         else:
-            self.outcomes[entry.update_id] = AuditPass(entry.case.node_id, entry.sequence, judge_id, entry.hop_count)
+            self.outcomes[entry.update_id] = AuditPass(
+                entry.case.node_id, entry.sequence, judge_id, entry.hop_count, entry.update_id
+            )
         self._close(entry)
 
     def _apply_referee_verdict(self, entry: OpenCase, verdict: Verdict) -> None:

@@ -106,7 +106,9 @@ class AuditScheduler:
         """Draw the update, which its signer can no longer change, for an audit or a screen."""
         stage, header, node_state = self._stage, update.header, self._node_states[update.node_id]
         hop_count = len(header.batch_ids)
-        if node_state.drawn_ids.get(header.sequence, update.update_id) != update.update_id:  # it would inherit the pass
+        balance = stage.state.ledger.get_balance(update.node_id)
+        drawn_id = balance.early_pass_ids.get(header.sequence) or node_state.drawn_ids.get(header.sequence)
+        if drawn_id not in (None, update.update_id):  # it would inherit the pass
             raise ProtocolError(f"node {update.node_id} lodged two updates with sequence={header.sequence}")
         self._lodged[-1].append(update)
         is_repeated = stage.members[update.node_id].step < 0  # a new session lodges before its first heartbeat
@@ -117,7 +119,7 @@ class AuditScheduler:
         if not is_repeated:
             self._latest[update.node_id], node_state.latest_sequence = update, header.sequence
             node_state.unreleased_hop_count += hop_count
-        if header.sequence in stage.state.ledger.get_balance(update.node_id).early_passes:
+        if balance.has_early_pass(header.sequence, update.update_id):
             return True
         if is_drawn:
             resolved_sequence = stage.state.resolved_sequences.get(update.node_id, -1)

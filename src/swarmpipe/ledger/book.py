@@ -44,10 +44,14 @@ class Balance(msgspec.Struct, array_like=True):
     is_flagged: bool = False
     waived_lots: list[Lot] = []  # void, because the lab could not judge their audit; audit credit replaces them
     open_audit_steps: dict[int, tuple[int, int]] = {}  # sequence -> the stage index and the step that saved it
+    early_pass_ids: dict[int, bytes] = {}  # sequence -> update id, where an early pass names one
 
     @property
     def void_lots(self) -> list[Lot]:
         return self.flagged_lots + self.expired_lots + self.waived_lots
+
+    def has_early_pass(self, sequence: int, update_id: bytes) -> bool:
+        return sequence in self.early_passes and self.early_pass_ids.get(sequence, update_id) == update_id
 
     def close_audit(self, sequence: int) -> bool:
         """Return whether the audit was open."""
@@ -152,6 +156,8 @@ class Ledger(msgspec.Struct):
         balance.close_audit(audit_pass.sequence)
         if audit_pass.sequence > balance.resolved_sequence:
             balance.early_passes.append(audit_pass.sequence)
+            if audit_pass.update_id:
+                balance.early_pass_ids[audit_pass.sequence] = audit_pass.update_id
         if audit_pass.auditor_id >= FIRST_WORKER_ID:
             lots = self._record_activity(step, audit_pass.auditor_id)
             if not lots:
@@ -182,7 +188,7 @@ class Ledger(msgspec.Struct):
                 lots.append(Lot(update.sequence, len(update.batch_ids) if is_paid else 0))
                 if not is_paid:
                     refusals.append((UNDELIVERED_REASON, len(update.batch_ids)))
-                if update.is_drawn and update.sequence not in balance.early_passes:
+                if update.is_drawn and not balance.has_early_pass(update.sequence, update.update_id):
                     balance.open_audits[update.sequence] = update.update_id
                     balance.open_audit_steps[update.sequence] = stage_index, step
             balance.update_count += len(work.updates)
@@ -190,6 +196,8 @@ class Ledger(msgspec.Struct):
             balance.refused_hops[reason] = balance.refused_hops.get(reason, 0) + hop_count
         balance.resolved_sequence = max(balance.resolved_sequence, work.resolved_sequence)
         balance.early_passes = [sequence for sequence in balance.early_passes if sequence > balance.resolved_sequence]
+        for sequence in balance.early_pass_ids.keys() - balance.early_passes:
+            del balance.early_pass_ids[sequence]
 
     def _release_lots(self, config: RunConfig, step: int, node_id: int) -> None:
         balance = self.balances[node_id]

@@ -54,6 +54,7 @@ class AuditPass(Record, frozen=True):
     sequence: int  # the update may be saved before, with or after this record
     auditor_id: int
     hop_count: int
+    update_id: bytes = b""  # empty in the logs of earlier releases
 
 
 class AuditWaiver(Record, frozen=True):

@@ -52,6 +52,7 @@ Measured with nine workers on two cores, for 100 s, by timing `write_update` and
 
 Alone in a loop, the `tiny` write takes 0.7 ms. In those runs tile files lasted five steps, about the kernel's 30 s delay,
 which explains the second row. They are now deleted when no record names them, and written again if a later one does.
+A third run, `small` with 2 s steps and 3.3 hops an update, then wrote 1,311 MB and cancelled 1,304 MB, for 2.8% of compute.
 
 ## Failures of the lab
 

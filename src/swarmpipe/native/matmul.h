@@ -12,6 +12,10 @@
 #define BLOCK_ROWS 256      /* the left block is 256 KiB and stays in L2 */
 #define BLOCK_COLUMNS 1024  /* the right block is 1 MiB */
 
+/* With AVX2, the 8 sums of one panel barely cover the latency of a multiply-add, so two tiles span three panels. Their
+   12 sums leave no register for unrolling. With AVX-512, taller tiles are slower; journal/stage-compute.md. */
+enum { TILE_ROWS = LANES == 8 ? 6 : LEFT_WIDTH, WORD_UNROLL = LANES == 8 ? 1 : 2 };
+
 typedef struct {
     float *words;
     Size word_count; /* of each index, padded to a multiple of LANES */
@@ -99,29 +103,32 @@ INLINE Panels pack_panels(Array source, Size width, float *buffer) {
 static Panels pack_left(Array source, float *buffer) { return pack_panels(source, LEFT_WIDTH, buffer); }
 static Panels pack_right(Array source, float *buffer) { return pack_panels(source, RIGHT_WIDTH, buffer); }
 
-/* Computes one LEFT_WIDTH x RIGHT_WIDTH tile in registers and writes its first row_count x column_count values. */
-INLINE void multiply_tile(const float *left, const float *right, Size word_count, float *target, Size stride,
-                          Size row_count, Size column_count, bool accumulate) {
-    Vector sums[LEFT_WIDTH][2];
+/* Computes tile_rows x RIGHT_WIDTH sums in registers, and writes the first row_count x column_count of them. The rows
+   start at index first_row of the panel at `left`, and may continue in the next, which is panel_size words further. */
+INLINE void multiply_tile(const float *left, Size panel_size, int first_row, int tile_rows, const float *right,
+                          Size word_count, float *target, Size stride, Size row_count, Size column_count,
+                          bool accumulate) {
+    Vector sums[TILE_ROWS][2];
 #pragma GCC unroll 8
-    for (int row = 0; row < LEFT_WIDTH; row++) {
+    for (int row = 0; row < tile_rows; row++) {
         sums[row][0] = sums[row][1] = broadcast(0);
         if (word_count >= 64)
             for (int column = 0; column <= RIGHT_WIDTH; column += 16)
                 __builtin_prefetch(target + row * stride + column);
     }
-#pragma GCC unroll 2
+#pragma GCC unroll WORD_UNROLL
     for (Size word = 0; word < word_count; word++, left += LEFT_WIDTH, right += RIGHT_WIDTH) {
         Vector low = VECTOR_AT(right), high = VECTOR_AT(right + LANES);
 #pragma GCC unroll 8
-        for (int row = 0; row < LEFT_WIDTH; row++) {
-            Vector factor = broadcast(left[row]);
+        for (int row = 0; row < tile_rows; row++) {
+            int index = first_row + row;
+            Vector factor = broadcast(left[index / LEFT_WIDTH * panel_size + index % LEFT_WIDTH]);
             sums[row][0] = multiply_add_words(sums[row][0], factor, low);
             sums[row][1] = multiply_add_words(sums[row][1], factor, high);
         }
     }
 #pragma GCC unroll 8
-    for (int row = 0; row < LEFT_WIDTH; row++)
+    for (int row = 0; row < tile_rows; row++)
 #pragma GCC unroll 2
         for (int half = 0; half < 2; half++) {
             float *values = target + row * stride + half * LANES;
@@ -137,17 +144,19 @@ INLINE void multiply_tile(const float *left, const float *right, Size word_count
 
 /* target (+)= left @ right.T over the first `depth` values of the reduced dimension. */
 static void multiply_panels(Panels left, Panels right, Size depth, Array target, bool accumulate) {
-    Size word_count = count_words(depth), stride = target.row_stride;
-    for (Size column = 0; column < target.column_count; column += RIGHT_WIDTH)
-        for (Size row = 0; row < target.row_count; row += LEFT_WIDTH) {
-            const float *a = left.words + row * left.word_count, *b = right.words + column * right.word_count;
-            float *corner = get_row(target, row) + column;
-            Size row_count = target.row_count - row, column_count = target.column_count - column;
-            if (row_count >= LEFT_WIDTH && column_count >= RIGHT_WIDTH)
-                multiply_tile(a, b, word_count, corner, stride, LEFT_WIDTH, RIGHT_WIDTH, accumulate);
-            else
-                multiply_tile(a, b, word_count, corner, stride, row_count, column_count, accumulate);
-        }
+    Size word_count = count_words(depth), stride = target.row_stride, panel_size = LEFT_WIDTH * left.word_count;
+    for (Size column = 0; column < target.column_count; column += RIGHT_WIDTH) {
+        const float *b = right.words + column * right.word_count;
+        Size column_count = target.column_count - column, row = 0;
+        for (; column_count >= RIGHT_WIDTH && row + 2 * TILE_ROWS <= target.row_count; row += 2 * TILE_ROWS)
+#pragma GCC unroll 2
+            for (int first_row = 0; first_row <= TILE_ROWS; first_row += TILE_ROWS)
+                multiply_tile(left.words + row * left.word_count, panel_size, first_row, TILE_ROWS, b, word_count,
+                              get_row(target, row + first_row) + column, stride, TILE_ROWS, RIGHT_WIDTH, accumulate);
+        for (; row < target.row_count; row += LEFT_WIDTH)
+            multiply_tile(left.words + row * left.word_count, panel_size, 0, LEFT_WIDTH, b, word_count,
+                          get_row(target, row) + column, stride, target.row_count - row, column_count, accumulate);
+    }
 }
 
 /* Returns the size of the fewest, nearly equal blocks of at most `limit` that cover `size`. */

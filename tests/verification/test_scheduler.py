@@ -279,6 +279,21 @@ def test_referee_that_fails_beyond_the_deadline_voids_nothing(outcome):
     assert (len(outcomes.passes), outcomes.expired_ids, outcomes.waivers) == (1, [], [])
 
 
+@pytest.mark.parametrize("is_assigned", [True, False], ids=["lost task", "backoff"])
+def test_restarted_referee_gets_its_tasks_again_at_once(is_assigned):
+    harness = Harness(node_count=3, audit_rate=1.0)
+    harness.lodge()
+    assignment = harness.pop_task()
+    if not is_assigned:
+        harness.report("deferred", assignment)
+    harness.advance(1)
+    assert not harness.count_tasks()
+    harness.audits.on_referee_started()
+    harness.advance(0)
+    assert harness.report("passed") == (REFEREE_ID, assignment[1].case)
+    assert len(harness.audits.get_outcomes().passes) == 1
+
+
 def test_referee_that_reaches_nobody_voids_nothing():
     harness = Harness(node_count=3, audit_rate=1.0, audit_deadline_s=1000.0)
     for node_id in harness.stage.members:

@@ -135,6 +135,15 @@ class CaseTracker:
                 self._apply_verdict(entry, Verdict("deferred", reason="no report"))
         self._open_rechecks()
 
+    def retry_referee_cases(self) -> None:
+        """A lost task would occupy its holder's slot until its timeout, which doubles up to 48 steps."""
+        for entry in self.cases.values():
+            if entry.judge_id == REFEREE_ID:
+                entry.was_referee_down = True
+                self._unassign(entry)
+            if not entry.judge_id:
+                entry.due_s = self._stage.now
+
     def handle_report(self, sender_id: int, report: AuditReport) -> OpenCase | None:
         """Apply a report from the assigned judge and return its case. Any other report is ignored."""
         entry = self.cases.get(report.task_id)

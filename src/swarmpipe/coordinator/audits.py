@@ -102,6 +102,9 @@ class AuditScheduler:
         self._reopen_audits(node_id)
         self._tracker.send_retention(node_id)
 
+    def on_referee_started(self) -> None:
+        self._tracker.retry_referee_cases()
+
     def on_lodged(self, update: LodgedUpdate) -> bool:
         """Draw the update, which its signer can no longer change, for an audit or a screen."""
         stage, header, node_state = self._stage, update.header, self._node_states[update.node_id]

@@ -23,6 +23,7 @@ from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, REFEREE_ID, WORKERS
+from swarmpipe.protocol.referee_messages import RefereeStarted
 from swarmpipe.protocol.work import MAX_UPDATE_HOPS, Ticket, encode_tokens
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.messages import BatchLease, LeaseBatches, StagePrepared, StageStatus
@@ -70,6 +71,7 @@ class SupervisorService:
         endpoint.register(messages.GetPublicKey, self._handle_key_request, WORKERS)
         endpoint.register(messages.GetSources, self._handle_sources, ["worker", "referee", "admin"])
         endpoint.register(StageStatus, lambda c, status: self._store_status(c.peer.node_id, status), ["coordinator"])
+        endpoint.register(RefereeStarted, self._handle_referee_start, ["referee"])
         for message_type in MEMBER_MESSAGE_TYPES:
             endpoint.register(message_type, self._handle_member_message, WORKERS)
         for audit_type, roles in audits.MESSAGE_TYPES.items():
@@ -226,6 +228,10 @@ class SupervisorService:
             self._get_node(connection).stage_index if connection.peer.role == "worker" else message.stage_index
         )
         return self._get_supervisor(stage_index).audits.handle(connection.peer.node_id, message)
+
+    def _handle_referee_start(self, connection: Connection, message: RefereeStarted) -> None:
+        for supervisor in self.supervisors.values():
+            supervisor.audits.on_referee_started()
 
     def _handle_key_request(self, connection: Connection, message: messages.GetPublicKey) -> messages.PublicKey:
         if (node := self._state.nodes.get(message.node_id)) is None:

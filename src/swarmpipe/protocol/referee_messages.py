@@ -40,6 +40,10 @@ class RetainSteps(Message, frozen=True):
     steps: list[int]
 
 
+class RefereeStarted(Message, frozen=True):
+    """To every coordinator: the referee accepts tasks, and has lost those that were sent before."""
+
+
 class RiskScores(Message, frozen=True):
     """To a supervisor: by node id, how many standard errors worse than its peers a node appears."""
 

@@ -21,6 +21,7 @@ from swarmpipe.protocol.referee_messages import (
     FetchEvidence,
     PathLosses,
     RefereeReport,
+    RefereeStarted,
     RetainSteps,
     RiskScores,
     SampledReceipt,
@@ -145,6 +146,8 @@ class Referee:
         endpoint.register(ScoreUpdates, lambda _, message: scorer.add_updates(message), COORDINATORS)
         endpoint.register(FetchEvidence, lambda _, request: service.read_evidence(request), ["admin"], Priority.BULK)
         endpoint.register(FetchChunks, self._handle_fetch, ["worker", "admin"], Priority.BULK)
+        for contact in self.lab.description.coordinators:
+            endpoint.send(contact, RefereeStarted())
         for stage in self._stages:
             self._tasks.spawn_service(self._follow_stage(stage))
         self._tasks.spawn_service(self._evaluate_steps(evaluation))

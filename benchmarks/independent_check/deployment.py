@@ -24,7 +24,7 @@ MEMBERS = [f"etcd-{index}" for index in range(3)]
 PORT_COUNT = 40
 TIMEOUT_S = 120
 REFUSAL_S = 20  # how long a lab without its log is watched
-SETTINGS = {"seed": 91606, "audit_rate": 0.4, "holding_steps": 12, "snapshot_steps": 4, "start_worker_count": 6}
+SETTINGS = {"seed": 91606, "audit_rate": 0.25, "holding_steps": 12, "snapshot_steps": 4, "start_worker_count": 6}
 
 
 class Deployment(Recorder):
@@ -65,7 +65,7 @@ class Deployment(Recorder):
 
     def start_worker(self, index: int, invite: Path) -> None:
         name = f"worker-{index}"
-        self.record_event("planned", name=name, host_id=name, strategy=None)
+        self.record_event("planned", name=name, host_id=name, strategy=None, has_pass_events=False)
         identity = ("--host-id", name, "--account", name, "--stage", index % 2)
         caps = ("--threads", 1, "--upload-mbps", (5, 3, 2)[index % 3], "--listen-host", "127.0.0.1")
         options = ["--sync-evidence"] * (index % 3 == 0)
@@ -92,6 +92,7 @@ class Deployment(Recorder):
                 thread.join()
             self.record_event("stopped")
             self.kill_processes(list(self.processes))
+        (self.lab / "admin").rename(self.output_directory / "admin")  # Commands then read the disks.
         self.link_checkpoints()
         self.record_final_answers()
 
@@ -103,6 +104,10 @@ def wait_until(condition: Callable[[], object]) -> bool:
             return False
         time.sleep(0.5)
     return True
+
+
+def sum_credit(balance: dict) -> int:
+    return balance["final"] + balance["pending"]
 
 
 def create_run(deployment: Deployment, run_file: Path, base_port: int) -> None:
@@ -130,10 +135,10 @@ def revoke_invite(deployment: Deployment, invite: Path, index: int) -> None:
     deployment.wait_for_steps(3)
     since = time.time()
     deployment.wait_for_steps(3)
-    late_passes = [event for event in deployment.list_worker_events(name, "backward") if event["time"] > since]
-    deployment.expect("revoked node gets no work", not late_passes, late_passes[:1])
+    times = [event["time"] for event in deployment.list_worker_events(name, "update_lodged")]
+    deployment.expect("revoked node gets no work", max(times) < since, f"{max(times)=} {since=}")
     after = deployment.get_balance(name)
-    is_kept = after["final"] + after["pending"] >= before["final"] + before["pending"] > 0
+    is_kept = sum_credit(after) >= sum_credit(before) > 0
     deployment.expect("revoked node keeps its credit", is_kept, f"{before=} {after=}")
     for directory in (deployment.workers / name, deployment.output_directory / "refused-worker"):
         deployment.kill_processes([name])
@@ -143,11 +148,13 @@ def revoke_invite(deployment: Deployment, invite: Path, index: int) -> None:
 
 
 def drain_worker(deployment: Deployment, name: str) -> None:
+    before = deployment.get_balance(name)
     deployment.require_command("volunteer", "drain", "--directory", deployment.workers / name)
     wait_until(lambda: deployment.processes[name].poll() is not None)
     deployment.wait_for_steps(2)
-    balance = deployment.get_balance(name)
-    deployment.expect("drain exits cleanly", deployment.processes[name].poll() == 0 and not balance["void"], balance)
+    after = deployment.get_balance(name)
+    deployment.expect("drain exits with 0", deployment.processes[name].poll() == 0)
+    deployment.expect("drain loses no credit", sum_credit(after) >= sum_credit(before) > 0, f"{before=} {after=}")
 
 
 def train_original(deployment: Deployment, backup: Path) -> None:
@@ -195,13 +202,11 @@ def lose_log(deployment: Deployment, unused_lab: Path) -> None:
 def inherit_history(restored: Deployment, original: Deployment, backup_step: int) -> None:
     """Copy the evidence for the steps up to backup_step, so that the checker sees one run."""
     shutil.copytree(original.output_directory / "observed", restored.output_directory / "observed")
-    for event in select_events(read_lines(original.history_path), "planned"):
-        restored.record_event(**event)
-    for directory in original.workers.iterdir():
-        events = [event for event in read_lines(directory / "events.jsonl") if event.get("step", 0) <= backup_step]
-        kept = [event for event in events if event.get("weights_step", 0) <= backup_step]
-        (restored.workers / directory.name).mkdir(parents=True)
-        (restored.workers / directory.name / "events.jsonl").write_text("".join(json.dumps(e) + "\n" for e in kept))
+    end_time = Recording(original.output_directory).save_times[backup_step + 1]
+    for source in [original.history_path, *original.run_directory.glob("*/*/events.jsonl")]:
+        target = restored.output_directory / source.relative_to(original.output_directory)
+        target.parent.mkdir(parents=True, exist_ok=True)
+        target.write_text("".join(json.dumps(event) + "\n" for event in read_lines(source) if event["time"] < end_time))
 
 
 def train_restored(restored: Deployment, original: Deployment, backup: Path, run_file: Path) -> None:

@@ -145,6 +145,10 @@ def check_joiners(recording: Recording, findings: Findings) -> None:
 
 
 def check_exports(recording: Recording, findings: Findings) -> None:
+    final = [call for call in recording.calls if call["kind"] == "export"][-1]
+    last_step, stage_indices = len(recording.steps) - 1, range(recording.config.stage_count)
+    if all(len(recording.list_wiped_hosts(last_step, index)) < HOLDER_COUNT for index in stage_indices):
+        findings.require("1 stopped run exports its latest step", f"step {last_step} " in final["stdout"], str(final))
     for call in recording.select_calls("export"):
         step = int(call["stdout"].split("step ")[1].split()[0])
         directory = Path(call["arguments"][-1])

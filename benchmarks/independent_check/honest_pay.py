@@ -16,11 +16,13 @@ def get_departure_time(recording: Recording, node_id: int) -> float:
 
 def check_expiries(recording: Recording, findings: Findings) -> None:
     """Only a power cut, a departure, or one fault as long as audit_deadline_s may expire an honest node's audit."""
+    # An earlier version, which made no such promise, saved the steps before an upgrade.
+    upgrade_time = max((call["end"] for call in recording.select_calls("before_upgrade")), default=0.0)
     for index, step in enumerate(recording.steps):
         expired_ids = {node_id for record in step.records for node_id in record.audits.expired_ids}
         for node_id in expired_ids | {work.node_id for record in step.records for work in record.work}:
             name, save_time = recording.names[node_id], recording.save_times[index]
-            if recording.is_cheater(name):
+            if recording.is_cheater(name) or save_time < upgrade_time:
                 continue
             is_justified = node_id not in expired_ids or (
                 get_departure_time(recording, node_id) < save_time

@@ -123,6 +123,54 @@ def lose_invite(recording: Recording) -> None:
     recording.calls.append({"kind": "invite", "arguments": ["lost"], "exit_code": 0, "stderr": ""})
 
 
+def get_honest_work(recording: Recording, step: int) -> tuple[entries.StageRecord, entries.NodeWork]:
+    return next(
+        (record, work)
+        for record in recording.steps[step].records
+        for work in record.work
+        if work.updates and work.delivered_share >= 0.5 and not recording.is_cheater(recording.names[work.node_id])
+    )
+
+
+def remove_faults(recording: Recording) -> None:
+    recording.history = [event for event in recording.history if event["event"] != "event_started"]
+
+
+def expire_honest_audit(recording: Recording) -> None:
+    remove_faults(recording)
+    record, work = get_honest_work(recording, STEP)
+    record.audits.expired_ids.append(work.node_id)
+
+
+def waive_without_fault(recording: Recording) -> None:
+    remove_faults(recording)
+    record, work = get_honest_work(recording, STEP)
+    record.audits.waivers.append(entries.AuditWaiver(work.node_id, work.updates[0].sequence))
+
+
+def pay_waived_hop(recording: Recording) -> None:
+    for step in recording.steps:
+        for record in step.records:
+            record.audits.waivers.extend(entries.AuditWaiver(a.node_id, a.sequence) for a in record.audits.passes)
+            record.audits.passes.clear()
+
+
+def leave_audits_open(recording: Recording) -> None:
+    remove_faults(recording)
+    finalize_without_audits(recording)
+
+
+def load_old_step(recording: Recording) -> None:
+    events = [{"event": "started", "time": recording.save_times[STEP] + 0.001}, {"event": "synced", "step": STEP - 1}]
+    recording.worker_events["worker-0000"] += [{"node_id": 0, "time": 0} | event for event in events]
+
+
+def claim_stale_status(recording: Recording) -> None:
+    remove_faults(recording)
+    call = recording.select_calls("status")[0]
+    call["stdout"] = json.dumps(json.loads(call["stdout"]) | {"pause_reasons": ["this status may be out of date"]})
+
+
 EXPECTED_RULES = {
     put_holders_on_one_host: "1 three unflagged hosts",
     corrupt_update_of_holder: "1 holder's files rebuild the step",
@@ -141,6 +189,12 @@ EXPECTED_RULES = {
     fork_archive: "5 archives agree",
     isolate_leader: "5 minority saves nothing",
     lose_invite: "operator: confirmed change is logged",
+    expire_honest_audit: "4 honest audit does not expire",
+    waive_without_fault: "4 waiver follows a fault of the lab",
+    pay_waived_hop: "4 waived hop is void",
+    leave_audits_open: "4 honest audits drain",
+    load_old_step: "1 joiner loads the latest step",
+    claim_stale_status: "operator: status is out of date only near a fault",
 }
 
 

@@ -97,11 +97,14 @@ class Recorder:
                         inode = os.stat(Path(parent, file_name)).st_ino
                         os.link(Path(parent, file_name), target / f"{inode}-{file_name}")
 
-    def change_run(self) -> None:
+    def change_settings(self) -> None:
         index = next(self.counter)
         self.run_command("invite", "invite", "create", self.live_run, "--account", f"account-{index}")
         self.run_command("learning_rate", "admin", "learning-rate", self.live_run, f"0.004{index:04d}")
-        if index % 5 == 0:
+
+    def change_run(self) -> None:
+        self.change_settings()
+        if next(self.counter) % 5 == 0:
             self.run_command("pause", "admin", "pause", self.live_run)
             self.is_stopped.wait(4)
             while self.run_command("resume", "admin", "resume", self.live_run)["exit_code"] != 0:
@@ -144,4 +147,6 @@ class Recorder:
             self.run_command("export", "export", path, "--output-directory", f"{path}-model")
         for path in sorted(self.run_directory.glob("lab/referee/evidence/*.evidence")):
             self.run_command("replay", "admin", "replay", path)
-        self.run_command("export", "export", self.run_directory, "--output-directory", self.output_directory / "model")
+        options = [f"--dataset={path}" for path in self.run_directory.glob("dataset")]
+        options += ["--output-directory", self.output_directory / "model"]
+        self.run_command("export", "export", self.run_directory, *options)

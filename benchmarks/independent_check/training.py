@@ -44,6 +44,9 @@ def check_saved_hops(recording: Recording, findings: Findings) -> None:
             )
             is_sent = (step.records[stage_index].round_id.hex(), update.update_id.hex()) in contributed
             findings.require("4 delivered update was sent", is_sent or not work.delivered_share, label)
+            if not recording.plans[recording.names[work.node_id]].get("has_pass_events", True):  # a `join` process
+                check_header(recording, index, update, header, label, findings)
+                continue
             for batch_id in update.batch_ids:
                 own = [
                     other
@@ -58,6 +61,15 @@ def check_saved_hops(recording: Recording, findings: Findings) -> None:
         for record in step.records:
             aggregator_ids = {tile.aggregator_id for tile in record.tiles}
             findings.require("4 no flagged aggregator", not aggregator_ids & step.flagged_ids, f"step={index}")
+
+
+def check_header(
+    recording: Recording, index: int, update: entries.SavedUpdate, header: dict, label: str, findings: Findings
+) -> None:
+    """Without pass events, only the update's own version and its leases show its age."""
+    lease_steps = [recording.steps[index].lease_steps[batch_id] for batch_id in update.batch_ids]
+    staleness = index - 1 - min(header.get("version", -1), *lease_steps)
+    findings.require("2 saved update is at most K old", staleness <= recording.config.max_staleness, label)
 
 
 def check_sources(

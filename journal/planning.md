@@ -52,6 +52,12 @@ I tested the model on runs with the whole swarm, lab included, on one core. Good
   The second 8 x 3 run cost 21.7 ms a hop against its calibration's 13.9, and I did not find out why. The scale runs have 22 to
   37 hops a worker and step, and the lab on other machines.
 
+### Entropy coding
+
+Three link-bound runs with the new tensor format were predicted before they ran, and came out at -21%, -3% and -13%. `plan`
+used the size of incompressible values: 73 kB for a `tiny` hop, against 65 kB sent. It now takes 88% of that size, the
+middle of the 5 to 20% that the codec saves, and the errors are -11%, +10% and -2%.
+
 ## `status` took 1.4 s of CPU time
 
 The suspects were a status of 4,000 replicas and a slow machine. Neither was the main cause: the status takes as long as one

@@ -10,7 +10,7 @@ from swarmpipe.planning.requirements import count_hop_operations, estimate_requi
 from swarmpipe.planning.roofline import Machine, Swarm, estimate_run
 from tests.cli.commands import get_error, run_command
 
-CONFIG = create_config({"model": "20b", "stage_count": 24, "activation_bits": 8})
+CONFIG = create_config({"model": "20b", "stage_count": 24, "activation_bits": 8, "entropy_coding": False})
 TINY_CONFIG = create_config({"model": "tiny", "stage_count": 3, "step_interval_s": 2})
 CPU_DESKTOP = Machine(operation_rate=1e12, upload_mbps=40, rtt_s=0.125)
 

@@ -32,6 +32,7 @@ LOCAL_UPDATE_PARAMETER_S = 5e-9
 SAVE_PARAMETER_S = 10e-9
 
 WIRE_EFFICIENCY = 0.95  # TCP/IP and TLS headers
+ENTROPY_CODED_FRACTION = 0.88  # of the nominal size; the middle of the range that get_nominal_size states
 RECEIPT_BYTES = 1000  # of one message, besides its tensors
 SAVE_ROUND_TRIP_COUNT = 4
 
@@ -93,7 +94,8 @@ class _Stage:
     def hop_bytes(self) -> float:
         """A hop sends its activation with the tokens, and its input gradient."""
         config = self.layout.config
-        message_bytes = get_activation_size(config) + RECEIPT_BYTES
+        coded_fraction = ENTROPY_CODED_FRACTION if config.entropy_coding else 1.0
+        message_bytes = coded_fraction * get_activation_size(config) + RECEIPT_BYTES
         forward_bytes = message_bytes + config.microbatch_tokens * int(get_token_dtype(config)[-1])
         return forward_bytes * (not self.layout.is_last) + message_bytes * (not self.layout.is_first)
 

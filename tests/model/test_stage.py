@@ -8,7 +8,7 @@ from swarmpipe.model import stage as stage_module
 from swarmpipe.model import torch_operations
 from swarmpipe.model.evaluation import compute_heldout_loss
 from swarmpipe.model.hardware import list_instruction_sets, select_precision
-from swarmpipe.model.layout import create_initial_weights, create_layout
+from swarmpipe.model.layout import create_initial_weights, create_layout, get_trace_size
 from swarmpipe.model.native_operations import NativeOperations
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.model.torch_operations import TorchOperations
@@ -138,11 +138,33 @@ def test_load_tile_replaces_only_that_tile():
     )
 
 
-def test_heldout_loss_matches_the_reference():
+@pytest.mark.parametrize(("backend", "precision"), BACKENDS)
+@pytest.mark.parametrize("stage_index", [0, 1])
+def test_kept_traces_give_the_same_bits_as_recomputation(backend, precision, stage_index):
+    config = create_config({"model": "tiny", "stage_count": 3, "blocks_per_stage": 2})
+    stage, weights = create_stage(config, stage_index, backend, precision)
+    gradient = create_activations(5, 128)  # two groups
+    inputs = gradient[::-1].copy() if stage_index else np.random.default_rng(0).integers(256, size=(5, 128))
+    traces, expected, actual = [], np.zeros_like(weights), np.zeros_like(weights)
+
+    assert np.array_equal(stage.forward(inputs, traces), stage.forward(inputs))
+    if stage_index:
+        trace_size = sum(values.nbytes for group in traces for trace in group for values in trace)
+        assert trace_size * config.microbatch_size == 5 * get_trace_size(stage.layout) * (1 + (precision == "fp64"))
+    expected_input_gradient = stage.backward(inputs, gradient, expected)
+    assert np.array_equal(stage.backward(inputs, gradient, actual, traces), expected_input_gradient)
+    assert np.array_equal(actual, expected)
+    assert traces == []
+
+
+@pytest.mark.parametrize("thread_count", [1, 3])
+def test_heldout_loss_matches_the_reference(thread_count):
     stages, weights = zip(*(create_stage(CONFIG, index) for index in range(3)), strict=True)
     tokens = np.random.default_rng(0).integers(256, size=(CONFIG.microbatch_size + 3, 33))
     expected = compute_reference([stage.layout for stage in stages], weights, tokens)[0].mean()
-    assert compute_heldout_loss(CONFIG, weights.__getitem__, tokens, "fp32") == pytest.approx(expected, rel=1e-5)
+    assert compute_heldout_loss(CONFIG, weights.__getitem__, tokens, "fp32", thread_count) == pytest.approx(
+        expected, rel=1e-5
+    )
 
 
 @pytest.mark.parametrize("token", [-1, 256])

@@ -2,7 +2,7 @@
 
     python benchmarks/routing.py --stage-count 24 --uneven
 
-A replica has a compute queue and an uplink, which serves gradients first; --order sets that of the passes.
+A replica has a compute queue and an uplink, which sends in order of arrival; --order sets that of the passes.
 The default times are those of `small` at 40 Mbps on a CPU with bf16, and --compute-factor 4 makes it compute-bound.
 Averaging and audits are left out, so 100% is the limit of the slowest stage.
 """
@@ -165,7 +165,7 @@ class Swarm:
             receiver,
             lambda: clock.start(deliver_ack(ForwardAck(True, receiver.open_count, receiver.service_s)), delay_s),
         )
-        queue_s += yield from receiver.uplink.serve(BACKWARD, receiver.send_s)
+        queue_s += yield from receiver.uplink.serve(FORWARD, receiver.send_s)
         yield delay_s
         replica.router.record_gradient(successor, clock.now - start_s)
         return queue_s + downstream_queue_s, service_s

@@ -64,7 +64,7 @@ async def measure_rate_mbps(pairs, rate_mbps: float) -> float:
     message = Note(0, bytes(FRAME_BYTES))
     started_at = time.monotonic()
     await asyncio.gather(
-        *[measure_call_ms(*pairs[i % len(pairs)], message, Priority.FORWARD) for i in range(frame_count)]
+        *[measure_call_ms(*pairs[i % len(pairs)], message, Priority.TENSOR) for i in range(frame_count)]
     )
     return frame_count * FRAME_BYTES / 125_000 / (time.monotonic() - started_at - RTT_MS / 1000)
 

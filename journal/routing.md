@@ -35,8 +35,16 @@ The first version herded: all predecessors saw the same report and chose the sam
 | Weight 6, and reports decay in one round trip instead of two (chosen) | 86%, 93% |
 | The same with weight 12 | 86%, 95%, with a longer tail |
 
-Delay-aware choice buys a 4% shorter round trip for 4 points of throughput. Delay-aware *wiring* was not built: in the
-testbed a pair's delay is the mean of two per-node values, so no pairing changes the total. Real geography may reward
+Delay-aware choice buys a 4% shorter round trip for 4 points of throughput. A real swarm agrees that little is at stake.
+Measured with `tiny`, 4 x 8, 8 Mbps and round trips of 20 to 300 ms, in three alternating pairs of 40 s:
+
+| Policy | Steady tokens/s | Median round trip | Final loss |
+|---|---|---|---|
+| **Least open work** | 114,738; 115,396; 112,457 | 1.52; 1.52; 1.52 s | 2.166; 2.179; 2.154 |
+| Plus the link's latency | 113,794; 114,258; 112,628 | 1.49; 1.47; 1.50 s | 2.149; 2.134; 2.167 |
+
+A full pipeline needs the distant replicas' uplinks too, so it cannot avoid them. Delay-aware *wiring* was not built: in
+the testbed a pair's delay is the mean of two per-node values, so no pairing changes the total. Real geography may reward
 it, at the price of letting a cheater influence its neighbours.
 
 ## How many in flight
@@ -75,9 +83,21 @@ operator of a shallow swarm can set 2.
 - **Resending after an acknowledgement timeout.** Busy `medium` replicas acknowledged late, and 75 of about 1,430
   microbatches were computed twice. The sender now asks first whether the successor holds it.
 
-## Not built: keeping activations
+## The order on the uplink
 
-Recomputation is a quarter of a hop's compute. Keeping activations instead would need the forward pass's weights kept
-too, or the backward pass would stop being a pure function that an auditor can replay; those weights are a round trip
-older, and delay is what costs loss. The peer scenario is bound by its uplinks, and a `20b` stage has no memory to
-spare, so neither would gain. It remains the largest compute saving for `medium` on CPUs.
+Gradients used to overtake activations, so that they would age least; the simulations above have that order. But an
+activation that waits ages its gradient just as much, and strict priority lengthens the tail. Measured, alternating:
+
+| Swarm | Order | Steady tokens/s | 99th percentile of the round trip | Missing pairs |
+|---|---|---|---|---|
+| `peer.toml`, 60 s | Gradients first | 50,286; 50,430; 48,307 | 1.35; 1.40; 1.38 s | 0.11; 0.13; 0.18% |
+| | **Arrival** | 50,361; 49,538; 50,775 | 1.36; 1.36; 1.36 s | 0.08; 0.07; 0.06% |
+| `tiny`, 12 x 3, 8 Mbps, 60 s | Gradients first | 31,899; 31,425 | 7.7; 7.3 s | 0.86; 1.06% |
+| | **Arrival** | 32,401; 32,026 | 7.0; 7.6 s | 0.25; 0.27% |
+
+Arrival order is no slower and loses less work, so both directions share one priority.
+
+## Keeping activations
+
+It was first left out, because the peer scenario was bound by its uplinks and kept weights are a round trip older.
+[Smaller tensors](entropy-coding.md) changed that; see [kept-activations.md](kept-activations.md).

@@ -71,7 +71,7 @@ def test_circuit_carries_capped_and_counted_traffic(network, fast_sweeps, run_lo
         client, server = [await start_hidden_node(network, node_id, relay) for node_id in (100, 101)]
         message = Echo(os.urandom(2_000_000))
         started_at = time.monotonic()
-        assert await client.call(server.contact, message, Echo, 30, Priority.FORWARD) == message
+        assert await client.call(server.contact, message, Echo, 30, Priority.TENSOR) == message
         assert time.monotonic() - started_at > 0.35
         await wait_until(lambda: min(client.relayed_byte_count, server.relayed_byte_count) > 2_000_000)
         assert relay.relayed_bytes == pytest.approx({100: 2_000_000, 101: 2_000_000}, rel=0.01)

@@ -57,7 +57,7 @@ def test_rate_and_order_do_not_depend_on_late_timers(monkeypatch, lateness_s):
     simulation = Simulation(monkeypatch, lateness_s)
     outboxes = [simulation.create_outbox() for _ in range(7)]
     for index in range(50):
-        simulation.submit_frame(outboxes[index % 7], str(index), Priority.FORWARD, 100_000)
+        simulation.submit_frame(outboxes[index % 7], str(index), Priority.TENSOR, 100_000)
     assert simulation.scheduler.get_backlog_s() == pytest.approx(1.04, rel=0.01)
     simulation.run_until(10)
     expected = [(index + 1) * 100_000 * 1.037 / RATE for index in range(50)]
@@ -91,18 +91,18 @@ def test_priorities_are_strict_but_bulk_gets_a_third(monkeypatch):
         simulation.submit_frame(simulation.create_outbox(), priority.name, priority, 1_000_000)
     simulation.run_until(10)
     frame_s = 1_000_000 * 1.037 / RATE
-    expected = {"CONTROL": 1, "AVERAGING": 2.5, "BACKWARD": 4, "BULK": 4, "FORWARD": 5}
+    expected = {"CONTROL": 1, "AVERAGING": 2.5, "URGENT_FETCH": 4, "BULK": 4, "TENSOR": 5}
     assert {name: at / frame_s for name, at in simulation.completions.items()} == pytest.approx(expected, abs=0.06)
 
 
 def test_stalled_stream_is_skipped_and_resumes_in_order(monkeypatch):
     simulation = Simulation(monkeypatch)
     stalled, healthy = simulation.create_outbox(), simulation.create_outbox()
-    simulation.submit_frame(stalled, "first", Priority.FORWARD, 1_000_000)
-    simulation.submit_frame(healthy, "healthy", Priority.FORWARD, 1_000_000)
+    simulation.submit_frame(stalled, "first", Priority.TENSOR, 1_000_000)
+    simulation.submit_frame(healthy, "healthy", Priority.TENSOR, 1_000_000)
     simulation.run_until(0.1)
     stalled.stream.is_writable = False
-    simulation.submit_frame(stalled, "second", Priority.FORWARD, 10)
+    simulation.submit_frame(stalled, "second", Priority.TENSOR, 10)
     simulation.run_until(1)
     assert list(simulation.completions) == ["healthy"]
     assert simulation.scheduler.get_backlog_s() == 0
@@ -131,7 +131,7 @@ def test_timed_out_and_cancelled_requests_are_never_delivered(network):
         connection = await client.connect(server.contact)
         cancelled = asyncio.create_task(connection.call(Note(1, bytes(1_000_000)), type(None), 600, Priority.BULK))
         with pytest.raises(UnavailableError, match="timed out"):
-            await connection.call(Note(2, bytes(1_000_000)), type(None), 0.3, Priority.FORWARD)
+            await connection.call(Note(2, bytes(1_000_000)), type(None), 0.3, Priority.TENSOR)
         cancelled.cancel()
         await connection.call(Note(3), type(None), 30, Priority.BULK)
         assert server.notes == [Note(3)]
@@ -148,11 +148,11 @@ def test_peer_that_does_not_read_blocks_nobody_and_its_queue_is_bounded(network,
         socket_transport = stalled.get_connection(100).stream._transport
         socket_transport.pause_reading()
         for index in range(40):
-            client.send(stalled.contact, Note(index, bytes(1_000_000)), Priority.FORWARD)
+            client.send(stalled.contact, Note(index, bytes(1_000_000)), Priority.TENSOR)
         assert client.get_connection(101).queued_bytes < 18_000_000
         client.send(stalled.contact, Note(-1))
         accepted_count = 41 - client.dropped_message_count
-        await client.call(healthy.contact, Echo(bytes(1_000_000)), Echo, 30, Priority.FORWARD)
+        await client.call(healthy.contact, Echo(bytes(1_000_000)), Echo, 30, Priority.TENSOR)
         socket_transport.resume_reading()
         await wait_until(lambda: len(stalled.notes) == accepted_count)
         assert 10 < accepted_count < 41

@@ -31,8 +31,8 @@ MESSAGE, REQUEST, REPLY, REFUSAL = range(4)
 class Priority(IntEnum):
     CONTROL = 0
     AVERAGING = 1
-    BACKWARD = 2
-    FORWARD = 3
+    URGENT_FETCH = 2
+    TENSOR = 3  # activations and gradients, in order of arrival; journal/routing.md
     BULK = 4
 
 

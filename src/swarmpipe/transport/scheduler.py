@@ -77,7 +77,7 @@ class Scheduler:
         return self.get_rate_limit() or self._rate_estimate
 
     def get_backlog_s(self) -> float:
-        """Return the wait of a new FORWARD frame. It does not queue behind BULK frames, so their bytes do not count.
+        """Return the wait of a new TENSOR frame. It does not queue behind BULK frames, so their bytes do not count.
 
         With a known rate, a stalled stream indicates a slow peer, so its bytes do not count either.
         """
@@ -203,10 +203,10 @@ class Scheduler:
                 self._queues[priority] = deque(frame for frame in self._queues[priority] if frame.outbox is not outbox)
 
     def _select_frame(self) -> Frame | None:
-        """Strict priority, except that BULK gets one byte for every two of AVERAGING, BACKWARD and FORWARD."""
+        """Strict priority, except that BULK gets one byte for every two of AVERAGING, URGENT_FETCH and TENSOR."""
         while True:
-            control, averaging, backward, forward, bulk = self._queues
-            queue = control or (bulk if bulk and self._bulk_credit > 0 else averaging or backward or forward or bulk)
+            control, averaging, fetch, tensor, bulk = self._queues
+            queue = control or (bulk if bulk and self._bulk_credit > 0 else averaging or fetch or tensor or bulk)
             if not queue:
                 return None
             if queue[0].outbox.stream.is_writable:

@@ -113,7 +113,7 @@ class Exchange:
             timeout_s = successor.timeout_s + self.context.endpoint.get_upload_backlog_s()
             try:
                 ack = await self.context.endpoint.call(
-                    successor.contact, message, ForwardAck, timeout_s, Priority.FORWARD
+                    successor.contact, message, ForwardAck, timeout_s, Priority.TENSOR
                 )
             except UnavailableError as error:
                 if isinstance(error, CallTimeoutError) and await self._is_held_by(successor, open_hop):
@@ -149,7 +149,7 @@ class Exchange:
             substitute = await self._wait_for_successor(open_hop, {*self.context.flagged_ids, *open_hop.successor_ids})
             try:
                 await self.context.endpoint.call(
-                    substitute.contact, message, type(None), substitute.timeout_s, Priority.BACKWARD
+                    substitute.contact, message, type(None), substitute.timeout_s, Priority.TENSOR
                 )
             except UnavailableError:
                 continue
@@ -170,7 +170,7 @@ class Exchange:
             send_time = time.monotonic()
             timeout_s = max(MIN_TIMEOUT_S, 5 * self._return_latency.value) + backlog_s
             try:
-                await endpoint.call(contact, message, type(None), timeout_s, Priority.BACKWARD)
+                await endpoint.call(contact, message, type(None), timeout_s, Priority.TENSOR)
             except UnavailableError:
                 continue
             self._return_latency.add(time.monotonic() - send_time)

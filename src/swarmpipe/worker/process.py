@@ -36,7 +36,7 @@ HANDOVER_STEP_COUNT = 3
 CONTACT_LIFETIME_S = 10.0
 SIDE_THREAD_COUNT = 3
 REPLY_PRIORITIES: dict[type, Priority | Callable[[Any], Priority]] = {
-    FetchChunks: lambda request: Priority.BULK if request.is_bulk else Priority.BACKWARD,  # a screen can delay a save
+    FetchChunks: lambda request: Priority.BULK if request.is_bulk else Priority.URGENT_FETCH,  # screens delay saves
     FetchPublished: Priority.AVERAGING,
 }
 

@@ -43,3 +43,7 @@ gradient. The question is the loss at equal time. All figures are emulated held-
 5 bits up to 6 stages, 6 up to 12, and 7 beyond. Runs here are short, and a noise floor should matter more as the loss
 falls, so the defaults are the fewest bits that cost under 0.005 at equal tokens. For a short, link-bound run of
 4 stages, set `activation_bits = 4`. Depths between 4 and 24 are interpolated.
+
+These are the bits of the fixed-rate format. [entropy-coding.md](entropy-coding.md) keeps the same activation noise with
+fewer bits and gives gradients their own setting. Its 3.5 bits a value cost no measurable loss, which narrows the
+bottleneck's lead: 128 channels would save another 30% of the upload for 0.025 nats.

@@ -1,5 +1,7 @@
 # Activation and tile quantizers
 
+This is the fixed-rate tensor format. [entropy-coding.md](entropy-coding.md) describes its successor as the default.
+
 Links bound the swarm, so activation bytes are throughput. Earlier research trained at 6 bits and diverged at 4, and
 blamed a quantizer that clips. The goal was the lowest error a byte without clipping, and 5 or 4 bits that train.
 Everything here is measured on one core of an AMD EPYC (Zen 5), unless marked simulated.
@@ -29,8 +31,8 @@ side information charged at 6.02 dB a bit. All rows but the last are simulated i
 - Rotation gains nothing on our small models and 13 dB on a mature one. Testing only on `small` would have dropped it.
 - The center helps activations and allocation helps gradients, whose rows differ widely in norm. Each costs the other
   direction under 1 dB, so one format serves both.
-- Entropy coding would add about 2.8 dB (0.45 bit) on activations. It was not built: chunks would vary in size, and a
-  serial coder is expected to cost several times the present 1 ns a value. It is the next step for upload-bound GPUs.
+- Entropy coding would add about 2.8 dB (0.45 bit) on activations. It was left for later: chunks would vary in size,
+  and a serial coder was expected to cost several times the present 1 ns a value. It turned out to cost twice.
 
 ## Bias, not clipping, is what diverged
 
@@ -71,7 +73,8 @@ Evaluated without quantization, as a saved step is, the 24-stage losses are 1.40
 
 Noise adds up over links, so the bits must follow depth: 5 bits cost under 0.01 at 4 stages, 6 bits at 8 stages, and
 7 bits at 24. At 4 stages, 4 bits cost 0.02 to 0.04. These are short synchronous runs of small models; the swarm's
-delayed optimizer, long runs and wide models are not covered. Low-rank and learned bottlenecks were not tried.
+delayed optimizer, long runs and wide models are not covered.
+[activation-compression.md](activation-compression.md) has the bottlenecks.
 
 ## Audits
 

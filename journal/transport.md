@@ -68,8 +68,32 @@ Median `CONTROL` round trip on a full 40 Mbps `tbf` uplink with a 50 ms queue (`
 | The same with 4 connections | 79-97 ms | 38 Mbps |
 | Plus a cap 5% below the link | 4 ms | 36.5 Mbps |
 
-Several connections fill the router's queue, which no socket option reaches. A cap fixes that but needs the rate, so it
-is the volunteer's setting. Deriving it from the rate estimate was not tried.
+Several connections fill the router's queue, which no socket option reaches. A cap fixes that but needs the rate.
+
+## Finding the rate
+
+On kernel-shaped links without `upload_mbps`, a microbatch's round trip was 1.6-1.7 s instead of 1.1 s. Measured with
+`benchmarks/kernel_links.sh`, `entropy_coding = false` so that the links are full, BBR, 13 cores, one run a row:
+
+| Version | Seconds | Median round trip | Steady tokens/s | Final loss |
+|---|---|---|---|---|
+| No pacing | 60 | 1.61 s | 36,472 | 1.755 |
+| Pacing when every connection's round trip is 25 ms above its minimum | 60 | 1.52 s | 38,229 | 1.720 |
+| Plus the sockets' unsent bytes as part of the queue | 60 | 1.38 s | 36,830 | 1.642 |
+| **Plus probing only while the link delivers the rate** | 60 | **1.35 s** | 37,348 | **1.619** |
+| Control: the second row again | 40 | 1.60 s | 34,890 | 2.057 |
+| Control: a fixed rate of 39 Mbps | 40 | 1.15 s | 33,890 | 1.934 |
+
+- **Wrong guess: the queue is in the router.** The first pacer cut the `CONTROL` round trip of four connections from
+  83-97 ms to 7-10 ms in `benchmarks/nat/measure.py`, yet a log showed that it never engaged in the swarm; its row above
+  is noise. There the shaper is on the sender's own interface, the round trips rose by only 10-20 ms, and 300 KB waited
+  in eight sockets. The kernel served them in turn, so each tensor took eight times its transmission time, and the
+  first stage's window did not see that wait.
+- **Probing ran away.** Congestion needs four consecutive samples, and bursts kept resetting the count while the gain
+  doubled, up to 116 Mbps on a 40 Mbps link. The rate now rises only while the acknowledgements keep up with it.
+- A delay-based sender yields to any flow that fills the router's queue. So a queue that a 12% cut does not drain in
+  4 s suspends pacing for 30 s. That case, and a changing rate, are tested only against a fluid model.
+- Pacing recovers about half of what a configured rate does. It overshoots by design, and takes seconds to engage.
 
 ## Detecting a dead connection
 

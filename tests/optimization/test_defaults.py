@@ -9,6 +9,12 @@ def test_default_activation_bits_follow_the_stage_count(stage_count, expected_bi
     assert create_config({"model": "small", "stage_count": stage_count}).activation_bits == expected_bits
 
 
+def test_fixed_rate_format_takes_only_whole_bits():
+    assert create_config({"model": "small", "stage_count": 4, "entropy_coding": False}).activation_bits == 5
+    with pytest.raises(UserError, match="must be an integer"):
+        create_config({"model": "small", "stage_count": 4, "entropy_coding": False, "activation_bits": 4.5})
+
+
 def test_explicit_activation_bits_override_the_default():
     assert create_config({"model": "small", "stage_count": 4, "activation_bits": 8}).activation_bits == 8
 

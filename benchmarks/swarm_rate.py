@@ -98,17 +98,15 @@ def summarize_steady_state(run_directory, report, monitor, warmup_s):
     first, last = steps[0], steps[-1]
     origin_time = next(record["origin_time"] for record in read_history(run_directory) if "origin_time" in record)
     worker_s, node_s, counters = monitor.measure_usage(origin_time + first["seconds"], origin_time + last["seconds"])
-    token_count, duration_s, config = (
-        last["tokens"] - first["tokens"],
-        last["seconds"] - first["seconds"],
-        report["config"],
-    )
+    duration_s, config = last["seconds"] - first["seconds"], report["config"]
+    # A late save at either end would distort the slope between two steps.
+    goodput = statistics.linear_regression(*([step[key] for step in steps] for key in ("seconds", "tokens"))).slope
     hop_tokens = config["microbatch_size"] * config["sequence_length"]
-    saved_hop_count = config["stage_count"] * token_count / hop_tokens
+    saved_hop_count = config["stage_count"] * goodput * duration_s / hop_tokens
     hop_count, value_count = counters["backward_count"], counters["forward_count"] * hop_tokens * config["width"]
     return {
         "sent_bits": [round(8 * counters[key] / value_count, 2) for key in ("Forward", "Backward")],
-        "steady_goodput": round(token_count / duration_s),
+        "steady_goodput": round(goodput),
         "steady_step_count": len(steps) - 1,
         "saved_hop_fraction": round(saved_hop_count / hop_count, 3),
         "hop_ms": round(1000 * (worker_s["forward"] + worker_s["backward"]) / hop_count, 2),

@@ -29,7 +29,7 @@ PRESETS: dict[str, dict[str, Any]] = {
         "sequence_length": 256,
         "tile_rows": 688,
         "microbatch_size": 2,
-        "kept_activation_mib": 512,
+        "kept_activation_mib": 1024,  # like that of medium, it holds the microbatches in flight in 24 stages
         "step_interval_s": 1.0,
         "learning_rate": 0.0042,
         "local_learning_rate": 2.5e-4,
@@ -43,7 +43,7 @@ PRESETS: dict[str, dict[str, Any]] = {
         "sequence_length": 256,
         "tile_rows": 512,
         "microbatch_size": 2,
-        "kept_activation_mib": 1024,
+        "kept_activation_mib": 2048,
         "step_interval_s": 15.0,
         "learning_rate": 0.002,
         "local_learning_rate": 7e-5,

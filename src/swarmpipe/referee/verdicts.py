@@ -21,7 +21,7 @@ from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import Flag
 from swarmpipe.runlog.messages import Convict
 from swarmpipe.runlog.state import RunState
-from swarmpipe.storage.files import create_directory
+from swarmpipe.storage.files import create_directory, sync_directory
 from swarmpipe.tasks import Notifier
 from swarmpipe.verification.evidence import write_evidence
 from swarmpipe.verification.judge import judge_case
@@ -49,7 +49,27 @@ EVIDENCE_PART_BYTES = 4 << 20
 
 
 def get_evidence_path(referee_directory: Path, node_id: int) -> Path:
+    """Return the path of the latest evidence against node_id."""
     return referee_directory / "evidence" / f"node-{node_id}.evidence"
+
+
+def _get_flag_path(referee_directory: Path, flag: Flag) -> Path:
+    return referee_directory / "evidence" / f"flag-{flag.evidence_id.hex()}.evidence"
+
+
+def retain_evidence(referee_directory: Path, flag: Flag) -> None:
+    """Link the latest evidence under its id. A conviction after an overturn or a restart replaces the node's file."""
+    path = _get_flag_path(referee_directory, flag)
+    with contextlib.suppress(FileExistsError):
+        path.hardlink_to(get_evidence_path(referee_directory, flag.node_id))
+    sync_directory(path.parent)
+
+
+def find_evidence_path(referee_directory: Path, node_id: int, flag: Flag | None) -> Path:
+    """Prefer the evidence that flag names. An earlier version of the referee kept only the node's file."""
+    if flag and (path := _get_flag_path(referee_directory, flag)).exists():
+        return path
+    return get_evidence_path(referee_directory, node_id)
 
 
 class CaseReplayer:
@@ -131,7 +151,7 @@ class VerdictService:
         return verdict
 
     def read_evidence(self, request: FetchEvidence) -> EvidencePart:
-        path = get_evidence_path(self._directory, request.node_id)
+        path = find_evidence_path(self._directory, request.node_id, self.state.flags.get(request.node_id))
         try:
             with path.open("rb") as file:
                 file.seek(request.offset)
@@ -167,7 +187,9 @@ class VerdictService:
                 evidence_id = await asyncio.to_thread(
                     write_evidence, path, task.case, task.seed, verdict, materials, replayer.steps
                 )
-                self._flags[node_id] = Flag(node_id, verdict.reason, evidence_id)
+                flag = Flag(node_id, verdict.reason, evidence_id)
+                await asyncio.to_thread(retain_evidence, self._directory, flag)
+                self._flags[node_id] = flag
                 self._events.emit("convicted", flagged_id=node_id, reason=verdict.reason, evidence_id=evidence_id)
             return verdict, self._flags[node_id]
 

@@ -95,6 +95,15 @@ On kernel-shaped links without `upload_mbps`, a microbatch's round trip was 1.6-
   4 s suspends pacing for 30 s. That case, and a changing rate, are tested only against a fluid model.
 - Pacing recovers about half of what a configured rate does. It overshoots by design, and takes seconds to engage.
 
+With the default, entropy-coded tensors the same 13 cores are nearly the limit too. Three alternating pairs of 60 s:
+
+| | Steady tokens/s | Median round trip | Final loss |
+|---|---|---|---|
+| **Pacing** | 45,550; 52,337; 47,619 | 1.06; 1.05; 1.05 s | 1.443; 1.438; 1.468 |
+| None | 47,396; 51,234; 54,161 | 1.08; 1.15; 1.16 s | 1.460; 1.491; 1.504 |
+
+Pacing costs about 5% of the goodput, within a large spread, and ends 0.035 nats lower at equal time.
+
 ## Detecting a dead connection
 
 After a partition, TCP waits for its next retransmission, which can be as far away as the partition was long.

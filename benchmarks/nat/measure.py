@@ -14,7 +14,7 @@ from unittest import mock
 
 from benchmarks.nat.nodes import NatSwarm, create_swarm
 from benchmarks.nat.topology import KINDS
-from swarmpipe.transport import stream
+from swarmpipe.transport import endpoint, stream
 from swarmpipe.transport.endpoint import Priority
 from tests.transport.network import Echo, Note, call_until_success
 
@@ -69,7 +69,8 @@ def measure_uplink(swarm: NatSwarm, name: str, kind: str, connection_count: int,
     [client] = swarm.start_nodes([kind], HOME_MBPS, **options)
     servers = swarm.start_nodes([kind] * connection_count)
     started_at = time.monotonic()
-    uploads = [client.loop.start(upload_frames(client, server, 3)) for server in servers]
+    uploads = [client.loop.start(upload_frames(client, server, 8)) for server in servers]
+    time.sleep(3)  # pacing measures the rate, then drains the queue
     latency = client.loop.run(measure_control_ms(client, servers[0]))
     estimate_mbps = client.get_upload_rate() / 125_000
     for upload in uploads:
@@ -120,7 +121,9 @@ def main() -> None:
         with mock.patch.object(stream, "KERNEL_UNSENT_BYTES", 2**30):
             measure_uplink(swarm, "1 connection, without TCP_NOTSENT_LOWAT", "preserving", 1)
         measure_uplink(swarm, "1 connection", "preserving", 1)
-        measure_uplink(swarm, "4 connections", "preserving", 4)
+        with mock.patch.object(endpoint, "SAMPLE_INTERVAL_S", 3600):
+            measure_uplink(swarm, "4 connections, without pacing", "preserving", 4)
+        measure_uplink(swarm, "4 connections, paced", "preserving", 4)
         measure_uplink(swarm, "4 connections, upload_mbps=38", "preserving", 4, upload_mbps=38)
         measure_uplink(swarm, "1 relayed connection", "symmetric", 1)
         measure_relay_cap(swarm)

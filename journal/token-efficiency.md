@@ -25,6 +25,7 @@ makes that 13,000 to 15,000 tokens for each replica of a stage. Options for fewe
 | 4 | 73,728 | 0.0042 / 2.5e-4 | None: the defaults | 1.977 |
 | 4 | 73,728 | 0.0025 / 1.5e-4 | | 1.955 |
 | 4 | 73,728 | 0.0017 / 1.5e-4 | Weight decay 0.7 | 1.959 |
+| 4 | 36,864 | 0.002 / 1.2e-4 | Round trip and save 0.65 s, `gradient_weight` 0.35, `decay_fraction` 0.7 | 1.947 |
 | 32 | 589,824 | 0.0042 / 2.5e-4 | None: the defaults | 2.280 |
 | 32 | 131,072 | 0.0035 / 2.5e-4 | | 2.033 |
 | 32 | 65,536 | 0.0025 / 1.5e-4 | Microbatches of 1 | 2.009 |
@@ -32,12 +33,16 @@ makes that 13,000 to 15,000 tokens for each replica of a stage. Options for fewe
 
 - At similar steps and equal rates, 32 replicas are 0.05 behind 4. Each sees an eighth of the hops, so its local updates have less
   weight and more noise. Fewer local steps at a higher rate recover 0.03.
+- Halving the step at 4 replicas gained only 0.008. It passes AdamW by 0.002, far less than the spread between seeds, and
+  the reference is the best of four settings. No real swarm has run that window to the end.
 - Less weight decay lowered the last tenth's training loss (1.933 against 1.948) and not the held-out loss, as one expects on repeated data.
+- The row with 36,864 tokens a step uses entropy-coded activations, and the others fixed-rate 5-bit ones.
 
 ## `small`, measured
 
 Real swarms on 8-core virtual machines, with 40 Mbps and 100 ms links, at commits before entropy coding and kept activations.
 The testbed evaluates the first 256 of the emulator's 512 held-out sequences.
+That half is harder: the weights that score 1.947 above score 1.976 on it. Subtract about 0.03 to compare with AdamW.
 
 | Replicas | Settings | Tokens/s | Steps | Tokens | Loss |
 |---|---|---|---|---|---|

@@ -140,7 +140,7 @@ def check_detection(recording: Recording, findings: Findings) -> None:
 
 
 def check_suspects(recording: Recording, findings: Findings) -> None:
-    """A round that starts between an honest auditor's failed audit and its flag leaves the suspect's updates out."""
+    """After an honest auditor's failed audit, no round admits the suspect's updates, unless its flag is overturned."""
     events = [event for events in recording.coordinator_events.values() for event in events]
     cut_times = {event["round_id"]: event["time"] for event in select_events(events, "round_started")}
     flagged_ids = {flag.node_id for flag in recording.list_flags()}
@@ -148,11 +148,16 @@ def check_suspects(recording: Recording, findings: Findings) -> None:
         is_failed = (verdict["case"], verdict["outcome"]) == ("UpdateCase", "failed")
         judge = recording.names.get(verdict["judge_id"], "referee")
         if is_failed and verdict["subject_id"] in flagged_ids and not recording.is_cheater(judge):
+            overturn_times = [
+                call["start"]
+                for call in recording.select_calls("overturn")
+                if int(call["arguments"][-1]) == verdict["subject_id"] and call["start"] > verdict["time"]
+            ]
             saved_steps = {
                 record.step
                 for step in recording.steps
                 for record in step.records
-                if cut_times.get(record.round_id.hex(), 0) > verdict["time"]
+                if verdict["time"] < cut_times.get(record.round_id.hex(), 0) < min(overturn_times, default=math.inf)
                 and any(work.node_id == verdict["subject_id"] and work.updates for work in record.work)
             }
             findings.require("4 suspect's updates are left out", not saved_steps, f"{saved_steps=} {verdict}")

@@ -15,7 +15,13 @@ def get_departure_time(recording: Recording, node_id: int) -> float:
 
 
 def check_expiries(recording: Recording, findings: Findings) -> None:
-    """Only a power cut, a departure, or one fault as long as audit_deadline_s may expire an honest node's audit."""
+    """Only a power cut, or an absence or fault as long as audit_deadline_s, may expire an honest node's audit."""
+    withholder_ids = {  # A power cut can destroy evidence, but does not explain a missed deadline.
+        event["subject_id"]
+        for events in recording.coordinator_events.values()
+        for event in select_events(events, "audit_forfeited")
+        if "deadline" not in event["reason"]
+    }
     # An earlier version, which made no such promise, saved the steps before an upgrade.
     upgrade_time = max((call["end"] for call in recording.select_calls("before_upgrade")), default=0.0)
     for index, step in enumerate(recording.steps):
@@ -25,9 +31,10 @@ def check_expiries(recording: Recording, findings: Findings) -> None:
             if recording.is_cheater(name) or save_time < upgrade_time:
                 continue
             is_justified = node_id not in expired_ids or (
-                get_departure_time(recording, node_id) < save_time
+                get_departure_time(recording, node_id) + recording.config.audit_deadline_s <= save_time
                 or any(
-                    fault["action"] == "power_cut" or end_time - fault["time"] >= recording.config.audit_deadline_s
+                    (fault["action"] == "power_cut" and node_id in withholder_ids)
+                    or end_time - fault["time"] >= recording.config.audit_deadline_s
                     for fault, end_time in recording.list_faults()
                     if name in fault["names"] and fault["time"] < save_time
                 )

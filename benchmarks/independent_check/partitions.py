@@ -33,6 +33,9 @@ def check_minorities(recording: Recording, findings: Findings) -> None:
         targets = coordinators & set(fault["names"])
         if fault["action"] not in ("partition", "pause") or not targets:
             continue
+        if fault["action"] == "pause":  # A process that starts during the fault was never stopped.
+            starts = [event for event in select_events(recording.history, "started") if event["name"] in targets]
+            end_time = min([end_time, *(event["time"] for event in starts if event["time"] > fault["time"])])
         sides = [coordinators - targets, targets if fault["action"] == "partition" else set()]
         majority = next((side for side in sides if 2 * len(side) > len(coordinators)), set())
         for name in coordinators - majority:

@@ -8,7 +8,6 @@ from swarmpipe.runlog import entries
 
 REISSUE_DELAY_STEPS = 10
 EVENT_DELAY_S = 0.5
-CLOCK_ERROR_S = 0.1  # between machines
 
 
 def index_passes(recording: Recording) -> dict[int, list[dict]]:
@@ -31,20 +30,26 @@ def list_source_passes(batch_passes: list[dict], backward: dict) -> list[dict]:
     ]
 
 
+def is_pass_of_update(recording: Recording, backward: dict, header: dict) -> bool:
+    """A pass can be recorded after its update. If it is late, it precedes the next update and has an earlier lease."""
+    return backward["time"] <= header["time"] + EVENT_DELAY_S or (
+        backward["time"] <= header["next_time"] and recording.save_times[backward["lease_step"]] <= header["time"]
+    )
+
+
 def check_saved_hops(recording: Recording, findings: Findings) -> None:
     passes = index_passes(recording)
     lodged, contributed = {}, set()
     for events in recording.worker_events.values():
-        # A pass is recorded on another thread than its update, and can follow it. It precedes the next update.
         next_time = math.inf
         for event in reversed(select_events(events, "update_lodged")):
-            lodged[event["update_id"]] = event | {"pass_deadline": max(next_time, event["time"] + EVENT_DELAY_S)}
+            lodged[event["update_id"]] = event | {"next_time": next_time}
             next_time = event["time"]
         contributed |= {(e["round_id"], u) for e in select_events(events, "contributed") for u in e["update_ids"]}
     for index, step in enumerate(recording.steps):
         for stage_index, work, update in step.list_updates():
             label = f"step={index} {stage_index=} node_id={work.node_id} sequence={update.sequence}"
-            header = lodged.get(update.update_id.hex(), {"batch_ids": [], "time": 0, "pass_deadline": 0})
+            header = lodged.get(update.update_id.hex(), {"batch_ids": [], "time": 0, "next_time": 0})
             findings.require(
                 "4 saved update was lodged", sorted(header["batch_ids"]) == sorted(update.batch_ids), label
             )
@@ -58,8 +63,7 @@ def check_saved_hops(recording: Recording, findings: Findings) -> None:
                     other
                     for other in passes[batch_id]
                     if (other["event"], other["node_id"]) == ("backward", work.node_id)
-                    and other["time"] <= header["pass_deadline"]
-                    and recording.save_times[other["lease_step"]] <= header["time"] + CLOCK_ERROR_S
+                    and is_pass_of_update(recording, other, header)
                 ]
                 findings.require("4 saved hop was computed", own, f"{label} {batch_id=}")
                 if own:

@@ -2,8 +2,9 @@
 
 `swarmpipe check` was written with knowledge of the implementation, so it can share its blind spots. The checker in
 [benchmarks/independent_check](../benchmarks/independent_check) was written from the design's five promises, the manuals
-and the recorded files. Implementation code was read only afterward, to fix findings. All figures are **measured** with
-real processes on a shared AMD EPYC VM, two to five cores a swarm, so every swarm was short of CPU.
+and the recorded files, in two checks by different authors. Implementation code was read to diagnose and fix findings. All
+figures are **measured** with real processes on a shared AMD EPYC VM, two to five cores a swarm, so every swarm was short
+of CPU.
 
 ## What is promised
 
@@ -20,24 +21,64 @@ real processes on a shared AMD EPYC VM, two to five cores a swarm, so every swar
 | 5 | A step has one content, a minority saves nothing, and recovery is automatic | All archives, each applied root, proposals during faults, a full step within 30 s |
 | ledger.md | Final credit never decreases; a period never changes; periods sum to the total | Live exports, repeated after the run and on backups |
 | operations.md | Confirmed commands last; exports have the saved weights; a pause stops saves; failures have no traceback | Every command's output against the log |
+| ledger.md | A crash, a full disk or a failure of the referee voids no honest credit | Every expiry against the faults; a referee that is frozen, down for 55 s, and loses its weights |
+| ledger.md | A waived hop is void and compensated, and only a fault of the lab causes it | Each waiver, its rows and the totals |
+| ledger.md, operations.md | An overturn restores the credit; a revocation stops the work and keeps the credit; a drain loses none | The commands, and the ledger before and after |
+| guarantees.md | A coordinator does not create a lost run again | Archives after starts with deleted databases, and with unused directories |
+| operations.md | A restore continues the backup's log and ledger, and admits no old process | All rules on the restored run; an old worker at the same addresses |
+| faults.md | A joiner loads the latest step; kept activations and entropy coding break no promise | Each start of a worker; both are on in most runs |
+| Upgrades | A directory that commit 1b5e7c7 wrote opens whole and continues | Both versions' ledgers; all rules across the upgrade |
+| Implied | Gross cheaters are flagged, open audits drain, and steps return to their pace | Ground truth and the log |
 
-Not checked here: unpredictability of draws, tensors of local weights, loss of optimizer state, `join` and its caps,
-restore, overturn, revocation, NAT, the dashboard, and every speed or loss figure.
+Not checked here: unpredictability of draws, tensors of local weights, loss of optimizer state, the caps of `join`,
+`replace-coordinator`, NAT, the dashboard, and every speed or loss figure.
 
 ## Results
 
-| Runs | Commit | Five promises | Other findings |
-|---|---|---|---|
-| 13 of the written scenarios and 64 random ones | several, up to dd0cc1b | No violation in 76; one aborted at its start (finding 2) | 1, 2, 4 to 8 |
-| 12 machines | 923cf94 | No violation in 69 steps and 36,882 hops | 3, 8 |
-| Final: the 8 written scenarios, and random seeds 85000-85003 and 85006-85009 | 084a222 | No violation in 1,028 steps, 123,684 hops, 7,774 holders and 31 flags | 5 |
+These ran on commit 5884c9e, after the last fix below. No rule is violated in them. Three rules were corrected after these
+runs first failed them, and the same recordings were checked again; see [below](#where-the-checker-was-wrong).
 
-The 12 machines had 70 to 90 ms round trips and 40 Mbps links; one had 130 ms of delay, 10 Mbps and 0.5% loss. They met a
-two-way and a one-way partition that each cut off the leader and half of the workers, and two power losses of all machines.
-After each loss, the latest announced step was on three hosts in every stage. A step with work in all stages followed each
-fault within 24 s. `plant.py` plants 17 violations, and the checker finds all of them.
+| Runs | Steps | Saved hops | Flags | Missing `(batch, stage)` pairs | Unpaid honest hops |
+|---|---|---|---|---|---|
+| 13 written scenarios, 5 of them new | 1,119 | 155,957 | 35 | 10.1% (1.9 to 21%) | 18.0% (6 to 57%) |
+| of these, `small` | 47 | 9,067 | 2 | 6.5% | 10.7% |
+| of these, 12 stages | 25 | 30,030 | 3 | 15.4% | 31.9% |
+| 27 random ones: seeds 92005, 93001-93006, 94000-94019 | 870 | 120,545 | 49 | 16.6% (2.5 to 33%) | 24.5% (6 to 79%) |
+| `deployment`, before the restore | 82 | 7,005 | 0 | 1.2% | not recorded |
 
-## Findings
+Most runs have six to ten faults in two or three minutes. **The target of 5% missing pairs is missed** at that rate.
+In the three runs whose reports were compared, `report.json` is within one point of both shares. Unpaid hops include
+forward passes whose gradient never returned. The worst run, seed 94006, lost 7 of its 12 workers, which cannot start on a
+full disk, and paused as documented.
+
+Three honest nodes forfeited credit on this commit. Each had been killed or wiped for longer than `audit_deadline_s`.
+`plant.py` plants 23 violations, and the checker finds all of them.
+
+## Findings of the second check
+
+None broke the five promises' rules on steps or paid hops. Findings 1 to 5 need audits that fall behind, which these runs
+provoke with an `audit_rate` of 0.25 to 0.5, slow uplinks and a deadline of 40 s or so.
+
+1. **Honest, connected workers forfeited their credit (fixed).** The deadline ran from the draw, also while the audit waited
+   for a judge. One missed request near its end then voided everything: 2 of 13 honest nodes in `evidence`, and 4 of 13 in
+   `referee`. It now counts only the time that the node is absent or has left a request unanswered. After a failover it
+   counts from the node's last saved work.
+2. **Steps slowed from 2 s to 14 s after an outage of the referee (fixed).** An undecided accusation held every save for
+   1.25 step intervals, and the interval follows the save time, so the delay compounded. One now holds at most two saves.
+3. **A suspect stayed excluded forever (fixed).** The referee lacked its step, a waiver needs a resolved update, and no round
+   resolves a suspect's updates. The case now closes once the update is stale, when it can no longer be saved or paid.
+4. **A backlog of audits fed itself (fixed in part).** Two replicas each used the holder's uplink before they found that they
+   lacked the step. Passes fell from about 50 to about 20 in 20 s. An audit that no replica can replay now goes straight to the
+   referee. A backlog remains where draws exceed the uplink: 647 audits of `referee` were still open at the end.
+5. **Tasks sent to a dead referee blocked a node's audits (fixed).** They occupied its two slots until a timeout of up to 48
+   steps. The referee now announces its start. Watching the connection instead would resend tasks after any reconnection.
+   A task that is lost in a partition still waits for its timeout.
+6. **A second conviction replaced the first flag's evidence (fixed).** It happened after an overturn, in seed 92005. Each
+   flag's file is now also kept under its id.
+
+## Findings of the first check
+
+It ran 89 scenarios and one swarm of 12 machines, on commits up to 084a222, with no violation of the five promises.
 
 1. **Stale `status` (fixed).** A frozen leader woke and reported step 17, and itself as leader, after the operator had
    seen step 18. Operator reads now read the log first. If that fails for 3 s, the status says that it may be out of date.
@@ -57,13 +98,29 @@ fault within 24 s. `plant.py` plants 17 violations, and the checker finds all of
    0.1 and 0.5 s after a save left no copy in two of three runs. Those paused and said why; only a backup helps.
 7. **One slow recovery (open).** Random seed 83009 saved no step with work in all stages in the 49 s after its last fault.
    Its workers got 0.01 to 0.05 cores each. The rule was left as it is, and the run was not repeated.
-8. **Smaller ones (open).** With uneven machines, 3 to 15% of `(batch, stage)` pairs were missing in the first seven runs,
-   and 18% on the 12 machines; the target is 5%. A coordinator with a full disk logs a traceback for each lease request.
-   `report.json` takes step times from the leader's wall clock, so skewing it gave -7,153 s.
+8. **Smaller ones.** With uneven machines, 3 to 18% of `(batch, stage)` pairs were missing (open). A coordinator with a
+   full disk logged a traceback for each lease request, and a skewed leader clock gave a step time of -7,153 s (both fixed).
 
 ## Where the checker was wrong
 
 Each of these first appeared as a violation. The raw events decided it, and the same recording was checked again.
+
+In the second check:
+
+- A starved worker recorded a pass 1.3 s after its update, and the limit was 0.5 s. A later pass now counts if it precedes the
+  next update and its lease precedes this one. The first replacement used that test for all passes, and failed wherever a
+  crash had hidden the time of a step.
+- A pause that began during a power cut stopped no process, so the saves during it were not a minority's.
+- An overturned node may work again, so the exclusion of a suspect ends at the overturn.
+- A run with fewer than three workers a stage cannot resume. It must instead say why it is paused.
+- "Every honest audit closes within 30 s" is no promise, and an uplink can be too slow for it. The rule now requires that a
+  node with such an audit closes some in the last 30 s, and the count is reported. This is weaker, and still found finding 5.
+- Commit 1b5e7c7 did not promise to keep honest credit, so that rule starts at the upgrade.
+
+Four rules were too loose: any status could claim to be out of date, a failed final export went unnoticed, and a departure
+or a power cut excused any expiry. A planted violation showed the one about departures.
+
+In the first check:
 
 - A worker records the last backward passes of an update, and sometimes its drop, on the other side of `update_lodged`.
   Strict order matched hops to earlier attempts, which looked like 16 steps of staleness.

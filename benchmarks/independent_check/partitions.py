@@ -11,6 +11,7 @@ from benchmarks.independent_check.recording import Findings, Recording, select_e
 ONSET_S = 0.3  # for a fault to take effect after the testbed records it
 RECOVERY_TIMEOUT_S = 30
 MAX_SLOWDOWN = 3
+SHUTDOWN_S = 10  # before the end, when the testbed may already be stopping workers
 
 
 def check_agreement(recording: Recording, findings: Findings) -> None:
@@ -50,6 +51,20 @@ def check_minorities(recording: Recording, findings: Findings) -> None:
             findings.require("5 minority saves nothing", not saved_steps, f"{name} {fault=} {saved_steps=}")
 
 
+def find_shortage_time(recording: Recording) -> float:
+    """Return the time from which too few workers ran for any save until the end, or infinity."""
+    running, shortage_time = set(), math.inf
+    for event in recording.history:
+        if event["time"] < recording.get_stop_time() - SHUTDOWN_S and event.get("name") in recording.worker_events:
+            if event["event"] == "started":
+                running.add(event["name"])
+            elif event["event"] in ("killed", "exited"):
+                running.discard(event["name"])
+            is_short = len(running) < HOLDER_COUNT * recording.config.stage_count
+            shortage_time = min(shortage_time, event["time"]) if is_short else math.inf
+    return shortage_time
+
+
 def check_recovery(recording: Recording, findings: Findings) -> None:
     """Require a step with work in every stage within RECOVERY_TIMEOUT_S, unless the run ends or a fault is active."""
     times = [recording.save_times[i] for i, step in enumerate(recording.steps) if all(r.work for r in step.records)]
@@ -62,6 +77,9 @@ def check_recovery(recording: Recording, findings: Findings) -> None:
         statuses = [json.loads(call["stdout"]) for call in recording.select_calls("status")]
         is_explained = any(f"no holder of step {last_step}" in str(status["pause_reasons"]) for status in statuses)
         findings.require("1 run without a copy pauses and says why", is_explained, str(statuses[-1]["pause_reasons"]))
+    if (shortage_time := find_shortage_time(recording)) < stop_time:
+        stop_time, reasons = shortage_time, json.loads(recording.select_calls("status")[-1]["stdout"])["pause_reasons"]
+        findings.require("1 run without enough hosts pauses and says why", "needs 3" in str(reasons), str(reasons))
     for fault, end_time in faults:
         recovery_time = min((time for time in times if time > end_time), default=math.inf)
         last_end_time = max(other_end for other, other_end in faults if other["time"] < recovery_time)

@@ -35,7 +35,7 @@ Not checked here: unpredictability of draws, tensors of local weights, loss of o
 
 ## Results
 
-These ran on commit 5884c9e, after the last fix below. No rule is violated in them. Three rules were corrected after these
+These ran on commit 5884c9e, after the last fix below. No rule is violated in them. Four rules were corrected after these
 runs first failed them, and the same recordings were checked again; see [below](#where-the-checker-was-wrong).
 
 | Runs | Steps | Saved hops | Flags | Missing `(batch, stage)` pairs | Unpaid honest hops |
@@ -56,11 +56,11 @@ Three honest nodes forfeited credit on this commit. Each had been killed or wipe
 
 ## Findings of the second check
 
-None broke the five promises' rules on steps or paid hops. Findings 1 to 5 need audits that fall behind, which these runs
-provoke with an `audit_rate` of 0.25 to 0.5, slow uplinks and a deadline of 40 s or so.
+Finding 6 broke promise 4, and the others the manuals or progress. Findings 1 to 5 need audits that fall behind, which these runs
+provoke with an `audit_rate` of 0.25 to 0.5, slow uplinks and outages. Finding 1 also needs a short deadline.
 
 1. **Honest, connected workers forfeited their credit (fixed).** The deadline ran from the draw, also while the audit waited
-   for a judge. One missed request near its end then voided everything: 2 of 13 honest nodes in `evidence`, and 4 of 13 in
+   for a judge. One missed request near its end then voided everything: 2 of 13 honest nodes in `evidence`, and 4 of 12 in
    `referee`. It now counts only the time that the node is absent or has left a request unanswered. After a failover it
    counts from the node's last saved work.
 2. **Steps slowed from 2 s to 14 s after an outage of the referee (fixed).** An undecided accusation held every save for
@@ -68,8 +68,8 @@ provoke with an `audit_rate` of 0.25 to 0.5, slow uplinks and a deadline of 40 s
 3. **A suspect stayed excluded forever (fixed).** The referee lacked its step, a waiver needs a resolved update, and no round
    resolves a suspect's updates. The case now closes once the update is stale, when it can no longer be saved or paid.
 4. **A backlog of audits fed itself (fixed in part).** Two replicas each used the holder's uplink before they found that they
-   lacked the step. Passes fell from about 50 to about 20 in 20 s. An audit that no replica can replay now goes straight to the
-   referee. A backlog remains where draws exceed the uplink: 647 audits of `referee` were still open at the end.
+   lacked the step. Passes per 20 s fell from about 50 to 25. An audit that no replica can replay now goes straight to the
+   referee. A backlog remains where draws exceed the uplink: 647 audits of `referee` were over 30 s old at the end.
 5. **Tasks sent to a dead referee blocked a node's audits (fixed).** They occupied its two slots until a timeout of up to 48
    steps. The referee now announces its start. Watching the connection instead would resend tasks after any reconnection.
    A task that is lost in a partition still waits for its timeout.
@@ -78,7 +78,7 @@ provoke with an `audit_rate` of 0.25 to 0.5, slow uplinks and a deadline of 40 s
 
 ## Findings of the first check
 
-It ran 89 scenarios and one swarm of 12 machines, on commits up to 084a222, with no violation of the five promises.
+It ran 93 scenarios and one swarm of 12 machines, on commits up to 084a222, with no violation of the five promises.
 
 1. **Stale `status` (fixed).** A frozen leader woke and reported step 17, and itself as leader, after the operator had
    seen step 18. Operator reads now read the log first. If that fails for 3 s, the status says that it may be out of date.

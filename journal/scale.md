@@ -46,17 +46,56 @@ whose event loop had hung, and the simulator could not run it.
   stale rose from 9,159 to 77,066. A 240-worker run fell even more, on other machines, so machine speed may explain the
   goodput. For the stale hops I suspect that a rarer update can skip the one just before a cut. Neither was isolated.
 
+## The second full run
+
+| | First run, f57862f | Second run, d6da512 |
+|---|---|---|
+| Steps; goodput, tokens/s | 108; 623,000 | 126; 575,000 |
+| Final held-out loss; largest rise between evaluations | 1.20; about 0.5 | 1.10; 0.07 |
+| Round trip p50 / p99, s | 7.4 / 11.0 | 6.2 / 9.1 |
+| Longest gap between saves | 20.7 s | 16.2 s |
+| Honest hops unpaid; missing pairs | 6.0%; 4.4% | 4.8%; 3.8% |
+| Fewest replicas of stage 9 before the partition | About 120 | 77 |
+| `status` | 1.4-1.8 s | 0.53 s |
+
+The runs had different machines, and many changes lie between them, so no row is one change's gain.
+
+- **The first run did not test stage 9.** The leader sent the churn's arrivals to the weakest stage, as it should, so the
+  stage never shrank. Before `rebalance_after_s`, the testbed now gives arrivals random stages.
+- **The loss** oscillated because the outer step overshoots under delay ([deep-pipelines.md](deep-pipelines.md)).
+- **Goodput fell** because these machines are short of CPU and not of bandwidth: entropy coding costs CPU, and
+  writing evidence ahead raised the updates' share of compute from 3% to 8%.
+- **Machine noise.** One 240-worker run against one of 4,008 gave 86% of the goodput per worker, and another pair 113%.
+  Three small runs on a subset of the large run's machines gave 96%, 95% and 83%.
+- **`status`** had been timed without cached bytecode. With it, and with fewer imports, it takes a third of the time.
+
+### A wrong guess: stale hops
+
+Keeping the update before each cut ([step-timing.md](step-timing.md)) fixed a real fault, but not this symptom. The calm
+run refused 201,443 hops as stale, against 77,066 before. Step 4 alone had 71,514, and steps 24-25, 35 and 45 had 70,644.
+Those came three or four steps after a gap of 13 to 19 s. A stale update held 17 hops on average, about three times
+the usual number, so the updates that grow during a late save remain suspect. A second candidate: the margin before a cut
+does not include the time to close an update, which writing evidence has lengthened. Neither was isolated.
+
+### Why waves of cheaters miss the target
+
+30 cheaters lie on 16% of the paths. An update holds about 8 hops, so about three quarters of all unsaved updates depend on
+one of them, and promise 4 discards those. That is at least one step of the eight in a minute. These options were
+calculated from the first run's steps, and not built:
+
+| Option | Effect on the wave's minute | Why not |
+|---|---|---|
+| Announce suspects, so that their microbatches in flight reach no accumulator | About 5 points | One more broadcast to 4,000 workers for each suspect, and a false accusation would cost work |
+| Twice as many updates a step | Half of the updates are lost, not three quarters | Doubles the updates' 8% of compute in every minute, and the coordinators' load |
+| Recompute the clean hops of a discarded update | Little where CPU is the limit | It costs most of a new hop. It would pay where upload is the limit |
+| Subtract the tainted hops | | An update is quantized, so a remainder would stay in it |
+
 ## Open
 
-- **Held-out loss oscillates** from step to step at 24 stages, by about 0.1 and once by 0.5. It dips after most long gaps
-  between saves, when the gradients are freshest, which points to a learning rate that is too high for a delay of one
-  whole step. No lower rate was tried at this size.
-- **More replicas did not lower the loss.** At about 200 s, 240 workers had 2.02 after 10M tokens and 4,008 had 2.22
-  after 130M, on schedules of 240 s and 360 s. `tiny` is limited by its number of steps, so these runs measure the
+- **More replicas do not lower the loss of `tiny`.** At about 240 s, 240 workers had 1.83 after 9M tokens, and 4,008 had
+  2.05 after 136M, on schedules of 240 s and 360 s. `tiny` is limited by its number of steps, so these runs measure the
   system and say nothing about how a 20B model uses such batches.
-- **A flag is expensive at this size.** An update depends on some 200 nodes, so a wave of 30 cheaters taints most of a
-  step, and the wave's minute ran at 65-80% of calm goodput.
 - **Each coordinator is one Python thread.** It peaked at 0.99 cores. 10,000 real workers would need several
   supervisor processes on each machine.
-- **The referee sheds rechecks of auditors.** About 3,300 a coordinator were refused as "busy" in the first 90 s, when
-  all 4,000 auditors were new. Disputes were not delayed: every cheater was flagged within 24 s.
+- **Honest nodes became suspects** in eight stages at once in the calm run, and that step took 18.8 s. None was flagged,
+  and the cause is not known.

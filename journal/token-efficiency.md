@@ -30,13 +30,14 @@ makes that 13,000 to 15,000 tokens for each replica of a stage. Options for fewe
 | 32 | 131,072 | 0.0035 / 2.5e-4 | | 2.033 |
 | 32 | 65,536 | 0.0025 / 1.5e-4 | Microbatches of 1 | 2.009 |
 | 32 | 65,536 | 0.0025 / 3e-4 | Microbatches of 1, 2 local steps | 1.975 |
+| 32 | 45,056 | 0.0022 / 4.2e-4 | Steps 1.5 s, round trip 0.55 s, 2 local steps, `gradient_weight` 0.4, `decay_fraction` 0.7 | 1.950 |
 
 - At similar steps and equal rates, 32 replicas are 0.05 behind 4. Each sees an eighth of the hops, so its local updates have less
   weight and more noise. Fewer local steps at a higher rate recover 0.03.
 - Halving the step at 4 replicas gained only 0.008. It passes AdamW by 0.002, far less than the spread between seeds, and
-  the reference is the best of four settings. No real swarm has run that window to the end.
+  the reference is the best of four settings. No real swarm has run the two smallest windows to the end.
 - Less weight decay lowered the last tenth's training loss (1.933 against 1.948) and not the held-out loss, as one expects on repeated data.
-- The row with 36,864 tokens a step uses entropy-coded activations, and the others fixed-rate 5-bit ones.
+- The rows with 45,056 and 36,864 tokens a step use entropy-coded activations, and the others fixed-rate 5-bit ones.
 
 ## `small`, measured
 

@@ -36,6 +36,8 @@ makes that 13,000 to 15,000 tokens for each replica of a stage. Options for fewe
   weight and more noise. Fewer local steps at a higher rate recover 0.03.
 - Halving the step at 4 replicas gained only 0.008. It passes AdamW by 0.002, far less than the spread between seeds, and
   the reference is the best of four settings. No real swarm has run the two smallest windows to the end.
+- The last row is 0.0005 behind AdamW, at about an eighth of the default goodput. It assumes a save of 0.72 s; real 32-replica
+  runs took 0.92 s. A first attempt with a local rate of 2e-4 was stopped once the two rows before it were known.
 - Less weight decay lowered the last tenth's training loss (1.933 against 1.948) and not the held-out loss, as one expects on repeated data.
 - The rows with 45,056 and 36,864 tokens a step use entropy-coded activations, and the others fixed-rate 5-bit ones.
 

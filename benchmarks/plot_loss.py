@@ -27,7 +27,7 @@ def main():
         seconds, kilotokens, losses = zip(*run["curve"], strict=True)
         time_axes.plot(seconds, losses, color=color, linewidth=1, label=label)
         token_axes.plot([count / 1000 for count in kilotokens], losses, color=color, linewidth=1)
-    time_axes.set(xlabel="Seconds", ylabel="Held-out loss, nats a byte", xlim=(0, None), ylim=(0.9, arguments.max_loss))
+    time_axes.set(xlabel="Seconds", ylabel="Held-out loss, nats a byte", xlim=(0, None), ylim=(0.8, arguments.max_loss))
     token_axes.set(xlabel="Million tokens", xlim=(0, None))
     time_axes.legend()
     for axes in (time_axes, token_axes):

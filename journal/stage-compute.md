@@ -41,6 +41,21 @@ down projection, which is 5% of the operations.
 The cost: the kernels do not use AMX, so on a recent Xeon oneDNN may be faster for wide models. That is not measured.
 The torch implementation is tested on the CPU only; its CUDA tests run where a GPU exists, and have not run yet.
 
+## The register tile
+
+With AVX2, a tile of 4 x 16 has 8 sums, which barely cover the latency of a multiply-add. Two tiles of 6 x 16 now span
+three packed panels, so the packing and every result stay the same. Tokens/s without recomputation on Zen 3, the median
+of three alternating runs, before and after:
+
+| Busy cores | tiny | small | medium |
+|---|---|---|---|
+| 1 | 174,400; 181,100 | 14,600; 15,400 | 1,098; 1,177 |
+| 32 | 116,600; 112,600 | 9,970; 10,450 | 785; 800 |
+
+Only `medium` on one core is clearly outside the noise. The first version was 20% slower, because unrolling made GCC
+spill the sums. With AVX-512, 12 x 32 was 2-8% slower than 8 x 32, so that tile is unchanged.
+[kept-activations.md](kept-activations.md) covers dropping the recomputation.
+
 ## What gained nothing
 
 | Change | Result |

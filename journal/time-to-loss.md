@@ -35,3 +35,29 @@ Wrong guess: 4 bits were to give 3x hivemind's rate. They gain 1-3% here, becaus
   below the target instead of interpolating, which can only understate our ratio.
 - Compute-bound swarms reach about half of the single-process rate; upload-bound ones reach three quarters of the link.
   The gap has not been profiled. A worker's one core also runs TLS, quantization, hashing and the outer step.
+
+## Before entropy coding
+
+These were the headline figures of commit 679239c on Zen 5. The tuned hivemind run followed the others once, instead of
+alternating with them.
+
+| Run | Tokens/s | Time to 1.489 | Loss at 2.8M tokens | Final loss |
+|---|---|---|---|---|
+| swarmpipe, three runs | 35,222; 34,229; 34,956 | 95; 85; 77 s | 1.48; 1.43; 1.45 | 1.125; 1.107; 1.115 |
+| swarmpipe on kernel-shaped links (084a222) | 35,689 | 97 s | | 1.204 |
+| hivemind, tuned | 8,904 | 600 s | 1.71 | 1.489 |
+| hivemind, fastest | 13,949; 13,790; 13,289 | never | | 2.67-2.81 |
+
+Commit b451508 on Zen 3, in fp32 and on a noisy host, was compute-bound: 13,298 and 18,893 tokens/s, against 10,650 and
+10,820 for hivemind's fastest setting (4,164 in a third run). It reached hivemind's 1.605 after 133 s and 90 s.
+
+## Three alternating rounds
+
+`benchmarks/compare.py` ran them at commit d6da512. Goodput rose by a third, the time to hivemind's loss fell from 85 s to
+68 s, and the loss at 150 s from 1.115 to 1.061 (medians).
+
+- **The loss at 2.8M tokens rose**, from 1.45 to 1.51. Those tokens now arrive after 60 s instead of 80 s, in fewer steps
+  and before the decay begins. [entropy-coding.md](entropy-coding.md) has the control at an equal token rate.
+- **hivemind's result depends on its seed**: 1.485, 1.530 and 1.652. Seed 0 is the one that it was tuned on, and repeats
+  the earlier 1.489. The headline uses that lowest loss for all rounds.
+- **A 45 s run understates hivemind's rate**, since its first 15 s are a third slower. The ratio is given both ways.

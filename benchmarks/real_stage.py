@@ -37,6 +37,12 @@ from swarmpipe.worker.trainer import Trainer
 MEMORY_SAMPLE_INTERVAL_S = 0.05
 
 
+def count_written_bytes():
+    """Leave out the pages that were deleted before the kernel wrote them back."""
+    counters = dict(line.split(": ") for line in Path("/proc/self/io").read_text().splitlines())
+    return int(counters["write_bytes"]) - int(counters["cancelled_write_bytes"])
+
+
 class SkippingTrainer(Trainer):
     """While is_skipping, a pass returns noise of the right shape."""
 
@@ -79,10 +85,10 @@ class Benchmark:
 
     @contextlib.contextmanager
     def measure(self, name):
-        start_time, start_bytes = time.monotonic(), self.process.io_counters().write_bytes
+        start_time, start_bytes = time.monotonic(), count_written_bytes()
         yield
         self.seconds[name].append(time.monotonic() - start_time)
-        self.written_bytes[name].append(self.process.io_counters().write_bytes - start_bytes)
+        self.written_bytes[name].append(count_written_bytes() - start_bytes)
 
     async def sample_memory(self):
         while True:

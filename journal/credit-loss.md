@@ -126,3 +126,10 @@ every coordinator would be stricter, but would let one dead machine block a firs
 `export` and `backup` check weights against the root in the log, so a referee that lacks the last step gives an error
 and never other weights. Given only the referee's directory, they used its log, which can lag too, and presented an older
 step as the latest. They now say so. A last download at shutdown was not built: the coordinators may already be gone.
+
+## The cost at `20b`
+
+I expected the kernel never to write back a record that is deleted one round trip later. Under the 12 GB limit it does,
+because little page cache is left. A middle stage dirties 846 GB a day instead of 316, and 497 (bf16) to 557 (fp32) of
+them reach the disk (measured a step with `benchmarks/real_stage.py`, one run each). Writing an update's tiles straight to
+their evidence file, instead of a spill file first, should remove part of that. It is not built.

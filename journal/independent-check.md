@@ -35,7 +35,7 @@ Not checked here: unpredictability of draws, tensors of local weights, loss of o
 
 ## Results
 
-These ran on commit 5884c9e, after the last fix below. No rule is violated in them. Four rules were corrected after these
+These ran on one machine, on commit 5884c9e, after the last fix below. No rule is violated in them. Four rules were corrected after these
 runs first failed them, and the same recordings were checked again; see [below](#where-the-checker-was-wrong).
 
 | Runs | Steps | Saved hops | Flags | Missing `(batch, stage)` pairs | Unpaid honest hops |
@@ -54,9 +54,24 @@ full disk, and paused as documented.
 Three honest nodes forfeited credit on this commit. Each had been killed or wiped for longer than `audit_deadline_s`.
 `plant.py` plants 23 violations, and the checker finds all of them.
 
+### 16 machines
+
+Also on 5884c9e: 36 workers in 4 stages on two-core AMD EPYC VMs, at three sites with 60 to 130 ms round trips and 25 to
+40 Mbps. One machine had 70 ms more, 10 Mbps and 0.5% loss. In 340 s they met a two-way and a one-way partition that each cut
+off the leader, 23 s without the referee, a power loss of one site, and two power losses of all machines.
+
+| Steps | Saved hops | Flags | Missing pairs | Unpaid honest hops | Slowest recovery |
+|---|---|---|---|---|---|
+| 87 | 191,161 | 3, all cheaters | 5.7% | 9.1% | 18.6 s |
+
+No rule of the five promises was violated. After each total loss, the latest announced step was on three hosts in every
+stage, and all 111 confirmed commands were in the log. **Two of the added rules on honest pay failed**, as findings 7 and 8.
+The export failed there because the machines lacked `tokenizers`; from a copy of the referee's files it gave step 87's
+weights. A first attempt never reached step 0 (finding 9). The second had the same seed and faults.
+
 ## Findings of the second check
 
-Finding 6 broke promise 4, and the others the manuals or progress. Findings 1 to 5 need audits that fall behind, which these runs
+Finding 6 broke promise 4, and the others concern the manuals or progress. Findings 1 to 5 need audits that fall behind, which these runs
 provoke with an `audit_rate` of 0.25 to 0.5, slow uplinks and outages. Finding 1 also needs a short deadline.
 
 1. **Honest, connected workers forfeited their credit (fixed).** The deadline ran from the draw, also while the audit waited
@@ -75,6 +90,15 @@ provoke with an `audit_rate` of 0.25 to 0.5, slow uplinks and outages. Finding 1
    A task that is lost in a partition still waits for its timeout.
 6. **A second conviction replaced the first flag's evidence (fixed).** It happened after an overturn, in seed 92005. Each
    flag's file is now also kept under its id.
+7. **The referee is a bottleneck after failovers (open).** Every audit that a new supervisor reopens goes to the referee. On
+   the 16 machines it deferred 121 of 290 attempts, and shared its two cores with the operator's commands. One honest node
+   closed no audit in the last 30 s and had 19 old ones open; all nodes had 61. Their credit was pending, not void.
+8. **After a failover, a deadline can end early (open).** It counts from the node's last saved work, which can precede its
+   departure. A node that was killed for good forfeited 75 credits 78 s later, with a deadline of 90 s. It had left a
+   request unanswered 93 s before, so the manual arguably allows it. The rule was left as it is.
+9. **The testbed takes any invite for its own (open).** `invite create` just after the start of a run on several machines
+   made the launchers start their workers before the testbed's invite existed, and all were refused. `has_invite` should
+   look for the testbed's account. The recorder now sends commands only after step 0, as it does on one machine.
 
 ## Findings of the first check
 

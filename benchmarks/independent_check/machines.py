@@ -8,6 +8,7 @@ import tarfile
 import time
 from pathlib import Path
 
+from benchmarks.independent_check.record import wait_for_event
 from benchmarks.independent_check.recorder import Recorder
 from benchmarks.independent_check.recording import read_lines, select_events
 
@@ -26,7 +27,8 @@ def record_machine(arguments: argparse.Namespace) -> None:
     options += ["--bundle-directory", spared.output_directory / "bundles"]
     spared.start_process("local", "local", "--output-directory", disk.run_directory, *options)
     threads = [disk.start_loop(disk.link_checkpoints, 0.4)]
-    if arguments.operate:
+    # As in record.py, commands start after step 0. The testbed would take an earlier invite for its own.
+    if arguments.operate and wait_for_event(spared, "clock_started", disk.run_directory):
         spared.live_run = str(arguments.prepared_directory / "lab" / "admin")
         spared.counter = itertools.count(len(read_lines(spared.output_directory / "commands.jsonl")))
         threads += [*spared.start_polls(), spared.start_loop(spared.change_settings, 3)]

@@ -17,10 +17,10 @@ from benchmarks.independent_check.recording import read_lines, select_events
 SHUTDOWN_S = 3  # for the nodes to notice that their launcher was killed
 
 
-def wait_for_event(recorder: Recorder, kind: str) -> dict | None:
+def wait_for_event(recorder: Recorder, kind: str, run_directory: Path) -> dict | None:
     """Return None if the launcher exits first."""
     while recorder.processes["local"].poll() is None:
-        if events := select_events(read_lines(recorder.run_directory / "history.jsonl"), kind):
+        if events := select_events(read_lines(run_directory / "history.jsonl"), kind):
             return events[0]
         time.sleep(0.5)
     return None
@@ -63,7 +63,7 @@ def record_scenario(text: str, output_directory: Path, is_operated: bool, previo
     recorder.start_process("local", "local", "--scenario", path, "--output-directory", recorder.run_directory)
     threads = [recorder.start_loop(recorder.link_checkpoints, 0.4)]
     try:
-        origin_time = wait_for_event(recorder, "clock_started")["origin_time"]
+        origin_time = wait_for_event(recorder, "clock_started", recorder.run_directory)["origin_time"]
         threads += recorder.start_polls()
         if is_operated:
             threads += [recorder.start_loop(recorder.change_run, 2), recorder.start_loop(recorder.copy_run, 8)]
@@ -73,7 +73,7 @@ def record_scenario(text: str, output_directory: Path, is_operated: bool, previo
         if previous_source:
             time.sleep(scenario["duration_s"] / 2)
             upgrade_swarm(recorder)
-        wait_for_event(recorder, "stopped")
+        wait_for_event(recorder, "stopped", recorder.run_directory)
         recorder.is_stopped.set()
         recorder.processes["local"].wait()
     finally:

@@ -7,8 +7,11 @@ set-up and the final results.
 
 240 and 480 `tiny` workers ran on 12 cores. They showed two start-up faults (empty steps that made the first
 microbatches stale, and a gradient timeout shorter than a burst of queueing), and a coordinator cost of 0.29 cores for
-480 workers. From that I expected five coordinators to need about 0.6 cores each. 1,000 workers were never run on one
-machine.
+480 workers. From that I expected five coordinators to need about 0.6 cores each.
+
+1,008 workers on one machine came later, and exposed the timers of [step-timing.md](step-timing.md). Before those changes,
+on 28 cores, they saved 8 steps in 150 s, redid 8 rounds and missed 8.9% of pairs. On the final code and 32 quieter cores,
+they saved 20 in 180 s, redid none and missed 5.5%.
 
 ## The first 4,000-worker run collapsed
 

@@ -96,9 +96,9 @@ provoke with an `audit_rate` of 0.25 to 0.5, slow uplinks and outages. Finding 1
 8. **After a failover, a deadline can end early (open).** It counts from the node's last saved work, which can precede its
    departure. A node that was killed for good forfeited 75 credits 78 s later, with a deadline of 90 s. It had left a
    request unanswered 93 s before, so the manual arguably allows it. The rule was left as it is.
-9. **The testbed takes any invite for its own (open).** `invite create` just after the start of a run on several machines
-   made the launchers start their workers before the testbed's invite existed, and all were refused. `has_invite` should
-   look for the testbed's account. The recorder now sends commands only after step 0, as it does on one machine.
+9. **The testbed took any invite for its own (fixed after the check).** `invite create` just after the start of a run on several machines
+   made the launchers start their workers before the testbed's invite existed, and all were refused. `has_invite` now
+   looks for the testbed's account. The recorder now sends commands only after step 0, as it does on one machine.
 
 ## Findings of the first check
 

@@ -24,7 +24,7 @@ from swarmpipe.testbed.launch.machine import Machine
 from swarmpipe.testbed.launch.preparation import check_port, get_listen_host, read_invite
 from swarmpipe.testbed.launch.processes import open_forkserver
 from swarmpipe.testbed.launch.resources import SAMPLE_INTERVAL_S, ResourceMonitor
-from swarmpipe.testbed.launch.run_view import RunObserver, RunView
+from swarmpipe.testbed.launch.run_view import INVITE_ACCOUNT, RunObserver, RunView
 from swarmpipe.testbed.launch.timeline import MEMBERSHIP_ACTIONS, Timeline
 from swarmpipe.testbed.plan import REFEREE_NAME, create_plan
 from swarmpipe.transport.endpoint import Endpoint
@@ -185,7 +185,7 @@ class Launcher:
 
     async def _create_invite(self, observer: RunObserver) -> None:
         invite_id = hash_bytes(parse_invite(read_invite(self._directory)).token)
-        entry = InviteCreated(InviteRecord(invite_id, "testbed", max_node_count=1 << 30, is_trusted=True))
+        entry = InviteCreated(InviteRecord(invite_id, INVITE_ACCOUNT, max_node_count=1 << 30, is_trusted=True))
         client = CoordinatorClient(observer.endpoint, observer.coordinators)
         await client.call(Operate(entry), OperateReply, self._start_timeout_s)
 

@@ -11,6 +11,7 @@ from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.transport.endpoint import Endpoint
 
+INVITE_ACCOUNT = "testbed"
 REQUEST_TIMEOUT_S = 3.0
 # After the first reply, how long to wait for a coordinator with a longer log. A frozen one never answers.
 STRAGGLER_TIMEOUT_S = 0.25

@@ -7,7 +7,7 @@ import msgspec
 from swarmpipe.coordinator.process import Coordinator
 from swarmpipe.runlog.entries import StepSaved, decode_entry
 from swarmpipe.testbed.history import get_true_time
-from swarmpipe.testbed.launch.run_view import GetRunView, RunView
+from swarmpipe.testbed.launch.run_view import INVITE_ACCOUNT, GetRunView, RunView
 
 
 class RunViewService:
@@ -30,7 +30,7 @@ class RunViewService:
         last_status = statuses.get(state.config.stage_count - 1)
         return msgspec.structs.replace(
             self._get_details(state.entry_count) if request.with_details else RunView(state.entry_count),
-            has_invite=bool(state.invites),
+            has_invite=any(invite.account == INVITE_ACCOUNT for invite in state.invites.values()),
             leader_index=state.leader_index,
             step=state.step,
             step_zero_age_s=None if self._step_zero_time is None else get_true_time() - self._step_zero_time,

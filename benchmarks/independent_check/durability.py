@@ -117,17 +117,23 @@ def check_disks(recording: Recording, findings: Findings) -> None:
             findings.require("1 latest step survives on three hosts", len(hosts) >= HOLDER_COUNT and is_recorded, label)
 
 
+def iterate_loads(recording: Recording, events: list[dict], kind: str, default_step: int):
+    """Yield each event of that kind, with the latest step that was saved before its process started."""
+    start_time = 0.0
+    for event in events:
+        if event["event"] == "started":
+            start_time = event["time"]
+        elif event["event"] == kind:
+            yield (
+                event,
+                max((step for step, time in recording.save_times.items() if time < start_time), default=default_step),
+            )
+
+
 def check_restarts(recording: Recording, findings: Findings) -> None:
     for name, events in recording.coordinator_events.items():
-        start_time = 0.0
-        for event in events:
-            if event["event"] == "started":
-                start_time = event["time"]
-            elif event["event"] == "caught_up":
-                expected = max((step for step, time in recording.save_times.items() if time < start_time), default=-1)
-                findings.require(
-                    "1 coordinator resumes at the latest step", event["step"] >= expected, f"{name} {event}"
-                )
+        for event, expected in iterate_loads(recording, events, "caught_up", default_step=-1):
+            findings.require("1 coordinator resumes at the latest step", event["step"] >= expected, f"{name} {event}")
     for step, time in recording.save_times.items():
         findings.require("1 announced step is in the log", step < len(recording.steps), f"{step=} {time=}")
 
@@ -135,13 +141,8 @@ def check_restarts(recording: Recording, findings: Findings) -> None:
 def check_joiners(recording: Recording, findings: Findings) -> None:
     """A worker that starts loads a step that is at least as recent as the latest one at its start."""
     for name, events in recording.worker_events.items():
-        start_time = 0.0
-        for event in events:
-            if event["event"] == "started":
-                start_time = event["time"]
-            elif event["event"] == "synced":
-                expected = max((step for step, time in recording.save_times.items() if time < start_time), default=0)
-                findings.require("1 joiner loads the latest step", event["step"] >= expected, f"{name} {event}")
+        for event, expected in iterate_loads(recording, events, "synced", default_step=0):
+            findings.require("1 joiner loads the latest step", event["step"] >= expected, f"{name} {event}")
 
 
 def check_exports(recording: Recording, findings: Findings) -> None:

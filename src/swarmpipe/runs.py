@@ -13,7 +13,7 @@ from swarmpipe.operations.client import AdminClient, LiveRun
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog.replica import LogReplica
 from swarmpipe.storage.archive import Archive
-from swarmpipe.transport.certificates import CERTIFICATE_FILE
+from swarmpipe.transport.certificates import Credentials
 
 LOG_CACHE_FILE_NAME = "log-cache.sqlite"
 
@@ -57,7 +57,7 @@ class RunLocation:
 
     def _is_follower_directory(self) -> bool:
         """Return whether this is the directory of the referee, or of one coordinator among several."""
-        if not (Path(self.name) / CERTIFICATE_FILE).exists():
+        if not Credentials.is_stored(Path(self.name)):
             return False
         lab = LabDirectory.open(Path(self.name))
         return lab.credentials.peer.role == "referee" or len(lab.description.coordinators) > 1

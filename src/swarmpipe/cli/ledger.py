@@ -49,7 +49,6 @@ def parse_time(text: str) -> datetime:
 
 
 @suspend_garbage_collection()  # collections would take three quarters of the time to replay the log
-@suspend_garbage_collection()
 def run_export(arguments: argparse.Namespace) -> None:
     from swarmpipe.ledger.formats import write_rows
     from swarmpipe.ledger.hops import HopRow, iterate_hops
@@ -77,7 +76,6 @@ def run_export(arguments: argparse.Namespace) -> None:
         write_rows(compute_node_rows(archive, period), NodeRow, arguments.format, sys.stdout)
 
 
-@suspend_garbage_collection()
 @suspend_garbage_collection()
 def run_explain(arguments: argparse.Namespace) -> None:
     from swarmpipe.ledger.explanation import explain_balance

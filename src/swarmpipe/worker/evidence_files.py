@@ -1,8 +1,9 @@
 """The write-ahead log of a worker's audit evidence.
 
 An update's record is written before the update is lodged, so a crash after its draw loses nothing. Most records are
-deleted one round trip later, before the kernel writes them back, and only the drawn ones are synced. The tiles of an
-update are a file of their own, because the offsets of later updates sum them. Offsets are recomputed, not stored.
+deleted one round trip later, and only the drawn ones are synced. A large stage leaves so little page cache that much of
+the rest reaches the disk too. The tiles of an update are a file of their own, because the offsets of later updates sum
+them. Offsets are recomputed, not stored.
 """
 
 import contextlib

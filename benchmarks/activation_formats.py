@@ -17,7 +17,8 @@ import numpy as np
 import torch
 
 from swarmpipe.compression.activations import decode_tensor, encode_tensor, normalize_gradient
-from swarmpipe.config import ACTIVATION_CHUNK_ROWS, create_config
+from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
+from swarmpipe.config.run import create_config
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 from swarmpipe.model.hardware import configure_process, select_precision

@@ -10,11 +10,11 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
-from swarmpipe.config import create_config
+from swarmpipe.config.run import create_config
 from swarmpipe.dashboard.status import GetStatus
-from swarmpipe.lab import LabDirectory, create_lab_directories
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.lab_directories import LabDirectory, create_lab_directories
 from swarmpipe.transport.endpoint import Endpoint
 from tests.cli.deployment import reserve_ports
 from tests.dashboard.synthetic_run import SyntheticRun

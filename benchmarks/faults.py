@@ -18,7 +18,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from swarmpipe.config import create_config
+from swarmpipe.config.run import create_config
 from swarmpipe.data.manifest import BYTE_VOCABULARY_SIZE
 from swarmpipe.data.stdlib_corpus import list_stdlib_files
 from swarmpipe.data.writer import write_dataset

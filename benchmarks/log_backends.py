@@ -20,7 +20,7 @@ from pathlib import Path
 
 import aiohttp
 
-from swarmpipe.errors import UnavailableError
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage import etcd_log
 from swarmpipe.storage.etcd_client import EtcdClient
 from swarmpipe.storage.etcd_log import EtcdLog

@@ -82,7 +82,7 @@ class LargeRun:
         round_id = self.random.randbytes(16)
         for node_id in self.stage_ids[stage_index] if step else ():
             sequences = range(step * UPDATES_PER_STEP, (step + 1) * UPDATES_PER_STEP)
-            updates = [self.lodge_update(node_id, step, sequence, remaining_ids) for sequence in sequences]
+            updates = [self.submit_update(node_id, step, sequence, remaining_ids) for sequence in sequences]
             update_ids = [update.update_id.hex() for update in updates]
             self.emit_event(node_id, "contributed", step, step=step, round_id=round_id.hex(), update_ids=update_ids)
             work.append(entries.NodeWork(node_id, sequences[-1], updates, 1.0, {}))
@@ -95,7 +95,7 @@ class LargeRun:
             stage_index, step, round_id, ROOT, ROOT, holders, work, dependencies, [], entries.AuditOutcomes()
         )
 
-    def lodge_update(self, node_id, step, sequence, remaining_ids):
+    def submit_update(self, node_id, step, sequence, remaining_ids):
         batch_ids = [remaining_ids.pop() for _ in range(HOPS_PER_UPDATE)]
         update = entries.SavedUpdate(sequence, self.random.randbytes(32), step - 1, batch_ids, False)
         if is_sampled({"event": "update_lodged", "sequence": sequence}, SAMPLING_STRIDE):

@@ -24,15 +24,15 @@ import psutil
 
 from benchmarks.stage_peers import Peers
 from benchmarks.stage_rate import STAGE_INDICES, count_flops, measure_peak_flops
-from swarmpipe.config import create_config
-from swarmpipe.eventloop import run_event_loop
+from swarmpipe.config.run import create_config
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import configure_process, select_precision
-from swarmpipe.protocol.audit_messages import RetainEvidence, ScreenCase, UpdateCase
+from swarmpipe.protocol.audit_messages import RetainEvidence, ScreenTask, UpdateTask
+from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.worker.compute import Urgency
+from swarmpipe.worker.pipeline.trainer import Trainer
 from swarmpipe.worker.process import SIDE_THREAD_COUNT
 from swarmpipe.worker.replica import Replica
-from swarmpipe.worker.trainer import Trainer
 
 MEMORY_SAMPLE_INTERVAL_S = 0.05
 
@@ -47,15 +47,15 @@ class SkippingTrainer(Trainer):
     """While is_skipping, a pass returns noise of the right shape."""
 
     is_skipping = True
-    draw_noise = None
+    sample_noise = None
 
     def compute_forward(self, hop, inputs):
-        return self.draw_noise() if self.is_skipping else super().compute_forward(hop, inputs)
+        return self.sample_noise() if self.is_skipping else super().compute_forward(hop, inputs)
 
     def compute_backward(self, hop, inputs, gradient):
         if not self.is_skipping:
             return super().compute_backward(hop, inputs, gradient)
-        noise = self.draw_noise()
+        noise = self.sample_noise()
         for tile in () if self.hops else self.layout.tiles:
             self.accumulator[tile.start : tile.stop] = np.resize(noise.ravel()[hop.batch_id :][: tile.size], tile.size)
         return None if self.layout.is_first else noise, 1.0
@@ -76,7 +76,7 @@ class Benchmark:
         self.context = self.peers.context
         self.replica = self.peers.replica = SkippingReplica(self.context, itertools.count())
         self.trainer = self.replica.trainer
-        self.trainer.draw_noise = self.peers.draw_noise
+        self.trainer.sample_noise = self.peers.sample_noise
         self.open_hops = deque()
         self.seconds = defaultdict(list)
         self.written_bytes = defaultdict(list)
@@ -140,16 +140,16 @@ class Benchmark:
         self.trainer.is_skipping = True
         return await self.close_update()
 
-    async def judge_update(self, update):
+    async def verify_update(self, update):
         node_id, header = self.context.node_id, update.header
-        cases = {
-            "audit": UpdateCase(node_id, update.update_id),
-            "screen": ScreenCase(node_id, update.update_id, header.hops_root, 1, 0, b"", self.context.saved_step),
+        tasks = {
+            "audit": UpdateTask(node_id, update.update_id),
+            "screen": ScreenTask(node_id, update.update_id, header.hops_root, 1, 0, b"", self.context.saved_step),
         }
         verdicts = {}
-        for name, case in cases.items():
+        for name, task in tasks.items():
             with self.measure(name):
-                verdict = await self.replica.auditor.judge_task(self.peers.create_task(case))
+                verdict = await self.replica.auditor.verify_assignment(self.peers.create_task(task))
             verdicts[name] = f"{verdict.outcome} {verdict.reason}".strip()
         return verdicts
 
@@ -172,7 +172,7 @@ class Benchmark:
         await self.close_update()
         update = await self.run_real_update()
         await self.skip_hops()
-        verdicts, _ = await asyncio.gather(self.judge_update(update), self.peers.run_round())
+        verdicts, _ = await asyncio.gather(self.verify_update(update), self.peers.run_round())
         with self.measure("pin"):
             self.context.evidence.apply_retention(RetainEvidence([update.update_id], update.header.sequence))
             await self.context.evidence.flush()

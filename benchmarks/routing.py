@@ -13,11 +13,11 @@ import itertools
 import random
 import statistics
 
-from swarmpipe.coordinator.wiring import draw_wiring
+from swarmpipe.coordinator.supervisor.wiring import sample_wiring
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import ForwardAck
-from swarmpipe.worker.feeder import MAX_LOCAL_QUEUE
-from swarmpipe.worker.routing import Router, Window
+from swarmpipe.worker.pipeline.feeder import MAX_LOCAL_QUEUE
+from swarmpipe.worker.pipeline.routing import Router, Window
 
 FORWARD_S, BACKWARD_S, SEND_S, LAB_RTT_S = 0.004, 0.011, 0.017, 0.05
 BACKWARD, FORWARD = 0, 1
@@ -113,7 +113,7 @@ class Swarm:
         self.capacity = min(sum(1 / self.replicas[i].service_s for i in stage) for stage in stages)
         for senders, receivers in itertools.pairwise(stages):
             capacities = {i: 1 / self.replicas[i].service_s for i in receivers}
-            for sender, successors in draw_wiring({}, senders, capacities, 6, 0.0, random.Random(0)).items():
+            for sender, successors in sample_wiring({}, senders, capacities, 6, 0.0, random.Random(0)).items():
                 self.replicas[sender].router.set_successors([Contact(i, "", 0) for i in successors])
         for index in stages[0]:
             self.clock.start(self.feed(self.replicas[index], Window(stage_count, queue_factor, max_size=512)))

@@ -16,8 +16,8 @@ import threading
 import time
 from pathlib import Path
 
-from swarmpipe.eventloop import run_event_loop
 from swarmpipe.protocol.contact import Contact
+from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.testbed.node.shaper import LinkSettings, ShapedLink
 from swarmpipe.transport.certificates import CertificateAuthority
 from swarmpipe.transport.endpoint import Priority

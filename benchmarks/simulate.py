@@ -16,9 +16,9 @@ from collections import Counter, defaultdict
 
 import numpy as np
 
-from swarmpipe.config import create_config
+from swarmpipe.config.run import create_config
 from swarmpipe.testbed.simulation.run import Simulation, SimulationError, SimulationResult
-from swarmpipe.testbed.simulation.settings import SimulationSettings, draw_settings
+from swarmpipe.testbed.simulation.settings import SimulationSettings, sample_settings
 
 STAGE_COUNT = 24
 DESKTOP_FLOPS = 1e12
@@ -27,7 +27,7 @@ STAGE_FLOP_PER_TOKEN = 8 * 833e6
 
 def run_seed(seed: int) -> SimulationResult | str:
     try:
-        return Simulation(draw_settings(seed)).run()
+        return Simulation(sample_settings(seed)).run()
     except SimulationError as error:
         return str(error)
 
@@ -66,7 +66,7 @@ def run_seeds(arguments: argparse.Namespace) -> int:
 
 
 def print_trace(arguments: argparse.Namespace) -> int:
-    simulation = Simulation(draw_settings(arguments.seed))
+    simulation = Simulation(sample_settings(arguments.seed))
     try:
         simulation.run()
     finally:

@@ -10,13 +10,11 @@ import numpy as np
 
 from swarmpipe.compression.activations import encode_tensor
 from swarmpipe.compression.tiles import encode_tile
-from swarmpipe.coordinator.aggregators import assign_tiles
 from swarmpipe.coordinator.stage_context import Member
-from swarmpipe.errors import UnavailableError
-from swarmpipe.events import EventLog
+from swarmpipe.coordinator.supervisor.aggregators import assign_tiles
 from swarmpipe.optimization.state import get_state_size
 from swarmpipe.protocol import session_messages as messages
-from swarmpipe.protocol.audit_messages import AuditTask
+from swarmpipe.protocol.audit_messages import AuditAssignment
 from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.contact import FIRST_WORKER_ID, Contact
 from swarmpipe.protocol.encoding import encode, pack_ids
@@ -24,12 +22,14 @@ from swarmpipe.protocol.peer_messages import BackUpState, Backward, Contribute, 
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.work import AggregateStatement, ContributionStatement, Grant, Receipt, Ticket, encode_tokens
 from swarmpipe.runlog.entries import TileRecord
+from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.events import EventLog
 from swarmpipe.transport.certificates import Peer
+from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.compute import ComputeThread
 from swarmpipe.worker.context import ReplicaContext
-from swarmpipe.worker.evidence import EvidenceStore
-from swarmpipe.worker.hop_inputs import attach_gradient, read_forward
-from swarmpipe.worker.routing import MovingAverage
+from swarmpipe.worker.pipeline.hop_inputs import attach_gradient, read_forward
+from swarmpipe.worker.pipeline.routing import MovingAverage
 from swarmpipe.worker.work_items import Hop
 
 NODE_ID = FIRST_WORKER_ID
@@ -118,13 +118,13 @@ class Peers:
             )
             attach_gradient(self.context, hop, Backward(hop.grant, receipt, chunks, 0.0, 0.0))
 
-    def draw_noise(self):
+    def sample_noise(self):
         """Return an activation that differs from the previous one, since equal blobs would share memory."""
         self.noise[..., 0] = self._generator.standard_normal(self.noise.shape[:2])
         return self.noise
 
     def _sign_tensor(self, hop, stage_index, path_ids, input_root):
-        chunks = encode_tensor(self.config, self.draw_noise(), is_gradient=False)
+        chunks = encode_tensor(self.config, self.sample_noise(), is_gradient=False)
         is_backward = stage_index > self.layout.stage_index
         identity = hop.batch_id, stage_index, is_backward, hop.version, pack_ids(path_ids), hop.token_digest
         receipt = Receipt(*identity, hop.version, b"", input_root, b"", Blob(chunks).root)
@@ -132,9 +132,11 @@ class Peers:
 
     # Fellow replicas and the supervisor
 
-    def create_task(self, case):
+    def create_task(self, task):
         public_keys = {node_id: signer.public_key for node_id, signer in self.signers.items()}
-        return AuditTask(b"", self.layout.stage_index, case, b"seed", self.contacts, public_keys, TIMEOUT_S, False, 0)
+        return AuditAssignment(
+            b"", self.layout.stage_index, task, b"seed", self.contacts, public_keys, TIMEOUT_S, False, 0
+        )
 
     async def create_initial_step(self):
         result = messages.RoundResult(b"initial", 0, 0.0, b"", [])

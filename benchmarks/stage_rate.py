@@ -17,7 +17,7 @@ import time
 import numpy as np
 import torch
 
-from swarmpipe.config import create_config
+from swarmpipe.config.run import create_config
 from swarmpipe.model.hardware import configure_process
 from swarmpipe.model.layout import create_initial_weights, create_layout, get_block_indices
 from swarmpipe.model.native_operations import NativeOperations

@@ -8,7 +8,7 @@ from collections import Counter, defaultdict
 import numpy as np
 import psutil
 
-from swarmpipe.events import EVENTS_FILE_NAME
+from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.history import iterate_records, read_history
 from swarmpipe.testbed.layout import get_node_directory
 

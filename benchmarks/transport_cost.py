@@ -17,8 +17,8 @@ from pathlib import Path
 
 import psutil
 
-from swarmpipe.eventloop import run_event_loop
 from swarmpipe.protocol.contact import Contact
+from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.testbed.node.shaper import LinkSettings, ShapedLink
 from swarmpipe.transport.certificates import CertificateAuthority
 from swarmpipe.transport.endpoint import Endpoint

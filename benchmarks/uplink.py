@@ -10,7 +10,7 @@ import json
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from swarmpipe.events import EVENTS_FILE_NAME
+from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.transport.link import PACKET_HEADER_BYTES, SEGMENT_BYTES
 
 HEADER_SHARE = PACKET_HEADER_BYTES / SEGMENT_BYTES + 25 / 16384  # TCP/IP, then a TLS record with its fragment header

@@ -22,9 +22,9 @@ from benchmarks.averaging.protocol import (
     Stop,
     issue_credentials,
 )
-from swarmpipe.config import RunConfig
-from swarmpipe.coordinator.round import Round
-from swarmpipe.coordinator.stage_context import LodgedUpdate, Member, StageContext
+from swarmpipe.config.run import RunConfig
+from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
+from swarmpipe.coordinator.supervisor.round import Round
 from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, WORKERS, Contact
 from swarmpipe.protocol.encoding import unpack_ids
@@ -47,7 +47,7 @@ class Experiment:
     replica_count: int
     round_count: int
     aggregator_fraction: float
-    departure_times_s: list[float]  # after each cut; one aggregator departs at each
+    departure_times_s: list[float]  # after each cutoff; one aggregator departs at each
     upload_mbps: float | None
     download_mbps: float
     rtt_range_ms: tuple[float, float]
@@ -58,9 +58,9 @@ class Experiment:
 
 @dataclass
 class Observations:
-    """Times are in seconds since the cut."""
+    """Times are in seconds since the cutoff."""
 
-    cut_time: float
+    cutoff_time: float
     result_s: float = 0.0
     statements: list[tuple[int, AggregateStatement]] = field(default_factory=list)  # with the aggregator's id
     collected: dict[int, tuple[float, Collected]] = field(default_factory=dict)
@@ -112,7 +112,7 @@ class Driver:
                 batch_ids = stage.state.batches.select_batches(HOPS_PER_UPDATE)
                 stage.state.batches.open_lease(0, batch_ids)
                 header = UpdateHeader(STAGE_INDEX, sequence, 0, batch_ids, b"", b"", b"")
-                member.lodged[sequence] = LodgedUpdate(node_id, update_id, header)
+                member.submitted[sequence] = SubmittedUpdate(node_id, update_id, header)
         if node_id in stage.members:
             stage.members[node_id].heard_time = time.monotonic()
         if self.round and message.is_reconnected:
@@ -130,7 +130,7 @@ class Driver:
             current.handle_missing(node_id, message)
             observations.failed_ids.add(node_id)
         else:
-            observations.collected[node_id] = self.stage.now - observations.cut_time, message
+            observations.collected[node_id] = self.stage.now - observations.cutoff_time, message
 
     async def run(self) -> None:
         experiment, stage = self.experiment, self.stage
@@ -148,7 +148,7 @@ class Driver:
         stage, config = self.stage, self.experiment.config
         stage.state.last_saved = entries.StepSaved(parent_step, [], 0.0, config.step_interval_s, 0.0, 1.0)
         for member in stage.members.values():
-            for update in member.lodged.values():
+            for update in member.submitted.values():
                 update.header = msgspec.structs.replace(update.header, version=parent_step)
         stage.now = time.monotonic()
         self.observations = observations = Observations(stage.now)
@@ -157,7 +157,7 @@ class Driver:
         while not current.failure and current.replicas.keys() - observations.list_finished_ids():
             await asyncio.sleep(TICK_S)
             stage.now = time.monotonic()
-            if departure_times_s and stage.now >= observations.cut_time + departure_times_s[0]:
+            if departure_times_s and stage.now >= observations.cutoff_time + departure_times_s[0]:
                 del departure_times_s[0]
                 self.remove_aggregator()
             for member in list(stage.members.values()):
@@ -167,7 +167,7 @@ class Driver:
             if current.holders is None:  # afterwards it would wait for storage proofs, which need the weights
                 current.tick()
             elif not observations.result_s:
-                observations.result_s = stage.now - observations.cut_time
+                observations.result_s = stage.now - observations.cutoff_time
         for node_id in observations.departed_ids:
             stage.members.pop(node_id, None)
         self.record_states()

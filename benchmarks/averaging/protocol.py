@@ -5,7 +5,7 @@ from pathlib import Path
 
 import msgspec
 
-from swarmpipe.config import RunConfig
+from swarmpipe.config.run import RunConfig
 from swarmpipe.protocol.contact import Role
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.transport.certificates import CertificateAuthority, Credentials

@@ -23,8 +23,6 @@ from benchmarks.averaging.protocol import (
     issue_credentials,
 )
 from swarmpipe.compression.tiles import encode_tile
-from swarmpipe.errors import UnavailableError
-from swarmpipe.events import EventLog
 from swarmpipe.model.hardware import configure_process
 from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.protocol.blobs import Blob
@@ -35,13 +33,15 @@ from swarmpipe.protocol.session_messages import RoundResult, StageView, TilesMis
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.work import UpdateHeader
 from swarmpipe.replication.download import select_chunks
+from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.events import EventLog
 from swarmpipe.testbed.node.shaper import LinkSettings, ShapedLink
 from swarmpipe.transport.endpoint import Endpoint, Priority
-from swarmpipe.worker.averager import Averager
+from swarmpipe.worker.audit.evidence import EvidenceStore
+from swarmpipe.worker.averaging.averager import Averager
 from swarmpipe.worker.averaging.collector import Collector
 from swarmpipe.worker.compute import ComputeThread
 from swarmpipe.worker.context import ReplicaContext
-from swarmpipe.worker.evidence import EvidenceStore
 from swarmpipe.worker.process import REPLY_PRIORITIES, SIDE_THREAD_COUNT
 from swarmpipe.worker.session import HEARTBEAT_INTERVAL_S, Session
 from swarmpipe.worker.work_items import LocalUpdate

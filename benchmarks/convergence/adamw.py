@@ -11,11 +11,11 @@ import torch
 
 from benchmarks.convergence.experiment import Experiment, measure_heldout_loss
 from benchmarks.convergence.processes import Mailbox
-from swarmpipe.arrays import Floats, Tokens
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.model.layout import create_initial_weights, create_layout
 from swarmpipe.model.stage import StageExecutor, select_precision
 from swarmpipe.optimization.schedule import get_rate_factor, get_tile_rate_ratio
+from swarmpipe.runtime.arrays import Floats, Tokens
 
 SECOND_MOMENT_DECAY = 0.98
 MAX_GRADIENT_NORM = 1.0

@@ -5,11 +5,11 @@ from typing import Any, Literal
 
 import msgspec
 
-from swarmpipe.arrays import Floats, Tokens
-from swarmpipe.config import RunConfig, create_config
+from swarmpipe.config.run import RunConfig, create_config
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.model.evaluation import compute_heldout_loss
 from swarmpipe.model.stage import select_precision
+from swarmpipe.runtime.arrays import Floats, Tokens
 
 HELDOUT_TOKEN_COUNT = 131_072
 INTERMEDIATE_HELDOUT_TOKEN_COUNT = 4_096
@@ -27,7 +27,7 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     tokens_per_s: float = 38_000.0
     replica_count: int = 3
     round_trip_s: float = 0.8  # of a microbatch, from the first stage to the last and back
-    averaging_delay_s: float = 0.7  # from a cut until replicas hold the new step
+    averaging_delay_s: float = 0.7  # from a cutoff until replicas hold the new step
     slow_fraction: float = 0.0  # share of replicas that receive a quarter of the traffic of the others
     link: Literal["production", "exact", "stochastic", "bottleneck"] = "production"
     bottleneck_width: int = 0

@@ -3,9 +3,9 @@
 import numpy as np
 
 from benchmarks.convergence.experiment import Experiment
-from swarmpipe.arrays import Floats, Tokens
 from swarmpipe.compression.activations import decode_tensor, encode_tensor
-from swarmpipe.config import RunConfig
+from swarmpipe.config.run import RunConfig
+from swarmpipe.runtime.arrays import Floats, Tokens
 
 
 class Link:

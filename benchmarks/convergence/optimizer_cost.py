@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from swarmpipe.config import create_config
+from swarmpipe.config.run import create_config
 from swarmpipe.model.layout import Tile, create_layout
 from swarmpipe.model.stage import configure_process
 from swarmpipe.optimization.local import combine_updates, compute_local_tile, encode_local_update

@@ -13,7 +13,6 @@ from benchmarks.convergence.experiment import (
 from benchmarks.convergence.links import Link
 from benchmarks.convergence.processes import Mailbox
 from benchmarks.convergence.timeline import Event, create_timeline
-from swarmpipe.arrays import Floats
 from swarmpipe.compression.activations import normalize_gradient
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.model.layout import StageLayout, Tile, create_initial_weights, create_layout
@@ -22,6 +21,7 @@ from swarmpipe.optimization.local import combine_updates, compute_local_tile, en
 from swarmpipe.optimization.outer import aggregate_tile
 from swarmpipe.optimization.published import apply_published_tile, validate_published_tile
 from swarmpipe.optimization.schedule import get_rate_factor
+from swarmpipe.runtime.arrays import Floats
 
 CURVE_POINT_COUNT = 10
 
@@ -35,7 +35,7 @@ class Replica:
         self.updates: list[tuple[int, int, list[bytes]]] = []  # step, hop count, payloads
         self.is_loaded = False
 
-    def lodge_update(self, step: int) -> None:
+    def submit_update(self, step: int) -> None:
         if self.hop_count:
             self.updates.append((step, self.hop_count, list(encode_local_update(self.layout, self.accumulator))))
             self.accumulator.fill(0)
@@ -95,7 +95,7 @@ class SwarmEmulator:
         for event in timeline:
             if event.kind == "update":
                 for replica in self._replicas.values():
-                    replica.lodge_update(event.index)
+                    replica.submit_update(event.index)
             elif event.kind == "cut":
                 self._send_contributions(event.index)
             elif event.kind == "save":

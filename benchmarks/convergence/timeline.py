@@ -5,7 +5,7 @@ from typing import Literal, NamedTuple
 import numpy as np
 
 from benchmarks.convergence.experiment import Experiment
-from swarmpipe.config import RunConfig
+from swarmpipe.config.run import RunConfig
 
 
 class Event(NamedTuple):
@@ -21,10 +21,12 @@ def create_timeline(experiment: Experiment, config: RunConfig) -> list[Event]:
     """Return all events by time. Backward hops that exceed max_staleness or follow the last cut are omitted."""
     events = []
     for step in range(1, config.total_steps + 1):
-        cut_s = step * config.step_interval_s
+        cutoff_s = step * config.step_interval_s
         for remaining_count in reversed(range(config.local_steps)):
-            events.append(Event(cut_s - remaining_count * config.step_interval_s / config.local_steps, "update", step))
-        events += [Event(cut_s, "cut", step), Event(cut_s + experiment.averaging_delay_s, "save", step)]
+            events.append(
+                Event(cutoff_s - remaining_count * config.step_interval_s / config.local_steps, "update", step)
+            )
+        events += [Event(cutoff_s, "cut", step), Event(cutoff_s + experiment.averaging_delay_s, "save", step)]
 
     generator = np.random.default_rng(config.seed)
     capacities = np.ones(experiment.replica_count)

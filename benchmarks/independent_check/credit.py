@@ -43,7 +43,7 @@ def check_hop_rows(recording: Recording, findings: Findings) -> None:
         if (node_id, update.sequence) in waived and not is_replayed:
             findings.require("4 waived hop is void", row["state"] == "void", str(row))
         if row["state"] == "final":
-            findings.require("4 final hop has no open draw", is_replayed or not update.is_drawn, str(row))
+            findings.require("4 final hop has no open sample", is_replayed or not update.is_sampled, str(row))
             later_count = sum(other.sequence > update.sequence for _, other in updates[node_id])
             steps = [index for index in active_steps[node_id] if index >= step] + [len(recording.steps)]
             is_held = any(b - a >= recording.config.holding_steps for a, b in itertools.pairwise(steps))
@@ -142,12 +142,12 @@ def check_detection(recording: Recording, findings: Findings) -> None:
 def check_suspects(recording: Recording, findings: Findings) -> None:
     """After an honest auditor's failed audit, no round admits the suspect's updates, unless its flag is overturned."""
     events = [event for events in recording.coordinator_events.values() for event in events]
-    cut_times = {event["round_id"]: event["time"] for event in select_events(events, "round_started")}
+    cutoff_times = {event["round_id"]: event["time"] for event in select_events(events, "round_started")}
     flagged_ids = {flag.node_id for flag in recording.list_flags()}
     for verdict in select_events(events, "audit_verdict"):
-        is_failed = (verdict["case"], verdict["outcome"]) == ("UpdateCase", "failed")
-        judge = recording.names.get(verdict["judge_id"], "referee")
-        if is_failed and verdict["subject_id"] in flagged_ids and not recording.is_cheater(judge):
+        is_failed = (verdict["task"], verdict["outcome"]) == ("UpdateTask", "failed")
+        verify = recording.names.get(verdict["verifier_id"], "referee")
+        if is_failed and verdict["subject_id"] in flagged_ids and not recording.is_cheater(verify):
             overturn_times = [
                 call["start"]
                 for call in recording.select_calls("overturn")
@@ -157,7 +157,7 @@ def check_suspects(recording: Recording, findings: Findings) -> None:
                 record.step
                 for step in recording.steps
                 for record in step.records
-                if verdict["time"] < cut_times.get(record.round_id.hex(), 0) < min(overturn_times, default=math.inf)
+                if verdict["time"] < cutoff_times.get(record.round_id.hex(), 0) < min(overturn_times, default=math.inf)
                 and any(work.node_id == verdict["subject_id"] and work.updates for work in record.work)
             }
             findings.require("4 suspect's updates are left out", not saved_steps, f"{saved_steps=} {verdict}")

@@ -20,7 +20,7 @@ PHASES = (
 )
 
 
-def draw_event(generator: random.Random, at_s: int) -> dict:
+def sample_event(generator: random.Random, at_s: int) -> dict:
     direction = generator.choice(["both", "inbound", "outbound"])
     action, target, options = generator.choice(
         [
@@ -51,7 +51,7 @@ def draw_event(generator: random.Random, at_s: int) -> dict:
     return event | {"duration_s": generator.randint(1, MAX_FAULT_DURATION_S)}
 
 
-def draw_profile(generator: random.Random, fraction: float) -> dict:
+def sample_profile(generator: random.Random, fraction: float) -> dict:
     return {
         "fraction": fraction,
         "upload_mbps": generator.choice([2, 4, 10]),
@@ -83,12 +83,12 @@ def generate_scenario(seed: int) -> str:
     }
     swarm = {"replicas_per_stage": 6, "coordinator_count": 3, "churn_per_hour": 4, "pin_cores": False}
     tables = [("# Generated.", {"seed": seed, "duration_s": DURATION_S}), ("[run]", run), ("[swarm]", swarm)]
-    tables += [("[[profiles]]", draw_profile(generator, fraction)) for fraction in (0.5, 0.3, 0.2)]
+    tables += [("[[profiles]]", sample_profile(generator, fraction)) for fraction in (0.5, 0.3, 0.2)]
     fault_times = sorted(generator.sample(range(6, LAST_FAULT_S), 8))
     for strategy in generator.sample(STRATEGIES.split(), 2):
         start_s = generator.choice(fault_times) - 2  # so that the conviction overlaps a fault
         tables.append(("[[cheaters]]", {"strategy": strategy, "count": 1, "start_s": start_s}))
-    tables += [("[[events]]", draw_event(generator, at_s)) for at_s in fault_times]
+    tables += [("[[events]]", sample_event(generator, at_s)) for at_s in fault_times]
     at_s = generator.randrange(6, LAST_FAULT_S - MAX_FAULT_DURATION_S)
     outage = {"at_s": at_s, "action": "pause_referee", "duration_s": generator.randint(1, 2 * MAX_FAULT_DURATION_S)}
     tables += [("[[interventions]]", {"at_s": generator.randrange(30, LAST_FAULT_S), "action": "overturn_flag"})]

@@ -70,7 +70,7 @@ def check_open_audits(recording: Recording, findings: Findings) -> None:
         for _, work, update in step.list_updates() if max(calm_time, times[index]) <= window_time else []:
             node_id = work.node_id
             is_present = get_departure_time(recording, node_id) > times[-2]
-            if update.is_drawn and is_present and not recording.is_cheater(recording.names[node_id]):
+            if update.is_sampled and is_present and not recording.is_cheater(recording.names[node_id]):
                 is_closed = update.sequence in closing_steps[node_id] or expiry_steps.get(node_id, -1) >= index
                 is_draining = any(times[closing] > window_time for closing in closing_steps[node_id].values())
                 label = f"step={index} {node_id=} {update.sequence=}"

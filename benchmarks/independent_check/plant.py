@@ -60,18 +60,18 @@ def age_downstream_pass(recording: Recording) -> None:
                 event["weights_step"] = STEP - 2 - recording.config.max_staleness
 
 
-def edit_lodged_updates(recording: Recording, **fields) -> None:
+def edit_submitted_updates(recording: Recording, **fields) -> None:
     for events in recording.worker_events.values():
         for event in select_events(events, "update_lodged"):
             event.update(fields)
 
 
 def keep_stale_updates(recording: Recording) -> None:
-    edit_lodged_updates(recording, version=0)
+    edit_submitted_updates(recording, version=0)
 
 
 def keep_flagged_updates(recording: Recording) -> None:
-    edit_lodged_updates(recording, dependencies=recording.list_flags()[0].node_id.to_bytes(4, "little").hex())
+    edit_submitted_updates(recording, dependencies=recording.list_flags()[0].node_id.to_bytes(4, "little").hex())
 
 
 def save_batch_twice(recording: Recording) -> None:
@@ -184,7 +184,7 @@ EXPECTED_RULES = {
     move_flag_earlier: "4 no flagged node on a saved path",
     flag_honest_node: "4 flagged node cheated",
     pay_hop_twice: "4 row is one saved hop",
-    finalize_without_audits: "4 final hop has no open draw",
+    finalize_without_audits: "4 final hop has no open sample",
     reduce_final_credit: "4 final credit never decreases",
     fork_archive: "5 archives agree",
     isolate_leader: "5 minority saves nothing",

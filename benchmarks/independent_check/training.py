@@ -39,19 +39,19 @@ def is_pass_of_update(recording: Recording, backward: dict, header: dict) -> boo
 
 def check_saved_hops(recording: Recording, findings: Findings) -> None:
     passes = index_passes(recording)
-    lodged, contributed = {}, set()
+    submitted, contributed = {}, set()
     for events in recording.worker_events.values():
         next_time = math.inf
         for event in reversed(select_events(events, "update_lodged")):
-            lodged[event["update_id"]] = event | {"next_time": next_time}
+            submitted[event["update_id"]] = event | {"next_time": next_time}
             next_time = event["time"]
         contributed |= {(e["round_id"], u) for e in select_events(events, "contributed") for u in e["update_ids"]}
     for index, step in enumerate(recording.steps):
         for stage_index, work, update in step.list_updates():
             label = f"step={index} {stage_index=} node_id={work.node_id} sequence={update.sequence}"
-            header = lodged.get(update.update_id.hex(), {"batch_ids": [], "time": 0, "next_time": 0})
+            header = submitted.get(update.update_id.hex(), {"batch_ids": [], "time": 0, "next_time": 0})
             findings.require(
-                "4 saved update was lodged", sorted(header["batch_ids"]) == sorted(update.batch_ids), label
+                "4 saved update was submitted", sorted(header["batch_ids"]) == sorted(update.batch_ids), label
             )
             is_sent = (step.records[stage_index].round_id.hex(), update.update_id.hex()) in contributed
             findings.require("4 delivered update was sent", is_sent or not work.delivered_share, label)
@@ -136,7 +136,7 @@ def check_batches(recording: Recording, findings: Findings) -> None:
 
 
 def check_local_weights(recording: Recording, findings: Findings) -> None:
-    """Follow the updates that each honest worker has lodged, and that it has neither dropped nor seen resolved."""
+    """Follow the updates that each honest worker has submitted, and that it has neither dropped nor seen resolved."""
     config = recording.config
     resolved, latest = [], {}
     for step in recording.steps:

@@ -17,8 +17,8 @@ import msgspec
 
 from benchmarks.nat.nodes import RELAY_CONTACT, NamespaceLoop
 from benchmarks.nat.topology import INTERNET_ADDRESS, Home, Topology
-from swarmpipe.events import EVENTS_FILE_NAME
 from swarmpipe.ledger.statements import require_state
+from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed import layout
 from swarmpipe.testbed.history import ScenarioClock, append_history, iterate_records, read_history
 from swarmpipe.testbed.launch import preparation

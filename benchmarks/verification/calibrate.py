@@ -57,9 +57,9 @@ def main() -> None:
         for kind, tolerance in TOLERANCES.items()
         if errors[kind]
     ]
-    print_table(["Error", "Cases", "Median", "99.9%", "Maximum", "Tolerance"], rows)
-    print(dict(Counter(f"{verdict['case']} {verdict['outcome']}" for verdict in verdicts)))
-    hop_count = sum(v["hop_count"] for v in verdicts if (v["case"], v["outcome"]) == ("UpdateCase", "passed"))
+    print_table(["Error", "Tasks", "Median", "99.9%", "Maximum", "Tolerance"], rows)
+    print(dict(Counter(f"{verdict['task']} {verdict['outcome']}" for verdict in verdicts)))
+    hop_count = sum(v["hop_count"] for v in verdicts if (v["task"], v["outcome"]) == ("UpdateTask", "passed"))
     print(f"audited_hop_count={hop_count}, final_loss={run.report['heldout_loss'][-1]['loss']:.3f}")
     print(run.describe_safety())
 

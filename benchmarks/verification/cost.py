@@ -42,7 +42,7 @@ def main() -> None:
         upload_share = 100 * sum(sent_bytes[name] for name in MESSAGES) / sent_bytes.total()
         rows.append([f"{start_s}-{stop_s} s", *shares, sum(shares), upload_share])
     print_table(["Period", "Audits %", "Screens %", "Probes %", "Referee %", "Compute %", "Upload %"], rows)
-    screens = [item for item in run.lab_events["audit_verdict"] if item["case"] == "ScreenCase"]
+    screens = [item for item in run.lab_events["audit_verdict"] if item["task"] == "ScreenTask"]
     durations = sorted(item["duration_s"] for item in screens)
     print(f"{len(screens)} screens, {sum(item['outcome'] != 'passed' for item in screens)} did not pass; ", end="")
     print(f"median {durations[len(durations) // 2]} s, 95% {durations[int(0.95 * len(durations))]} s")

@@ -100,7 +100,7 @@ def main() -> None:
         [strategy, *(format_result(*results[strategy]) for results, _ in columns.values())] for strategy in STRATEGIES
     ]
     print_table(
-        ["Delay, damage", *columns], [*rows, ["honest nodes accused", *(count for _, count in columns.values())]]
+        ["Delay, damage", *columns], [*rows, ["honest nodes disputed", *(count for _, count in columns.values())]]
     )
     tokens = min(run.report["heldout_loss"][-1]["tokens"] for run in runs.values())
     for name, run in runs.items():

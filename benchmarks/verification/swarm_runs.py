@@ -63,7 +63,7 @@ class CheaterOutcome:
     node_id: int
     strategy: str
     operation_count: int
-    update_count: int  # lodged updates with a dishonest operation
+    update_count: int  # submitted updates with a dishonest operation
     first_time: float | None
     delay_s: float | None  # from the first dishonest operation to the flag
     delay_steps: int | None

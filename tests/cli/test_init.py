@@ -3,11 +3,11 @@ import stat
 
 import pytest
 
-from swarmpipe.config import RunConfig, create_config
-from swarmpipe.lab import LabDirectory
+from swarmpipe.config.presets import PRESETS
+from swarmpipe.config.run import RunConfig, create_config
 from swarmpipe.operations.run_file import load_run_file
 from swarmpipe.operations.run_template import KEY_DESCRIPTIONS
-from swarmpipe.presets import PRESETS
+from swarmpipe.runlog.lab_directories import LabDirectory
 from tests.cli.commands import get_error, run_command
 
 

@@ -28,8 +28,11 @@ def test_every_command_has_help():
     ("statement", "excluded_modules"),
     [
         ("from swarmpipe.cli.main import create_parser; create_parser()", {"numpy", "msgspec", "asyncio", "torch"}),
-        ("import swarmpipe.runs, swarmpipe.dashboard.collector, swarmpipe.dashboard.text", {"torch", "aiohttp"}),
-        ("import swarmpipe.runs, swarmpipe.dashboard.text", {"numpy"}),
+        (
+            "import swarmpipe.operations.runs, swarmpipe.dashboard.collector, swarmpipe.dashboard.text",
+            {"torch", "aiohttp"},
+        ),
+        ("import swarmpipe.operations.runs, swarmpipe.dashboard.text", {"numpy"}),
         ("import swarmpipe.operations.lab_processes, swarmpipe.operations.model_export", {"torch"}),
     ],
 )

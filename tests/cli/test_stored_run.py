@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from safetensors.numpy import load_file
 
 from swarmpipe.data.dataset import Dataset
-from swarmpipe.lab import create_lab_directories
 from swarmpipe.model.layout import create_layout
 from swarmpipe.operations.run_file import load_run_file
 from swarmpipe.protocol.blobs import hash_bytes
@@ -17,6 +16,7 @@ from swarmpipe.protocol.encoding import encode
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runlog.entries import StepSaved
+from swarmpipe.runlog.lab_directories import create_lab_directories
 from swarmpipe.runlog.replica import iterate_entries, read_records
 from swarmpipe.storage.archive import Archive
 from tests.cli.commands import capture_command, get_error, run_command

@@ -15,20 +15,20 @@ from types import SimpleNamespace
 
 import pytest
 
-from swarmpipe.lab import ARCHIVE_FILE_NAME, LabDirectory
 from swarmpipe.model.layout import create_layout
 from swarmpipe.operations.run_file import load_run_file
-from swarmpipe.protocol.audit_messages import UpdateCase
+from swarmpipe.protocol.audit_messages import UpdateTask
 from swarmpipe.referee.verdicts import get_evidence_path
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
 from swarmpipe.replication.download import select_chunks
+from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
 from swarmpipe.runlog.replica import load_state, read_summaries
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.sqlite_log import SqliteLog
 from swarmpipe.verification.evidence import LocalReplayer, replay_evidence
-from swarmpipe.verification.judge import judge_case
 from swarmpipe.verification.materials import ChunkFetcher, Materials
-from swarmpipe.worker.evidence import EvidenceStore
+from swarmpipe.verification.verifier import verify_task
+from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.identity import open_identity
 from swarmpipe.worker.settings import WorkerSettings
 from tests.cli.commands import run_command
@@ -126,5 +126,7 @@ def test_worker_evidence_passes_its_open_audits(run):
             "fp32",
             is_referee=True,
         )
-        verdict = asyncio.run(judge_case(UpdateCase(WORKER_ID, update_id), secret.derive("seed", update_id), materials))
+        verdict = asyncio.run(
+            verify_task(UpdateTask(WORKER_ID, update_id), secret.derive("seed", update_id), materials)
+        )
         assert verdict.outcome == "passed", verdict.reason

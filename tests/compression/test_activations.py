@@ -10,8 +10,8 @@ from swarmpipe.compression.activations import (
     measure_tensor_excess,
     normalize_gradient,
 )
-from swarmpipe.config import RunConfig, create_config
-from swarmpipe.errors import ProtocolError
+from swarmpipe.config.run import RunConfig, create_config
+from swarmpipe.runtime.errors import ProtocolError
 from tests.compression.tensors import create_gaussian, create_irregular
 
 BOTH_FORMATS = pytest.mark.parametrize("entropy_coding", [False, True])

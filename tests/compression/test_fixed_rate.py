@@ -3,7 +3,7 @@ import pytest
 from blake3 import blake3
 
 from swarmpipe.compression.fixed_rate import decode_rows, encode_rows, get_encoded_size, measure_excess
-from swarmpipe.errors import ProtocolError
+from swarmpipe.runtime.errors import ProtocolError
 from tests.compression.tensors import create_gaussian, create_irregular, measure_snr
 
 ALL_BITS = pytest.mark.parametrize("bits", range(3, 9))

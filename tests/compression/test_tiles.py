@@ -3,7 +3,7 @@ import pytest
 from blake3 import blake3
 
 from swarmpipe.compression.tiles import add_tile, decode_tile, encode_tile, get_tile_size
-from swarmpipe.errors import ProtocolError
+from swarmpipe.runtime.errors import ProtocolError
 
 pytestmark = pytest.mark.parametrize("bits", [1, 2, 4, 8])
 MAX_GAUSSIAN_ERRORS = {1: 0.77, 2: 0.38, 4: 0.115, 8: 0.008}

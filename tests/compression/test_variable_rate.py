@@ -3,7 +3,7 @@ import pytest
 from blake3 import blake3
 
 from swarmpipe.compression.variable_rate import decode_rows, encode_rows, measure_excess
-from swarmpipe.errors import ProtocolError
+from swarmpipe.runtime.errors import ProtocolError
 from tests.compression.tensors import create_gaussian, create_irregular, measure_snr
 
 ALL_BITS = pytest.mark.parametrize("bits", [2, 3, 4.5, 6, 8])

@@ -1,6 +1,6 @@
 from collections import Counter
 
-from swarmpipe.coordinator.placement import confirm_moves, measure_stages, place_joiner, plan_moves
+from swarmpipe.coordinator.leader.placement import confirm_moves, measure_stages, place_joiner, plan_moves
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
 

@@ -6,16 +6,16 @@ import itertools
 
 import pytest
 
-from swarmpipe.config import create_config
+from swarmpipe.config.run import create_config
 from swarmpipe.coordinator import replicated_log
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
-from swarmpipe.errors import UnavailableError, UserError
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.runlog import entries, replica
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.replica import LogReplica, load_state
+from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.etcd_log import EtcdLog
 from swarmpipe.storage.log import CompactedError

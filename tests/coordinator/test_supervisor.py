@@ -3,13 +3,12 @@ import random
 import msgspec
 import pytest
 
-from swarmpipe.config import create_config
-from swarmpipe.coordinator.leader import RECORD_LIFETIME_S, Leader
-from swarmpipe.coordinator.leases import LeasePool
-from swarmpipe.coordinator.round import MAX_TIMEOUT_SCALE, TIMEOUT_BACKOFF, Round
+from swarmpipe.config.run import create_config
+from swarmpipe.coordinator.leader.decisions import RECORD_LIFETIME_S, Leader
 from swarmpipe.coordinator.stage_context import StageContext
-from swarmpipe.coordinator.supervisor import Supervisor
-from swarmpipe.errors import ProtocolError
+from swarmpipe.coordinator.supervisor.leases import LeasePool
+from swarmpipe.coordinator.supervisor.round import MAX_TIMEOUT_SCALE, TIMEOUT_BACKOFF, Round
+from swarmpipe.coordinator.supervisor.stage import Supervisor
 from swarmpipe.model.layout import create_initial_weights, create_layout
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.contact import Contact
@@ -22,6 +21,7 @@ from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.messages import BatchLease, ReplicaStatus, StagePrepared, StageStatus
 from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.errors import ProtocolError
 
 CONFIG = create_config({"model": "tiny", "stage_count": 2, "screening": False})
 LAYOUT = create_layout(CONFIG, 0)
@@ -87,7 +87,7 @@ class Stage:
         self.supervisor.handle_entry(entry, records)
         self.state.batches.open_lease(0, [0])
         header = UpdateHeader(0, 1, 0, [0], pack_ids([100]), b"", b"")
-        self.supervisor.handle(100, messages.Lodge(self.signers[100].sign(header)))
+        self.supervisor.handle(100, messages.SubmitUpdate(self.signers[100].sign(header)))
         return record
 
     def list_conditions(self):
@@ -149,9 +149,9 @@ def test_first_heartbeat_repeats_the_pushes_that_may_have_overtaken_the_welcome(
     assert [node_id for node_id, _ in stage.take_messages(messages.StageView)] == [100]
 
 
-def test_new_supervisor_keeps_the_scheduled_cut():
+def test_new_supervisor_keeps_the_scheduled_cutoff():
     stage = Stage()
-    supervisor = Supervisor(stage.context, stage.statuses, lambda status: None, cut_time=stage.context.now + 1)
+    supervisor = Supervisor(stage.context, stage.statuses, lambda status: None, cutoff_time=stage.context.now + 1)
     supervisor.tick()
     assert supervisor.round is None
     stage.context.now += 1
@@ -163,7 +163,7 @@ def test_update_that_names_unknown_nodes_is_rejected():
     stage = Stage()
     header = UpdateHeader(0, 1, 0, [0], pack_ids(range(100, 50_000)), b"", b"")
     with pytest.raises(ProtocolError, match="unknown"):
-        stage.supervisor.handle(100, messages.Lodge(stage.signers[100].sign(header)))
+        stage.supervisor.handle(100, messages.SubmitUpdate(stage.signers[100].sign(header)))
 
 
 def test_only_the_last_stage_gets_a_grant():

@@ -3,7 +3,7 @@ from collections import Counter
 
 import pytest
 
-from swarmpipe.coordinator.wiring import draw_wiring, drop_relayed_edges, swap_relayed_edges
+from swarmpipe.coordinator.supervisor.wiring import drop_relayed_edges, sample_wiring, swap_relayed_edges
 
 SENDERS = range(100)
 
@@ -15,7 +15,7 @@ def count_in_degrees(wiring):
 @pytest.mark.parametrize("seed", range(10))
 def test_in_degree_follows_capacity(seed):
     capacities = {200 + index: 1.0 if index % 2 else 3.0 for index in range(100)}
-    wiring = draw_wiring({}, SENDERS, capacities, 6, 0.0, random.Random(seed))
+    wiring = sample_wiring({}, SENDERS, capacities, 6, 0.0, random.Random(seed))
     assert all(len(set(successors)) == 6 for successors in wiring.values())
     for receiver, degree in count_in_degrees(wiring).items():
         assert abs(degree - 3 * capacities[receiver]) <= 2
@@ -23,30 +23,30 @@ def test_in_degree_follows_capacity(seed):
 
 def test_departure_changes_only_its_own_edges():
     generator, capacities = random.Random(0), dict.fromkeys(range(200, 300), 1.0)
-    before = draw_wiring({}, SENDERS, capacities, 6, 0.0, generator)
+    before = sample_wiring({}, SENDERS, capacities, 6, 0.0, generator)
     del capacities[200]
-    after = draw_wiring(before, SENDERS, capacities, 6, 0.0, generator)
+    after = sample_wiring(before, SENDERS, capacities, 6, 0.0, generator)
     assert 200 not in count_in_degrees(after)
     assert all(set(before[sender]) - {200} <= set(after[sender]) for sender in SENDERS)
 
 
 def test_joiner_gets_its_share_at_once():
     generator, capacities = random.Random(0), dict.fromkeys(range(200, 300), 1.0)
-    before = draw_wiring({}, SENDERS, capacities, 6, 0.0, generator)
-    after = draw_wiring(before, SENDERS, {**capacities, 999: 1.0}, 6, 0.0, generator)
+    before = sample_wiring({}, SENDERS, capacities, 6, 0.0, generator)
+    after = sample_wiring(before, SENDERS, {**capacities, 999: 1.0}, 6, 0.0, generator)
     assert count_in_degrees(after)[999] >= 3
 
 
-def test_redraws_replace_neighbours_over_time():
+def test_resamples_replace_neighbours_over_time():
     generator, capacities = random.Random(0), dict.fromkeys(range(200, 300), 1.0)
-    initial = wiring = draw_wiring({}, SENDERS, capacities, 6, 0.0, generator)
+    initial = wiring = sample_wiring({}, SENDERS, capacities, 6, 0.0, generator)
     for _ in range(200):
-        wiring = draw_wiring(wiring, SENDERS, capacities, 6, 0.2, generator)
+        wiring = sample_wiring(wiring, SENDERS, capacities, 6, 0.2, generator)
     assert sum(len(set(initial[sender]) & set(wiring[sender])) for sender in SENDERS) < 150
 
 
 def test_few_senders_reach_every_receiver():
-    wiring = draw_wiring({}, [1, 2], dict.fromkeys(range(200, 240), 1.0), 6, 0.0, random.Random(0))
+    wiring = sample_wiring({}, [1, 2], dict.fromkeys(range(200, 240), 1.0), 6, 0.0, random.Random(0))
     assert len(count_in_degrees(wiring)) == 40
 
 
@@ -66,10 +66,10 @@ def test_swaps_remove_every_relayed_edge_of_a_large_stage_and_keep_the_degrees(s
     generator, (sender_ids, capacities, reachabilities) = random.Random(seed), create_nat_stages(34, 118, 17)
     wiring = {}
     for _ in range(5):
-        drawn = draw_wiring(wiring, sender_ids, capacities, 6, 0.2, generator)
-        wiring = swap_relayed_edges(drawn, reachabilities, generator)
-        assert count_relayed_edges(drawn, reachabilities) > count_relayed_edges(wiring, reachabilities) == 0
-        assert count_in_degrees(wiring) == count_in_degrees(drawn)
+        sampled = sample_wiring(wiring, sender_ids, capacities, 6, 0.2, generator)
+        wiring = swap_relayed_edges(sampled, reachabilities, generator)
+        assert count_relayed_edges(sampled, reachabilities) > count_relayed_edges(wiring, reachabilities) == 0
+        assert count_in_degrees(wiring) == count_in_degrees(sampled)
         assert all(len(set(wiring[sender_id])) == 6 for sender_id in sender_ids)
 
 
@@ -78,8 +78,8 @@ def test_small_stage_drops_its_relayed_edges_and_settles(seed):
     generator, (sender_ids, capacities, reachabilities) = random.Random(seed), create_nat_stages(3, 8, 1)
     wirings = [{}]
     for _ in range(10):
-        drawn = draw_wiring(wirings[-1], sender_ids, capacities, 6, 0.0, generator)
-        wirings.append(swap_relayed_edges(drawn, reachabilities, generator))
+        sampled = sample_wiring(wirings[-1], sender_ids, capacities, 6, 0.0, generator)
+        wirings.append(swap_relayed_edges(sampled, reachabilities, generator))
     assert wirings[-1] == wirings[-2]
     wiring = drop_relayed_edges(wirings[-1], reachabilities)
     assert count_relayed_edges(wiring, reachabilities) == 0 < count_relayed_edges(wirings[-1], reachabilities)
@@ -90,6 +90,6 @@ def test_small_stage_drops_its_relayed_edges_and_settles(seed):
 @pytest.mark.parametrize("counts", [(0, 9, 1), (0, 0, 10), (2, 3, 5)])
 def test_relayed_edges_stay_if_open_nodes_cannot_replace_them(counts):
     generator, (sender_ids, capacities, reachabilities) = random.Random(0), create_nat_stages(*counts)
-    wiring = swap_relayed_edges(draw_wiring({}, sender_ids, capacities, 6, 0.0, generator), reachabilities, generator)
+    wiring = swap_relayed_edges(sample_wiring({}, sender_ids, capacities, 6, 0.0, generator), reachabilities, generator)
     assert drop_relayed_edges(wiring, reachabilities) == wiring
     assert all(len(successors) == 6 for successors in wiring.values())

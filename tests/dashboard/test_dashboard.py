@@ -11,8 +11,8 @@ from swarmpipe.dashboard.metrics import render_metrics
 from swarmpipe.dashboard.server import serve_dashboard
 from swarmpipe.dashboard.status import RunStatus
 from swarmpipe.dashboard.text import render_status
-from swarmpipe.errors import UnavailableError, UserError
 from swarmpipe.protocol.encoding import decode, encode
+from swarmpipe.runtime.errors import UnavailableError, UserError
 from tests.dashboard.synthetic_run import SyntheticRun
 
 BROWSER_FLAGS = [

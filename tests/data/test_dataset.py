@@ -11,12 +11,12 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from swarmpipe.config import create_config
+from swarmpipe.config.run import create_config
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.sample_order import WINDOW_SHARD_COUNT, SampleOrder, permute_index
 from swarmpipe.data.stdlib_corpus import list_stdlib_files, prepare_stdlib_corpus
 from swarmpipe.data.writer import write_dataset
-from swarmpipe.errors import UserError
+from swarmpipe.runtime.errors import UserError
 
 DOCUMENT_COUNT, DOCUMENT_LENGTH = 1000, 100
 

@@ -12,10 +12,10 @@ import pytest
 from tokenizers import Tokenizer, models, pre_tokenizers
 
 from swarmpipe.cli import data as data_command
-from swarmpipe.config import create_config
+from swarmpipe.config.run import create_config
 from swarmpipe.data import documents, preparation
 from swarmpipe.data.dataset import Dataset
-from swarmpipe.errors import UserError
+from swarmpipe.runtime.errors import UserError
 
 DOCUMENTS = [f"café number {index} ends here" for index in range(100)]
 TEXT = "".join(f"{document}\n" for document in DOCUMENTS)

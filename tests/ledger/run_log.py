@@ -1,6 +1,6 @@
 """Writes the log of a made-up run to an archive, without any process."""
 
-from swarmpipe.config import create_config
+from swarmpipe.config.run import create_config
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.runlog import entries
@@ -37,7 +37,7 @@ class RunLog:
     def flag_node(self, node_id, reason="forward mismatch"):
         self.append_entry(entries.NodesFlagged([entries.Flag(node_id, reason, bytes(32))]))
 
-    def create_work(self, node_id, hop_counts, drawn_sequences=(), delivered_share=1.0, refused_hops=None):
+    def create_work(self, node_id, hop_counts, sampled_sequences=(), delivered_share=1.0, refused_hops=None):
         """Return one update a hop count, on new batches. A node's sequences count from 1."""
         updates = []
         for hop_count in hop_counts:
@@ -45,7 +45,7 @@ class RunLog:
             batch_ids = self.state.batches.select_batches(hop_count)
             self.append_entry(entries.BatchesLeased(batch_ids, b""))
             update_id = b"update %d" % sequence
-            updates.append(entries.SavedUpdate(sequence, update_id, 0, batch_ids, sequence in drawn_sequences))
+            updates.append(entries.SavedUpdate(sequence, update_id, 0, batch_ids, sequence in sampled_sequences))
         return entries.NodeWork(node_id, self.sequences.get(node_id, 0), updates, delivered_share, refused_hops or {})
 
     def save_step(self, *work, passes=(), expired_ids=(), waivers=(), unix_time=None, weights_roots=None):

@@ -4,11 +4,11 @@ import torch
 from tokenizers import Tokenizer, decoders, models, pre_tokenizers, trainers
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
-from swarmpipe.config import create_config
-from swarmpipe.errors import UserError
+from swarmpipe.config.run import create_config
 from swarmpipe.model.evaluation import compute_heldout_loss
 from swarmpipe.model.export import export_model
 from swarmpipe.model.layout import create_initial_weights, create_layout
+from swarmpipe.runtime.errors import UserError
 
 TEXT = "def größe(x) :\n\treturn x  + 1 , '<0x41> 語' . \x00\n"
 

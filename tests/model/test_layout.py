@@ -2,9 +2,9 @@ import numpy as np
 import pytest
 from blake3 import blake3
 
-from swarmpipe.config import create_config
+from swarmpipe.config.presets import PRESETS
+from swarmpipe.config.run import create_config
 from swarmpipe.model.layout import create_initial_weights, create_layout, get_block_indices
-from swarmpipe.presets import PRESETS
 
 
 def create_weights(stage_index=1, **overrides):

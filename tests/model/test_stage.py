@@ -2,8 +2,7 @@ import numpy as np
 import pytest
 import torch
 
-from swarmpipe.config import create_config
-from swarmpipe.errors import UserError
+from swarmpipe.config.run import create_config
 from swarmpipe.model import stage as stage_module
 from swarmpipe.model import torch_operations
 from swarmpipe.model.evaluation import compute_heldout_loss
@@ -12,6 +11,7 @@ from swarmpipe.model.layout import create_initial_weights, create_layout, get_tr
 from swarmpipe.model.native_operations import NativeOperations
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.model.torch_operations import TorchOperations
+from swarmpipe.runtime.errors import UserError
 from tests.model.reference import compute_reference
 
 TOLERANCES = {"fp64": 5e-7, "fp32": 5e-6, "bf16": 4e-2}  # stage boundaries and the accumulator are always float32

@@ -2,8 +2,8 @@ import asyncio
 
 import pytest
 
-from swarmpipe.errors import UnavailableError, UserError
 from swarmpipe.operations.client import call_first_available
+from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.transport.errors import IncompatiblePeerError
 
 

@@ -1,7 +1,7 @@
 import pytest
 
-from swarmpipe.config import create_config
-from swarmpipe.errors import UserError
+from swarmpipe.config.run import create_config
+from swarmpipe.runtime.errors import UserError
 
 
 @pytest.mark.parametrize(("stage_count", "expected_bits"), [(2, 4.5), (6, 4.5), (7, 5.5), (12, 5.5), (24, 6.5)])

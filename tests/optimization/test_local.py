@@ -2,8 +2,7 @@ import numpy as np
 import pytest
 
 from swarmpipe.compression.tiles import decode_tile, encode_tile
-from swarmpipe.config import create_config
-from swarmpipe.errors import ProtocolError
+from swarmpipe.config.run import create_config
 from swarmpipe.model.layout import create_layout
 from swarmpipe.optimization.local import (
     MAX_WEIGHTED_HOP_COUNT,
@@ -13,6 +12,7 @@ from swarmpipe.optimization.local import (
     get_update_weight,
 )
 from swarmpipe.optimization.schedule import MIN_RATE_FACTOR, get_local_rate, get_rate_factor, get_tile_rate_ratio
+from swarmpipe.runtime.errors import ProtocolError
 
 CONFIG = create_config({"model": "tiny", "stage_count": 2, "tile_rows": 48, "update_bits": 8, "offset_bits": 8})
 LAYOUT = create_layout(CONFIG, 0)

@@ -2,8 +2,7 @@ import numpy as np
 import pytest
 
 from swarmpipe.compression.tiles import decode_tile, encode_tile
-from swarmpipe.config import create_config
-from swarmpipe.errors import ProtocolError
+from swarmpipe.config.run import create_config
 from swarmpipe.model.layout import create_layout
 from swarmpipe.optimization.local import compute_local_tile
 from swarmpipe.optimization.outer import aggregate_tile, equilibrate_matrix, orthogonalize_matrix, sum_contributions
@@ -14,6 +13,7 @@ from swarmpipe.optimization.published import (
     validate_published_tile,
 )
 from swarmpipe.optimization.state import get_state_size
+from swarmpipe.runtime.errors import ProtocolError
 
 
 def create_tile(kind="block", **values):

@@ -3,7 +3,7 @@ import dataclasses
 import msgspec
 import pytest
 
-from swarmpipe.config import create_config
+from swarmpipe.config.run import create_config
 from swarmpipe.model.layout import create_layout
 from swarmpipe.planning.calibration import calibrate_swarm, read_calibration
 from swarmpipe.planning.requirements import count_hop_operations, estimate_requirements

@@ -2,8 +2,8 @@
 
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.storage.blob_directory import BlobDirectory
-from swarmpipe.worker.evidence import EvidenceStore
-from swarmpipe.worker.evidence_files import pack_blobs
+from swarmpipe.worker.audit.evidence import EvidenceStore
+from swarmpipe.worker.audit.evidence_files import pack_blobs
 
 
 def test_update_that_equals_a_stored_term_keeps_all_its_tiles(tmp_path):

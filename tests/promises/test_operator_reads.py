@@ -5,14 +5,14 @@ from types import SimpleNamespace
 
 import pytest
 
-from swarmpipe.config import create_config
+from swarmpipe.config.run import create_config
 from swarmpipe.dashboard.status import GetStatus
-from swarmpipe.errors import UnavailableError
 from swarmpipe.operations import service
 from swarmpipe.operations.messages import DescribeRun, GetRoster
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.replica import apply_entry
+from swarmpipe.runtime.errors import UnavailableError
 
 TOKEN = b"token"
 CREATED = entries.RunCreated(entries.LOG_FORMAT_VERSION, create_config({"model": "tiny", "stage_count": 2}), 100, b"")

@@ -1,4 +1,4 @@
-"""A restarted referee must still judge audits of old steps, or honest nodes forfeit their pending credit."""
+"""A restarted referee must still verify audits of old steps, or honest nodes forfeit their pending credit."""
 
 import asyncio
 import contextlib

@@ -4,7 +4,6 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from swarmpipe.errors import ProtocolError, UserError
 from swarmpipe.protocol import peer_messages, session_messages
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import Contact
@@ -13,6 +12,7 @@ from swarmpipe.protocol.invite import Invite, format_invite, parse_invite
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.weights_tree import create_proof, hash_weight_tile, is_proof_valid
 from swarmpipe.protocol.work import Grant, Receipt, validate_backward_receipt, validate_forward_receipt
+from swarmpipe.runtime.errors import ProtocolError, UserError
 
 FORWARD = Receipt(7, 0, False, 3, pack_ids([100]), b"tokens", 3, b"", b"", b"", b"output")
 GRANT = Grant(7, 3, pack_ids([100, 101]), b"tokens")

@@ -5,8 +5,7 @@ import numpy as np
 import pytest
 
 from swarmpipe.compression.tiles import encode_tile
-from swarmpipe.config import create_config
-from swarmpipe.errors import UnavailableError
+from swarmpipe.config.run import create_config
 from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
@@ -15,6 +14,7 @@ from swarmpipe.replication import download
 from swarmpipe.replication.catch_up import StageFollower
 from swarmpipe.replication.checkpoints import Checkpoints
 from swarmpipe.replication.saved_weights import SavedWeights
+from swarmpipe.runtime.errors import UnavailableError
 from tests.transport.network import Network
 
 CONFIG = create_config({"model": "tiny", "stage_count": 3, "snapshot_steps": 4})

@@ -1,12 +1,12 @@
 import msgspec
 import pytest
 
-from swarmpipe.config import create_config
-from swarmpipe.coordinator.election import propose_roles
-from swarmpipe.errors import UserError
+from swarmpipe.config.run import create_config
+from swarmpipe.coordinator.leader.election import propose_roles
 from swarmpipe.protocol.encoding import decode, encode, pack_ids
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.errors import UserError
 
 CONFIG = create_config({"model": "tiny", "stage_count": 2, "max_staleness": 2})
 HOLDERS = [entries.Holder(100 + index, f"host-{index}") for index in range(3)]

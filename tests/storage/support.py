@@ -6,7 +6,7 @@ import shutil
 import time
 from contextlib import AsyncExitStack, asynccontextmanager, contextmanager
 
-from swarmpipe.errors import UnavailableError
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.etcd_log import EtcdLog
 from swarmpipe.testbed.etcd.cluster import EtcdCluster
 

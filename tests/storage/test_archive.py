@@ -6,8 +6,8 @@ from contextlib import closing
 
 import pytest
 
-from swarmpipe.errors import UnavailableError, UserError
 from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.sqlite_log import SqliteLog
 from tests.storage.support import limit_file_size, open_logs

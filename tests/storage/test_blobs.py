@@ -4,8 +4,8 @@ import msgspec
 import psutil
 import pytest
 
-from swarmpipe.errors import UserError
 from swarmpipe.protocol.blobs import Blob, hash_chunks
+from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.blob_directory import BlobDirectory
 from swarmpipe.storage.mapped_chunks import MAX_RESIDENT_BYTES
 from swarmpipe.storage.spill import collect_blob

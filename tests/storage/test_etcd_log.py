@@ -14,7 +14,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from swarmpipe.errors import UnavailableError, UserError
+from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage import etcd_log
 from swarmpipe.storage.etcd_client import EtcdClient, RevisionCompactedError
 from swarmpipe.storage.etcd_log import EtcdLog, EtcdTls

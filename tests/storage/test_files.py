@@ -4,7 +4,7 @@ import stat
 
 import pytest
 
-from swarmpipe.errors import UserError
+from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import lock_directory, write_atomically, write_durably
 from tests.storage.support import limit_file_size
 

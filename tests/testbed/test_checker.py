@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from swarmpipe.cli.main import main
-from swarmpipe.ledger import book
+from swarmpipe.ledger import accounting
 from swarmpipe.ledger.hops import iterate_hops
 from swarmpipe.runlog import entries
 from swarmpipe.testbed.checker import check
@@ -156,7 +156,7 @@ def test_staleness_limit(run, source, staleness):
         run.save_step()
     old_step = run.step - staleness
     run.compute_batch(4, forward_step=old_step if source == "forward_pass" else None)
-    run.lodge_update(run.path[1], 4, version=old_step if source == "header" else None)
+    run.submit_update(run.path[1], 4, version=old_step if source == "header" else None)
     run.save_step()
     if staleness <= run.config.max_staleness:
         assert list_violations(run) == []
@@ -170,7 +170,7 @@ def test_gradient_of_an_expired_lease_under_a_new_lease(run):
     for _ in range(3):
         run.save_step()
     run.lease_batches(4)
-    run.lodge_update(run.path[0], 4)
+    run.submit_update(run.path[0], 4)
     run.save_step()
     assert_violation(run, Promise.STALENESS, "the gradient of batch 4")
 
@@ -180,14 +180,14 @@ def test_gradient_of_an_expired_lease_under_a_new_lease(run):
 
 def test_batch_saved_twice_by_two_replicas(run):
     run.compute_batch(3, [run.path[0], run.holder_ids[1][1]])
-    run.lodge_update(run.holder_ids[1][1], 3)
+    run.submit_update(run.holder_ids[1][1], 3)
     run.save_step()
     assert_violation(run, Promise.AT_MOST_ONCE, "saves batch 3 at stage 1 a second time")
 
 
 def test_batch_saved_without_a_lease(run):
     run.compute_batch(9)
-    run.lodge_update(run.path[0], 9)
+    run.submit_update(run.path[0], 9)
     run.save_step()
     assert_violation(run, Promise.AT_MOST_ONCE, "without a lease")
 
@@ -224,7 +224,7 @@ def test_gradient_computed_from_a_flagged_node(run, is_path_forged):
     if is_path_forged:
         first, *_, last = run.find_events(run.path[1], "backward")
         last["path"] = first["path"]
-    run.lodge_update(run.path[1], 4)
+    run.submit_update(run.path[1], 4)
     run.flag_node(run.cheater_id)
     run.save_step()
     assert_violation(run, Promise.CREDIT_AND_EXCLUSION, f"depends on the flagged nodes [{run.cheater_id}]")
@@ -247,7 +247,7 @@ def test_flagged_honest_node(run):
     [
         ("backward", "never computed"),
         ("forward", "no node computed its passes at stages [0]"),
-        ("update_lodged", "never lodged"),
+        ("update_lodged", "never submitted"),
         ("contributed", "than those that it contributed"),
     ],
 )
@@ -276,23 +276,25 @@ def test_wrong_ledger_row(run, monkeypatch, edit_rows, expected):
 
 def test_ledger_that_ignores_an_open_audit(run, monkeypatch):
     for batch_id in range(4, 7):
-        run.train_batch(batch_id, is_drawn=batch_id == 4)
+        run.train_batch(batch_id, is_sampled=batch_id == 4)
     assert list_violations(run) == []
-    apply_work = book.Ledger._apply_work
+    apply_work = accounting.Ledger._apply_work
 
     def apply_work_without_audits(ledger, step, stage_index, work):
         apply_work(ledger, step, stage_index, work)
         ledger.balances[work.node_id].open_audits.clear()
 
-    monkeypatch.setattr(book.Ledger, "_apply_work", apply_work_without_audits)
-    assert_violation(run, Promise.CREDIT_AND_EXCLUSION, "has a drawn audit that has not passed")
+    monkeypatch.setattr(accounting.Ledger, "_apply_work", apply_work_without_audits)
+    assert_violation(run, Promise.CREDIT_AND_EXCLUSION, "has a sampled audit that has not passed")
 
 
-@pytest.mark.parametrize(("is_drawn", "expected"), [(True, "has a waived audit"), (False, "but its saved work earns")])
-def test_ledger_that_misapplies_a_waiver(run, monkeypatch, is_drawn, expected):
-    """The planted ledger keeps a drawn update's hops credited, and compensates an update that was not drawn."""
+@pytest.mark.parametrize(
+    ("is_sampled", "expected"), [(True, "has a waived audit"), (False, "but its saved work earns")]
+)
+def test_ledger_that_misapplies_a_waiver(run, monkeypatch, is_sampled, expected):
+    """The planted ledger keeps a sampled update's hops credited, and compensates an update that was not sampled."""
     for batch_id in range(4, 6):
-        run.train_batch(batch_id, is_drawn=is_drawn and batch_id == 4)
+        run.train_batch(batch_id, is_sampled=is_sampled and batch_id == 4)
     sequence = run.records[run.step - 1, 0].work[0].updates[0].sequence
     run.edit_record(run.step, 0, audits=entries.AuditOutcomes(waivers=[entries.AuditWaiver(run.path[0], sequence)]))
     assert list_violations(run) == []
@@ -301,14 +303,14 @@ def test_ledger_that_misapplies_a_waiver(run, monkeypatch, is_drawn, expected):
         ledger.balances[waiver.node_id].close_audit(waiver.sequence)
         ledger.balances[waiver.node_id].pending_lots[-1].audit_credit += 1
 
-    monkeypatch.setattr(book.Ledger, "_apply_waiver", apply_waiver_without_voiding)
+    monkeypatch.setattr(accounting.Ledger, "_apply_waiver", apply_waiver_without_voiding)
     assert_violation(run, Promise.CREDIT_AND_EXCLUSION, expected)
 
 
 def test_ledger_that_ignores_a_flag(run, monkeypatch):
     run.train_batch(4, [run.cheater_id, run.path[1]])
     run.flag_node(run.cheater_id)
-    monkeypatch.setattr(book.Ledger, "apply_flag", lambda ledger, node_id: None)
+    monkeypatch.setattr(accounting.Ledger, "apply_flag", lambda ledger, node_id: None)
     assert_violation(run, Promise.CREDIT_AND_EXCLUSION, "was not voided")
 
 

@@ -8,7 +8,7 @@ from contextlib import ExitStack
 import psutil
 import pytest
 
-from swarmpipe.errors import UnavailableError, UserError
+from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.testbed.etcd.cluster import EtcdCluster, MemberAddress
 from tests.storage.support import open_etcd_logs, retry_until_available, start_cluster
 

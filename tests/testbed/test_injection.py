@@ -3,7 +3,7 @@ import time
 
 import pytest
 
-from swarmpipe.events import EVENTS_FILE_NAME, EventLog
+from swarmpipe.runtime.events import EVENTS_FILE_NAME, EventLog
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.files import write_atomically, write_durably
 from swarmpipe.testbed.history import get_true_time, iterate_records

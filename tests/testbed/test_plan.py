@@ -3,7 +3,7 @@ from collections import Counter
 import msgspec
 import pytest
 
-from swarmpipe.errors import UserError
+from swarmpipe.runtime.errors import UserError
 from swarmpipe.testbed.launch.run_view import RunView
 from swarmpipe.testbed.launch.targets import select_targets
 from swarmpipe.testbed.node.conditions import Conditions, Fault

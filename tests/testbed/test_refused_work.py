@@ -9,10 +9,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from swarmpipe.config import create_config
+from swarmpipe.config.run import create_config
 from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
-from swarmpipe.lab import ARCHIVE_FILE_NAME, LabDirectory, create_lab_directories
 from swarmpipe.model.layout import create_initial_weights, create_layout
 from swarmpipe.model.stage import configure_process
 from swarmpipe.optimization.local import combine_updates
@@ -23,16 +22,17 @@ from swarmpipe.protocol.encoding import merge_ids, pack_ids
 from swarmpipe.protocol.invite import Invite
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.client import CoordinatorClient
-from swarmpipe.runlog.messages import Convict, Operate, OperateReply
+from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory, create_lab_directories
+from swarmpipe.runlog.messages import FlagNode, Operate, OperateReply
 from swarmpipe.runlog.replica import iterate_entries
 from swarmpipe.storage.archive import Archive
 from swarmpipe.testbed.checker.disks import hash_weights
 from swarmpipe.testbed.launch.preparation import find_free_ports
 from swarmpipe.transport.endpoint import Endpoint
+from swarmpipe.worker.pipeline.trainer import Trainer
 from swarmpipe.worker.process import Worker
 from swarmpipe.worker.replica import Replica
 from swarmpipe.worker.settings import WorkerSettings
-from swarmpipe.worker.trainer import Trainer
 
 REASONS = ("stale", "duplicate_batch", "flagged_dependency")
 TOKEN = b"token"
@@ -60,7 +60,7 @@ class Swarm:
     def __init__(self, directory):
         self.directory = directory
         self.config = create_config(CONFIG_VALUES)
-        self.updates = {}  # every lodged update, by id
+        self.updates = {}  # every submitted update, by id
         self.spoiled_reasons = {}  # by node id and sequence
         self.flagged_id = None
         self.refused_hops = Counter()
@@ -87,9 +87,9 @@ class Swarm:
         class RecordingReplica(Replica):
             trainer_class = SpoilingTrainer
 
-            def lodge_update(self, update):
+            def submit_update(self, update):
                 swarm.updates[update.update_id] = update
-                super().lodge_update(update)
+                super().submit_update(update)
 
         class RecordingWorker(Worker):
             replica_class = RecordingReplica
@@ -126,7 +126,7 @@ class Swarm:
         try:
             await wait_until(lambda: coordinator.state.step >= 2)
             flag = entries.Flag(workers[0].node_id, "flagged by the test", b"evidence")
-            await self.call_leader("referee", Convict(flag), type(None))
+            await self.call_leader("referee", FlagNode(flag), type(None))
             self.flagged_id = flag.node_id
             await wait_until(
                 lambda: all(self.refused_hops[reason] for reason in REASONS) and coordinator.state.step > 6
@@ -148,7 +148,7 @@ async def wait_until(is_done):
 
 
 class StageRebuilder:
-    """Computes a stage's steps from lodged updates alone. It reads no contribution and no published tile."""
+    """Computes a stage's steps from submitted updates alone. It reads no contribution and no published tile."""
 
     def __init__(self, config, stage_index):
         self.config = config

@@ -3,7 +3,7 @@ from pathlib import Path
 
 import pytest
 
-from swarmpipe.errors import UserError
+from swarmpipe.runtime.errors import UserError
 from swarmpipe.testbed.scenario import DEMO_PATH, read_scenario
 
 MINIMAL = 'duration_s = 30\n[run]\nmodel = "tiny"\nstage_count = 2\n[swarm]\nreplicas_per_stage = 3\n'

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from swarmpipe.errors import UnavailableError
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.testbed.node.shaper import LinkSettings, ShapedLink
 from tests.transport.network import Echo, Network, Note, wait_until
 

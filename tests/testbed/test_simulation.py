@@ -8,14 +8,15 @@ from collections import Counter
 
 import pytest
 
-from swarmpipe.coordinator import holders, replicated_log
-from swarmpipe.coordinator.leader import Leader
-from swarmpipe.ledger.book import Ledger
+from swarmpipe.coordinator import replicated_log
+from swarmpipe.coordinator.leader.decisions import Leader
+from swarmpipe.coordinator.supervisor import holders
+from swarmpipe.ledger.accounting import Ledger
 from swarmpipe.runlog import state
-from swarmpipe.runlog.batches import BatchBook
+from swarmpipe.runlog.batches import BatchTable
 from swarmpipe.testbed.simulation.faults import PHASES
 from swarmpipe.testbed.simulation.run import Simulation, SimulationError
-from swarmpipe.testbed.simulation.settings import draw_settings
+from swarmpipe.testbed.simulation.settings import sample_settings
 from swarmpipe.testbed.simulation.storage import ModelLog
 
 SEEDS_PER_TEST = 100
@@ -25,7 +26,7 @@ SEEDS_PER_TEST = 100
 def test_promises_hold_and_training_recovers(first_seed):
     faults, refused_hops = Counter(), Counter()
     for seed in range(first_seed, first_seed + SEEDS_PER_TEST):
-        simulation = Simulation(draw_settings(seed))
+        simulation = Simulation(sample_settings(seed))
         counts = simulation.run().counts
         faults.update(counts["faults"])
         refused_hops.update(counts["refused_hops"])
@@ -37,12 +38,12 @@ def test_promises_hold_and_training_recovers(first_seed):
 def test_seed_determines_the_log_in_another_process():
     code = (
         "from swarmpipe.testbed.simulation.run import Simulation;"
-        "from swarmpipe.testbed.simulation.settings import draw_settings;"
-        "print([Simulation(draw_settings(seed)).run().log_digest for seed in (2, 1, 0)][::-1])"
+        "from swarmpipe.testbed.simulation.settings import sample_settings;"
+        "print([Simulation(sample_settings(seed)).run().log_digest for seed in (2, 1, 0)][::-1])"
     )
     environment = os.environ | {"PYTHONHASHSEED": "1"}
     output = subprocess.run([sys.executable, "-c", code], env=environment, capture_output=True, text=True, check=True)
-    digests = [Simulation(draw_settings(seed)).run().log_digest for seed in range(3)]
+    digests = [Simulation(sample_settings(seed)).run().log_digest for seed in range(3)]
     assert output.stdout.strip() == str(digests)
     assert len(set(digests)) == 3
 
@@ -61,7 +62,7 @@ async def store_blobs_locally(log, blobs):
         (holders, "is_proof_valid", lambda *arguments: True, "is not on the disks"),
         (replicated_log.ReplicatedLog, "_replicate_blobs", store_blobs_locally, "is on only 1 coordinators"),
         (state, "is_fresh", lambda version, step, limit: step - version <= limit + 1, "promise 2"),
-        (BatchBook, "mark_saved", lambda *arguments: None, "promise 3"),
+        (BatchTable, "mark_saved", lambda *arguments: None, "promise 3"),
         (state.RunState, "depends_on_flagged", lambda *arguments: False, "depends on the flagged nodes"),
         (Ledger, "apply_flag", lambda *arguments: None, "promise 4"),
         (ModelLog, "append_entry", append_without_fencing, "promise [35]|which the log lacks"),
@@ -73,4 +74,4 @@ def test_simulation_finds_a_planted_bug(monkeypatch, owner, attribute, replaceme
     monkeypatch.setattr(owner, attribute, replacement)
     with pytest.raises(SimulationError, match=rf"seed=\d+ failed.*({expected})"):
         for seed in range(SEEDS_PER_TEST):
-            Simulation(dataclasses.replace(draw_settings(seed), fault_interval_s=2.0, has_worker_filters=False)).run()
+            Simulation(dataclasses.replace(sample_settings(seed), fault_interval_s=2.0, has_worker_filters=False)).run()

@@ -7,9 +7,9 @@ import time
 import msgspec
 from nacl.signing import SigningKey
 
-from swarmpipe.errors import UnavailableError
-from swarmpipe.eventloop import run_event_loop
 from swarmpipe.protocol.contact import Contact
+from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.transport.certificates import CertificateAuthority, Credentials
 from swarmpipe.transport.endpoint import Endpoint
 

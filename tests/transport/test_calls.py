@@ -4,8 +4,8 @@ import os
 import msgspec
 import pytest
 
-from swarmpipe.errors import ProtocolError, UnavailableError, UserError
-from swarmpipe.eventloop import run_event_loop
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
+from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.testbed.node.shaper import LinkSettings, ShapedLink
 from swarmpipe.transport import connection as connection_module
 from swarmpipe.transport import stream

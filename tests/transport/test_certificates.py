@@ -5,7 +5,7 @@ import pytest
 from cryptography import x509
 from nacl.signing import SigningKey
 
-from swarmpipe.errors import ProtocolError, UserError
+from swarmpipe.runtime.errors import ProtocolError, UserError
 from swarmpipe.transport.certificates import CertificateAuthority, Credentials, Peer
 from tests.transport.network import issue_credentials
 

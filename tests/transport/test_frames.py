@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from swarmpipe.errors import ProtocolError
+from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.transport.frames import (
     FRAGMENT_HEADER,
     MAX_FRAGMENT_BYTES,

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from swarmpipe.errors import UnavailableError
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.testbed.node.shaper import LinkSettings, ShapedLink
 from swarmpipe.transport import endpoint as endpoint_module
 from swarmpipe.transport import pool

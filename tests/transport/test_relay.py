@@ -7,9 +7,9 @@ import time
 import msgspec
 import pytest
 
-from swarmpipe.errors import UnavailableError, UserError
-from swarmpipe.eventloop import run_event_loop
 from swarmpipe.protocol.contact import Contact
+from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.testbed.node.shaper import LinkSettings, ShapedLink
 from swarmpipe.transport import relay as relay_module
 from swarmpipe.transport.endpoint import Priority

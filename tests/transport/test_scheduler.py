@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from swarmpipe.errors import UnavailableError
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport import scheduler as scheduler_module
 from swarmpipe.transport.frames import MESSAGE, FrameDecoder, Priority, encode_frame_header
 from swarmpipe.transport.scheduler import Outbox, Scheduler

@@ -1,4 +1,4 @@
-"""Three stages of real trainers in one thread, without sockets, and a judge that reads their evidence."""
+"""Three stages of real trainers in one thread, without sockets, and a verifier that reads their evidence."""
 
 import asyncio
 import itertools
@@ -6,9 +6,9 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from swarmpipe.config import create_config
+from swarmpipe.config.run import create_config
 from swarmpipe.model.layout import create_initial_weights, create_layout
-from swarmpipe.protocol.audit_messages import ScreenCase, UpdateCase
+from swarmpipe.protocol.audit_messages import ScreenTask, UpdateTask
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.protocol.peer_messages import Chunks
@@ -19,10 +19,10 @@ from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.testbed.cheaters.base import CheatPlan
 from swarmpipe.testbed.cheaters.factory import COMPONENTS
 from swarmpipe.verification.evidence import LocalReplayer
-from swarmpipe.verification.judge import judge_case
 from swarmpipe.verification.materials import ChunkFetcher, Materials
-from swarmpipe.worker.evidence import EvidenceStore
-from swarmpipe.worker.trainer import Trainer
+from swarmpipe.verification.verifier import verify_task
+from swarmpipe.worker.audit.evidence import EvidenceStore
+from swarmpipe.worker.pipeline.trainer import Trainer
 from swarmpipe.worker.work_items import Hop
 
 NODE_IDS = (100, 101, 102)
@@ -130,15 +130,15 @@ class Miniature:
             lambda: asyncio.sleep(0, latest_pass),
         )
 
-    def judge(self, stage_index, case, timeout_s=None, **options):
-        return asyncio.run(judge_case(case, SEED, self.create_materials(stage_index, **options), timeout_s))
+    def verify(self, stage_index, task, timeout_s=None, **options):
+        return asyncio.run(verify_task(task, SEED, self.create_materials(stage_index, **options), timeout_s))
 
-    def judge_update(self, stage_index, update, **options):
-        return self.judge(stage_index, UpdateCase(NODE_IDS[stage_index], update.update_id), **options)
+    def verify_update(self, stage_index, update, **options):
+        return self.verify(stage_index, UpdateTask(NODE_IDS[stage_index], update.update_id), **options)
 
     def screen_update(self, stage_index, update, latest_pass=None):
         header = update.header
-        case = ScreenCase(
+        task = ScreenTask(
             NODE_IDS[stage_index], update.update_id, header.hops_root, len(header.batch_ids), 0, header.tiles_root, 0
         )
-        return self.judge(stage_index, case, is_referee=False, latest_pass=latest_pass)
+        return self.verify(stage_index, task, is_referee=False, latest_pass=latest_pass)

@@ -1,4 +1,4 @@
-"""Work computed on a GPU is judged on the CPU."""
+"""Work computed on a GPU is verified on the CPU."""
 
 import pytest
 import torch
@@ -13,8 +13,8 @@ def test_cuda_work_passes_cpu_audits_and_screens(tmp_path, precision):
     swarm = Miniature(tmp_path, precision=precision, device="cuda")
     for stage_index, update in enumerate(swarm.create_updates()):
         for verdict in (
-            swarm.judge_update(stage_index, update),
-            swarm.judge_update(stage_index, update, is_referee=False),
+            swarm.verify_update(stage_index, update),
+            swarm.verify_update(stage_index, update, is_referee=False),
             swarm.screen_update(stage_index, update),
         ):
             assert verdict.outcome == "passed", verdict.reason

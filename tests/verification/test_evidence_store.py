@@ -4,25 +4,25 @@ import gc
 
 import pytest
 
-from swarmpipe.protocol.audit_messages import RetainEvidence, UpdateCase
+from swarmpipe.protocol.audit_messages import RetainEvidence, UpdateTask
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.storage import files
 from swarmpipe.storage.blob_directory import BlobDirectory
 from swarmpipe.testbed.node.injection import Injector, drop_unsynced_writes
-from swarmpipe.worker import evidence
-from swarmpipe.worker.evidence import EvidenceStore
-from swarmpipe.worker.evidence_files import pack_blobs
+from swarmpipe.worker.audit import evidence
+from swarmpipe.worker.audit.evidence import EvidenceStore
+from swarmpipe.worker.audit.evidence_files import pack_blobs
 from tests.verification.miniature import Miniature
 
 
-def create_case(swarm):
-    """Return a case of stage 1 whose blobs only the evidence store holds, with the resolved sequence."""
+def create_task(swarm):
+    """Return a task of stage 1 whose blobs only the evidence store holds, with the resolved sequence."""
     update = swarm.create_updates()[1]
     swarm.run_microbatch()
     swarm.other_update_id = swarm.close_updates()[1].update_id
     for trainer in swarm.trainers:
         trainer.rebase(0, update.header.sequence + 1)
-    return UpdateCase(101, update.update_id), update.header.sequence + 1
+    return UpdateTask(101, update.update_id), update.header.sequence + 1
 
 
 def apply_retention(swarm, update_ids, sequence):
@@ -47,40 +47,40 @@ def fail_write(*arguments, **options):
 
 def test_evidence_is_released_only_after_its_update_is_resolved(tmp_path):
     swarm = Miniature(tmp_path)
-    case, sequence = create_case(swarm)
+    task, sequence = create_task(swarm)
     store = swarm.trainers[1].context.evidence
     store.apply_retention(RetainEvidence([], -1, sequence))
     asyncio.run(store.flush())
     store.advance(8, resolved_sequence=-1)
-    assert swarm.judge(1, case).outcome == "passed"
+    assert swarm.verify(1, task).outcome == "passed"
     store.advance(9, sequence)
     gc.collect()
-    assert swarm.judge(1, case).outcome == "withheld"
+    assert swarm.verify(1, task).outcome == "withheld"
 
 
-def test_evidence_is_kept_until_its_draw_is_known(tmp_path):
+def test_evidence_is_kept_until_its_sample_is_known(tmp_path):
     swarm = Miniature(tmp_path)
-    case, sequence = create_case(swarm)
+    task, sequence = create_task(swarm)
     store = swarm.trainers[1].context.evidence
     store.advance(1000, sequence)
     asyncio.run(store.flush())
     assert count_files(swarm, "records") == 4
-    apply_retention(swarm, [case.update_id], sequence)
+    apply_retention(swarm, [task.update_id], sequence)
     assert count_files(swarm, "records") == 1
-    assert swarm.judge(1, case).outcome == "passed"
+    assert swarm.verify(1, task).outcome == "passed"
 
 
 @pytest.mark.parametrize("stage_index", range(3))
-def test_crash_before_the_draw_is_known_loses_no_evidence(tmp_path, stage_index):
+def test_crash_before_the_sample_is_known_loses_no_evidence(tmp_path, stage_index):
     swarm = Miniature(tmp_path)
     update = swarm.create_updates()[stage_index]
     swarm.trainers[stage_index].context.evidence = EvidenceStore(tmp_path / f"evidence-{stage_index}")
-    assert swarm.judge_update(stage_index, update).outcome == "passed"
+    assert swarm.verify_update(stage_index, update).outcome == "passed"
 
 
 def test_deleted_tiles_are_written_again_for_a_late_gradient(tmp_path):
     swarm = Miniature(tmp_path)
-    _, sequence = create_case(swarm)
+    _, sequence = create_task(swarm)
     swarm.run_microbatch()
     trainer = swarm.trainers[1]
     trainer.close_update()
@@ -96,16 +96,16 @@ def test_deleted_tiles_are_written_again_for_a_late_gradient(tmp_path):
     swarm.run_microbatch()
     update, _ = trainer.close_update()
     restart_store(swarm)
-    assert swarm.judge_update(1, update).outcome == "passed"
+    assert swarm.verify_update(1, update).outcome == "passed"
 
 
-def test_drawn_evidence_survives_a_full_disk_and_a_restart(tmp_path, monkeypatch):
+def test_sampled_evidence_survives_a_full_disk_and_a_restart(tmp_path, monkeypatch):
     swarm = Miniature(tmp_path)
-    case, sequence = create_case(swarm)
+    task, sequence = create_task(swarm)
     monkeypatch.setattr(files, "write_file", fail_write)
-    apply_retention(swarm, [case.update_id], sequence)
+    apply_retention(swarm, [task.update_id], sequence)
     restart_store(swarm)
-    assert swarm.judge(1, case).outcome == "passed"
+    assert swarm.verify(1, task).outcome == "passed"
 
 
 def test_update_is_not_closed_until_its_evidence_is_written(tmp_path, monkeypatch):
@@ -115,33 +115,33 @@ def test_update_is_not_closed_until_its_evidence_is_written(tmp_path, monkeypatc
         patch.setattr(files, "write_file", fail_write)
         swarm.trainers[1].close_update()
     assert swarm.trainers[1].updates == ()
-    assert swarm.judge_update(1, swarm.close_updates()[1]).outcome == "passed"
+    assert swarm.verify_update(1, swarm.close_updates()[1]).outcome == "passed"
 
 
 @pytest.mark.parametrize("is_durable", [False, True])
-def test_power_cut_spares_drawn_evidence_and_with_the_option_all_of_it(tmp_path, is_durable):
+def test_power_cut_spares_sampled_evidence_and_with_the_option_all_of_it(tmp_path, is_durable):
     with Injector(tmp_path, "worker").install_hooks():
         swarm = Miniature(tmp_path)
         restart_store(swarm, is_durable=is_durable)
-        case, sequence = create_case(swarm)
-        apply_retention(swarm, [case.update_id], sequence - 1)
+        task, sequence = create_task(swarm)
+        apply_retention(swarm, [task.update_id], sequence - 1)
     drop_unsynced_writes(tmp_path)
     assert restart_store(swarm).pinned_count == count_files(swarm, "records") == 1 + is_durable
-    assert swarm.judge(1, case).outcome == "passed"
-    assert swarm.judge(1, UpdateCase(101, swarm.other_update_id)).outcome == ("passed" if is_durable else "withheld")
+    assert swarm.verify(1, task).outcome == "passed"
+    assert swarm.verify(1, UpdateTask(101, swarm.other_update_id)).outcome == ("passed" if is_durable else "withheld")
 
 
 def test_pinned_evidence_survives_steps_and_a_restart(tmp_path):
     swarm = Miniature(tmp_path)
-    case, sequence = create_case(swarm)
-    apply_retention(swarm, [case.update_id, swarm.other_update_id], 10**6).advance(100, sequence)
-    assert swarm.judge(1, case).outcome == "passed"
+    task, sequence = create_task(swarm)
+    apply_retention(swarm, [task.update_id, swarm.other_update_id], 10**6).advance(100, sequence)
+    assert swarm.verify(1, task).outcome == "passed"
 
     assert restart_store(swarm).pinned_count == 2
     store = apply_retention(swarm, [], -1)
     assert store.pinned_count == 0
     store.advance(101, sequence)
-    assert swarm.judge(1, case).outcome == "passed", "a new supervisor may still reopen the audit"
+    assert swarm.verify(1, task).outcome == "passed", "a new supervisor may still reopen the audit"
     store.advance(101 + evidence.UNPINNED_STEPS, sequence)
     asyncio.run(store.flush())
     assert not list((tmp_path / "evidence-1").rglob("*.blob"))
@@ -163,19 +163,19 @@ def test_spilled_evidence_is_still_served(tmp_path, monkeypatch):
     monkeypatch.setattr(evidence, "MAX_HEAP_BYTES", 0)
     monkeypatch.setattr("swarmpipe.storage.spill.MAX_HEAP_BYTES", 0)
     swarm = Miniature(tmp_path)
-    case, _ = create_case(swarm)
+    task, _ = create_task(swarm)
     store = swarm.trainers[1].context.evidence
     asyncio.run(store.flush())
-    assert isinstance(store.get(case.update_id).chunks[0], memoryview)
-    assert swarm.judge(1, case).outcome == "passed"
+    assert isinstance(store.get(task.update_id).chunks[0], memoryview)
+    assert swarm.verify(1, task).outcome == "passed"
 
 
 def test_supervisor_releases_the_updates_before_a_sequence(tmp_path):
     swarm = Miniature(tmp_path)
-    case, sequence = create_case(swarm)
+    task, sequence = create_task(swarm)
     apply_retention(swarm, [], sequence - 1)
-    assert swarm.judge(1, case).outcome == "passed"
+    assert swarm.verify(1, task).outcome == "passed"
     apply_retention(swarm, [], sequence)
     gc.collect()
-    assert swarm.judge(1, case).outcome == "withheld"
-    assert swarm.judge(1, UpdateCase(101, swarm.other_update_id)).outcome == "passed"
+    assert swarm.verify(1, task).outcome == "withheld"
+    assert swarm.verify(1, UpdateTask(101, swarm.other_update_id)).outcome == "passed"

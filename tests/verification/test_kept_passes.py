@@ -3,7 +3,7 @@
 import pytest
 
 from swarmpipe.model.layout import get_trace_size
-from swarmpipe.worker import kept_passes
+from swarmpipe.worker.pipeline import kept_passes
 from tests.verification.miniature import Miniature
 
 
@@ -34,6 +34,6 @@ def test_backward_receipt_names_the_weights_that_it_used(tmp_path, monkeypatch, 
     for stage_index, (hop, update) in enumerate(zip(hops[:-1], swarm.close_updates(), strict=False)):
         assert (hop.backward.receipt.weights_id == hop.forward.receipt.weights_id) == is_kept
         assert swarm.trainers[stage_index].kept_passes.get(hop.batch_id) is None
-        verdict = swarm.judge_update(stage_index, update, precision=precision)
+        verdict = swarm.verify_update(stage_index, update, precision=precision)
         assert (verdict.outcome, verdict.hop_count) == ("passed", 2), verdict.reason
         assert verdict.errors.get("gradient", 0.0) == 0.0

@@ -5,22 +5,21 @@ import random
 
 import pytest
 
-from swarmpipe.config import create_config
-from swarmpipe.coordinator import audit_rechecks
-from swarmpipe.coordinator.audits import AuditScheduler
-from swarmpipe.coordinator.stage_context import LodgedUpdate, Member, StageContext
-from swarmpipe.errors import ProtocolError
-from swarmpipe.ledger.book import Balance
+from swarmpipe.config.run import create_config
+from swarmpipe.coordinator.audit import rechecks as audit_rechecks
+from swarmpipe.coordinator.audit.scheduler import AuditScheduler
+from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
+from swarmpipe.ledger.accounting import Balance
 from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol.audit_messages import (
     Attestation,
-    AuditCase,
+    AuditAssignment,
     AuditReport,
-    AuditTask,
+    RecheckTask,
     RetainEvidence,
-    ScreenCase,
-    TileCase,
-    UpdateCase,
+    ScreenTask,
+    TileTask,
+    UpdateTask,
     Verdict,
 )
 from swarmpipe.protocol.blobs import hash_bytes
@@ -32,6 +31,7 @@ from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.work import AggregateStatement, UpdateHeader
 from swarmpipe.runlog.entries import AuditWaiver, NodeRecord, RunCreated, StageRecord, StepSaved
 from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.errors import ProtocolError
 
 SUBJECT_ID = 100
 
@@ -65,41 +65,41 @@ class Harness:
         for node_id in self.stage.members:
             self.audits.on_member_joined(node_id)
 
-    def lodge(self, node_id=SUBJECT_ID, hop_count=1):
+    def submit(self, node_id=SUBJECT_ID, hop_count=1):
         sequence = next(self._sequences)
         header = UpdateHeader(1, sequence, 0, list(range(hop_count)), pack_ids([node_id]), b"tiles", b"hops")
-        update = LodgedUpdate(node_id, hash_bytes(b"%d" % sequence), header)
-        update.is_drawn = self.audits.on_lodged(update)
+        update = SubmittedUpdate(node_id, hash_bytes(b"%d" % sequence), header)
+        update.is_sampled = self.audits.on_submitted(update)
         return update
 
-    def draw_updates(self, count):
-        draws = []
+    def sample_updates(self, count):
+        samples = []
         for _ in range(count):
-            draws.append(self.lodge().is_drawn)
+            samples.append(self.submit().is_sampled)
             while self.count_tasks():
                 self.report("passed")
             self.save_step()
             self.sent.clear()
-        return draws
+        return samples
 
     def pop_task(self):
-        index = next(index for index, (_, message) in enumerate(self.sent) if isinstance(message, AuditTask))
+        index = next(index for index, (_, message) in enumerate(self.sent) if isinstance(message, AuditAssignment))
         return self.sent.pop(index)
 
     def count_tasks(self):
-        return sum(isinstance(message, AuditTask) for _, message in self.sent)
+        return sum(isinstance(message, AuditAssignment) for _, message in self.sent)
 
     def report(self, outcome, assignment=None, **errors):
-        """Answer the oldest task, and return its judge and case."""
-        judge_id, task = assignment or self.pop_task()
+        """Answer the oldest assignment, and return its verifier and task."""
+        verifier_id, assignment = assignment or self.pop_task()
         attestation = None
-        if judge_id != REFEREE_ID and isinstance(task.case, UpdateCase):
-            attestation = self.signers[judge_id].sign(
-                Attestation(task.case.node_id, task.case.update_id, task.seed, b"")
+        if verifier_id != REFEREE_ID and isinstance(assignment.task, UpdateTask):
+            attestation = self.signers[verifier_id].sign(
+                Attestation(assignment.task.node_id, assignment.task.update_id, assignment.seed, b"")
             )
-        verdict = Verdict(outcome, 0 if outcome == "passed" else task.case.node_id, errors=errors)
-        self.audits.handle(judge_id, AuditReport(task.task_id, 1, verdict, attestation))
-        return judge_id, task.case
+        verdict = Verdict(outcome, 0 if outcome == "passed" else assignment.task.node_id, errors=errors)
+        self.audits.handle(verifier_id, AuditReport(assignment.task_id, 1, verdict, attestation))
+        return verifier_id, assignment.task
 
     def get_pins(self, holder_id=SUBJECT_ID):
         pins = [message for node_id, message in self.sent if node_id == holder_id and type(message) is RetainEvidence]
@@ -118,50 +118,50 @@ class Harness:
 
 def test_probation_ends_quickly_and_the_rate_never_falls_below_the_floor():
     harness = Harness()
-    draws = harness.draw_updates(20_000)
-    assert 3 <= sum(draws[:100]) <= 9
-    assert 0.016 < sum(draws[100:]) / len(draws) < 0.024
+    samples = harness.sample_updates(20_000)
+    assert 3 <= sum(samples[:100]) <= 9
+    assert 0.016 < sum(samples[100:]) / len(samples) < 0.024
 
 
-def test_risk_score_draws_the_next_update_and_raises_the_rate():
+def test_risk_score_samples_the_next_update_and_raises_the_rate():
     harness = Harness(probation_audit_rate=0.0)
     harness.audits.handle(REFEREE_ID, RiskScores(1, {SUBJECT_ID: 10.0}))
-    draws = harness.draw_updates(2000)
-    assert draws[0] and 0.06 < sum(draws) / len(draws) < 0.1
+    samples = harness.sample_updates(2000)
+    assert samples[0] and 0.06 < sum(samples) / len(samples) < 0.1
 
 
 def test_auditors_have_another_host_and_account_or_the_referee_audits():
-    harness, judge_ids = Harness(audit_rate=1.0), set()
+    harness, verifier_ids = Harness(audit_rate=1.0), set()
     for _ in range(40):
-        harness.lodge()
+        harness.submit()
         while harness.count_tasks():
-            judge_id, case = harness.report("passed")
-            judge_ids |= {judge_id} if isinstance(case, UpdateCase) else set()
-    assert judge_ids == {103, 104, 105}
+            verifier_id, task = harness.report("passed")
+            verifier_ids |= {verifier_id} if isinstance(task, UpdateTask) else set()
+    assert verifier_ids == {103, 104, 105}
     small = Harness(node_count=3, audit_rate=1.0)
-    small.lodge()
+    small.submit()
     assert small.pop_task()[0] == REFEREE_ID
 
 
 @pytest.mark.parametrize(("reachability", "expected_ids"), [("open", {103, 104, 105}), ("punchable", {104, 105})])
 def test_relayed_node_audits_only_open_subjects(reachability, expected_ids):
-    harness, judge_ids = Harness(audit_rate=1.0), set()
+    harness, verifier_ids = Harness(audit_rate=1.0), set()
     for node_id, value in ((SUBJECT_ID, reachability), (103, "relayed")):
         harness.stage.members[node_id].contact = Contact(node_id, "", 0, value)
     for _ in range(40):
-        harness.lodge()
+        harness.submit()
         while harness.count_tasks():
-            judge_id, case = harness.report("passed")
-            judge_ids |= {judge_id} if isinstance(case, UpdateCase) else set()
-    assert judge_ids == expected_ids
+            verifier_id, task = harness.report("passed")
+            verifier_ids |= {verifier_id} if isinstance(task, UpdateTask) else set()
+    assert verifier_ids == expected_ids
 
 
 def test_pass_is_rechecked_and_its_evidence_is_retained_until_it_is_saved():
     harness = Harness(audit_rate=1.0)
-    update = harness.lodge(hop_count=3)
+    update = harness.submit(hop_count=3)
     auditor_id, _ = harness.report("passed")
-    judge_id, recheck = harness.report("passed")
-    assert (judge_id, type(recheck), recheck.node_id) == (REFEREE_ID, AuditCase, auditor_id)
+    verifier_id, recheck = harness.report("passed")
+    assert (verifier_id, type(recheck), recheck.node_id) == (REFEREE_ID, RecheckTask, auditor_id)
     (audit_pass,) = harness.audits.get_outcomes().passes
     assert (audit_pass.auditor_id, audit_pass.hop_count) == (auditor_id, 3)
     assert harness.get_pins() == {update.update_id}
@@ -171,42 +171,42 @@ def test_pass_is_rechecked_and_its_evidence_is_retained_until_it_is_saved():
 
 def test_only_the_assigned_auditor_can_pass_an_update_and_it_must_attest():
     harness = Harness(audit_rate=1.0)
-    harness.lodge()
-    judge_id, task = harness.pop_task()
-    harness.report("passed", (SUBJECT_ID, task))
+    harness.submit()
+    verifier_id, assignment = harness.pop_task()
+    harness.report("passed", (SUBJECT_ID, assignment))
     with pytest.raises(ProtocolError, match="lacks its attestation"):
-        harness.audits.handle(judge_id, AuditReport(task.task_id, 1, Verdict("passed")))
+        harness.audits.handle(verifier_id, AuditReport(assignment.task_id, 1, Verdict("passed")))
     assert not harness.audits.get_outcomes().passes
 
 
-def test_refuted_accuser_is_neither_paid_nor_used_again():
+def test_refuted_reporter_is_neither_paid_nor_used_again():
     harness = Harness(audit_rate=1.0)
-    harness.lodge()
-    accuser_id, _ = harness.report("failed")
+    harness.submit()
+    reporter_id, _ = harness.report("failed")
     assert harness.audits.excluded_ids == {SUBJECT_ID}
     harness.report("passed")
     assert not harness.audits.excluded_ids
     assert [item.auditor_id for item in harness.audits.get_outcomes().passes] == [REFEREE_ID]
     for _ in range(30):
-        harness.lodge()
+        harness.submit()
         while harness.count_tasks():
-            assert harness.report("passed")[0] != accuser_id
+            assert harness.report("passed")[0] != reporter_id
 
 
 def test_silent_auditors_are_replaced_and_the_referee_is_last():
     harness = Harness(audit_rate=1.0)
-    harness.lodge()
-    judge_ids = []
+    harness.submit()
+    verifier_ids = []
     for _ in range(3):
-        judge_ids.append(harness.pop_task()[0])
+        verifier_ids.append(harness.pop_task()[0])
         harness.advance(40)
-    assert len(set(judge_ids)) == 3 and judge_ids[-1] == REFEREE_ID
+    assert len(set(verifier_ids)) == 3 and verifier_ids[-1] == REFEREE_ID
     assert not harness.audits.excluded_ids
 
 
 def test_overdue_audit_unwires_until_it_is_answered():
     harness = Harness(node_count=3, audit_rate=1.0)
-    harness.lodge()
+    harness.submit()
     harness.report("unanswered")
     assert harness.audits.excluded_ids == {SUBJECT_ID} and not harness.audits.is_blocking()
     harness.advance(5)
@@ -217,7 +217,7 @@ def test_overdue_audit_unwires_until_it_is_answered():
 def test_withheld_evidence_voids_credit_and_repeats_suspend():
     harness = Harness(audit_rate=1.0)
     for expected_excluded_ids in (set(), {SUBJECT_ID}):
-        harness.lodge()
+        harness.submit()
         harness.report("withheld")
         assert not harness.audits.get_outcomes().expired_ids, "an auditor's word costs nothing"
         harness.report("withheld")
@@ -226,9 +226,9 @@ def test_withheld_evidence_voids_credit_and_repeats_suspend():
         harness.save_step()
 
 
-def test_node_that_vanishes_when_drawn_loses_its_credit_at_the_deadline():
+def test_node_that_vanishes_when_sampled_loses_its_credit_at_the_deadline():
     harness = Harness(audit_rate=1.0, audit_deadline_s=1000.0)
-    harness.lodge()
+    harness.submit()
     del harness.stage.members[SUBJECT_ID]
     harness.report("unanswered")
     harness.advance(999)
@@ -238,9 +238,9 @@ def test_node_that_vanishes_when_drawn_loses_its_credit_at_the_deadline():
 
 
 @pytest.mark.parametrize("is_absent", [True, False], ids=["absent", "unanswered"])
-def test_time_spent_waiting_for_a_judge_does_not_count_towards_the_deadline(is_absent):
+def test_time_spent_waiting_for_a_verify_does_not_count_towards_the_deadline(is_absent):
     harness = Harness(audit_rate=1.0, audit_deadline_s=12.0)
-    harness.lodge()
+    harness.submit()
     harness.advance(11)
     if is_absent:
         del harness.stage.members[SUBJECT_ID]
@@ -253,21 +253,21 @@ def test_time_spent_waiting_for_a_judge_does_not_count_towards_the_deadline(is_a
     assert harness.audits.get_outcomes().expired_ids == [SUBJECT_ID]
 
 
-def test_new_supervisor_reopens_saved_draws_with_the_same_seed():
+def test_new_supervisor_reopens_saved_samples_with_the_same_seed():
     harness = Harness(audit_rate=1.0)
-    update = harness.lodge()
+    update = harness.submit()
     _, first_task = harness.pop_task()
     harness.stage.state.ledger.balances[SUBJECT_ID] = Balance(open_audits={0: update.update_id})
     harness.start_scheduler()
     _, second_task = harness.pop_task()
-    assert (second_task.case, second_task.seed) == (first_task.case, first_task.seed)
+    assert (second_task.task, second_task.seed) == (first_task.task, first_task.seed)
     assert harness.get_pins() == {update.update_id}
 
 
 @pytest.mark.parametrize("outcome", ["deferred", None], ids=["deferred", "no report"])
 def test_referee_that_fails_beyond_the_deadline_voids_nothing(outcome):
     harness = Harness(node_count=3, audit_rate=1.0, audit_deadline_s=1000.0)
-    harness.lodge()
+    harness.submit()
     for _ in range(30):
         if harness.count_tasks():
             harness.report(outcome) if outcome else harness.pop_task()
@@ -279,10 +279,10 @@ def test_referee_that_fails_beyond_the_deadline_voids_nothing(outcome):
     assert (len(outcomes.passes), outcomes.expired_ids, outcomes.waivers) == (1, [], [])
 
 
-@pytest.mark.parametrize("is_assigned", [True, False], ids=["lost task", "backoff"])
+@pytest.mark.parametrize("is_assigned", [True, False], ids=["lost assignment", "backoff"])
 def test_restarted_referee_gets_its_tasks_again_at_once(is_assigned):
     harness = Harness(node_count=3, audit_rate=1.0)
-    harness.lodge()
+    harness.submit()
     assignment = harness.pop_task()
     if not is_assigned:
         harness.report("deferred", assignment)
@@ -290,14 +290,14 @@ def test_restarted_referee_gets_its_tasks_again_at_once(is_assigned):
     assert not harness.count_tasks()
     harness.audits.on_referee_started()
     harness.advance(0)
-    assert harness.report("passed") == (REFEREE_ID, assignment[1].case)
+    assert harness.report("passed") == (REFEREE_ID, assignment[1].task)
     assert len(harness.audits.get_outcomes().passes) == 1
 
 
 def test_referee_that_reaches_nobody_voids_nothing():
     harness = Harness(node_count=3, audit_rate=1.0, audit_deadline_s=1000.0)
     for node_id in harness.stage.members:
-        harness.lodge(node_id)
+        harness.submit(node_id)
     for _ in range(10):
         while harness.count_tasks():
             harness.report("unanswered")
@@ -307,10 +307,10 @@ def test_referee_that_reaches_nobody_voids_nothing():
 
 def test_missing_step_waives_the_audit_once_its_update_is_resolved():
     harness = Harness(node_count=3, audit_rate=1.0)
-    update = harness.stage.members[SUBJECT_ID].lodged[0] = harness.lodge()
+    update = harness.stage.members[SUBJECT_ID].submitted[0] = harness.submit()
     harness.report("missing_step")
     assert not harness.audits.get_outcomes().waivers
-    harness.stage.members[SUBJECT_ID].lodged.clear()
+    harness.stage.members[SUBJECT_ID].submitted.clear()
     harness.advance(5)
     harness.report("missing_step")
     outcomes = harness.audits.get_outcomes()
@@ -320,9 +320,9 @@ def test_missing_step_waives_the_audit_once_its_update_is_resolved():
     assert not harness.get_pins() and not harness.audits.get_outcomes().waivers
 
 
-def test_only_the_referee_can_waive_and_never_for_an_invalid_case():
+def test_only_the_referee_can_waive_and_never_for_an_invalid_task():
     harness = Harness(audit_rate=1.0)
-    harness.lodge()
+    harness.submit()
     for outcome in ["missing_step"] * 2 + ["unable"] * 5:
         harness.report(outcome)
         harness.advance(0 if harness.count_tasks() else 100)
@@ -337,7 +337,7 @@ def test_node_that_leaves_keeps_its_credit_only_if_the_referee_was_down_and_no_a
 ):
     """Accomplices can keep the referee busy, by serving their own audits slowly."""
     harness = Harness(audit_rate=1.0, audit_deadline_s=1000.0)
-    harness.lodge()
+    harness.submit()
     while (assignment := harness.pop_task())[0] != REFEREE_ID:
         harness.report(peer_outcome, assignment)
     if is_referee_down:
@@ -353,7 +353,7 @@ def test_node_that_leaves_keeps_its_credit_only_if_the_referee_was_down_and_no_a
 def test_referee_is_told_to_retain_the_step_of_an_absent_nodes_audit():
     harness = Harness(audit_rate=1.0)
     harness.set_step(7)
-    harness.lodge()
+    harness.submit()
     del harness.stage.members[SUBJECT_ID]
     harness.report("unanswered")
     harness.set_step(500)
@@ -390,10 +390,10 @@ def test_failover_counts_the_deadline_from_the_last_saved_work():
     assert not harness.audits.get_outcomes().expired_ids
 
 
-def test_accusation_that_the_referee_can_never_judge_ends_once_its_update_is_stale():
+def test_dispute_that_the_referee_can_never_verify_ends_once_its_update_is_stale():
     """A suspect's updates are never resolved, so waiting for that would exclude it forever."""
     harness = Harness(audit_rate=1.0)
-    harness.stage.members[SUBJECT_ID].lodged[0] = harness.lodge()
+    harness.stage.members[SUBJECT_ID].submitted[0] = harness.submit()
     harness.report("failed")
     for step, expected_ids in ((0, {SUBJECT_ID}), (1, set())):
         harness.set_step(harness.stage.config.max_staleness + step)
@@ -403,11 +403,11 @@ def test_accusation_that_the_referee_can_never_judge_ends_once_its_update_is_sta
     assert not harness.audits.get_outcomes().waivers
 
 
-def test_undecided_accusation_holds_at_most_two_saves():
+def test_undecided_dispute_holds_at_most_two_saves():
     """A hold is longer than the step interval, which follows the save time, so endless holds would compound."""
     harness = Harness(audit_rate=1.0)
     harness.set_step(0)
-    harness.lodge()
+    harness.submit()
     harness.report("failed")
     holds = []
     for step in range(1, 5):
@@ -421,37 +421,37 @@ def test_undecided_accusation_holds_at_most_two_saves():
 
 def test_second_update_cannot_inherit_the_pass_of_its_sequence():
     harness = Harness(audit_rate=1.0)
-    update = harness.lodge()
+    update = harness.submit()
     harness.report("passed")
-    assert harness.audits.on_lodged(update)
+    assert harness.audits.on_submitted(update)
     with pytest.raises(ProtocolError, match="two updates with sequence=0"):
-        harness.audits.on_lodged(LodgedUpdate(SUBJECT_ID, b"forged", update.header))
+        harness.audits.on_submitted(SubmittedUpdate(SUBJECT_ID, b"forged", update.header))
 
 
 def test_second_update_cannot_inherit_a_saved_pass_after_a_failover():
     harness = Harness(audit_rate=1.0)
-    update = harness.lodge()
+    update = harness.submit()
     harness.report("passed")
     record = StageRecord(1, 1, b"", b"", b"", [], [], b"", [], harness.audits.get_outcomes())
     harness.stage.state.ledger.apply_step(harness.stage.config, 1, [record])
     harness.start_scheduler()
     with pytest.raises(ProtocolError, match="two updates with sequence=0"):
-        harness.audits.on_lodged(LodgedUpdate(SUBJECT_ID, b"forged", update.header))
-    assert harness.audits.on_lodged(update)
+        harness.audits.on_submitted(SubmittedUpdate(SUBJECT_ID, b"forged", update.header))
+    assert harness.audits.on_submitted(update)
 
 
 def pass_audits(harness):
     """Audit one update of each node. Return the audited node by auditor, and the assignments of rechecks."""
     subject_ids, rechecks = {}, []
     for node_id in harness.stage.members:
-        harness.lodge(node_id)
+        harness.submit(node_id)
     while harness.count_tasks():
         assignment = harness.pop_task()
-        if isinstance(assignment[1].case, AuditCase):
+        if isinstance(assignment[1].task, RecheckTask):
             rechecks.append(assignment)
         else:
-            auditor_id, case = harness.report("passed", assignment)
-            subject_ids.setdefault(auditor_id, case.node_id)
+            auditor_id, task = harness.report("passed", assignment)
+            subject_ids.setdefault(auditor_id, task.node_id)
     return subject_ids, rechecks
 
 
@@ -496,7 +496,7 @@ def test_recheck_that_cannot_wait_is_replaced_by_a_later_one(monkeypatch, cause)
 
 
 def start_screened_round(harness):
-    update = harness.lodge()
+    update = harness.submit()
     harness.sent.clear()
     harness.audits.on_round_started(b"round", {SUBJECT_ID: [update]})
     assert harness.audits.is_blocking()
@@ -505,7 +505,7 @@ def start_screened_round(harness):
 def test_screen_holds_the_save_until_it_passes_or_its_wait_ends():
     harness = Harness(screening=True, audit_rate=0.0)
     start_screened_round(harness)
-    assert isinstance(harness.report("passed")[1], ScreenCase)
+    assert isinstance(harness.report("passed")[1], ScreenTask)
     assert not harness.audits.is_blocking()
     start_screened_round(harness)
     harness.advance(2)
@@ -516,8 +516,8 @@ def test_alarm_holds_the_save_for_a_bounded_time_and_then_excludes():
     harness = Harness(screening=True, audit_rate=0.0)
     start_screened_round(harness)
     harness.report("failed")
-    judge_id, task = harness.pop_task()
-    assert (judge_id, task.case.hop_index, task.is_urgent) == (REFEREE_ID, 0, True)
+    verifier_id, assignment = harness.pop_task()
+    assert (verifier_id, assignment.task.hop_index, assignment.is_urgent) == (REFEREE_ID, 0, True)
     harness.advance(2)
     assert harness.audits.is_blocking() and not harness.audits.excluded_ids
     harness.advance(5)
@@ -540,7 +540,7 @@ def test_alarms_cannot_hold_one_step_without_end():
 def test_referee_that_reaches_nobody_does_not_unwire_the_stage():
     harness = Harness(audit_rate=1.0)
     for node_id in harness.stage.members:
-        harness.lodge(node_id)
+        harness.submit(node_id)
     while harness.count_tasks():
         harness.report("unanswered")
     assert not harness.audits.excluded_ids
@@ -552,7 +552,7 @@ def test_audit_that_no_replica_can_replay_goes_to_the_referee(extra_steps, is_fo
     for member in harness.stage.members.values():
         member.step = 100
     harness.set_step(4)
-    harness.lodge()
+    harness.submit()
     harness.set_step(4 + harness.stage.config.revertible_step_count + extra_steps)
     harness.report("deferred")
     assert (harness.pop_task()[0] == REFEREE_ID) == is_for_referee
@@ -561,7 +561,7 @@ def test_audit_that_no_replica_can_replay_goes_to_the_referee(extra_steps, is_fo
 def test_audits_of_one_subject_queue_for_its_uplink():
     harness = Harness(audit_rate=1.0)
     for _ in range(5):
-        harness.lodge()
+        harness.submit()
     assert harness.count_tasks() == 2
     for _ in range(20):
         while harness.count_tasks():
@@ -572,27 +572,27 @@ def test_audits_of_one_subject_queue_for_its_uplink():
 
 def test_queued_update_audits_do_not_displace_a_tile_audit():
     harness = Harness(audit_rate=1.0)
-    updates = [harness.lodge() for _ in range(5)]
+    updates = [harness.submit() for _ in range(5)]
     harness.audits.on_round_started(b"round", {SUBJECT_ID: updates})
     harness.sent.clear()
     statement = AggregateStatement(b"round", 1, 0, pack_ids([SUBJECT_ID]), b"inputs", b"", b"state", b"payload")
     harness.audits.on_aggregates(b"round", [harness.signers[SUBJECT_ID].sign(statement)])
-    assert isinstance(harness.pop_task()[1].case, TileCase)
+    assert isinstance(harness.pop_task()[1].task, TileTask)
 
 
-@pytest.mark.parametrize(("errors", "expected_is_drawn"), [((0.3, 0.3), True), ((0.3, 0.05, 0.3), False)])
-def test_consecutive_unusual_screens_draw_the_next_update(errors, expected_is_drawn):
+@pytest.mark.parametrize(("errors", "expected_is_sampled"), [((0.3, 0.3), True), ((0.3, 0.05, 0.3), False)])
+def test_consecutive_unusual_screens_sample_the_next_update(errors, expected_is_sampled):
     harness = Harness(screening=True, screen_interval_hops=10**9, audit_rate=1e-9, probation_audit_rate=0.0)
     for error in errors:
         start_screened_round(harness)
         harness.report("passed", screen_activation=error)
-    assert harness.lodge().is_drawn == expected_is_drawn
+    assert harness.submit().is_sampled == expected_is_sampled
 
 
-def test_new_supervisor_draws_only_updates_whose_evidence_was_retained():
+def test_new_supervisor_samples_only_updates_whose_evidence_was_retained():
     harness = Harness(audit_rate=0.3, probation_audit_rate=1.0)
-    updates = [harness.lodge() for _ in range(300)]
+    updates = [harness.submit() for _ in range(300)]
     harness.stage.members[SUBJECT_ID].step = -1
     harness.start_scheduler()
-    redrawn = [update for update in updates if harness.audits.on_lodged(update)]
-    assert len(redrawn) > 60 and all(update.is_drawn for update in redrawn)
+    resampled = [update for update in updates if harness.audits.on_submitted(update)]
+    assert len(resampled) > 60 and all(update.is_sampled for update in resampled)

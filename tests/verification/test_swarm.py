@@ -1,12 +1,12 @@
-"""Every strategy on a swarm of real processes. Audit rates are high, so that a short run draws each cheater."""
+"""Every strategy on a swarm of real processes. Audit rates are high, so that a short run samples each cheater."""
 
 import json
 
 import pytest
 
+from swarmpipe.operations.runs import open_archive
 from swarmpipe.referee.verdicts import get_evidence_path
 from swarmpipe.runlog.replica import load_state
-from swarmpipe.runs import open_archive
 from swarmpipe.verification.evidence import replay_evidence
 from tests.testbed.local_runs import read_report, run_command
 
@@ -92,5 +92,5 @@ def test_cheats_without_a_false_signature_are_harmless(tmp_path):
     assert ledger.get_balance(node_ids["black_hole"]).update_count == 0
     assert ledger.get_credit(node_ids["vanish_when_audited"]).final == 0
     assert node_ids["vanish_when_audited"] in {event["subject_id"] for event in swarm.find_events("audit_forfeited")}
-    discredited = {event["accuser_id"] for event in swarm.find_events("accusation_refuted") if event["is_discredited"]}
+    discredited = {event["reporter_id"] for event in swarm.find_events("accusation_refuted") if event["is_discredited"]}
     assert discredited == {node_ids["false_accusation"]}

@@ -2,7 +2,7 @@ from datetime import datetime
 
 import pytest
 
-from swarmpipe.errors import UserError
+from swarmpipe.runtime.errors import UserError
 from swarmpipe.volunteer.limits import DailyHours, Limits
 from swarmpipe.volunteer.state_files import TrafficMeter
 from tests.cli.commands import capture_command

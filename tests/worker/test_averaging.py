@@ -8,8 +8,7 @@ import numpy as np
 import pytest
 
 from swarmpipe.compression.tiles import encode_tile
-from swarmpipe.config import create_config
-from swarmpipe.errors import UnavailableError
+from swarmpipe.config.run import create_config
 from swarmpipe.model.layout import create_layout
 from swarmpipe.optimization.outer import aggregate_tile
 from swarmpipe.protocol.blobs import Blob, hash_bytes
@@ -26,16 +25,17 @@ from swarmpipe.protocol.session_messages import (
 )
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.work import AggregateStatement, ContributionStatement
-from swarmpipe.tasks import Notifier, TaskSet
+from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.tasks import Notifier, TaskSet
 from swarmpipe.transport.certificates import CertificateAuthority, Credentials
 from swarmpipe.transport.endpoint import Endpoint
 from swarmpipe.transport.errors import RefusedError
-from swarmpipe.worker.averager import Averager
+from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.averaging import aggregator, collector, sender
+from swarmpipe.worker.averaging.averager import Averager
 from swarmpipe.worker.averaging.collector import Collector
 from swarmpipe.worker.averaging.sender import Phase, TileSender, Transfer
 from swarmpipe.worker.compute import ComputeThread
-from swarmpipe.worker.evidence import EvidenceStore
 
 CONFIG = create_config({"model": "tiny", "stage_count": 3, "tile_rows": 64, "heartbeat_timeout_s": 60.0})
 LAYOUT = create_layout(CONFIG, 1)

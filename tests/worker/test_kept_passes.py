@@ -1,9 +1,9 @@
 import pytest
 
-from swarmpipe.config import create_config
+from swarmpipe.config.run import create_config
 from swarmpipe.model.layout import create_layout, get_trace_size
 from swarmpipe.model.stage import StageExecutor
-from swarmpipe.worker.kept_passes import KeptPass, KeptPasses
+from swarmpipe.worker.pipeline.kept_passes import KeptPass, KeptPasses
 
 LIMIT_MIB = 32
 CONFIG = create_config({"model": "small", "stage_count": 3, "kept_activation_mib": LIMIT_MIB})

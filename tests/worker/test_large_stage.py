@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from swarmpipe.compression.tiles import encode_tile
-from swarmpipe.config import create_config
+from swarmpipe.config.run import create_config
 from swarmpipe.model.accumulator import PartialAccumulator
 from swarmpipe.model.layout import create_initial_weights, create_layout
 from swarmpipe.model.stage import StageExecutor
@@ -15,9 +15,9 @@ from swarmpipe.protocol.blobs import Blob, hash_chunks
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.replication.checkpoints import Checkpoints
 from swarmpipe.replication.saved_weights import SavedWeights
-from swarmpipe.worker import evidence
-from swarmpipe.worker.evidence import EvidenceStore
-from swarmpipe.worker.trainer import Trainer
+from swarmpipe.worker.audit import evidence
+from swarmpipe.worker.audit.evidence import EvidenceStore
+from swarmpipe.worker.pipeline.trainer import Trainer
 
 CONFIG = create_config({"model": "tiny", "stage_count": 3, "tile_rows": 64, "snapshot_steps": 3})
 LAYOUT = create_layout(CONFIG, 1)

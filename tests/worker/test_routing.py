@@ -3,7 +3,7 @@ from collections import Counter
 
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import ForwardAck
-from swarmpipe.worker.routing import Router, Window
+from swarmpipe.worker.pipeline.routing import Router, Window
 
 
 def create_router(successor_count):

@@ -3,11 +3,11 @@ import time
 
 import pytest
 
-from swarmpipe.config import create_config
-from swarmpipe.errors import ProtocolError, UserError
+from swarmpipe.config.run import create_config
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.session_messages import Heartbeat, Register, RegisterReply, StageView, Welcome
-from swarmpipe.tasks import TaskSet
+from swarmpipe.runtime.errors import ProtocolError, UserError
+from swarmpipe.runtime.tasks import TaskSet
 from swarmpipe.worker.session import Session
 from tests.transport.network import Network, wait_until
 

@@ -1,29 +1,29 @@
 from hypothesis import given
 from hypothesis import strategies as st
 
-from swarmpipe.worker.update_schedule import get_next_close_time, get_update_period_s
+from swarmpipe.worker.pipeline.update_schedule import get_next_close_time, get_update_period_s
 
 
-def list_close_times(start_time, last_lodge_time, period_s, count):
+def list_close_times(start_time, last_submit_time, period_s, count):
     times = [start_time]
     for _ in range(count):
-        times.append(get_next_close_time(times[-1], times[-1], last_lodge_time, period_s))
+        times.append(get_next_close_time(times[-1], times[-1], last_submit_time, period_s))
     return times[1:]
 
 
-def test_updates_are_evenly_spaced_around_the_cut():
-    assert list_close_times(0.5, last_lodge_time=6.0, period_s=2.0, count=5) == [2.0, 4.0, 6.0, 8.0, 10.0]
+def test_updates_are_evenly_spaced_around_the_cutoff():
+    assert list_close_times(0.5, last_submit_time=6.0, period_s=2.0, count=5) == [2.0, 4.0, 6.0, 8.0, 10.0]
 
 
 @given(st.integers(1, 80), st.integers(1, 40))
-def test_no_period_skips_the_update_before_the_cut(last_lodge_time, period_s):
-    times = list_close_times(0, last_lodge_time, period_s, count=82)
-    assert last_lodge_time in times
+def test_no_period_skips_the_update_before_the_cutoff(last_submit_time, period_s):
+    times = list_close_times(0, last_submit_time, period_s, count=82)
+    assert last_submit_time in times
     assert times == sorted(set(times))
 
 
 def test_a_late_view_closes_the_update_at_once():
-    assert get_next_close_time(now=5.0, previous_close_time=4.5, last_lodge_time=4.8, period_s=2.0) == 5.0
+    assert get_next_close_time(now=5.0, previous_close_time=4.5, last_submit_time=4.8, period_s=2.0) == 5.0
 
 
 def test_the_period_doubles_twice_while_a_save_is_late():

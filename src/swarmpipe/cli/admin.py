@@ -12,7 +12,7 @@ from swarmpipe.cli.arguments import (
     parse_index,
     parse_positive_number,
 )
-from swarmpipe.errors import UserError
+from swarmpipe.runtime.errors import UserError
 
 
 def add_commands(subparsers: Subparsers) -> None:
@@ -76,8 +76,8 @@ def run_learning_rate(arguments: argparse.Namespace) -> None:
 
 
 def run_flags(arguments: argparse.Namespace) -> None:
-    from swarmpipe.formatting import escape_text, format_table
     from swarmpipe.ledger.statements import require_state
+    from swarmpipe.runtime.formatting import escape_text, format_table
 
     state = require_state(get_run_location(arguments).open_archive())
     rows = [
@@ -138,7 +138,7 @@ def run_restore(arguments: argparse.Namespace) -> None:
     from swarmpipe.operations.backup import restore_run
     from swarmpipe.operations.provisioning import describe_startup
     from swarmpipe.operations.run_file import load_run_file
-    from swarmpipe.runs import locate_run
+    from swarmpipe.operations.runs import locate_run
 
     step = restore_run(locate_run(arguments.backup), load_run_file(arguments.path), arguments.output_directory, print)
     print(f"Restored step {step}. The run has new keys, so volunteers need new invites and empty directories.")
@@ -146,8 +146,8 @@ def run_restore(arguments: argparse.Namespace) -> None:
 
 
 def run_replace_coordinator(arguments: argparse.Namespace) -> None:
-    from swarmpipe.eventloop import run_event_loop
     from swarmpipe.operations.provisioning import replace_coordinator
+    from swarmpipe.runtime.event_loop import run_event_loop
 
     directory = arguments.output_directory
     run_event_loop(replace_coordinator(arguments.survivor, arguments.index, directory))

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, TypeAlias
 
 if TYPE_CHECKING:
-    from swarmpipe.runs import RunLocation
+    from swarmpipe.operations.runs import RunLocation
 
 Subparsers: TypeAlias = "argparse._SubParsersAction[argparse.ArgumentParser]"
 
@@ -33,7 +33,7 @@ def add_run_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def get_run_location(arguments: argparse.Namespace) -> "RunLocation":
-    from swarmpipe.runs import locate_run
+    from swarmpipe.operations.runs import locate_run
 
     return locate_run(arguments.location, arguments.admin_directory)
 

@@ -4,8 +4,8 @@ import argparse
 from pathlib import Path
 
 from swarmpipe.cli.arguments import Subparsers, add_command, parse_count
-from swarmpipe.errors import UserError
-from swarmpipe.presets import PRESETS
+from swarmpipe.config.presets import PRESETS
+from swarmpipe.runtime.errors import UserError
 
 _TEMPLATE_OPTIONS = ("dataset", "model", "stage_count", "coordinator", "referee", "relay")
 

@@ -14,8 +14,8 @@ from swarmpipe.cli.arguments import (
     parse_index,
     parse_positive_number,
 )
-from swarmpipe.errors import UserError
-from swarmpipe.presets import PRESETS
+from swarmpipe.config.presets import PRESETS
+from swarmpipe.runtime.errors import UserError
 
 if TYPE_CHECKING:
     from swarmpipe.protocol.invite import Invite
@@ -108,7 +108,7 @@ def read_limits(arguments: argparse.Namespace) -> "Limits":
 def run_join(arguments: argparse.Namespace) -> None:
     invite, limits = read_invite(arguments.invite), read_limits(arguments)  # before torch's import, which is slow
 
-    from swarmpipe.signals import run_until_signal
+    from swarmpipe.runtime.signals import run_until_signal
     from swarmpipe.volunteer.runner import VolunteerRunner
     from swarmpipe.worker.settings import WorkerSettings
 
@@ -131,9 +131,9 @@ def run_join(arguments: argparse.Namespace) -> None:
 def run_doctor(arguments: argparse.Namespace) -> None:
     invite, limits = arguments.invite and read_invite(arguments.invite), read_limits(arguments)
 
-    from swarmpipe.config import create_config
-    from swarmpipe.eventloop import run_event_loop
-    from swarmpipe.formatting import format_table
+    from swarmpipe.config.run import create_config
+    from swarmpipe.runtime.event_loop import run_event_loop
+    from swarmpipe.runtime.formatting import format_table
     from swarmpipe.volunteer.suitability import Finding, check_resources, check_speed, probe_run
 
     if invite:

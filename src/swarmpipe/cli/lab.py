@@ -32,7 +32,7 @@ def add_commands(subparsers: Subparsers) -> None:
         "--retained-steps",
         metavar="N",
         type=parse_count,
-        help="steps kept on disk; older work cannot be judged or exported "
+        help="steps kept on disk; older work cannot be verified or exported "
         "(default: enough for audit_deadline_s and at least 64; 64 if that takes more than 1024)",
     )
     parsers["relay"].add_argument(
@@ -41,18 +41,18 @@ def add_commands(subparsers: Subparsers) -> None:
 
 
 def run_coordinator(arguments: argparse.Namespace) -> None:
-    from swarmpipe.lab import parse_address
     from swarmpipe.operations import lab_processes
-    from swarmpipe.signals import run_until_signal
+    from swarmpipe.runlog.lab_directories import parse_address
+    from swarmpipe.runtime.signals import run_until_signal
 
     options = (arguments.listen_host, arguments.dashboard and parse_address(arguments.dashboard), arguments.dataset)
     run_until_signal(lambda: lab_processes.run_coordinator(arguments.directory, *options))
 
 
 def run_referee(arguments: argparse.Namespace) -> None:
-    from swarmpipe.lab import LabDirectory
     from swarmpipe.operations.lab_processes import select_listen_host
-    from swarmpipe.signals import run_until_signal
+    from swarmpipe.runlog.lab_directories import LabDirectory
+    from swarmpipe.runtime.signals import run_until_signal
 
     listen_host = select_listen_host(LabDirectory.open(arguments.directory, "referee"), arguments.listen_host)
 
@@ -70,9 +70,9 @@ def run_referee(arguments: argparse.Namespace) -> None:
 
 
 def run_relay(arguments: argparse.Namespace) -> None:
-    from swarmpipe.lab import LabDirectory
     from swarmpipe.operations.lab_processes import get_own_contact, select_listen_host
-    from swarmpipe.signals import run_until_signal
+    from swarmpipe.runlog.lab_directories import LabDirectory
+    from swarmpipe.runtime.signals import run_until_signal
     from swarmpipe.transport import relay
 
     lab = LabDirectory.open(arguments.directory, "relay")

@@ -12,8 +12,8 @@ from swarmpipe.cli.arguments import (
     get_run_location,
     parse_index,
 )
-from swarmpipe.errors import UserError
-from swarmpipe.garbage_collection import suspend_garbage_collection
+from swarmpipe.runtime.errors import UserError
+from swarmpipe.runtime.garbage_collection import suspend_garbage_collection
 
 
 def add_commands(subparsers: Subparsers) -> None:

@@ -6,7 +6,7 @@ import signal
 from pathlib import Path
 
 from swarmpipe.cli.arguments import Subparsers, add_command, parse_count, parse_index, parse_positive_number
-from swarmpipe.errors import UserError
+from swarmpipe.runtime.errors import UserError
 
 
 def add_commands(subparsers: Subparsers) -> None:

@@ -15,7 +15,7 @@ import sys
 from collections.abc import Sequence
 
 from swarmpipe import cli
-from swarmpipe.errors import ProtocolError, UnavailableError, UserError
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
 
 
 def create_parser() -> argparse.ArgumentParser:

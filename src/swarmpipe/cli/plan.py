@@ -5,11 +5,11 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from swarmpipe.cli.arguments import Subparsers, add_command, parse_count, parse_positive_number
-from swarmpipe.errors import UserError
-from swarmpipe.presets import PRESETS
+from swarmpipe.config.presets import PRESETS
+from swarmpipe.runtime.errors import UserError
 
 if TYPE_CHECKING:
-    from swarmpipe.config import RunConfig
+    from swarmpipe.config.run import RunConfig
     from swarmpipe.planning.roofline import Swarm
 
 DESKTOP_GFLOPS = {"CPU desktops": 1000.0, "GPU desktops": 25_000.0}
@@ -58,7 +58,8 @@ def add_commands(subparsers: Subparsers) -> None:
 def run_plan(arguments: argparse.Namespace) -> None:
     from dataclasses import replace
 
-    from swarmpipe.config import MIN_HOLDER_COUNT, create_config
+    from swarmpipe.config.membership import MIN_HOLDER_COUNT
+    from swarmpipe.config.run import create_config
     from swarmpipe.operations.run_file import load_run_file, read_toml
     from swarmpipe.planning.calibration import calibrate_swarm, read_calibration
     from swarmpipe.planning.report import render_plan

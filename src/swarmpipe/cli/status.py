@@ -4,7 +4,7 @@ import argparse
 import time
 
 from swarmpipe.cli.arguments import Subparsers, add_command, add_run_arguments, get_run_location
-from swarmpipe.garbage_collection import suspend_garbage_collection
+from swarmpipe.runtime.garbage_collection import suspend_garbage_collection
 
 
 def add_commands(subparsers: Subparsers) -> None:

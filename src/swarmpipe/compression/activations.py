@@ -9,10 +9,11 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from swarmpipe.arrays import Floats, Payload
 from swarmpipe.compression import fixed_rate, variable_rate
-from swarmpipe.config import ACTIVATION_CHUNK_ROWS, RunConfig
-from swarmpipe.errors import ProtocolError
+from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
+from swarmpipe.config.run import RunConfig
+from swarmpipe.runtime.arrays import Floats, Payload
+from swarmpipe.runtime.errors import ProtocolError
 
 MAX_EXTRA_BITS = 3  # a value, beyond the nominal size; after the rotation, honest tensors need under 1
 

@@ -17,10 +17,10 @@ from contextlib import contextmanager
 
 import numpy as np
 
-from swarmpipe.arrays import Floats, Payload
-from swarmpipe.config import ACTIVATION_CHUNK_ROWS
-from swarmpipe.errors import ProtocolError
+from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.native import quantizers
+from swarmpipe.runtime.arrays import Floats, Payload
+from swarmpipe.runtime.errors import ProtocolError
 
 _HEADER_SIZE = 4 + 3 * ACTIVATION_CHUNK_ROWS  # the seed, the center's scale, and each row's scale and gain
 

@@ -6,9 +6,9 @@ native/tile_codec.h defines the byte layout.
 
 import numpy as np
 
-from swarmpipe.arrays import Floats, Payload
-from swarmpipe.errors import ProtocolError
 from swarmpipe.native import quantizers
+from swarmpipe.runtime.arrays import Floats, Payload
+from swarmpipe.runtime.errors import ProtocolError
 
 
 def get_tile_size(row_count: int, column_count: int, bits: int) -> int:

@@ -20,10 +20,10 @@ from contextlib import contextmanager
 import numpy as np
 from numpy.typing import NDArray
 
-from swarmpipe.arrays import Floats, Payload
-from swarmpipe.config import ACTIVATION_CHUNK_ROWS
-from swarmpipe.errors import ProtocolError
+from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.native import quantizers
+from swarmpipe.runtime.arrays import Floats, Payload
+from swarmpipe.runtime.errors import ProtocolError
 
 GAUSSIAN_RANGE = math.sqrt(2 * math.pi * math.e)  # a step of this many deviations / 2**bits has an entropy of bits
 _MAX_HEADER_SIZE = 256

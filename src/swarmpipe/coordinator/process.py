@@ -9,27 +9,27 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from swarmpipe.coordinator.election import propose_roles
-from swarmpipe.coordinator.leader import Proposal
-from swarmpipe.coordinator.leader_service import LeaderService
+from swarmpipe.coordinator.leader.decisions import Proposal
+from swarmpipe.coordinator.leader.election import propose_roles
+from swarmpipe.coordinator.leader.service import LeaderService
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
-from swarmpipe.coordinator.supervisor_service import SupervisorService
+from swarmpipe.coordinator.supervisor.service import SupervisorService
 from swarmpipe.data.dataset import Dataset
-from swarmpipe.errors import UnavailableError, UserError
-from swarmpipe.events import EventLog
-from swarmpipe.lab import ARCHIVE_FILE_NAME, LabDirectory
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.client import CoordinatorClient
+from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
 from swarmpipe.runlog.messages import LogAdvanced, StageStatus
 from swarmpipe.runlog.replica import LogReplica
 from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runtime.events import EventLog
+from swarmpipe.runtime.tasks import TaskSet
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.etcd_log import EtcdLog, EtcdTls
 from swarmpipe.storage.files import lock_directory
 from swarmpipe.storage.log import OrderedLog
 from swarmpipe.storage.sqlite_log import SqliteLog
-from swarmpipe.tasks import TaskSet
 from swarmpipe.transport.endpoint import Endpoint
 from swarmpipe.transport.link import Link
 

@@ -4,13 +4,13 @@ import asyncio
 import contextlib
 from collections.abc import Callable, Iterator, Sequence
 
-from swarmpipe.coordinator.leader import Proposal
-from swarmpipe.errors import UnavailableError, UserError
+from swarmpipe.coordinator.leader.decisions import Proposal
 from swarmpipe.protocol.contact import COORDINATORS, Contact, Role
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.runlog.entries import Entry, RunCreated
 from swarmpipe.runlog.messages import Blobs, CountEntries, GetBlobs, LogAdvanced, PutBlobs, ReadLog
 from swarmpipe.runlog.replica import READ_LIMIT, LogReplica
+from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.log import CompactedError, OrderedLog
 from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
 

@@ -7,7 +7,7 @@ from typing import Protocol
 
 import msgspec
 
-from swarmpipe.config import RunConfig
+from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.secret import RunSecret
@@ -20,11 +20,11 @@ class Emit(Protocol):
 
 
 @dataclass(eq=False, slots=True)
-class LodgedUpdate:
+class SubmittedUpdate:
     node_id: int
     update_id: bytes
     header: UpdateHeader
-    is_drawn: bool = False
+    is_sampled: bool = False
 
 
 @dataclass(eq=False, slots=True)
@@ -42,7 +42,7 @@ class Member:
     is_silent: bool = False  # its heartbeat is overdue: no traffic and no new round, but the session continues
     service_s: float = 0.0
     return_s: float = 0.0
-    lodged: dict[int, LodgedUpdate] = field(default_factory=dict)  # unresolved, by sequence
+    submitted: dict[int, SubmittedUpdate] = field(default_factory=dict)  # unresolved, by sequence
     suspended_until: float = 0.0  # after a false storage proof: no traffic
     draining_until_step: int = -2
     no_duty_until: float = 0.0  # after failing as an aggregator

@@ -9,7 +9,7 @@ from aiohttp import web
 
 from swarmpipe.dashboard.metrics import render_metrics
 from swarmpipe.dashboard.status import RunStatus
-from swarmpipe.errors import UnavailableError, UserError
+from swarmpipe.runtime.errors import UnavailableError, UserError
 
 _STATIC_FILES = {
     "/": ("index.html", "text/html"),

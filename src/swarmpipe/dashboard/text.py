@@ -1,7 +1,7 @@
 """A RunStatus for a terminal."""
 
 from swarmpipe.dashboard.status import RunStatus
-from swarmpipe.formatting import escape_text, format_duration, format_table
+from swarmpipe.runtime.formatting import escape_text, format_duration, format_table
 
 MAX_LISTED_ROWS = 5
 

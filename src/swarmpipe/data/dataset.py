@@ -8,7 +8,7 @@ from typing import Self
 import numpy as np
 from numpy.typing import NDArray
 
-from swarmpipe.config import RunConfig
+from swarmpipe.config.run import RunConfig
 from swarmpipe.data.manifest import (
     HELDOUT_DIRECTORY,
     MANIFEST_NAME,
@@ -23,7 +23,7 @@ from swarmpipe.data.manifest import (
 )
 from swarmpipe.data.sample_order import SampleOrder
 from swarmpipe.data.source import DatasetSource
-from swarmpipe.errors import UserError
+from swarmpipe.runtime.errors import UserError
 
 HELDOUT_SEED = 0  # independent of config.seed, so that runs with different seeds report comparable losses
 

@@ -17,7 +17,7 @@ from typing import Any, BinaryIO
 import pyarrow
 import pyarrow.parquet
 
-from swarmpipe.errors import UserError
+from swarmpipe.runtime.errors import UserError
 
 MAX_DOCUMENT_LENGTH = 1 << 24  # characters; bounds memory
 PARQUET_BATCH_ROWS = 256

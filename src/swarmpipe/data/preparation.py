@@ -7,7 +7,7 @@ from swarmpipe.data.documents import DocumentReader
 from swarmpipe.data.manifest import Split
 from swarmpipe.data.tokenization import DocumentEncoder
 from swarmpipe.data.writer import write_dataset
-from swarmpipe.errors import UserError
+from swarmpipe.runtime.errors import UserError
 
 # The tokenizer spreads each batch over all cores, and needs about 100 bytes of memory for each character of it.
 BATCH_CHARACTER_COUNT = 1 << 20

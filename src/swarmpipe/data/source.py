@@ -8,7 +8,7 @@ import urllib.request
 from pathlib import Path
 
 from swarmpipe.data.manifest import compute_digest
-from swarmpipe.errors import UserError
+from swarmpipe.runtime.errors import UserError
 
 HTTP_TIMEOUT_S = 30.0
 MAX_MAPPED_FILES = 192

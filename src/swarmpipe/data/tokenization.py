@@ -8,7 +8,7 @@ import numpy as np
 from tokenizers import Tokenizer
 
 from swarmpipe.data.manifest import BYTE_VOCABULARY_SIZE, TOKENIZER_NAME, get_token_dtype
-from swarmpipe.errors import UserError
+from swarmpipe.runtime.errors import UserError
 
 END_OF_TEXT_TOKENS = ("<|endoftext|>", "<|end_of_text|>", "</s>", "<eos>")
 

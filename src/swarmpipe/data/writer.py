@@ -23,7 +23,7 @@ from swarmpipe.data.manifest import (
     compute_digest,
     get_token_dtype,
 )
-from swarmpipe.errors import UserError
+from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import create_directory, write_durably
 
 

@@ -3,11 +3,11 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from swarmpipe.errors import UserError
-from swarmpipe.ledger.book import get_pending_update_count, sum_credit
+from swarmpipe.ledger.accounting import get_pending_update_count, sum_credit
 from swarmpipe.ledger.reasons import describe_refusals
 from swarmpipe.ledger.statements import iterate_states, require_state
 from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.archive import Archive
 
 
@@ -71,5 +71,5 @@ def _describe_balance(state: RunState, node_id: int) -> Iterator[str]:
     if balance.expired_lots:
         yield f"  {sum_credit(balance.expired_lots):,} void: audit evidence was lost or missed audit_deadline_s"
     if balance.waived_lots:
-        yield f"  {sum_credit(balance.waived_lots):,} void and paid as audit credit: the lab could not judge the audit"
+        yield f"  {sum_credit(balance.waived_lots):,} void and paid as audit credit: the lab could not verify the audit"
     yield from (f"  {line}" for line in describe_refusals(credit.refused))

@@ -6,7 +6,7 @@ from typing import Literal
 
 import msgspec
 
-from swarmpipe.ledger.book import CreditState, is_delivered
+from swarmpipe.ledger.accounting import CreditState, is_delivered
 from swarmpipe.ledger.statements import WHOLE_RUN, Period, require_period
 from swarmpipe.runlog.replica import apply_entry, iterate_entries
 from swarmpipe.runlog.state import RunState

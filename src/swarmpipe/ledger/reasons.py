@@ -1,7 +1,7 @@
 """Why a hop earned no credit, in words for its volunteer."""
 
 REFUSAL_DESCRIPTIONS = {
-    "stale": "too many steps old at the cut",
+    "stale": "too many steps old at the cutoff",
     "duplicate_batch": "another replica had used the batch",
     "unleased_batch": "the batch's lease had expired",
     "flagged_dependency": "computed from a flagged node's output",

@@ -6,10 +6,10 @@ from datetime import UTC, datetime
 
 import msgspec
 
-from swarmpipe.errors import UserError
 from swarmpipe.runlog.entries import StepSaved, decode_entry
 from swarmpipe.runlog.replica import READ_LIMIT, apply_entry, iterate_entries, load_state
 from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.archive import Archive
 
 

@@ -4,8 +4,8 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from swarmpipe.arrays import Floats
 from swarmpipe.model.layout import StageLayout, Tile
+from swarmpipe.runtime.arrays import Floats
 
 
 class PartialAccumulator:

@@ -3,10 +3,10 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from swarmpipe.arrays import Floats
 from swarmpipe.model.accumulator import Accumulator, PartialAccumulator
 from swarmpipe.model.layout import Matrix
 from swarmpipe.model.operations import Array, Operations
+from swarmpipe.runtime.arrays import Floats
 
 MATRICES_PER_BLOCK = 7
 

@@ -5,10 +5,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from swarmpipe.arrays import Floats, Tokens
-from swarmpipe.config import Precision, RunConfig
+from swarmpipe.config.run import RunConfig
+from swarmpipe.config.types import Precision
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import StageExecutor
+from swarmpipe.runtime.arrays import Floats, Tokens
 
 
 def compute_heldout_loss(

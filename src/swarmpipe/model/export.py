@@ -10,11 +10,11 @@ from safetensors import SafetensorError
 from safetensors.numpy import save_file
 from tokenizers import Tokenizer, decoders, models, pre_tokenizers
 
-from swarmpipe.arrays import Floats
-from swarmpipe.config import RunConfig
+from swarmpipe.config.run import RunConfig
 from swarmpipe.data.tokenization import END_OF_TEXT_TOKENS
-from swarmpipe.errors import UserError
 from swarmpipe.model.layout import NORM_EPSILON, ROTARY_BASE, StageLayout, create_layout, get_block_indices
+from swarmpipe.runtime.arrays import Floats
+from swarmpipe.runtime.errors import UserError
 
 
 def export_model(

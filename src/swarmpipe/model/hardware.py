@@ -6,11 +6,11 @@ from typing import Literal
 
 import torch
 
-from swarmpipe.config import Precision
-from swarmpipe.errors import UserError
+from swarmpipe.config.types import Precision
 from swarmpipe.model.native_operations import NativeOperations
 from swarmpipe.model.operations import Operations
 from swarmpipe.model.torch_operations import TorchOperations
+from swarmpipe.runtime.errors import UserError
 
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3  # mallopt parameters
 _MMAP_THRESHOLD_BYTES = 32 << 20

@@ -7,8 +7,8 @@ from typing import Literal
 import numpy as np
 from blake3 import blake3
 
-from swarmpipe.arrays import Floats
-from swarmpipe.config import RunConfig
+from swarmpipe.config.run import RunConfig
+from swarmpipe.runtime.arrays import Floats
 
 MatrixKind = Literal["block", "embedding", "head"]
 

@@ -7,9 +7,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from swarmpipe.arrays import Floats
 from swarmpipe.model.layout import NORM_EPSILON
 from swarmpipe.model.operations import Indices
+from swarmpipe.runtime.arrays import Floats
 
 Weights = NDArray[np.float32 | np.uint16]  # uint16 holds bfloat16
 

@@ -5,7 +5,7 @@ from typing import Any, Protocol, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from swarmpipe.arrays import Floats
+from swarmpipe.runtime.arrays import Floats
 
 # A numpy array or a torch tensor. Callers use only slices, reshape, .T, += and nbytes.
 Array: TypeAlias = Any

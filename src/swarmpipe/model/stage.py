@@ -5,13 +5,13 @@ from typing import Literal, TypeAlias
 
 import numpy as np
 
-from swarmpipe.arrays import Floats, Tokens
-from swarmpipe.config import Precision
+from swarmpipe.config.types import Precision
 from swarmpipe.model.accumulator import Accumulator
 from swarmpipe.model.block import MATRICES_PER_BLOCK, Block, Linear, Trace
 from swarmpipe.model.hardware import configure_process, create_operations, select_precision
 from swarmpipe.model.layout import ROTARY_BASE, StageLayout, Tile
 from swarmpipe.model.operations import Array, Indices, Operations
+from swarmpipe.runtime.arrays import Floats, Tokens
 
 __all__ = ["StageExecutor", "Traces", "configure_process", "select_precision"]
 

@@ -8,9 +8,9 @@ from numpy.typing import NDArray
 from torch import Tensor
 from torch.nn import functional
 
-from swarmpipe.arrays import Floats
 from swarmpipe.model.layout import NORM_EPSILON
 from swarmpipe.model.operations import Indices
+from swarmpipe.runtime.arrays import Floats
 
 _OPERAND_TYPES = {"bf16": torch.bfloat16, "fp32": torch.float32, "fp64": torch.float64}
 _PRODUCT_BAND_SIZE = 2**24  # elements of a weight gradient that exist outside the accumulator at one time

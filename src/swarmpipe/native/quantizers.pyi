@@ -5,7 +5,7 @@ and for a malformed chunk.
 import numpy as np
 from numpy.typing import NDArray
 
-from swarmpipe.arrays import Floats, Payload
+from swarmpipe.runtime.arrays import Floats, Payload
 
 def encode_tile(values: Floats, payload: bytearray, bits: int, /) -> None: ...
 def decode_tile(target: Floats, payload: Payload, bits: int, factor: float, accumulate: bool, /) -> None: ...

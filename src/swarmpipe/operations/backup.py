@@ -7,16 +7,16 @@ from pathlib import Path
 import msgspec
 
 from swarmpipe.data.dataset import Dataset
-from swarmpipe.errors import UserError
-from swarmpipe.lab import ARCHIVE_FILE_NAME, DESCRIPTION_FILE_NAME
 from swarmpipe.operations.provisioning import create_output_directory, provision_lab
 from swarmpipe.operations.run_file import RunFile
+from swarmpipe.operations.runs import RunLocation
 from swarmpipe.operations.saved_steps import SavedStep
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.runlog.entries import StepSaved, decode_entry
+from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, DESCRIPTION_FILE_NAME
 from swarmpipe.runlog.replica import READ_LIMIT
 from swarmpipe.runlog.state import RunState
-from swarmpipe.runs import RunLocation
+from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.files import write_durably
 from swarmpipe.storage.log import OrderedLog

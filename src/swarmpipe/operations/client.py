@@ -8,14 +8,14 @@ from typing import TypeVar
 
 import msgspec
 
-from swarmpipe.errors import UnavailableError, UserError
-from swarmpipe.eventloop import run_event_loop
-from swarmpipe.lab import LabDirectory
 from swarmpipe.operations.messages import GetRoster, Roster
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import OperatorEntry
+from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runlog.messages import Operate, OperateReply
+from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.transport.endpoint import Endpoint
 
 T = TypeVar("T")

@@ -13,9 +13,9 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from swarmpipe.lab import format_address
 from swarmpipe.operations.run_file import ETCD_CLIENT_PORT_OFFSET, ETCD_PEER_PORT_OFFSET
 from swarmpipe.protocol.contact import Contact
+from swarmpipe.runlog.lab_directories import format_address
 from swarmpipe.storage.etcd_client import EtcdTls
 from swarmpipe.storage.files import write_durably
 

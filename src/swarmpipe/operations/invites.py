@@ -2,14 +2,14 @@
 
 import secrets
 
-from swarmpipe.errors import UserError
-from swarmpipe.formatting import escape_text, format_table
-from swarmpipe.lab import LabDirectory
 from swarmpipe.operations.client import AdminClient
 from swarmpipe.operations.messages import GetRoster, InviteUsage, Roster
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.invite import Invite, format_invite
 from swarmpipe.runlog.entries import InviteCreated, InviteRecord, InviteRevoked
+from swarmpipe.runlog.lab_directories import LabDirectory
+from swarmpipe.runtime.errors import UserError
+from swarmpipe.runtime.formatting import escape_text, format_table
 from swarmpipe.transport.certificates import compute_fingerprint
 
 TOKEN_BYTES = 16

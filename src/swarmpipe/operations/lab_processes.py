@@ -9,13 +9,13 @@ from typing import Any
 
 from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings, open_log
 from swarmpipe.dashboard.server import serve_dashboard
-from swarmpipe.errors import UnavailableError
-from swarmpipe.lab import Address, LabDirectory, format_address
 from swarmpipe.operations.backup import RESTORED_MARKER_NAME, refill_log
 from swarmpipe.operations.etcd_files import get_client_tls, get_client_url, get_listen_host
 from swarmpipe.operations.run_file import DASHBOARD_PORT_OFFSET
 from swarmpipe.operations.service import OperatorService
 from swarmpipe.protocol.contact import Contact
+from swarmpipe.runlog.lab_directories import Address, LabDirectory, format_address
+from swarmpipe.runtime.errors import UnavailableError
 
 STATE_POLL_INTERVAL_S = 1.0
 STATE_LOG_INTERVAL_S = 30.0

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-from swarmpipe.config import RunConfig
+from swarmpipe.config.run import RunConfig
 from swarmpipe.protocol.peer_messages import Message
 from swarmpipe.protocol.work import Digest
 from swarmpipe.runlog.entries import Flag, InviteRecord

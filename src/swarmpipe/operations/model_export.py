@@ -3,10 +3,10 @@
 from pathlib import Path
 
 from swarmpipe.data.dataset import Dataset
-from swarmpipe.errors import UserError
 from swarmpipe.model.export import export_model
+from swarmpipe.operations.runs import RunLocation
 from swarmpipe.operations.saved_steps import SavedStep
-from swarmpipe.runs import RunLocation
+from swarmpipe.runtime.errors import UserError
 
 
 def export_step(location: RunLocation, step: int | None, dataset_location: str | None, output_directory: Path) -> int:

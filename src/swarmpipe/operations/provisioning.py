@@ -7,14 +7,6 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from swarmpipe.errors import UserError
-from swarmpipe.lab import (
-    AUTHORITY_DIRECTORY_NAME,
-    DESCRIPTION_FILE_NAME,
-    SECRET_FILE_NAME,
-    LabDirectory,
-    create_lab_directories,
-)
 from swarmpipe.operations.etcd_files import (
     ETCD_DIRECTORY_NAME,
     EtcdAuthority,
@@ -25,6 +17,14 @@ from swarmpipe.operations.etcd_files import (
 )
 from swarmpipe.operations.run_file import RunFile
 from swarmpipe.protocol.signing import Signer
+from swarmpipe.runlog.lab_directories import (
+    AUTHORITY_DIRECTORY_NAME,
+    DESCRIPTION_FILE_NAME,
+    SECRET_FILE_NAME,
+    LabDirectory,
+    create_lab_directories,
+)
+from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.etcd_client import EtcdClient
 from swarmpipe.storage.files import create_directory, sync_directory, write_durably
 from swarmpipe.transport.certificates import Credentials

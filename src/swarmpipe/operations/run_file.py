@@ -11,12 +11,12 @@ from typing import Any
 import msgspec
 
 from swarmpipe.compression.activations import get_nominal_size
-from swarmpipe.config import RunConfig, create_config
+from swarmpipe.config.run import RunConfig, create_config
 from swarmpipe.data.dataset import Dataset
-from swarmpipe.errors import UserError
-from swarmpipe.lab import Address, format_address, parse_address
 from swarmpipe.model.layout import create_layout
 from swarmpipe.optimization.state import get_state_size
+from swarmpipe.runlog.lab_directories import Address, format_address, parse_address
+from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import check_format_version
 
 RUN_FILE_VERSION = 1

@@ -4,7 +4,7 @@ import json
 from collections.abc import Mapping, Sequence
 from typing import Any
 
-from swarmpipe.config import create_config
+from swarmpipe.config.run import create_config
 from swarmpipe.operations.run_file import RUN_FILE_VERSION
 
 KEY_DESCRIPTIONS = {

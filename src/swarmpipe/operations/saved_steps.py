@@ -5,17 +5,17 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
 
-from swarmpipe.arrays import Floats
-from swarmpipe.errors import UnavailableError, UserError
 from swarmpipe.ledger.statements import Period, iterate_states, require_period, require_state
 from swarmpipe.model.layout import create_layout
 from swarmpipe.operations.client import AdminClient
+from swarmpipe.operations.runs import RunLocation
 from swarmpipe.protocol.session_messages import GetSources, Sources
 from swarmpipe.replication.catch_up import StageFollower
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runlog.state import RunState
-from swarmpipe.runs import RunLocation
+from swarmpipe.runtime.arrays import Floats
+from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.archive import Archive
 
 DOWNLOAD_ATTEMPT_COUNT = 3

@@ -11,12 +11,12 @@ from msgspec.structs import replace
 from swarmpipe.coordinator.process import Coordinator
 from swarmpipe.dashboard.collector import StatusCollector
 from swarmpipe.dashboard.status import GetStatus, RunStatus
-from swarmpipe.errors import UnavailableError
 from swarmpipe.operations.messages import DescribeRun, GetRoster, InviteUsage, Roster, RunOffer
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.referee_messages import RefereeReport
 from swarmpipe.runlog.entries import Entry, StageRecord, StepSaved
-from swarmpipe.tasks import TaskSet
+from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.tasks import TaskSet
 from swarmpipe.transport.endpoint import Connection
 
 DIAL_BACK_TIMEOUT_S = 2.0

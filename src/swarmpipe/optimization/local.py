@@ -1,15 +1,15 @@
-"""The stateless local optimizer: local weights are a pure function of a saved step and lodged updates."""
+"""The stateless local optimizer: local weights are a pure function of a saved step and submitted updates."""
 
 import math
 from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from swarmpipe.arrays import Floats, Payload
 from swarmpipe.compression.tiles import add_tile, encode_tile
-from swarmpipe.config import RunConfig
+from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout, Tile
 from swarmpipe.optimization.schedule import get_local_rate
+from swarmpipe.runtime.arrays import Floats, Payload
 
 # Gradient delay, not noise, limits the local step of a replica with more hops than this in each update.
 MAX_WEIGHTED_HOP_COUNT = 4

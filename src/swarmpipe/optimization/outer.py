@@ -5,16 +5,16 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from swarmpipe.arrays import Floats, Payload
 from swarmpipe.compression.tiles import decode_tile, encode_tile
-from swarmpipe.config import RunConfig
-from swarmpipe.errors import ProtocolError
+from swarmpipe.config.run import RunConfig
 from swarmpipe.model.hardware import create_operations
 from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.local import get_update_weight
 from swarmpipe.optimization.published import MAX_PUBLISHED_RMS, measure_published_rms
 from swarmpipe.optimization.schedule import get_local_rate, get_tile_rate_ratio
 from swarmpipe.optimization.state import TileState, decode_state, encode_state
+from swarmpipe.runtime.arrays import Floats, Payload
+from swarmpipe.runtime.errors import ProtocolError
 
 Contribution = tuple[Payload, Sequence[int]]
 

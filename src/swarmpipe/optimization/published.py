@@ -4,12 +4,12 @@ import math
 
 import numpy as np
 
-from swarmpipe.arrays import Floats, Payload
 from swarmpipe.compression.tiles import add_tile, decode_tile
-from swarmpipe.config import RunConfig
-from swarmpipe.errors import ProtocolError
+from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.schedule import get_tile_rate_ratio
+from swarmpipe.runtime.arrays import Floats, Payload
+from swarmpipe.runtime.errors import ProtocolError
 
 # The public bound on a published tile, before the learning rate. An orthogonalized update has an RMS of 1.
 MAX_PUBLISHED_RMS = 3.0

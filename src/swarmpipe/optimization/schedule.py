@@ -2,7 +2,7 @@
 
 import math
 
-from swarmpipe.config import RunConfig
+from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import Tile
 
 # A run that outlasts total_steps continues at this fraction of the peak rate.

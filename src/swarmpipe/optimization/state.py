@@ -5,10 +5,10 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from swarmpipe.arrays import Floats, Payload
 from swarmpipe.compression.tiles import decode_tile, encode_tile, get_tile_size
-from swarmpipe.errors import ProtocolError
 from swarmpipe.model.layout import Tile
+from swarmpipe.runtime.arrays import Floats, Payload
+from swarmpipe.runtime.errors import ProtocolError
 
 STATE_VERSION = 1
 HEADER = struct.Struct("<HHI")  # version, reserved, step_count

@@ -6,11 +6,11 @@ from pathlib import Path
 
 import msgspec
 
-from swarmpipe.config import RunConfig
-from swarmpipe.errors import UserError
+from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import create_layout
 from swarmpipe.planning.requirements import count_hop_operations
 from swarmpipe.planning.roofline import EFFICIENCY, Swarm, estimate_hop_overhead_s, estimate_step_overhead_s
+from swarmpipe.runtime.errors import UserError
 
 WARMUP_FRACTION = 0.25  # of the run's duration; windows and step intervals are still adapting
 MIN_STEP_COUNT = 4  # after the warm-up

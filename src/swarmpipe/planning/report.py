@@ -2,12 +2,12 @@
 
 from collections.abc import Mapping
 
-from swarmpipe.config import RunConfig
-from swarmpipe.formatting import format_bytes, format_duration, format_table
+from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import create_layout
 from swarmpipe.planning.requirements import estimate_referee_requirements, estimate_requirements
 from swarmpipe.planning.roofline import Estimate, Swarm, estimate_run
 from swarmpipe.protocol.work import get_token_dtype
+from swarmpipe.runtime.formatting import format_bytes, format_duration, format_table
 
 TOKENS_PER_PARAMETER = 20  # the usual compute-optimal budget
 SECONDS_PER_MONTH = 30 * 86400

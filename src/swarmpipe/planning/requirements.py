@@ -4,9 +4,10 @@ from dataclasses import dataclass
 
 from swarmpipe.compression.activations import get_nominal_size
 from swarmpipe.compression.tiles import get_tile_size
-from swarmpipe.config import Precision, RunConfig
-from swarmpipe.events import MAX_FILE_BYTES
+from swarmpipe.config.run import RunConfig
+from swarmpipe.config.types import Precision
 from swarmpipe.model.layout import StageLayout, create_layout, get_kept_size_limit
+from swarmpipe.runtime.events import MAX_FILE_BYTES
 
 PROCESS_BYTES = 550e6  # the interpreter, torch, the connections, and up to 256 MiB of audit evidence
 LARGE_STAGE_BYTES = 2e9  # the tensors that a large stage keeps on the heap, and the gradients of an audit

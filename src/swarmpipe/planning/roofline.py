@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
 
-from swarmpipe.config import RunConfig
+from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.optimization.state import get_state_size
 from swarmpipe.planning.requirements import (
@@ -109,7 +109,7 @@ class _Stage:
 
     @cached_property
     def step_bytes(self) -> float:
-        """Averaging, the backup of optimizer state, one screen, and the offset and update of each drawn audit."""
+        """Averaging, the backup of optimizer state, one screen, and the offset and update of each sampled audit."""
         config = self.layout.config
         state_bytes = sum(map(get_state_size, self.layout.tiles)) / self.replica_count / config.state_backup_steps
         audit_bytes = sum(get_quantized_size(self.layout, bits) for bits in (config.offset_bits, config.update_bits))

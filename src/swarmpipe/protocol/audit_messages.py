@@ -1,4 +1,4 @@
-"""Cases, verdicts, and the messages between a supervisor and the auditors of its stage. Most are one-way."""
+"""Tasks, verdicts, and the messages between a supervisor and the auditors of its stage. Most are one-way."""
 
 from typing import Annotated, Literal
 
@@ -12,44 +12,46 @@ from swarmpipe.protocol.work import Count, Digest
 Witness = Annotated[bytes, msgspec.Meta(max_length=4096)]
 
 # "unanswered": a node was unreachable or too slow. "withheld": it replied without the data that it committed to.
-# "unable": the case is invalid. "deferred": the judge lacks the time, the disk space or, so far, the weights.
-# "missing_step": the judge no longer holds a step that the case needs.
+# "unable": the task is invalid. "deferred": the verifier lacks the time, the disk space or, so far, the weights.
+# "missing_step": the verifier no longer holds a step that the task needs.
 Outcome = Literal["passed", "failed", "unanswered", "withheld", "unable", "deferred", "missing_step"]
 
 
-class BaseCase(msgspec.Struct, frozen=True, array_like=True, tag=True):
+class BaseTask(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """Evidence files store the tags of the subclasses."""
+
     node_id: int  # the subject
 
 
-class UpdateCase(BaseCase, frozen=True):
+class UpdateTask(BaseTask, frozen=True, tag="UpdateCase"):
     """A whole local update, or only its hop at hop_index."""
 
     update_id: Digest
     hop_index: Count | None = None
 
 
-class ReceiptCase(BaseCase, frozen=True):
+class ReceiptTask(BaseTask, frozen=True, tag="ReceiptCase"):
     """One pass that a neighbour used, whether or not it reached an update of its signer."""
 
     receipt: Signed
     tokens: bytes
 
 
-class TileCase(BaseCase, frozen=True):
+class TileTask(BaseTask, frozen=True, tag="TileCase"):
     """One aggregate and a sample of its contributions. admitted gives (update id, hop count) by contributor."""
 
     statement: Signed
     admitted: dict[int, list[tuple[bytes, int]]]
 
 
-class ScreenCase(BaseCase, frozen=True):
+class ScreenTask(BaseTask, frozen=True, tag="ScreenCase"):
     """An approximate replay of 32 tokens of one hop. It can raise an alarm but never convicts."""
 
     update_id: Digest
     hops_root: Digest
     hop_count: Count
     hop_index: Count
-    tiles_root: Digest  # set at a cut, where the screen also covers one tile and the subject's latest forward pass
+    tiles_root: Digest  # set at a cutoff, where the screen also covers one tile and the subject's latest forward pass
     step: Count  # the latest saved step
 
 
@@ -62,13 +64,13 @@ class Attestation(Statement, frozen=True):
     witness: Witness
 
 
-class AuditCase(BaseCase, frozen=True):
+class RecheckTask(BaseTask, frozen=True, tag="AuditCase"):
     """A recheck of the subject's Attestation."""
 
     attestation: Signed
 
 
-Case = UpdateCase | ReceiptCase | TileCase | ScreenCase | AuditCase
+Task = UpdateTask | ReceiptTask | TileTask | ScreenTask | RecheckTask
 
 
 class Verdict(Message, frozen=True):
@@ -78,18 +80,18 @@ class Verdict(Message, frozen=True):
     errors: Annotated[dict[str, float], msgspec.Meta(max_length=32)] = {}  # the largest of each kind
     hop_count: Count = 0
     witness: Witness = b""
-    neighbour_cases: Annotated[list[ReceiptCase], msgspec.Meta(max_length=2)] = []
-    latest_pass: ReceiptCase | None = None  # if the forward pass that a screen covered is not in its update
+    neighbour_tasks: Annotated[list[ReceiptTask], msgspec.Meta(max_length=2)] = []
+    latest_pass: ReceiptTask | None = None  # if the forward pass that a screen covered is not in its update
 
 
-class AuditTask(Message, frozen=True):
+class AuditAssignment(Message, frozen=True):
     """From a supervisor to an auditor or the referee. seed selects what is sampled; the subject never learns it."""
 
     task_id: bytes
     stage_index: int
-    case: Case
+    task: Task
     seed: bytes
-    contacts: list[Contact]  # of the nodes that hold the case's data
+    contacts: list[Contact]  # of the nodes that hold the task's data
     public_keys: dict[int, bytes]  # empty for the referee, which has them all
     timeout_s: float
     is_urgent: bool
@@ -100,7 +102,7 @@ class AuditReport(Message, frozen=True):
     task_id: Digest
     stage_index: Count
     verdict: Verdict
-    attestation: Signed | None = None  # with each passed UpdateCase of a worker
+    attestation: Signed | None = None  # with each passed UpdateTask of a worker
 
 
 class FetchLatestPass(Message, frozen=True):
@@ -108,7 +110,7 @@ class FetchLatestPass(Message, frozen=True):
 
 
 class LatestPass(Message, frozen=True):
-    case: ReceiptCase | None  # the latest forward pass, unless it is already in an update
+    task: ReceiptTask | None  # the latest forward pass, unless it is already in an update
 
 
 class RetainEvidence(Message, frozen=True):
@@ -116,4 +118,6 @@ class RetainEvidence(Message, frozen=True):
 
     update_ids: list[bytes]  # the audited updates, to be kept on disk
     first_sequence: int
-    drawn_sequence: int = -1  # the draws up to this sequence are made, and update_ids has those that selected an update
+    sampled_sequence: int = (
+        -1
+    )  # the samples up to this sequence are made, and update_ids has those that selected an update

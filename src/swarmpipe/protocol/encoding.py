@@ -7,8 +7,8 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from swarmpipe.errors import ProtocolError
 from swarmpipe.protocol.blobs import Blob, Chunk
+from swarmpipe.runtime.errors import ProtocolError
 
 T = TypeVar("T")
 

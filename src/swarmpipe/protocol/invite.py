@@ -4,10 +4,10 @@ import base64
 
 import msgspec
 
-from swarmpipe.errors import ProtocolError, UserError
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode, encode
+from swarmpipe.runtime.errors import ProtocolError, UserError
 
 PREFIX = "swarmpipe1-"
 CHECKSUM_SIZE = 4

@@ -1,6 +1,6 @@
-"""Messages to and from the referee, besides AuditTask and AuditReport. Those without a documented reply are one-way."""
+"""Messages to and from the referee, besides those of audits. Those without a documented reply are one-way."""
 
-from swarmpipe.protocol.audit_messages import ReceiptCase
+from swarmpipe.protocol.audit_messages import ReceiptTask
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Message
 from swarmpipe.protocol.work import Count
@@ -10,7 +10,7 @@ class SampledReceipt(Message, frozen=True):
     """A receipt that a neighbour used. The referee relays it to the supervisor of its signer's stage."""
 
     stage_index: int
-    case: ReceiptCase
+    task: ReceiptTask
 
 
 class PathLoss(Message, frozen=True):
@@ -34,7 +34,7 @@ class ScoreUpdates(Message, frozen=True):
 
 
 class RetainSteps(Message, frozen=True):
-    """From a supervisor: the latest saved step when each update with an open audit or recheck was lodged."""
+    """From a supervisor: the latest saved step when each update with an open audit or recheck was submitted."""
 
     stage_index: int
     steps: list[int]

@@ -18,11 +18,11 @@ class RunSecret:
     def derive(self, purpose: str, *values: object) -> bytes:
         return blake3(encode((purpose, values)), key=self._key).digest()
 
-    def draw(self, purpose: str, *values: object) -> float:
+    def sample(self, purpose: str, *values: object) -> float:
         """Return a uniform value in [0, 1)."""
         return int.from_bytes(self.derive(purpose, *values)[:6], "little") / 2**48
 
     def get_probe_index(self, batch_id: int, lease_step: int, probe_rate: float) -> int | None:
         """Return the held-out batch that this lease carries in place of training data, or None."""
-        value = self.draw("probe", batch_id, lease_step)
+        value = self.sample("probe", batch_id, lease_step)
         return int(value / probe_rate * PROBE_BATCH_COUNT) if value < probe_rate else None

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-from swarmpipe.config import RunConfig
+from swarmpipe.config.run import RunConfig
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Message, Seconds
 from swarmpipe.protocol.signing import Signed
@@ -56,7 +56,7 @@ class StageView(Message, frozen=True):
     flagged_ids: bytes
     is_paused: bool
     step_interval_s: float
-    cut_in_s: float
+    cutoff_in_s: float
     rate_factor: float  # of the local learning rate
 
 
@@ -136,7 +136,7 @@ class PublicKey(Message, frozen=True):
     key: bytes
 
 
-class Lodge(Message, frozen=True):
+class SubmitUpdate(Message, frozen=True):
     header: Signed  # UpdateHeader
 
 

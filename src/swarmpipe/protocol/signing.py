@@ -6,8 +6,8 @@ import msgspec
 from nacl.exceptions import CryptoError
 from nacl.signing import SigningKey, VerifyKey
 
-from swarmpipe.errors import ProtocolError
 from swarmpipe.protocol.encoding import decode, encode
+from swarmpipe.runtime.errors import ProtocolError
 
 MAX_STATEMENT_BYTES = 1 << 18
 

@@ -4,13 +4,13 @@ from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 
-from swarmpipe.config import RunConfig
-from swarmpipe.errors import ProtocolError
+from swarmpipe.config.run import RunConfig
 from swarmpipe.protocol.encoding import pack_ids, unpack_ids
 from swarmpipe.protocol.signing import Signed, Statement
+from swarmpipe.runtime.errors import ProtocolError
 
 if TYPE_CHECKING:  # importing numpy would double the start-up time of the operator's commands
-    from swarmpipe.arrays import Tokens
+    from swarmpipe.runtime.arrays import Tokens
 
 MAX_UPDATE_HOPS = 256
 

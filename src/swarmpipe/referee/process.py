@@ -1,4 +1,4 @@
-"""The referee process: follows the log and every stage, judges disputes, scores nodes and reports held-out loss."""
+"""The referee process: follows the log and every stage, verifies disputes, scores nodes and reports held-out loss."""
 
 import asyncio
 import contextlib
@@ -8,13 +8,10 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from swarmpipe.data.dataset import Dataset
-from swarmpipe.errors import UnavailableError, UserError
-from swarmpipe.events import EventLog
-from swarmpipe.lab import ARCHIVE_FILE_NAME, LabDirectory
 from swarmpipe.model.evaluation import compute_heldout_loss
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import configure_process
-from swarmpipe.protocol.audit_messages import AuditReport, AuditTask
+from swarmpipe.protocol.audit_messages import AuditAssignment, AuditReport
 from swarmpipe.protocol.contact import COORDINATORS, FIRST_COORDINATOR_ID
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks, Message
 from swarmpipe.protocol.referee_messages import (
@@ -32,11 +29,14 @@ from swarmpipe.referee.stages import AccountedThread, StageCopy
 from swarmpipe.referee.verdicts import VerdictService
 from swarmpipe.replication.download import select_chunks
 from swarmpipe.runlog.client import CoordinatorClient
+from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
 from swarmpipe.runlog.messages import CountEntries, LogAdvanced
 from swarmpipe.runlog.replica import LogReplica
+from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runtime.events import EventLog
+from swarmpipe.runtime.tasks import Notifier, TaskSet
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.files import lock_directory
-from swarmpipe.tasks import Notifier, TaskSet
 from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
 from swarmpipe.transport.link import Link
 from swarmpipe.verification.materials import MissingWeightsError
@@ -75,7 +75,9 @@ class Referee:
         self._heldout_losses: deque[tuple[int, float]] = deque(maxlen=MAX_REPORTED_LOSS_COUNT)
         self._path_scores: dict[int, float] = {}
         self._update_scores: dict[int, float] = {}
-        self._audited_steps: dict[int, list[int]] = {}  # by stage, from its supervisor; the ledger has only saved draws
+        self._audited_steps: dict[
+            int, list[int]
+        ] = {}  # by stage, from its supervisor; the ledger has only saved samples
 
     async def run(self) -> None:
         """Serve until cancelled."""
@@ -137,7 +139,7 @@ class Referee:
         self._scorer = scorer = Scorer(
             config, self._stages, self._dataset, endpoint, scoring, settings.directory / "spill"
         )
-        endpoint.register(AuditTask, self._handle_task, COORDINATORS)
+        endpoint.register(AuditAssignment, self._handle_task, COORDINATORS)
         endpoint.register(
             SampledReceipt, lambda _, message: self._send_to_supervisor(message.stage_index, message), COORDINATORS
         )
@@ -156,17 +158,17 @@ class Referee:
             await asyncio.sleep(USAGE_INTERVAL_S)
             self._emit_usage()
 
-    def _handle_task(self, connection: Connection, task: AuditTask) -> None:
+    def _handle_task(self, connection: Connection, assignment: AuditAssignment) -> None:
         supervisor = self.lab.description.coordinators[connection.peer.node_id - FIRST_COORDINATOR_ID]
 
-        async def judge_and_report() -> None:
+        async def verify_and_report() -> None:
             with contextlib.suppress(OSError):  # no flag without evidence on disk; the supervisor retries
-                verdict = await self._service.judge_task(task)
-                self.endpoint.send(supervisor, AuditReport(task.task_id, task.stage_index, verdict))
+                verdict = await self._service.verify_assignment(assignment)
+                self.endpoint.send(supervisor, AuditReport(assignment.task_id, assignment.stage_index, verdict))
 
-        if self._state.entry_count < task.entry_count:
+        if self._state.entry_count < assignment.entry_count:
             self._log_hints.set()
-        self._tasks.spawn(judge_and_report())
+        self._tasks.spawn(verify_and_report())
 
     def _handle_retention(self, connection: Connection, message: RetainSteps) -> None:
         self._audited_steps[message.stage_index] = message.steps

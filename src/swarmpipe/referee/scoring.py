@@ -12,12 +12,10 @@ from pathlib import Path
 
 import numpy as np
 
-from swarmpipe.arrays import Floats, Tokens
 from swarmpipe.compression.activations import normalize_gradient
 from swarmpipe.compression.tiles import decode_tile
-from swarmpipe.config import RunConfig
+from swarmpipe.config.run import RunConfig
 from swarmpipe.data.dataset import Dataset
-from swarmpipe.errors import ProtocolError
 from swarmpipe.model.accumulator import PartialAccumulator
 from swarmpipe.model.evaluation import compute_heldout_loss
 from swarmpipe.model.layout import Tile
@@ -27,6 +25,8 @@ from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.referee_messages import PathLoss, ScoreUpdates
 from swarmpipe.referee.regression import center_groups, estimate_deviation, regress_path_effects, score_shortfalls
 from swarmpipe.referee.stages import AccountedThread, StageCopy
+from swarmpipe.runtime.arrays import Floats, Tokens
+from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.transport.endpoint import Endpoint
 from swarmpipe.verification.materials import ChunkFetcher, UnansweredError, create_requester
 from swarmpipe.verification.screens import list_screened_tiles

@@ -8,8 +8,6 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
-from swarmpipe.arrays import Floats
-from swarmpipe.errors import UnavailableError
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.session_messages import GetSources, Sources
@@ -19,6 +17,8 @@ from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_direct
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.replica import read_summaries
+from swarmpipe.runtime.arrays import Floats
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.archive import Archive
 from swarmpipe.verification.materials import MissingWeightsError
 
@@ -64,7 +64,7 @@ class StageCopy:
         return self._follower.durable_step
 
     async def catch_up(self, audited_steps: Iterable[int]) -> None:
-        """audited_steps are those at which an update with an open audit was lodged or saved.
+        """audited_steps are those at which an update with an open audit was submitted or saved.
 
         Later steps are pinned too, since a cheater can name one in a receipt and stay offline until it is pruned.
         """

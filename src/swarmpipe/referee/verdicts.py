@@ -1,4 +1,4 @@
-"""Judges the cases that supervisors send, and turns a finding into an evidence file and a flag."""
+"""Verifies the tasks that supervisors send, and turns a finding into an evidence file and a flag."""
 
 import asyncio
 import contextlib
@@ -7,11 +7,9 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import TypeVar
 
-from swarmpipe.config import Precision
-from swarmpipe.errors import ProtocolError, UnavailableError
-from swarmpipe.events import EventLog
+from swarmpipe.config.types import Precision
 from swarmpipe.model.stage import StageExecutor
-from swarmpipe.protocol.audit_messages import AuditTask, ScreenCase, UpdateCase, Verdict
+from swarmpipe.protocol.audit_messages import AuditAssignment, ScreenTask, UpdateTask, Verdict
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.referee_messages import EvidencePart, FetchEvidence
 from swarmpipe.protocol.signing import Signed
@@ -19,12 +17,13 @@ from swarmpipe.protocol.work import UpdateHeader
 from swarmpipe.referee.stages import AccountedThread, StageCopy
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import Flag
-from swarmpipe.runlog.messages import Convict
+from swarmpipe.runlog.messages import FlagNode
 from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+from swarmpipe.runtime.events import EventLog
+from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.storage.files import create_directory, sync_directory
-from swarmpipe.tasks import Notifier
 from swarmpipe.verification.evidence import write_evidence
-from swarmpipe.verification.judge import judge_case
 from swarmpipe.verification.materials import (
     ChunkFetcher,
     ExecutorCache,
@@ -36,14 +35,15 @@ from swarmpipe.verification.materials import (
     create_requester,
     create_tile_reader,
 )
+from swarmpipe.verification.verifier import verify_task
 
 T = TypeVar("T")
 
 URGENT_SLOT_COUNT = 16
 ROUTINE_SLOT_COUNT = 4
-LARGE_STAGE_SLOT_COUNT = 1  # each open case holds up to max_staleness + 1 copies of its stage
+LARGE_STAGE_SLOT_COUNT = 1  # each open task holds up to max_staleness + 1 copies of its stage
 MAX_WAITING_COUNT = 1024
-MAX_QUEUE_SHARE = 0.5  # of a task's timeout; the rest remains for its downloads and its replay
+MAX_QUEUE_SHARE = 0.5  # of a assignment's timeout; the rest remains for its downloads and its replay
 LOG_WAIT_S = 5.0
 EVIDENCE_PART_BYTES = 4 << 20
 
@@ -72,8 +72,8 @@ def find_evidence_path(referee_directory: Path, node_id: int, flag: Flag | None)
     return get_evidence_path(referee_directory, node_id)
 
 
-class CaseReplayer:
-    """Serves one case. It holds the steps that it opened, which become part of the evidence."""
+class TaskReplayer:
+    """Serves one task. It holds the steps that it opened, which become part of the evidence."""
 
     def __init__(self, service: "VerdictService", stage: StageCopy, cache: ExecutorCache) -> None:
         self.steps: dict[int, TileReader] = {}
@@ -124,28 +124,28 @@ class VerdictService:
         self._caches = [ExecutorCache(device)] * len(stages) if is_large else [ExecutorCache(device) for _ in stages]
         self._urgent_slots = asyncio.Semaphore(LARGE_STAGE_SLOT_COUNT if is_large else URGENT_SLOT_COUNT)
         self._routine_slots = asyncio.Semaphore(LARGE_STAGE_SLOT_COUNT if is_large else ROUTINE_SLOT_COUNT)
-        self._waiting_counts = {True: 0, False: 0}  # by is_urgent, so that routine cases never displace disputes
-        self._conviction_lock = asyncio.Lock()
+        self._waiting_counts = {True: 0, False: 0}  # by is_urgent, so that routine tasks never displace disputes
+        self._flag_lock = asyncio.Lock()
         self._flags: dict[int, Flag] = {}  # whose evidence is written but which may not be in the log yet
         create_directory(get_evidence_path(directory, 0).parent)
 
-    async def judge_task(self, task: AuditTask) -> Verdict:
+    async def verify_assignment(self, assignment: AuditAssignment) -> Verdict:
         """Return "failed" only once the flag is in the log. Raises UnavailableError if that takes too long."""
-        deadline = time.monotonic() + task.timeout_s
+        deadline = time.monotonic() + assignment.timeout_s
         async with contextlib.AsyncExitStack() as stack:
-            if self._waiting_counts[task.is_urgent] >= MAX_WAITING_COUNT:
-                return Verdict("deferred", reason=f"{MAX_WAITING_COUNT} cases are waiting")
-            self._waiting_counts[task.is_urgent] += 1
+            if self._waiting_counts[assignment.is_urgent] >= MAX_WAITING_COUNT:
+                return Verdict("deferred", reason=f"{MAX_WAITING_COUNT} tasks are waiting")
+            self._waiting_counts[assignment.is_urgent] += 1
             try:
-                async with asyncio.timeout(MAX_QUEUE_SHARE * task.timeout_s):
+                async with asyncio.timeout(MAX_QUEUE_SHARE * assignment.timeout_s):
                     # A signer that the supervisor knows must not be unknown here.
-                    await self.changes.wait_until(lambda: self.state.entry_count >= task.entry_count)
-                    await stack.enter_async_context(self._urgent_slots if task.is_urgent else self._routine_slots)
+                    await self.changes.wait_until(lambda: self.state.entry_count >= assignment.entry_count)
+                    await stack.enter_async_context(self._urgent_slots if assignment.is_urgent else self._routine_slots)
             except TimeoutError:
                 return Verdict("deferred", reason="the referee is busy, or its log is behind")
             finally:
-                self._waiting_counts[task.is_urgent] -= 1
-            verdict, flag = await self._replay_case(task, deadline)
+                self._waiting_counts[assignment.is_urgent] -= 1
+            verdict, flag = await self._replay_task(assignment, deadline)
         if flag is not None:
             await self._commit_flag(flag)
         return verdict
@@ -159,13 +159,13 @@ class VerdictService:
         except OSError as error:
             raise UnavailableError(f"the referee has no evidence against node {request.node_id}") from error
 
-    async def _replay_case(self, task: AuditTask, deadline: float) -> tuple[Verdict, Flag | None]:
+    async def _replay_task(self, assignment: AuditAssignment, deadline: float) -> tuple[Verdict, Flag | None]:
         """deadline includes the wait for a slot, since the supervisor attributes a late report to the referee."""
         spill_directory = self._directory / "spill"
-        requester = create_requester(self._client.endpoint, task.contacts, deadline - time.monotonic())
-        fetcher = ChunkFetcher(requester, spill_directory, is_bulk=not task.is_urgent)
-        stage = await self._find_stage(task, fetcher)
-        replayer = CaseReplayer(self, stage, self._caches[stage.layout.stage_index])
+        requester = create_requester(self._client.endpoint, assignment.contacts, deadline - time.monotonic())
+        fetcher = ChunkFetcher(requester, spill_directory, is_bulk=not assignment.is_urgent)
+        stage = await self._find_stage(assignment, fetcher)
+        replayer = TaskReplayer(self, stage, self._caches[stage.layout.stage_index])
         materials = Materials(
             stage.layout,
             fetcher,
@@ -175,17 +175,17 @@ class VerdictService:
             "fp32",
             is_referee=True,
         )
-        verdict = await judge_case(task.case, task.seed, materials, deadline - time.monotonic())
+        verdict = await verify_task(assignment.task, assignment.seed, materials, deadline - time.monotonic())
         node_id = verdict.node_id
-        if verdict.outcome != "failed" or isinstance(task.case, ScreenCase):
+        if verdict.outcome != "failed" or isinstance(assignment.task, ScreenTask):
             return verdict, None
-        async with self._conviction_lock:
+        async with self._flag_lock:
             if node_id in self.state.flags:
                 return verdict, None
             if node_id not in self._flags:
                 path = get_evidence_path(self._directory, node_id)
                 evidence_id = await asyncio.to_thread(
-                    write_evidence, path, task.case, task.seed, verdict, materials, replayer.steps
+                    write_evidence, path, assignment.task, assignment.seed, verdict, materials, replayer.steps
                 )
                 flag = Flag(node_id, verdict.reason, evidence_id)
                 await asyncio.to_thread(retain_evidence, self._directory, flag)
@@ -193,15 +193,15 @@ class VerdictService:
                 self._events.emit("convicted", flagged_id=node_id, reason=verdict.reason, evidence_id=evidence_id)
             return verdict, self._flags[node_id]
 
-    async def _find_stage(self, task: AuditTask, fetcher: ChunkFetcher) -> StageCopy:
+    async def _find_stage(self, assignment: AuditAssignment, fetcher: ChunkFetcher) -> StageCopy:
         """A node that moved is audited through its new supervisor, on an update of its former stage."""
-        if isinstance(task.case, UpdateCase):
-            with contextlib.suppress(UnansweredError, ProtocolError, IndexError):  # the judge reports these
-                signed = decode(await fetcher.fetch_chunk(task.case.node_id, task.case.update_id), Signed)
+        if isinstance(assignment.task, UpdateTask):
+            with contextlib.suppress(UnansweredError, ProtocolError, IndexError):  # the verifier reports these
+                signed = decode(await fetcher.fetch_chunk(assignment.task.node_id, assignment.task.update_id), Signed)
                 return self._stages[signed.read(UpdateHeader).stage_index]
-        return self._stages[task.stage_index]
+        return self._stages[assignment.stage_index]
 
     async def _commit_flag(self, flag: Flag) -> None:
-        await self._client.call(Convict(flag), type(None))
+        await self._client.call(FlagNode(flag), type(None))
         await self.changes.wait_until(lambda: flag.node_id in self.state.flags, LOG_WAIT_S)
         self._flags.pop(flag.node_id, None)

@@ -7,13 +7,13 @@ from pathlib import Path
 import numpy as np
 
 from swarmpipe.compression.tiles import get_tile_size
-from swarmpipe.errors import UnavailableError
 from swarmpipe.protocol.blobs import Blob, get_digest
 from swarmpipe.protocol.session_messages import Sources, StepSummary
 from swarmpipe.protocol.weights_tree import hash_weight_tile
 from swarmpipe.replication.checkpoints import Checkpoints
 from swarmpipe.replication.download import MAX_SOURCE_COUNT, Download, Source, create_sources
 from swarmpipe.replication.saved_weights import SavedWeights, view_bytes
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport.endpoint import Endpoint
 
 MAX_PREFETCH_BYTES = 64 << 20

@@ -13,13 +13,13 @@ from pathlib import Path
 
 import numpy as np
 
-from swarmpipe.arrays import Floats
-from swarmpipe.errors import UnavailableError
 from swarmpipe.model.layout import StageLayout, create_initial_weights
 from swarmpipe.optimization.published import apply_published_tile
 from swarmpipe.protocol.blobs import Blob, Chunk
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.replication.saved_weights import SavedWeights, view_bytes
+from swarmpipe.runtime.arrays import Floats
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.blob_directory import BlobDirectory
 from swarmpipe.storage.computed_chunks import ComputedChunks
 

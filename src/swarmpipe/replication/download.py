@@ -8,10 +8,10 @@ import time
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from dataclasses import dataclass, field
 
-from swarmpipe.errors import ProtocolError, UnavailableError
 from swarmpipe.protocol.blobs import DIGEST_SIZE, Blob, Chunk, get_digest, hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.transport.endpoint import Endpoint, Priority
 
 MAX_REPLY_BYTES = 4 << 20

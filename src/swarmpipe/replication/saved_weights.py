@@ -5,13 +5,13 @@ from collections import deque
 
 import numpy as np
 
-from swarmpipe.arrays import Floats
-from swarmpipe.errors import UnavailableError
 from swarmpipe.model.layout import StageLayout, Tile
 from swarmpipe.optimization.published import apply_published_tile, revert_published_tile
 from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.protocol.weights_tree import hash_weight_tile
+from swarmpipe.runtime.arrays import Floats
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.computed_chunks import ComputedChunks
 
 

@@ -7,7 +7,7 @@ import msgspec
 from swarmpipe.runlog.entries import RefusalReason
 
 
-class BatchBook(msgspec.Struct):
+class BatchTable(msgspec.Struct):
     """Tracks only the batches of open leases. A lease closes once staleness rules out all of its attempts."""
 
     next_batch_id: int = 0

@@ -6,8 +6,8 @@ from typing import TypeVar
 
 import msgspec
 
-from swarmpipe.errors import UnavailableError
 from swarmpipe.protocol.contact import Contact
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport.endpoint import Endpoint
 
 T = TypeVar("T")

@@ -4,9 +4,9 @@ from typing import Literal
 
 import msgspec
 
-from swarmpipe.config import RunConfig
-from swarmpipe.errors import UserError
+from swarmpipe.config.run import RunConfig
 from swarmpipe.protocol.encoding import decode
+from swarmpipe.runtime.errors import UserError
 
 LOG_FORMAT_VERSION = 1
 
@@ -22,11 +22,11 @@ class SavedUpdate(Record, frozen=True):
     update_id: bytes
     version: int
     batch_ids: list[int]
-    is_drawn: bool  # for a full audit
+    is_sampled: bool  # for a full audit
 
 
 class NodeWork(Record, frozen=True):
-    """What one step resolves of one node's lodged updates."""
+    """What one step resolves of one node's submitted updates."""
 
     node_id: int
     resolved_sequence: int
@@ -58,7 +58,7 @@ class AuditPass(Record, frozen=True):
 
 
 class AuditWaiver(Record, frozen=True):
-    """The lab could not judge this drawn update. Its hops are not credited; its node is compensated for them."""
+    """The lab could not verify this sampled update. Its hops are not credited; its node is compensated for them."""
 
     node_id: int
     sequence: int
@@ -151,12 +151,12 @@ class BatchesLeased(BaseEntry, frozen=True):
     nonce: bytes  # distinguishes the appends of two coordinators
 
 
-class StepSaved(BaseEntry, frozen=True):
+class StepSaved(BaseEntry, frozen=True, rename={"cutoff_delay_s": "cut_delay_s"}):
     step: int
     record_digests: list[bytes]  # one StageRecord a stage
     unix_time: float  # for reports, payout periods and the learning-rate schedule; no promise depends on it
     step_interval_s: float
-    cut_delay_s: float  # from this entry to the next cut
+    cutoff_delay_s: float  # from this entry to the next cutoff
     next_learning_rate: float
 
 

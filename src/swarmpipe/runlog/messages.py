@@ -71,7 +71,7 @@ class BatchLease(Message, frozen=True):
     batch_ids: list[int]
 
 
-class Convict(Message, frozen=True):
+class FlagNode(Message, frozen=True):
     """From the referee to the leader. Reply: None, once the flag is in the log."""
 
     flag: Flag

@@ -5,7 +5,6 @@ import bisect
 import itertools
 from collections.abc import Callable, Iterator, Sequence
 
-from swarmpipe.errors import ProtocolError, UnavailableError, UserError
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode, encode
@@ -14,6 +13,7 @@ from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import Entry, RunCreated, StageRecord, StepSaved, decode_entry
 from swarmpipe.runlog.messages import Blobs, GetBlobs, ReadLog
 from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
 from swarmpipe.storage.archive import Archive
 
 READ_LIMIT = 256

@@ -4,14 +4,15 @@ from collections.abc import Sequence
 
 import msgspec
 
-from swarmpipe.config import MIN_HOLDER_COUNT, RunConfig
-from swarmpipe.ledger.book import Ledger
+from swarmpipe.config.membership import MIN_HOLDER_COUNT
+from swarmpipe.config.run import RunConfig
+from swarmpipe.ledger.accounting import Ledger
 from swarmpipe.protocol.contact import FIRST_WORKER_ID
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.protocol.work import is_fresh
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.batches import BatchBook
+from swarmpipe.runlog.batches import BatchTable
 from swarmpipe.runlog.entries import Flag, Holder, InviteRecord, NodeRecord, RefusalReason, StageRecord, TileRecord
 
 MAX_COUNTED_INTERVALS = 3  # a longer gap between saves is a pause
@@ -44,7 +45,7 @@ class RunState(msgspec.Struct):
     flags: dict[int, Flag] = {}
     invites: dict[bytes, InviteRecord] = {}
     revoked_invite_ids: set[bytes] = set()
-    batches: BatchBook = msgspec.field(default_factory=BatchBook)
+    batches: BatchTable = msgspec.field(default_factory=BatchTable)
     ledger: Ledger = msgspec.field(default_factory=Ledger)
 
     @classmethod

@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
-from swarmpipe.errors import UserError
+from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import check_format_version, create_directory, sync_directory
 
 _BUSY_TIMEOUT_S = 5.0

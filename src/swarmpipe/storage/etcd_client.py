@@ -11,7 +11,7 @@ from urllib.parse import urlsplit
 import aiohttp
 import msgspec
 
-from swarmpipe.errors import UnavailableError, UserError
+from swarmpipe.runtime.errors import UnavailableError, UserError
 
 Json = dict[str, Any]
 

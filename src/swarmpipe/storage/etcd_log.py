@@ -16,7 +16,7 @@ import time
 from base64 import b64decode
 from collections.abc import Iterator, Sequence
 
-from swarmpipe.errors import UnavailableError
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.etcd_client import EtcdClient, EtcdTls, Json, RevisionCompactedError
 from swarmpipe.storage.files import check_format_version
 from swarmpipe.storage.liveness import Heartbeat, LivenessTracker

@@ -7,8 +7,8 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import BinaryIO
 
-from swarmpipe.errors import UserError
 from swarmpipe.protocol.blobs import Chunk
+from swarmpipe.runtime.errors import UserError
 
 TEMPORARY_SUFFIX = ".tmp"
 WRITE_BUFFER_BYTES = 1 << 18  # a blob can have hundreds of chunks of a few kilobytes

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
-from swarmpipe.errors import UnavailableError
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.database import Database, Schema
 from swarmpipe.storage.liveness import Heartbeat, LivenessTracker
 from swarmpipe.storage.log import CompactedError, check_entry_size

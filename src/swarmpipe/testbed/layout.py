@@ -5,7 +5,7 @@ from pathlib import Path
 
 import msgspec
 
-from swarmpipe.errors import UserError
+from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import check_format_version, write_durably
 from swarmpipe.testbed.plan import REFEREE_NAME
 from swarmpipe.testbed.scenario import Scenario

@@ -7,8 +7,8 @@ from typing import Literal
 
 import msgspec
 
-from swarmpipe.config import MIN_HOLDER_COUNT
-from swarmpipe.errors import UserError
+from swarmpipe.config.membership import MIN_HOLDER_COUNT
+from swarmpipe.runtime.errors import UserError
 from swarmpipe.testbed.cheaters.names import FORWARD_STRATEGIES
 from swarmpipe.testbed.scenario import CheaterGroup, Event, Profile, Scenario
 
@@ -170,7 +170,7 @@ def _place_hosts(scenario: Scenario, replica_counts: list[int], worker_count: in
 
 
 def _assign_profiles(scenario: Scenario, initial_count: int, worker_count: int) -> list[Profile]:
-    """The initial workers match the fractions up to rounding. Later workers draw their profile."""
+    """The initial workers match the fractions up to rounding. Later workers sample their profile."""
     generator = _create_generator(scenario, "profiles")
     fractions = [profile.fraction for profile in scenario.profiles]
     profiles: list[Profile] = []

@@ -7,8 +7,10 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta
 
-from swarmpipe.config import MIN_HOLDER_COUNT, Count, Fraction, Index, Positive, RunConfig, create_config
-from swarmpipe.errors import UserError
+from swarmpipe.config.membership import MIN_HOLDER_COUNT
+from swarmpipe.config.run import RunConfig, create_config
+from swarmpipe.config.types import Count, Fraction, Index, Positive
+from swarmpipe.runtime.errors import UserError
 from swarmpipe.testbed.cheaters.names import STRATEGIES
 
 DEMO_PATH = Path(__file__).with_name("demo.toml")

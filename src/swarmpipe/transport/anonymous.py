@@ -6,7 +6,7 @@ from typing import TypeVar
 
 import msgspec
 
-from swarmpipe.errors import ProtocolError, UnavailableError
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.transport.certificates import (
     ANONYMOUS_PEER,
     create_anonymous_context,

@@ -12,8 +12,8 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.x509.oid import NameOID
 
-from swarmpipe.errors import ProtocolError, UserError
 from swarmpipe.protocol.contact import ANONYMOUS_ID, Role
+from swarmpipe.runtime.errors import ProtocolError, UserError
 from swarmpipe.storage.files import write_durably
 
 # Certificates are valid at every clock setting. Exclusion is the ledger's decision, not an expiry date.

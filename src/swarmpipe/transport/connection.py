@@ -12,8 +12,8 @@ from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 
-from swarmpipe.errors import ProtocolError, UnavailableError
 from swarmpipe.protocol.contact import Contact, Role
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.transport.certificates import Peer
 from swarmpipe.transport.errors import CallTimeoutError, RefusedError
 from swarmpipe.transport.frames import (

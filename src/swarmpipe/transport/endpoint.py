@@ -15,8 +15,8 @@ from typing import TypeVar
 
 import msgspec
 
-from swarmpipe.errors import ProtocolError, UnavailableError, UserError
 from swarmpipe.protocol.contact import Contact, Role
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
 from swarmpipe.transport.anonymous import AuthorityCertificate, GetAuthority
 from swarmpipe.transport.certificates import (
     ANONYMOUS_PEER,

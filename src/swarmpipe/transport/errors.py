@@ -1,6 +1,6 @@
 """Kinds of UnavailableError that a caller may want to distinguish."""
 
-from swarmpipe.errors import UnavailableError, UserError
+from swarmpipe.runtime.errors import UnavailableError, UserError
 
 
 class RefusedError(UnavailableError):

@@ -13,7 +13,7 @@ import struct
 from enum import IntEnum
 from typing import Protocol
 
-from swarmpipe.errors import ProtocolError
+from swarmpipe.runtime.errors import ProtocolError
 
 FRAGMENT_HEADER = struct.Struct("!BH")
 FRAME_HEADER = struct.Struct("!BIIB")

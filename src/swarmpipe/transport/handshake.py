@@ -4,7 +4,7 @@ import asyncio
 import socket
 from collections.abc import Callable
 
-from swarmpipe.errors import UnavailableError
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport.connection import Connection
 from swarmpipe.transport.stream import Stream
 

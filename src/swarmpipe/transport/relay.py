@@ -13,8 +13,8 @@ import time
 from collections import Counter, deque
 from typing import cast
 
-from swarmpipe.errors import UnavailableError, UserError
 from swarmpipe.protocol.contact import Role
+from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.transport.certificates import Credentials
 from swarmpipe.transport.endpoint import Connection, Endpoint
 from swarmpipe.transport.link import Link, convert_mbps, get_wire_size

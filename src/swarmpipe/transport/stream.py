@@ -16,7 +16,7 @@ from typing import Protocol, cast
 
 from cryptography import x509
 
-from swarmpipe.errors import UnavailableError
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport.errors import IncompatiblePeerError
 from swarmpipe.transport.frames import TLS_RECORD_BYTES
 from swarmpipe.transport.link import Link, LinkStream, get_wire_size

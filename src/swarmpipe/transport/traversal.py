@@ -14,8 +14,8 @@ from typing import TYPE_CHECKING, Annotated, Literal, NamedTuple
 
 import msgspec
 
-from swarmpipe.errors import ProtocolError, UnavailableError
 from swarmpipe.protocol.contact import Contact, Reachability
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.transport.connection import Connection
 
 if TYPE_CHECKING:

@@ -3,33 +3,33 @@
 import math
 from collections.abc import Sequence
 
-from swarmpipe.arrays import Payload
 from swarmpipe.compression.tiles import decode_tile
-from swarmpipe.config import RunConfig
-from swarmpipe.errors import ProtocolError
+from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.outer import aggregate_tile
 from swarmpipe.optimization.state import decode_state
-from swarmpipe.protocol.audit_messages import TileCase
+from swarmpipe.protocol.audit_messages import TileTask
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import decode, unpack_ids
 from swarmpipe.protocol.work import AggregateInput, AggregateStatement, ContributionStatement
-from swarmpipe.verification.case_context import CaseContext, InvalidCaseError, attribute_errors
+from swarmpipe.runtime.arrays import Payload
+from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.materials import gather_in_order
 from swarmpipe.verification.sums import check_tile_sum
+from swarmpipe.verification.task_context import InvalidTaskError, TaskContext, attribute_errors
 from swarmpipe.verification.tolerances import measure_norm, measure_relative_error
 
 CONTRIBUTORS_PER_SAMPLE = 4
 MAX_SAMPLE_SIZE = 8
 
 
-async def judge_tile(context: CaseContext, case: TileCase) -> None:
-    statement = context.verify_subject_statement(case.node_id, case.statement, AggregateStatement)
+async def verify_tile(context: TaskContext, task: TileTask) -> None:
+    statement = context.verify_subject_statement(task.node_id, task.statement, AggregateStatement)
     if statement.stage_index != context.layout.stage_index or statement.tile_index >= len(context.layout.tiles):
-        raise InvalidCaseError(f"tile {statement.tile_index} of stage {statement.stage_index} is not in this stage")
+        raise InvalidTaskError(f"tile {statement.tile_index} of stage {statement.stage_index} is not in this stage")
     tile = context.layout.tiles[statement.tile_index]
-    with attribute_errors(case.node_id):
-        inputs = await _check_aggregate(context, case, statement, tile)
+    with attribute_errors(task.node_id):
+        inputs = await _check_aggregate(context, task, statement, tile)
     # The referee repeats the sample of the auditor, whose seed it shares.
     sample_size = min(MAX_SAMPLE_SIZE, math.ceil(len(inputs) / CONTRIBUTORS_PER_SAMPLE))
     for item in context.create_random("contributions").sample(inputs, sample_size):
@@ -40,11 +40,11 @@ async def judge_tile(context: CaseContext, case: TileCase) -> None:
 
 
 async def _check_aggregate(
-    context: CaseContext, case: TileCase, statement: AggregateStatement, tile: Tile
+    context: TaskContext, task: TileTask, statement: AggregateStatement, tile: Tile
 ) -> list[AggregateInput]:
-    fetcher, node_id = context.fetcher, case.node_id
+    fetcher, node_id = context.fetcher, task.node_id
     contributor_ids = unpack_ids(statement.contributor_ids)
-    if len(set(contributor_ids)) != len(contributor_ids) or not case.admitted.keys() >= set(contributor_ids):
+    if len(set(contributor_ids)) != len(contributor_ids) or not task.admitted.keys() >= set(contributor_ids):
         raise ProtocolError(f"tile {tile.index} repeats a contributor or includes one that was not admitted")
     input_download = fetcher.fetch_range(node_id, statement.inputs_root, len(contributor_ids))
     roots = [hash_bytes(statement.payload_digest), statement.state_root]
@@ -55,7 +55,7 @@ async def _check_aggregate(
     def replay_aggregate() -> tuple[list[AggregateInput], float]:
         inputs = [decode(chunk, AggregateInput) for chunk in input_chunks]
         for contributor_id, item in zip(contributor_ids, inputs, strict=True):
-            _validate_input(context, statement, contributor_id, case.admitted[contributor_id], item)
+            _validate_input(context, statement, contributor_id, task.admitted[contributor_id], item)
         contributions = [(item.payload, item.hop_counts) for item in inputs]
         expected = aggregate_tile(context.config, tile, contributions, parent_states[0] if parent_states else None)
         return inputs, _measure_aggregate_error(context.config, tile, (payload, state), expected)
@@ -66,7 +66,7 @@ async def _check_aggregate(
 
 
 def _validate_input(
-    context: CaseContext,
+    context: TaskContext,
     statement: AggregateStatement,
     contributor_id: int,
     admitted: Sequence[tuple[bytes, int]],

@@ -17,20 +17,20 @@ from typing import TypeVar
 import msgspec
 import numpy as np
 
-from swarmpipe.arrays import Floats
-from swarmpipe.config import Precision, RunConfig
-from swarmpipe.errors import ProtocolError, UnavailableError, UserError
+from swarmpipe.config.run import RunConfig
+from swarmpipe.config.types import Precision
 from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.model.stage import StageExecutor
-from swarmpipe.protocol.audit_messages import Case, Verdict
+from swarmpipe.protocol.audit_messages import Task, Verdict
 from swarmpipe.protocol.blobs import Chunk, hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.protocol.referee_messages import EvidencePart, FetchEvidence
+from swarmpipe.runtime.arrays import Floats
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
 from swarmpipe.storage.files import write_durably
 from swarmpipe.transport.endpoint import Endpoint
-from swarmpipe.verification.judge import judge_case
 from swarmpipe.verification.materials import (
     ChunkFetcher,
     ExecutorCache,
@@ -40,6 +40,7 @@ from swarmpipe.verification.materials import (
     TileReader,
     create_tile_reader,
 )
+from swarmpipe.verification.verifier import verify_task
 
 T = TypeVar("T")
 
@@ -48,10 +49,10 @@ DOWNLOAD_TIMEOUT_S = 60.0
 _PREFIX = struct.Struct("<8sQ")
 
 
-class EvidenceHeader(msgspec.Struct, frozen=True):
+class EvidenceHeader(msgspec.Struct, frozen=True, rename={"task": "case"}):
     config: RunConfig
     stage_index: int
-    case: Case
+    task: Task
     seed: bytes
     verdict: Verdict
     public_keys: dict[int, bytes]
@@ -62,7 +63,7 @@ class EvidenceHeader(msgspec.Struct, frozen=True):
 
 
 def write_evidence(
-    path: Path, case: Case, seed: bytes, verdict: Verdict, materials: Materials, steps: Mapping[int, TileReader]
+    path: Path, task: Task, seed: bytes, verdict: Verdict, materials: Materials, steps: Mapping[int, TileReader]
 ) -> bytes:
     """Write the file durably and return its id. The readers in steps must return the same values each time."""
     layout, fetcher = materials.layout, materials.fetcher
@@ -74,7 +75,7 @@ def write_evidence(
     header = EvidenceHeader(
         layout.config,
         layout.stage_index,
-        case,
+        task,
         seed,
         verdict,
         dict(materials.public_keys),
@@ -134,7 +135,7 @@ class EvidenceReplay:
         return "\n".join(
             [
                 f"evidence {self.evidence_id.hex()}",
-                f"case     {type(header.case).__name__} of node {header.case.node_id} in stage {header.stage_index}",
+                f"task     {type(header.task).__name__} of node {header.task.node_id} in stage {header.stage_index}",
                 f"referee  node {header.verdict.node_id}: {header.verdict.reason}",
                 f"replay   {verdict.outcome}" + (f": {verdict.reason}" if verdict.reason else ""),
                 "The conviction is confirmed." if self.is_confirmed else "The conviction is NOT confirmed.",
@@ -143,7 +144,7 @@ class EvidenceReplay:
 
 
 def replay_evidence(path: Path) -> EvidenceReplay:
-    """Judge the case again from the file alone. Call it outside an event loop."""
+    """Verify the task again from the file alone. Call it outside an event loop."""
     try:
         with path.open("rb") as file:
             data = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
@@ -168,14 +169,14 @@ def replay_evidence(path: Path) -> EvidenceReplay:
             raise UnavailableError("it is not in the evidence file")
         return Chunks([bytes(chunks[key]) for key in keys], header.digests[request.root])
 
-    async def judge(directory: Path) -> Verdict:
+    async def verify(directory: Path) -> Verdict:
         fetcher, replayer = ChunkFetcher(request_chunks, directory), LocalReplayer(layout, steps)
         keys = header.public_keys
         materials = Materials(layout, fetcher, replayer, keys, header.grant_public_key, "fp32", True)
-        return await judge_case(header.case, header.seed, materials)
+        return await verify_task(header.task, header.seed, materials)
 
     with tempfile.TemporaryDirectory() as directory:
-        return EvidenceReplay(hash_bytes(encoded), header, asyncio.run(judge(Path(directory))))
+        return EvidenceReplay(hash_bytes(encoded), header, asyncio.run(verify(Path(directory))))
 
 
 def _split_parts(data: memoryview, header: EvidenceHeader, layout: StageLayout) -> Iterator[Chunk]:

@@ -3,7 +3,6 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from swarmpipe.errors import ProtocolError
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import merge_ids, unpack_ids
 from swarmpipe.protocol.signing import Signed
@@ -16,7 +15,8 @@ from swarmpipe.protocol.work import (
     validate_backward_receipt,
     validate_forward_receipt,
 )
-from swarmpipe.verification.case_context import CaseContext, InvalidCaseError
+from swarmpipe.runtime.errors import ProtocolError
+from swarmpipe.verification.task_context import InvalidTaskError, TaskContext
 
 
 @dataclass(frozen=True)
@@ -28,7 +28,7 @@ class LinkedHop:
     backward: Receipt
 
 
-def validate_hop(context: CaseContext, node_id: int, batch_id: int, record: HopRecord) -> LinkedHop:
+def validate_hop(context: TaskContext, node_id: int, batch_id: int, record: HopRecord) -> LinkedHop:
     """Raise ProtocolError unless the hop used what its neighbours signed, and passed on their versions and paths."""
     layout, token_digest = context.layout, hash_bytes(record.tokens)
 
@@ -78,12 +78,12 @@ def validate_hop(context: CaseContext, node_id: int, batch_id: int, record: HopR
     return LinkedHop(record.tokens, forward, backward)
 
 
-def _verify_gradient_receipt(context: CaseContext, signed: Signed, is_substitute: bool) -> Receipt:
+def _verify_gradient_receipt(context: TaskContext, signed: Signed, is_substitute: bool) -> Receipt:
     """A substitute gets this receipt from a third node, so a forged signature need not be its fault."""
     try:
         return context.verify_statement(signed, Receipt)
     except ProtocolError as error:
-        raise InvalidCaseError(str(error)) if is_substitute else error from None
+        raise InvalidTaskError(str(error)) if is_substitute else error from None
 
 
 def validate_header(header: UpdateHeader, hops: Sequence[LinkedHop]) -> None:

@@ -7,15 +7,15 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Protocol, TypeVar
 
-from swarmpipe.arrays import Floats
-from swarmpipe.config import Precision
-from swarmpipe.errors import UnavailableError
+from swarmpipe.config.types import Precision
 from swarmpipe.model.layout import StageLayout, Tile
 from swarmpipe.model.stage import StageExecutor
-from swarmpipe.protocol.audit_messages import ReceiptCase
+from swarmpipe.protocol.audit_messages import ReceiptTask
 from swarmpipe.protocol.blobs import DIGEST_SIZE, Chunk, hash_bytes, hash_chunks
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
+from swarmpipe.runtime.arrays import Floats
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.spill import collect_blob
 from swarmpipe.transport.endpoint import Endpoint
 from swarmpipe.transport.errors import RefusedError
@@ -43,7 +43,7 @@ class WithheldError(UnansweredError):
 
 
 class MissingWeightsError(Exception):
-    """The judge cannot reconstruct the saved step that a receipt names."""
+    """The verifier cannot reconstruct the saved step that a receipt names."""
 
 
 class UnsavedStepError(MissingWeightsError):
@@ -190,7 +190,7 @@ def load_tiles(executor: StageExecutor, read_tile: TileReader) -> None:
 
 @dataclass(frozen=True)
 class Materials:
-    """A judge with is_referee compares every output row, and convicts only well beyond its own bf16 error."""
+    """A verifier with is_referee compares every output row, and convicts only well beyond its own bf16 error."""
 
     layout: StageLayout
     fetcher: ChunkFetcher
@@ -199,7 +199,7 @@ class Materials:
     grant_public_key: bytes
     precision: Precision
     is_referee: bool = False
-    fetch_latest_pass: Callable[[], Awaitable[ReceiptCase | None]] | None = None  # of the subject, for screens
+    fetch_latest_pass: Callable[[], Awaitable[ReceiptTask | None]] | None = None  # of the subject, for screens
 
 
 async def gather_in_order(awaitables: Iterable[Awaitable[T]]) -> list[T]:

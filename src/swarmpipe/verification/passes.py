@@ -5,18 +5,20 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from swarmpipe.arrays import Floats, Payload, Tokens
 from swarmpipe.compression.activations import decode_tensor, encode_tensor, normalize_gradient
-from swarmpipe.config import ACTIVATION_CHUNK_ROWS, Precision, RunConfig
-from swarmpipe.errors import ProtocolError
+from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
+from swarmpipe.config.run import RunConfig
+from swarmpipe.config.types import Precision
 from swarmpipe.model.accumulator import Accumulator, PartialAccumulator
 from swarmpipe.model.layout import StageLayout, Tile
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.optimization.local import compute_local_tile
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.work import Receipt, WeightsManifest, decode_tokens
-from swarmpipe.verification.case_context import CaseContext
+from swarmpipe.runtime.arrays import Floats, Payload, Tokens
+from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.materials import ReplayWeights, UnsavedStepError, WithheldError
+from swarmpipe.verification.task_context import TaskContext
 from swarmpipe.verification.tolerances import Errors, measure_output_errors
 
 # An auditor compares a secret quarter of each output, which cuts the subject's audit upload by a third.
@@ -71,7 +73,7 @@ def validate_receipt_shape(layout: StageLayout, receipt: Receipt) -> None:
         raise ProtocolError(f"the receipt of batch {receipt.batch_id} is not a pass of stage {layout.stage_index}")
 
 
-async def fetch_manifest(context: CaseContext, node_id: int, receipt: Receipt) -> WeightsManifest:
+async def fetch_manifest(context: TaskContext, node_id: int, receipt: Receipt) -> WeightsManifest:
     manifest = decode(await context.fetcher.fetch_chunk(node_id, receipt.weights_id), WeightsManifest)
     update_count = len(manifest.update_ids)
     if manifest.step != receipt.weights_step or bool(update_count) != bool(manifest.offset_root):
@@ -84,7 +86,7 @@ async def fetch_manifest(context: CaseContext, node_id: int, receipt: Receipt) -
 class PassReplay:
     """One receipt of node_id. Creating it starts the downloads of its tensors."""
 
-    def __init__(self, context: CaseContext, node_id: int, receipt: Receipt, tokens: bytes) -> None:
+    def __init__(self, context: TaskContext, node_id: int, receipt: Receipt, tokens: bytes) -> None:
         validate_receipt_shape(context.layout, receipt)
         self.receipt = receipt
         self._context = context

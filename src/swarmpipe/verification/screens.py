@@ -10,19 +10,18 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 
-from swarmpipe.arrays import Floats, Payload, Tokens
 from swarmpipe.compression.activations import decode_tensor
 from swarmpipe.compression.tiles import decode_tile
-from swarmpipe.config import ACTIVATION_CHUNK_ROWS
-from swarmpipe.errors import ProtocolError
+from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.model.accumulator import PartialAccumulator
 from swarmpipe.model.layout import StageLayout, Tile
 from swarmpipe.model.stage import StageExecutor
-from swarmpipe.protocol.audit_messages import ReceiptCase, ScreenCase
+from swarmpipe.protocol.audit_messages import ReceiptTask, ScreenTask
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import decode, unpack_ids
 from swarmpipe.protocol.work import Grant, HopRecord, Receipt, decode_tokens
-from swarmpipe.verification.case_context import CaseContext, InvalidCaseError, attribute_errors
+from swarmpipe.runtime.arrays import Floats, Payload, Tokens
+from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.materials import ReplayWeights, TileReader, gather_in_order
 from swarmpipe.verification.passes import (
     PassInputs,
@@ -30,6 +29,7 @@ from swarmpipe.verification.passes import (
     run_pass,
     validate_receipt_shape,
 )
+from swarmpipe.verification.task_context import InvalidTaskError, TaskContext, attribute_errors
 from swarmpipe.verification.tolerances import Errors, get_severity, measure_cosine, measure_norm
 
 MAX_GRAM_SIZE = 128
@@ -39,39 +39,39 @@ MIN_CHANGE_SHARE = 0.1  # of the output
 
 
 class Screen:
-    def __init__(self, context: CaseContext, case: ScreenCase) -> None:
+    def __init__(self, context: TaskContext, task: ScreenTask) -> None:
         self._context = context
-        self._case = case
+        self._task = task
         generator = context.create_random("screen")
         self._sequence_index = generator.randrange(context.config.microbatch_size)
         self._tile = generator.choice(list_screened_tiles(context.layout))
 
     async def check(self) -> None:
-        with attribute_errors(self._case.node_id):
+        with attribute_errors(self._task.node_id):
             await gather_in_order([self._check_forward(), self._check_backward()])
 
     async def _fetch_record(self) -> HopRecord:
-        case = self._case
-        chunk = await self._context.fetcher.fetch_chunk(case.node_id, case.hops_root, case.hop_count, case.hop_index)
+        task = self._task
+        chunk = await self._context.fetcher.fetch_chunk(task.node_id, task.hops_root, task.hop_count, task.hop_index)
         return decode(chunk, HopRecord)
 
-    async def _fetch_latest_pass(self) -> ReceiptCase | None:
-        """Later stages lodge a microbatch long before this node does, so a cut must also screen its newest output.
+    async def _fetch_latest_pass(self) -> ReceiptTask | None:
+        """Later stages submit a microbatch long before this node does, so a cutoff must also screen its newest output.
 
         The subject chooses this pass. That catches constant cheats and broken machines before a save; a cheater
         that prepares for it meets the random screens, which cover only committed hops.
         """
         context, fetch_latest_pass = self._context, self._context.materials.fetch_latest_pass
-        if not self._case.tiles_root or context.layout.is_last or fetch_latest_pass is None:
+        if not self._task.tiles_root or context.layout.is_last or fetch_latest_pass is None:
             return None
         if (latest := await fetch_latest_pass()) is not None:
-            with contextlib.suppress(InvalidCaseError):
-                receipt = context.verify_subject_statement(self._case.node_id, latest.receipt, Receipt)
+            with contextlib.suppress(InvalidTaskError):
+                receipt = context.verify_subject_statement(self._task.node_id, latest.receipt, Receipt)
                 if (receipt.stage_index, receipt.token_digest) == (
                     context.layout.stage_index,
                     hash_bytes(latest.tokens),
                 ):
-                    return ReceiptCase(self._case.node_id, latest.receipt, latest.tokens)
+                    return ReceiptTask(self._task.node_id, latest.receipt, latest.tokens)
         return None
 
     async def _fetch_prefixes(self, receipt: Receipt, tokens: bytes) -> tuple[PassInputs, Sequence[Payload] | None]:
@@ -81,7 +81,7 @@ class Screen:
         chunk_index = index * config.sequence_length // ACTIVATION_CHUNK_ROWS
         indices, chunk_count = range(chunk_index, chunk_index + 1), count_activation_chunks(config)
         downloads = [
-            context.fetcher.fetch_range(self._case.node_id, root, chunk_count, indices) if root else None
+            context.fetcher.fetch_range(self._task.node_id, root, chunk_count, indices) if root else None
             for root in (receipt.input_root, receipt.gradient_root, receipt.output_root)
         ]
         input_chunks, gradient_chunks, output_chunks = [await item if item else None for item in downloads]
@@ -92,7 +92,7 @@ class Screen:
         """Use this node's local weights, and before an alarm the saved step, which is closer to the subject's."""
         context = self._context
         # A receipt cannot evade the screen by naming a step that nobody holds.
-        step = min(max(receipt.weights_step, self._case.step - context.config.max_staleness), self._case.step)
+        step = min(max(receipt.weights_step, self._task.step - context.config.max_staleness), self._task.step)
         read_tile = await context.replayer.open_step(step)
         for is_approximate in (True, False):
             weights = ReplayWeights((step, b"", 0.0), read_tile, is_approximate)
@@ -122,19 +122,19 @@ class Screen:
         errors = await self._measure_errors(receipt, measure_errors)
         if get_severity(errors) > 1:
             context.latest_pass = latest
-        await context.check_errors(self._case.node_id, f"batch {receipt.batch_id}", errors)
+        await context.check_errors(self._task.node_id, f"batch {receipt.batch_id}", errors)
 
     async def _check_backward(self) -> None:
-        context, case, tile = self._context, self._case, self._tile
+        context, task, tile = self._context, self._task, self._tile
         config, layout = context.config, context.layout
         tile_download = None
-        if case.tiles_root:
+        if task.tiles_root:
             indices = range(tile.index, tile.index + 1)
-            tile_download = context.fetcher.fetch_range(case.node_id, case.tiles_root, len(layout.tiles), indices)
+            tile_download = context.fetcher.fetch_range(task.node_id, task.tiles_root, len(layout.tiles), indices)
         record = await self._fetch_record()
-        receipt = read_backward_receipt(layout, case.node_id, record)
+        receipt = read_backward_receipt(layout, task.node_id, record)
         neighbours = filter(None, (record.upstream, record.downstream))
-        context.neighbour_cases = [ReceiptCase(signed.signer_id, signed, record.tokens) for signed in neighbours]
+        context.neighbour_tasks = [ReceiptTask(signed.signer_id, signed, record.tokens) for signed in neighbours]
         if layout.is_first and tile_download is None:
             return
         inputs, output_chunks = await self._fetch_prefixes(receipt, record.tokens)
@@ -165,7 +165,7 @@ class Screen:
             return errors
 
         errors = await self._measure_errors(receipt, measure_errors)
-        await context.check_errors(case.node_id, f"batch {receipt.batch_id}", errors)
+        await context.check_errors(task.node_id, f"batch {receipt.batch_id}", errors)
 
 
 def read_backward_receipt(layout: StageLayout, node_id: int, record: HopRecord) -> Receipt:

@@ -2,16 +2,16 @@
 
 from collections.abc import Sequence
 
-from swarmpipe.arrays import Payload
 from swarmpipe.compression.tiles import decode_tile
-from swarmpipe.errors import ProtocolError
 from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.local import combine_updates
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import UpdateHeader
-from swarmpipe.verification.case_context import CaseContext
+from swarmpipe.runtime.arrays import Payload
+from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.materials import gather_in_order
+from swarmpipe.verification.task_context import TaskContext
 from swarmpipe.verification.tolerances import measure_relative_error
 
 
@@ -21,7 +21,7 @@ def measure_tile_error(tile: Tile, claimed: Payload, expected: Payload, bits: in
 
 
 async def check_tile_sum(
-    context: CaseContext, node_id: int, kind: str, update_ids: Sequence[bytes], tile: Tile, claimed: Payload, bits: int
+    context: TaskContext, node_id: int, kind: str, update_ids: Sequence[bytes], tile: Tile, claimed: Payload, bits: int
 ) -> None:
     async def fetch_term(update_id: bytes) -> tuple[Payload, int]:
         signed = decode(await context.fetcher.fetch_chunk(node_id, update_id), Signed)

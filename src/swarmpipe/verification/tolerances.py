@@ -5,9 +5,9 @@ from collections.abc import Mapping, Sequence
 
 import numpy as np
 
-from swarmpipe.arrays import Floats, Payload
 from swarmpipe.compression.activations import measure_tensor_excess
-from swarmpipe.config import RunConfig
+from swarmpipe.config.run import RunConfig
+from swarmpipe.runtime.arrays import Floats, Payload
 
 # Every worker is held to the bf16 tolerance, because a cheater would declare the loosest precision.
 TOLERANCES = {
@@ -28,7 +28,7 @@ TOLERANCES = {
 
 # The referee adds this multiple of the error of its own bf16 replay, so an ill-conditioned input cannot frame a node.
 CONTROL_FACTOR = 3.0
-# An accusation is refuted if every error that the referee measures is below this share of its tolerance.
+# A dispute is refuted if every error that the referee measures is below this share of its tolerance.
 REFUTATION_SEVERITY = 0.4
 
 Errors = dict[str, float]

@@ -5,22 +5,22 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from swarmpipe.arrays import Floats, Payload
 from swarmpipe.compression.tiles import decode_tile, encode_tile
-from swarmpipe.errors import ProtocolError
 from swarmpipe.model.accumulator import PartialAccumulator
 from swarmpipe.model.layout import Tile
-from swarmpipe.protocol.audit_messages import Attestation, AuditCase, ReceiptCase, UpdateCase
+from swarmpipe.protocol.audit_messages import Attestation, ReceiptTask, RecheckTask, UpdateTask
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import HopRecord, Receipt, UpdateHeader, get_step_span
-from swarmpipe.verification.case_context import CaseContext, InvalidCaseError, attribute_errors
+from swarmpipe.runtime.arrays import Floats, Payload
+from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.links import validate_header, validate_hop
 from swarmpipe.verification.materials import MissingWeightsError, WithheldError, gather_in_order
 from swarmpipe.verification.passes import PassReplay, fetch_manifest
 from swarmpipe.verification.screens import list_screened_tiles
 from swarmpipe.verification.sums import check_tile_sum, measure_tile_error
+from swarmpipe.verification.task_context import InvalidTaskError, TaskContext, attribute_errors
 from swarmpipe.verification.tolerances import Errors, measure_cosine, measure_norm, measure_relative_error
 
 COMPARED_TILE_SHARE = 0.25
@@ -32,7 +32,7 @@ WITNESS_VALUE_COUNT = 1024
 class UpdateAudit:
     """Replays the passes of one update, then compares its tiles and one tile of one offset."""
 
-    def __init__(self, context: CaseContext, node_id: int, update_id: bytes) -> None:
+    def __init__(self, context: TaskContext, node_id: int, update_id: bytes) -> None:
         self._context = context
         self._node_id = node_id
         self._update_id = update_id
@@ -101,10 +101,10 @@ class UpdateAudit:
         try:
             signed = decode(data, Signed)
         except ProtocolError as error:
-            raise InvalidCaseError(str(error)) from error
+            raise InvalidTaskError(str(error)) from error
         header = self._context.verify_subject_statement(self._node_id, signed, UpdateHeader)
         if header.stage_index != self._context.layout.stage_index:
-            raise InvalidCaseError(f"update {header.sequence} belongs to stage {header.stage_index}")
+            raise InvalidTaskError(f"update {header.sequence} belongs to stage {header.stage_index}")
         return header
 
     async def _open_passes(self, header: UpdateHeader, hop_indices: range) -> None:
@@ -198,7 +198,7 @@ def _select_offset_tile_index(seed: bytes, tile_count: int) -> int:
     return int.from_bytes(hash_bytes(seed + b"offset tile")[:8], "little") % tile_count
 
 
-def _sample_indices(context: CaseContext, tile: Tile) -> Sequence[int]:
+def _sample_indices(context: TaskContext, tile: Tile) -> Sequence[int]:
     return context.create_random("witness").sample(range(tile.size), min(WITNESS_VALUE_COUNT, tile.size))
 
 
@@ -206,23 +206,23 @@ def _decode_witness(witness: bytes) -> Floats:
     return np.frombuffer(witness, "<f4")
 
 
-async def judge_update(context: CaseContext, case: UpdateCase) -> None:
-    audit = UpdateAudit(context, case.node_id, case.update_id)
-    await (audit.check_update() if case.hop_index is None else audit.check_hop(case.hop_index))
+async def verify_update(context: TaskContext, task: UpdateTask) -> None:
+    audit = UpdateAudit(context, task.node_id, task.update_id)
+    await (audit.check_update() if task.hop_index is None else audit.check_hop(task.hop_index))
 
 
-async def judge_receipt(context: CaseContext, case: ReceiptCase) -> None:
-    receipt = context.verify_subject_statement(case.node_id, case.receipt, Receipt)
-    if receipt.token_digest != hash_bytes(case.tokens) or receipt.stage_index != context.layout.stage_index:
-        raise InvalidCaseError(f"the receipt of batch {receipt.batch_id} has other tokens or another stage")
-    with attribute_errors(case.node_id):
-        await PassReplay(context, case.node_id, receipt, case.tokens).check()
+async def verify_receipt(context: TaskContext, task: ReceiptTask) -> None:
+    receipt = context.verify_subject_statement(task.node_id, task.receipt, Receipt)
+    if receipt.token_digest != hash_bytes(task.tokens) or receipt.stage_index != context.layout.stage_index:
+        raise InvalidTaskError(f"the receipt of batch {receipt.batch_id} has other tokens or another stage")
+    with attribute_errors(task.node_id):
+        await PassReplay(context, task.node_id, receipt, task.tokens).check()
 
 
-async def judge_audit(context: CaseContext, case: AuditCase) -> None:
+async def verify_audit(context: TaskContext, task: RecheckTask) -> None:
     """Repeat the attested audit. A fault in the update convicts its owner; a wrong witness convicts the auditor."""
-    attestation = context.verify_subject_statement(case.node_id, case.attestation, Attestation)
+    attestation = context.verify_subject_statement(task.node_id, task.attestation, Attestation)
     context.seed = attestation.seed
     audit = UpdateAudit(context, attestation.node_id, attestation.update_id)
     await audit.check_update()
-    await audit.check_witness(case.node_id, attestation.witness)
+    await audit.check_witness(task.node_id, attestation.witness)

@@ -5,8 +5,8 @@ from dataclasses import dataclass
 from datetime import datetime
 from typing import Literal, NamedTuple, Self
 
-from swarmpipe.errors import UserError
-from swarmpipe.formatting import format_bytes
+from swarmpipe.runtime.errors import UserError
+from swarmpipe.runtime.formatting import format_bytes
 
 # The rest of the monthly allowance lets the node save its work and answer its audits.
 DRAIN_TRAFFIC_FRACTION = 0.95

@@ -8,9 +8,9 @@ from rich.console import Console
 from rich.live import Live
 from rich.text import Text
 
-from swarmpipe.formatting import escape_text, format_bytes
 from swarmpipe.ledger.reasons import describe_refusals
 from swarmpipe.protocol.session_messages import Credit
+from swarmpipe.runtime.formatting import escape_text, format_bytes
 
 if TYPE_CHECKING:
     from swarmpipe.worker.process import WorkerProgress
@@ -54,7 +54,7 @@ def describe_progress(
 
 
 class ProgressDisplay:
-    """Redraws in place on a terminal. Elsewhere it logs a change of state, and otherwise every LOG_INTERVAL_S."""
+    """Resamples in place on a terminal. Elsewhere it logs a change of state, and otherwise every LOG_INTERVAL_S."""
 
     def __init__(self) -> None:
         self._live = Live(console=Console(), auto_refresh=False) if sys.stdout.isatty() else None

@@ -9,8 +9,8 @@ from datetime import datetime
 
 import psutil
 
-from swarmpipe.errors import UnavailableError, UserError
 from swarmpipe.protocol.session_messages import Credit
+from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.files import lock_directory, write_atomically
 from swarmpipe.transport.certificates import Credentials
 from swarmpipe.volunteer.limits import Limits, Suspension

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import msgspec
 
-from swarmpipe.errors import UserError
+from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import check_format_version, lock_directory, write_durably
 
 TRAFFIC_FORMAT_VERSION = 1

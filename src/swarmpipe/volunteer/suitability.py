@@ -12,9 +12,7 @@ import msgspec
 import numpy as np
 import psutil
 
-from swarmpipe.config import RunConfig, create_config
-from swarmpipe.errors import UnavailableError, UserError
-from swarmpipe.formatting import escape_text, format_bytes, format_duration
+from swarmpipe.config.run import RunConfig, create_config
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import StageExecutor, configure_process, select_precision
 from swarmpipe.operations.client import call_first_available
@@ -22,6 +20,8 @@ from swarmpipe.operations.messages import DescribeRun, RunOffer
 from swarmpipe.planning.requirements import count_hop_operations, estimate_requirements, list_distinct_layouts
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.invite import Invite
+from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runtime.formatting import escape_text, format_bytes, format_duration
 from swarmpipe.transport.anonymous import call_anonymously
 from swarmpipe.volunteer.limits import Limits
 from swarmpipe.volunteer.state_files import measure_directory

@@ -6,18 +6,19 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from swarmpipe.config import Precision, RunConfig
-from swarmpipe.events import EventLog
+from swarmpipe.config.run import RunConfig
+from swarmpipe.config.types import Precision
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.protocol.contact import Contact, Role
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.session_messages import StageView
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.work import is_fresh
-from swarmpipe.tasks import Notifier, TaskSet
+from swarmpipe.runtime.events import EventLog
+from swarmpipe.runtime.tasks import Notifier, TaskSet
 from swarmpipe.transport.endpoint import Connection, Endpoint
+from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.compute import ComputeThread
-from swarmpipe.worker.evidence import EvidenceStore
 from swarmpipe.worker.session import Session
 
 Handlers = dict[type, tuple[Callable[[Connection, Any], Any], Collection[Role]]]
@@ -40,7 +41,7 @@ class ReplicaContext:
     device: str
     view: StageView
     flagged_ids: frozenset[int] = frozenset()
-    last_lodge_time: float = 0.0  # monotonic; an update lodged later misses the next cut
+    last_submit_time: float = 0.0  # monotonic; an update submitted later misses the next cutoff
     commit_times: dict[int, float] = field(default_factory=dict)  # monotonic, when each recent step was announced
     tasks: TaskSet = field(default_factory=TaskSet)
     changes: Notifier = field(default_factory=Notifier)  # of the view, the held step or the local weights
@@ -67,5 +68,5 @@ class ReplicaContext:
 
     def will_be_fresh(self, version: int) -> bool:
         """Return whether a gradient accumulated now will be fresh at the step that it is bound for."""
-        parent_step = self.saved_step + (time.monotonic() > self.last_lodge_time)
+        parent_step = self.saved_step + (time.monotonic() > self.last_submit_time)
         return is_fresh(min(version, parent_step), parent_step, self.config.max_staleness)

@@ -6,10 +6,10 @@ import secrets
 
 import msgspec
 
-from swarmpipe.errors import UnavailableError, UserError
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.session_messages import JoinReply, JoinRequest
 from swarmpipe.protocol.signing import Signer
+from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.files import check_format_version, write_durably
 from swarmpipe.transport.anonymous import call_anonymously
 from swarmpipe.transport.certificates import Credentials

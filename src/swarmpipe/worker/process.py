@@ -10,20 +10,20 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any
 
-from swarmpipe.errors import ProtocolError, UnavailableError, UserError
-from swarmpipe.events import EventLog
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import configure_process, select_precision
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import FetchChunks, FetchPublished
 from swarmpipe.protocol.session_messages import Credit, GetCredit, Heartbeat, Leave, Welcome
 from swarmpipe.protocol.signing import Signer
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
+from swarmpipe.runtime.events import EventLog
+from swarmpipe.runtime.tasks import TaskSet
 from swarmpipe.storage.files import create_directory, lock_directory
-from swarmpipe.tasks import TaskSet
 from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
 from swarmpipe.transport.link import Link
+from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.context import ReplicaContext
-from swarmpipe.worker.evidence import EvidenceStore
 from swarmpipe.worker.identity import open_identity
 from swarmpipe.worker.replica import Replica
 from swarmpipe.worker.session import Session

@@ -6,23 +6,23 @@ import shutil
 import time
 from collections.abc import Iterator
 
-from swarmpipe.errors import UnavailableError
 from swarmpipe.protocol.contact import COORDINATORS
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
-from swarmpipe.protocol.session_messages import Heartbeat, Lodge, StageView
+from swarmpipe.protocol.session_messages import Heartbeat, StageView, SubmitUpdate
 from swarmpipe.replication.download import select_chunks
 from swarmpipe.replication.saved_weights import SavedWeights
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport.endpoint import Connection
-from swarmpipe.worker.auditor import Auditor
-from swarmpipe.worker.averager import Averager
+from swarmpipe.worker.audit.auditor import Auditor
+from swarmpipe.worker.averaging.averager import Averager
 from swarmpipe.worker.compute import ComputeThread, Urgency
 from swarmpipe.worker.context import Handlers, ReplicaContext
-from swarmpipe.worker.feeder import Feeder
-from swarmpipe.worker.pipeline import Pipeline
+from swarmpipe.worker.pipeline.feeder import Feeder
+from swarmpipe.worker.pipeline.hops import Pipeline
+from swarmpipe.worker.pipeline.trainer import Trainer
+from swarmpipe.worker.pipeline.update_schedule import get_next_close_time, get_update_period_s
 from swarmpipe.worker.saver import Saver
-from swarmpipe.worker.trainer import Trainer
-from swarmpipe.worker.update_schedule import get_next_close_time, get_update_period_s
 from swarmpipe.worker.work_items import LocalUpdate
 
 RETRY_DELAY_S = 0.5
@@ -71,13 +71,13 @@ class Replica:
         await tasks.run()
 
     def resume_session(self, view: StageView) -> None:
-        """A new supervisor knows nothing of the updates that were lodged with its predecessor."""
+        """A new supervisor knows nothing of the updates that were submitted with its predecessor."""
         self.set_view(view)
         self.pipeline.router.clear_failures()
         if self.context.session.has_expired:
             self.pipeline.router.set_successors([])
         for update in self.trainer.updates:
-            self.context.session.send(Lodge(update.signed_header))
+            self.context.session.send(SubmitUpdate(update.signed_header))
 
     def handle_view(self, connection: Connection, view: StageView) -> None:
         self.set_view(view)
@@ -92,7 +92,7 @@ class Replica:
         context.commit_times.setdefault(context.saved_step, time.monotonic())
         if len(context.commit_times) > context.config.max_staleness + 2:
             del context.commit_times[min(context.commit_times)]
-        context.last_lodge_time = time.monotonic() + view.cut_in_s - self._get_lodge_margin_s()
+        context.last_submit_time = time.monotonic() + view.cutoff_in_s - self._get_submit_margin_s()
         self.refresh_acceptance()
         context.changes.notify()
 
@@ -109,7 +109,7 @@ class Replica:
         pipeline = self.pipeline
         self.refresh_acceptance()
         losses, pipeline.losses = pipeline.losses, []
-        return_s = pipeline.return_s and pipeline.return_s + self._get_lodge_margin_s()
+        return_s = pipeline.return_s and pipeline.return_s + self._get_submit_margin_s()
         return Heartbeat(self.saver.follower.durable_step, pipeline.service_s, return_s, self._is_able(), losses)
 
     def refresh_acceptance(self) -> None:
@@ -122,7 +122,7 @@ class Replica:
             self.pipeline.is_accepting = is_accepting
             self.pipeline.changes.notify()
 
-    def lodge_update(self, update: LocalUpdate) -> None:
+    def submit_update(self, update: LocalUpdate) -> None:
         header = update.header
         self.context.events.emit(
             "update_lodged",
@@ -133,10 +133,10 @@ class Replica:
             batch_ids=header.batch_ids,
             dependencies=header.dependencies,
         )
-        self.context.session.send(Lodge(update.signed_header))
+        self.context.session.send(SubmitUpdate(update.signed_header))
 
-    def _get_lodge_margin_s(self) -> float:
-        """The last update before a cut must wait for the current pass, be encoded and travel to the supervisor."""
+    def _get_submit_margin_s(self) -> float:
+        """The last update before a cutoff must wait for the current pass, be encoded and travel to the supervisor."""
         return self.context.session.round_trip.value + 2 * self.pipeline.backward_time.value + 0.02
 
     def _is_able(self) -> bool:
@@ -180,13 +180,13 @@ class Replica:
             shutil.rmtree(path, ignore_errors=True)
 
     async def _close_updates(self) -> None:
-        """Close local_steps updates a step, timed so that one arrives just before each cut."""
+        """Close local_steps updates a step, timed so that one arrives just before each cutoff."""
         context = self.context
         close_time = time.monotonic()
         while True:
             update_count = len(self.trainer.updates)
             period_s = get_update_period_s(context.view.step_interval_s, context.config.local_steps, update_count)
-            due_time = get_next_close_time(time.monotonic(), close_time, context.last_lodge_time, period_s)
+            due_time = get_next_close_time(time.monotonic(), close_time, context.last_submit_time, period_s)
             await context.changes.wait(due_time - time.monotonic())
             if time.monotonic() < due_time - TIMER_RESOLUTION_S:
                 continue
@@ -206,7 +206,7 @@ class Replica:
         def close_and_load() -> None:
             if closed := self.trainer.close_update():
                 loop.call_soon_threadsafe(self.evidence.retain_update, *closed)
-                loop.call_soon_threadsafe(self.lodge_update, closed[0])
+                loop.call_soon_threadsafe(self.submit_update, closed[0])
                 self.trainer.load_local_weights()
 
         await self.compute.run(Urgency.UPDATE, "update", close_and_load)

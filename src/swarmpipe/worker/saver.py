@@ -6,9 +6,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from swarmpipe.arrays import Floats
 from swarmpipe.compression.tiles import decode_tile
-from swarmpipe.errors import UnavailableError
 from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.published import apply_published_tile
 from swarmpipe.protocol.blobs import Blob, hash_bytes
@@ -26,8 +24,10 @@ from swarmpipe.protocol.weights_tree import create_proof, hash_weight_tile
 from swarmpipe.replication.catch_up import StageFollower
 from swarmpipe.replication.checkpoints import Checkpoints
 from swarmpipe.replication.saved_weights import SavedWeights, view_bytes
+from swarmpipe.runtime.arrays import Floats
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport.endpoint import Connection
-from swarmpipe.worker.averager import Averager
+from swarmpipe.worker.averaging.averager import Averager
 from swarmpipe.worker.averaging.collector import Collector
 from swarmpipe.worker.averaging.round_state import RoundState
 from swarmpipe.worker.context import Handlers, ReplicaContext

@@ -9,12 +9,12 @@ from typing import TypeVar
 
 import msgspec
 
-from swarmpipe.errors import UnavailableError, UserError
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.session_messages import Heartbeat, Register, RegisterReply, Welcome
-from swarmpipe.tasks import Notifier
+from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.transport.endpoint import Endpoint
-from swarmpipe.worker.routing import MovingAverage
+from swarmpipe.worker.pipeline.routing import MovingAverage
 
 T = TypeVar("T")
 

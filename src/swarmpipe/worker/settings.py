@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from pathlib import Path
 
-from swarmpipe.config import Precision
+from swarmpipe.config.types import Precision
 from swarmpipe.protocol.invite import Invite
 
 
@@ -18,7 +18,7 @@ class WorkerSettings:
     thread_count: int = 1
     device: str = "cpu"
     precision: Precision | None = None  # None: bf16 where the device computes it natively, otherwise fp32
-    # Keeps pending credit even if the power fails within a round trip of a draw. It is off because every tensor then
+    # Keeps pending credit even if the power fails within a round trip of a sample. It is off because every tensor then
     # reaches the disk, about twice the upload. Turn it on where power cuts are frequent; journal/credit-loss.md.
     syncs_evidence: bool = False
     is_verbose: bool = False

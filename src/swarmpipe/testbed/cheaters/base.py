@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from swarmpipe.arrays import Floats
+from swarmpipe.runtime.arrays import Floats
 from swarmpipe.worker.context import ReplicaContext
 
 
@@ -25,7 +25,7 @@ class Dishonest:
     generator: np.random.Generator
     context: ReplicaContext
 
-    def draw_cheat(self) -> bool:
+    def sample_cheat(self) -> bool:
         return self.plan.is_active() and self.generator.random() < self.plan.probability
 
     def record_cheat(self, **identity: int) -> None:
@@ -34,7 +34,7 @@ class Dishonest:
 
     def try_cheat(self, **identity: int) -> bool:
         """Return whether to cheat on this operation, and record it if so."""
-        if is_cheating := self.draw_cheat():
+        if is_cheating := self.sample_cheat():
             self.record_cheat(**identity)
         return is_cheating
 

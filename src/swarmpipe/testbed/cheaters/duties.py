@@ -4,17 +4,17 @@ import asyncio
 
 import msgspec
 
-from swarmpipe.errors import UnavailableError
-from swarmpipe.protocol.audit_messages import AuditTask, ScreenCase, Verdict
+from swarmpipe.protocol.audit_messages import AuditAssignment, ScreenTask, Verdict
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.protocol.session_messages import RoundResult, StorageChallenge, StorageProof
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.testbed.cheaters.base import Dishonest
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.verification.updates import WITNESS_VALUE_COUNT
-from swarmpipe.worker.auditor import Auditor
-from swarmpipe.worker.open_hop import OpenHop
-from swarmpipe.worker.pipeline import Pipeline
+from swarmpipe.worker.audit.auditor import Auditor
+from swarmpipe.worker.pipeline.hops import Pipeline
+from swarmpipe.worker.pipeline.open_hop import OpenHop
 from swarmpipe.worker.replica import Replica
 from swarmpipe.worker.saver import Candidate, Saver
 from swarmpipe.worker.work_items import LocalUpdate
@@ -49,26 +49,26 @@ class CorruptSnapshot(Dishonest, Replica):
 class LazyAuditor(Dishonest, Auditor):
     """Passes work without downloading or computing anything."""
 
-    def is_covering(self, task: AuditTask) -> bool:
+    def is_covering(self, assignment: AuditAssignment) -> bool:
         return self.try_cheat(step=self.context.saved_step)
 
-    async def judge_task(self, task: AuditTask) -> Verdict:
-        if not self.is_covering(task):
-            return await super().judge_task(task)
-        is_screen = isinstance(task.case, ScreenCase)
+    async def verify_assignment(self, assignment: AuditAssignment) -> Verdict:
+        if not self.is_covering(assignment):
+            return await super().verify_assignment(assignment)
+        is_screen = isinstance(assignment.task, ScreenTask)
         return Verdict("passed", witness=b"" if is_screen else bytes(4 * WITNESS_VALUE_COUNT))
 
 
 class PartnerAuditor(LazyAuditor):
-    def is_covering(self, task: AuditTask) -> bool:
-        return task.case.node_id in self.plan.get_partner_ids() and super().is_covering(task)
+    def is_covering(self, assignment: AuditAssignment) -> bool:
+        return assignment.task.node_id in self.plan.get_partner_ids() and super().is_covering(assignment)
 
 
 class FalseAccusation(Dishonest, Auditor):
-    async def judge_task(self, task: AuditTask) -> Verdict:
+    async def verify_assignment(self, assignment: AuditAssignment) -> Verdict:
         if self.try_cheat(step=self.context.saved_step):
-            return Verdict("failed", task.case.node_id, "the replay differs")
-        return await super().judge_task(task)
+            return Verdict("failed", assignment.task.node_id, "the replay differs")
+        return await super().verify_assignment(assignment)
 
 
 class BlackHole(Dishonest, Pipeline):
@@ -82,15 +82,15 @@ class BlackHole(Dishonest, Pipeline):
 
 
 class NeverLodge(Dishonest, Replica):
-    """Gives up all pay, so that no draw or screen ever covers its passes."""
+    """Gives up all pay, so that no sample or screen ever covers its passes."""
 
-    def lodge_update(self, update: LocalUpdate) -> None:
+    def submit_update(self, update: LocalUpdate) -> None:
         if not self.plan.is_active():
-            super().lodge_update(update)
+            super().submit_update(update)
 
 
 class VanishWhenAudited(Dishonest, Replica):
-    """Serves no evidence while one of its updates is drawn or disputed."""
+    """Serves no evidence while one of its updates is sampled or disputed."""
 
     async def handle_fetch(self, connection: Connection, request: FetchChunks) -> Chunks:
         if self.plan.is_active() and self.auditor.open_audit_count:

@@ -2,12 +2,12 @@
 
 import numpy as np
 
-from swarmpipe.arrays import Floats, Tokens
 from swarmpipe.protocol.blobs import Blob
+from swarmpipe.runtime.arrays import Floats, Tokens
 from swarmpipe.testbed.cheaters.base import Dishonest
 from swarmpipe.verification.screens import read_embeddings
 from swarmpipe.verification.tolerances import TOLERANCES
-from swarmpipe.worker.trainer import Trainer
+from swarmpipe.worker.pipeline.trainer import Trainer
 from swarmpipe.worker.work_items import Hop
 
 Inputs = Floats | Tokens
@@ -146,7 +146,7 @@ class StaleWeights(Dishonest, Trainer):
     _loaded_step = -1
 
     def load_executor(self, step: int, offset: Blob | None, rate_factor: float) -> None:
-        if self._loaded_step in (-1, step) or not self.draw_cheat():
+        if self._loaded_step in (-1, step) or not self.sample_cheat():
             self._loaded_step = step
             super().load_executor(step, offset, rate_factor)
 

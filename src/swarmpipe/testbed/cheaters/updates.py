@@ -6,22 +6,22 @@ from collections.abc import Iterator, Sequence
 import msgspec
 import numpy as np
 
-from swarmpipe.arrays import Floats
 from swarmpipe.compression.tiles import decode_tile, encode_tile
 from swarmpipe.model.layout import Tile
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.encoding import encode_blob
-from swarmpipe.protocol.session_messages import Lodge
+from swarmpipe.protocol.session_messages import SubmitUpdate
 from swarmpipe.protocol.work import AggregateInput, UpdateHeader
+from swarmpipe.runtime.arrays import Floats
 from swarmpipe.testbed.cheaters.base import Dishonest
-from swarmpipe.worker.averager import Averager
+from swarmpipe.worker.averaging.averager import Averager
+from swarmpipe.worker.pipeline.trainer import Trainer
 from swarmpipe.worker.replica import Replica
-from swarmpipe.worker.trainer import Trainer
 from swarmpipe.worker.work_items import Hop, LocalUpdate
 
 
 class FalseUpdate(Dishonest, Trainer):
-    """Computes its passes honestly, and lodges zeros."""
+    """Computes its passes honestly, and submits zeros."""
 
     _is_forged = False
 
@@ -29,7 +29,7 @@ class FalseUpdate(Dishonest, Trainer):
         return np.zeros_like(self.accumulator)
 
     def encode_update(self) -> Iterator[bytes]:
-        self._is_forged = self.draw_cheat()
+        self._is_forged = self.sample_cheat()
         if self._is_forged:
             self.accumulator[:] = self.forge_update()
         return super().encode_update()
@@ -47,7 +47,7 @@ class RandomUpdate(FalseUpdate):
 
 
 class CopyUpdate(FalseUpdate):
-    """Lodges the other replicas' latest saved change, with a little noise."""
+    """Submits the other replicas' latest saved change, with a little noise."""
 
     def forge_update(self) -> Floats:
         step = self.saved.step
@@ -56,18 +56,18 @@ class CopyUpdate(FalseUpdate):
 
 
 class DuplicateClaim(Dishonest, Replica):
-    """Lodges each update a second time under a new sequence, to be paid twice for its batches."""
+    """Submits each update a second time under a new sequence, to be paid twice for its batches."""
 
-    def lodge_update(self, update: LocalUpdate) -> None:
-        super().lodge_update(update)
-        if self.draw_cheat():
+    def submit_update(self, update: LocalUpdate) -> None:
+        super().submit_update(update)
+        if self.sample_cheat():
             header = msgspec.structs.replace(update.header, sequence=next(self.trainer._sequences))
             self.record_cheat(sequence=header.sequence)
             signed = self.context.signer.sign(header)
             blob, bundles = self.evidence.register(encode_blob(signed)), self.evidence._bundles
             original = bundles[update.update_id]
             bundles[blob.root] = dataclasses.replace(original, sequence=header.sequence, blobs=[blob, *original.blobs])
-            self.context.session.send(Lodge(signed))
+            self.context.session.send(SubmitUpdate(signed))
 
 
 def negate_tile(tile: Tile, payload: bytes, bits: int) -> bytes:
@@ -85,7 +85,7 @@ class BadAggregate(Dishonest, Averager):
 
 
 class BadContribution(Dishonest, Averager):
-    """Lodges honest updates, and contributes their opposite."""
+    """Submits honest updates, and contributes their opposite."""
 
     def encode_contribution(self, tile: Tile, updates: Sequence[LocalUpdate]) -> bytes:
         payload = super().encode_contribution(tile, updates)

@@ -6,12 +6,12 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 
-from swarmpipe.errors import UserError
-from swarmpipe.garbage_collection import suspend_garbage_collection
-from swarmpipe.lab import ARCHIVE_FILE_NAME
 from swarmpipe.ledger.hops import iterate_hops
 from swarmpipe.ledger.statements import WHOLE_RUN, compute_node_rows
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME
+from swarmpipe.runtime.errors import UserError
+from swarmpipe.runtime.garbage_collection import suspend_garbage_collection
 from swarmpipe.storage.archive import Archive
 from swarmpipe.testbed.checker.archives import find_longest_archive, iterate_log
 from swarmpipe.testbed.checker.credit import CreditRules

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from swarmpipe.config import RunConfig
+from swarmpipe.config.run import RunConfig
 from swarmpipe.ledger.hops import HopRow
 from swarmpipe.ledger.statements import NodeRow
 from swarmpipe.runlog import entries
@@ -18,7 +18,7 @@ from swarmpipe.testbed.checker.findings import Findings, Promise
 
 PAID_SHARE = 0.5
 
-# Consecutive rows that differ only in their batch are judged together.
+# Consecutive rows that differ only in their batch are verified together.
 get_shared_fields = operator.attrgetter(*set(HopRow.__struct_fields__) - {"epoch", "batch_index"})
 
 
@@ -27,7 +27,7 @@ class SavedWork(msgspec.Struct, gc=False):
 
     position: int  # among its node's saved updates
     step: int
-    is_drawn: bool
+    is_sampled: bool
     hop_count: int
     checksum: int
 
@@ -71,7 +71,7 @@ class CreditRules:
                 self._add_record(record)
 
     def check_export(self, hop_rows: Iterable[HopRow], node_rows: Iterable[NodeRow]) -> None:
-        """Judge the ledger that was exported after the last entry. Call it once."""
+        """Verify the ledger that was exported after the last entry. Call it once."""
         final_counts: Counter[int] = Counter()
         for _, (row, *other_rows) in itertools.groupby(hop_rows, get_shared_fields):
             batch_ids = [item.epoch * self._batches_per_epoch + item.batch_index for item in (row, *other_rows)]
@@ -118,7 +118,7 @@ class CreditRules:
                 paid_ids = update.batch_ids if work.delivered_share >= PAID_SHARE else []
                 checksum = hash_hops(paid_ids, record.stage_index, record.step)
                 node.updates[update.sequence] = SavedWork(
-                    len(node.updates), record.step, update.is_drawn, len(paid_ids), checksum
+                    len(node.updates), record.step, update.is_sampled, len(paid_ids), checksum
                 )
                 node.earned_credit += len(paid_ids)
 
@@ -140,11 +140,11 @@ class CreditRules:
             )
 
     def _add_waiver(self, waiver: AuditWaiver) -> None:
-        """Only a saved, drawn update whose audit is still open is compensated."""
+        """Only a saved, sampled update whose audit is still open is compensated."""
         node = self._nodes[waiver.node_id]
         work = node.updates.get(waiver.sequence)
         is_closed = waiver.sequence in node.passed_sequences or waiver.sequence in node.waived_sequences
-        if work and work.is_drawn and not is_closed and node.expiry_step <= work.step:
+        if work and work.is_sampled and not is_closed and node.expiry_step <= work.step:
             node.waived_sequences.add(waiver.sequence)
             node.earned_credit += work.hop_count
 
@@ -161,8 +161,8 @@ class CreditRules:
         if row.state == "void":
             is_forfeited = node.flag_step is not None or node.expiry_step > work.step
             return "" if is_forfeited else "has no flag or expired audit as its cause"
-        if work.is_drawn and not is_passed:
-            return "has a drawn audit that has not passed"
+        if work.is_sampled and not is_passed:
+            return "has a sampled audit that has not passed"
         config = self._config
         later_count = len(node.updates) - 1 - work.position
         held_steps = (self._step if node.flag_step is None else node.flag_step) - work.step

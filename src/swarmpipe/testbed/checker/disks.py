@@ -8,9 +8,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from swarmpipe.arrays import Floats
-from swarmpipe.config import RunConfig
-from swarmpipe.errors import ProtocolError
+from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.optimization.published import apply_published_tile
 from swarmpipe.protocol.blobs import Blob, hash_bytes
@@ -18,6 +16,8 @@ from swarmpipe.protocol.weights_tree import hash_weight_tile
 from swarmpipe.replication.checkpoints import get_checkpoint_directory
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import StageRecord
+from swarmpipe.runtime.arrays import Floats
+from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.storage.blob_directory import BlobDirectory
 from swarmpipe.testbed.checker.findings import Findings, Promise
 from swarmpipe.testbed.checker.log_rules import REQUIRED_HOST_COUNT

@@ -100,26 +100,26 @@ class EventRules:
                 self._report_mismatch(f"other updates of node {work.node_id} than those that it contributed")
         hop_period = observations.periods["backward"]
         for update in work.updates:
-            lodge_time = self._check_header(work.node_id, update)
+            submit_time = self._check_header(work.node_id, update)
             for batch_id in update.batch_ids:
                 if batch_id % hop_period == 0:
-                    self._check_hop(work.node_id, record.stage_index, batch_id, lodge_time)
+                    self._check_hop(work.node_id, record.stage_index, batch_id, submit_time)
 
     def _check_header(self, node_id: int, update: SavedUpdate) -> float | None:
-        """Return when the update was lodged, if that is recorded."""
+        """Return when the update was submitted, if that is recorded."""
         subject = f"update {update.sequence} of node {node_id}"
-        if (event := self._observations.lodged.get((node_id, update.sequence))) is None:
+        if (event := self._observations.submitted.get((node_id, update.sequence))) is None:
             if update.sequence % self._observations.periods["update_lodged"] == 0:
-                self._report_mismatch(f"{subject}, which was never lodged")
+                self._report_mismatch(f"{subject}, which was never submitted")
             return None
         if (event.update_id, event.batch_ids) != (update.update_id.hex(), update.batch_ids):
-            self._report_mismatch(f"{subject} with other contents than were lodged")
-        self._log.check_version(f"the lodged {subject}", event.version)
+            self._report_mismatch(f"{subject} with other contents than were submitted")
+        self._log.check_version(f"the submitted {subject}", event.version)
         if self._log.flagged_ids:
             self._log.check_dependencies(subject, unpack_ids(bytes.fromhex(event.dependencies)))
         return event.time
 
-    def _check_hop(self, node_id: int, stage_index: int, batch_id: int, lodge_time: float | None) -> None:
+    def _check_hop(self, node_id: int, stage_index: int, batch_id: int, submit_time: float | None) -> None:
         log, truth = self._log, self._truth
         if (trace := self._traces.get(batch_id)) is None:
             trace = BatchTrace(self._observations.passes.get(batch_id, ()), log.config.stage_count)
@@ -129,7 +129,7 @@ class EventRules:
         candidates = [
             (trace.derive_lineage(gradient), gradient)
             for gradient in trace.list_gradients(node_id, stage_index)
-            if lodge_time is None or gradient.time <= lodge_time + TIME_TOLERANCE_S
+            if submit_time is None or gradient.time <= submit_time + TIME_TOLERANCE_S
         ]
         if not candidates:
             if not truth.is_cheater(node_id):

@@ -2,7 +2,7 @@
 
 from collections.abc import Collection, Mapping, Sequence
 
-from swarmpipe.config import RunConfig
+from swarmpipe.config.run import RunConfig
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import StageRecord
@@ -38,7 +38,7 @@ class LogRules:
             self._check_step(entry.step, records)
 
     def check_version(self, subject: str, version: int) -> None:
-        """Judge the version of a gradient in the step that check_entry saw last."""
+        """Verify the version of a gradient in the step that check_entry saw last."""
         staleness = self.step - 1 - version
         if not 0 <= staleness <= self.config.max_staleness:
             self._findings.add_violation(
@@ -48,7 +48,7 @@ class LogRules:
             )
 
     def check_dependencies(self, subject: str, node_ids: Collection[int]) -> None:
-        """Judge the nodes that a part of the step that check_entry saw last was computed from."""
+        """Verify the nodes that a part of the step that check_entry saw last was computed from."""
         if flagged_ids := self.flagged_ids.intersection(node_ids):
             self._findings.add_violation(
                 Promise.CREDIT_AND_EXCLUSION,

@@ -8,8 +8,8 @@ from pathlib import Path
 
 import msgspec
 
-from swarmpipe.events import EVENTS_FILE_NAME
 from swarmpipe.protocol.encoding import unpack_ids
+from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.checker.truth import GroundTruth
 from swarmpipe.testbed.layout import get_node_directory
 from swarmpipe.testbed.results.bundle import SAMPLING_KEYS, get_sampling_period
@@ -52,7 +52,7 @@ class Pass(msgspec.Struct, frozen=True, gc=False):
 class Observations:
     def __init__(self, directory: Path, truth: GroundTruth) -> None:
         self.passes: defaultdict[int, list[Pass]] = defaultdict(list)  # by batch id
-        self.lodged: dict[tuple[int, int], Event] = {}  # by node id and sequence
+        self.submitted: dict[tuple[int, int], Event] = {}  # by node id and sequence
         self.contributions: dict[tuple[int, str], list[str]] = {}  # update ids by node id and round id
         self.stored_roots: set[tuple[int, int, str]] = set()  # node id, step, weights root
         self.applied_roots: defaultdict[tuple[int, int], dict[str, int]] = defaultdict(dict)  # step, stage: root, node
@@ -89,7 +89,7 @@ class Observations:
                     )
                 )
             elif event.event == "update_lodged":
-                self.lodged[event.node_id, event.sequence] = event
+                self.submitted[event.node_id, event.sequence] = event
             elif event.event == "contributed":
                 self.contributions[event.node_id, event.round_id] = event.update_ids
             elif event.event == "step_stored":

@@ -17,7 +17,7 @@ from typing import Any, NamedTuple, Self
 
 import msgspec
 
-from swarmpipe.errors import UnavailableError, UserError
+from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.testbed.etcd.proxy import ProxyConfig, Route
 
 DEFAULT_FLAGS = (

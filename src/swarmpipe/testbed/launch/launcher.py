@@ -8,14 +8,14 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from swarmpipe.errors import UnavailableError, UserError
-from swarmpipe.events import EVENTS_FILE_NAME
-from swarmpipe.lab import LabDirectory
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.invite import parse_invite
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import InviteCreated, InviteRecord
+from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runlog.messages import Operate, OperateReply
+from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.storage.files import lock_directory
 from swarmpipe.testbed import layout
 from swarmpipe.testbed.history import ScenarioClock, append_history, read_history

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from swarmpipe.errors import UnavailableError, UserError
+from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.testbed.etcd.cluster import EtcdCluster, MemberAddress
 from swarmpipe.testbed.history import append_history
 from swarmpipe.testbed.launch.preparation import get_listen_host, read_invite

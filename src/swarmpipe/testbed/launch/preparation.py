@@ -12,10 +12,10 @@ import msgspec
 
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
-from swarmpipe.errors import UserError
-from swarmpipe.events import EVENTS_FILE_NAME
-from swarmpipe.lab import AUTHORITY_DIRECTORY_NAME, Address, LabDirectory, create_lab_directories
 from swarmpipe.protocol.invite import Invite, format_invite
+from swarmpipe.runlog.lab_directories import AUTHORITY_DIRECTORY_NAME, Address, LabDirectory, create_lab_directories
+from swarmpipe.runtime.errors import UserError
+from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.storage.files import create_directory, sync_directory, write_durably
 from swarmpipe.testbed import layout
 from swarmpipe.testbed.layout import Manifest

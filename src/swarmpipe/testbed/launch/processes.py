@@ -14,7 +14,7 @@ from typing import Literal
 import msgspec
 import psutil
 
-from swarmpipe.errors import UserError
+from swarmpipe.runtime.errors import UserError
 from swarmpipe.testbed.layout import get_log_path
 
 USER_ERROR_EXIT_CODE = 2

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import psutil
 
-from swarmpipe.events import EVENTS_FILE_NAME
+from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.history import Record
 from swarmpipe.testbed.layout import get_node_directory
 

@@ -6,9 +6,9 @@ from collections.abc import Sequence
 
 import msgspec
 
-from swarmpipe.errors import UnavailableError
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.session_messages import StepSummary
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport.endpoint import Endpoint
 
 INVITE_ACCOUNT = "testbed"

@@ -34,7 +34,7 @@ def select_targets(plan: Plan, planned: PlannedEvent, present_names: Collection[
     leader_name = get_coordinator_name(max(view.leader_index, 0))
     coordinator_names = sort_names(name for name in plan.get_names("coordinator") if name in present_names)
     worker_names = sort_names(name for name in plan.get_names("worker") if name in present_names and is_in_stage(name))
-    # A removed cheater could not be judged, so cheaters are the last candidates.
+    # A removed cheater could not be verified, so cheaters are the last candidates.
     worker_names.sort(key=lambda name: plan.nodes[name].cheat is not None)
     match event.target:
         case "workers":

@@ -19,14 +19,14 @@ import msgspec
 import numpy as np
 
 from swarmpipe.compression.activations import decode_tensor, encode_tensor
-from swarmpipe.config import RunConfig, create_config
-from swarmpipe.errors import UserError
-from swarmpipe.eventloop import run_event_loop
+from swarmpipe.config.run import RunConfig, create_config
 from swarmpipe.model.layout import create_initial_weights, create_layout
 from swarmpipe.model.stage import StageExecutor, configure_process, select_precision
 from swarmpipe.optimization.local import combine_updates, compute_local_tile, encode_local_update
 from swarmpipe.optimization.outer import aggregate_tile
 from swarmpipe.optimization.published import apply_published_tile
+from swarmpipe.runtime.errors import UserError
+from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.testbed.launch.processes import USER_ERROR_EXIT_CODE, NodeLaunch, ProcessChange
 from swarmpipe.testbed.layout import get_log_path, load_manifest
 from swarmpipe.testbed.node.conditions import RELOAD_SIGNAL

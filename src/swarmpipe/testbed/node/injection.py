@@ -13,9 +13,10 @@ from pathlib import Path
 from typing import Any
 from unittest import mock
 
-from swarmpipe import events, lab
 from swarmpipe.protocol.blobs import Chunk
+from swarmpipe.runlog import lab_directories as lab
 from swarmpipe.runlog.entries import StepSaved, decode_entry
+from swarmpipe.runtime import events
 from swarmpipe.storage import files
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.database import Database

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from swarmpipe.config import Precision
+from swarmpipe.config.types import Precision
 from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings
 from swarmpipe.model import hardware
 from swarmpipe.operations.service import OperatorService

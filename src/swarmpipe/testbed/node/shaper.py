@@ -10,7 +10,7 @@ from collections.abc import Collection
 
 import msgspec
 
-from swarmpipe.errors import UserError
+from swarmpipe.runtime.errors import UserError
 from swarmpipe.transport.link import StreamReceiver, convert_mbps, get_wire_size
 from swarmpipe.transport.scheduler import SHAPED_BATCH_S, TIMER_RESOLUTION_S
 from swarmpipe.transport.stream import close_transport

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import msgspec
 
-from swarmpipe.events import EVENTS_FILE_NAME
+from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.history import Record, iterate_records
 from swarmpipe.testbed.layout import get_node_directory
 from swarmpipe.testbed.parallel import map_in_parallel

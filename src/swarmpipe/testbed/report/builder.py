@@ -8,8 +8,8 @@ from pathlib import Path
 
 import msgspec
 
-from swarmpipe.errors import UserError
-from swarmpipe.events import EVENTS_FILE_NAME
+from swarmpipe.runtime.errors import UserError
+from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.history import Record, ScenarioClock, iterate_records
 from swarmpipe.testbed.layout import FORMAT_VERSION, LAB_DIRECTORY_NAME
 from swarmpipe.testbed.report.activity import LATENCY_BUCKET_RATIO, Activity, Cheating, generalize_reason
@@ -186,9 +186,11 @@ class ReportBuilder:
                 yield max((time - failure_time for time in times if failure_time < time <= recovery_time), default=0.0)
 
     def _iterate_save_durations(self) -> Iterator[float]:
-        """Yield, for each step, the time from the first cut of any stage to the commit."""
-        cut_times = {record["step"]: record["time"] for record in reversed(self._lab_events["round_started"])}
-        return (self._save_times[step] - time for step, time in cut_times.items() if step and step in self._save_times)
+        """Yield, for each step, the time from the first cutoff of any stage to the commit."""
+        cutoff_times = {record["step"]: record["time"] for record in reversed(self._lab_events["round_started"])}
+        return (
+            self._save_times[step] - time for step, time in cutoff_times.items() if step and step in self._save_times
+        )
 
     def _iterate_events(self) -> Iterator[Record]:
         records_by_index = defaultdict(list)

@@ -5,13 +5,13 @@ from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from swarmpipe.errors import UserError
-from swarmpipe.lab import ARCHIVE_FILE_NAME
-from swarmpipe.ledger.book import is_delivered
+from swarmpipe.ledger.accounting import is_delivered
+from swarmpipe.operations.runs import RunLocation
 from swarmpipe.runlog.entries import NodesFlagged, StageRecord, StepSaved
+from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME
 from swarmpipe.runlog.replica import apply_entry, iterate_entries
 from swarmpipe.runlog.state import RunState
-from swarmpipe.runs import RunLocation
+from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.archive import Archive
 from swarmpipe.testbed.layout import LAB_DIRECTORY_NAME
 from swarmpipe.testbed.report.activity import Cheating

@@ -13,9 +13,9 @@ from typing import NamedTuple
 
 import msgspec
 
-from swarmpipe.errors import UserError
-from swarmpipe.events import EVENTS_FILE_NAME
-from swarmpipe.lab import ARCHIVE_FILE_NAME, DESCRIPTION_FILE_NAME
+from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, DESCRIPTION_FILE_NAME
+from swarmpipe.runtime.errors import UserError
+from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed import layout
 from swarmpipe.testbed.history import Record, iterate_records, read_history
 from swarmpipe.testbed.layout import Manifest

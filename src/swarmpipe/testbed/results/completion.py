@@ -3,8 +3,8 @@
 from collections.abc import Sequence
 from pathlib import Path
 
-from swarmpipe.lab import LabDirectory
 from swarmpipe.ledger.statements import require_state
+from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.testbed.history import Record, read_history
 from swarmpipe.testbed.layout import ADMIN_NAME, create_empty_directory, get_node_directory, load_manifest
 from swarmpipe.testbed.plan import REFEREE_NAME

@@ -6,14 +6,14 @@ from pathlib import Path
 
 import msgspec
 
-from swarmpipe.arrays import Floats
-from swarmpipe.config import RunConfig
+from swarmpipe.config.run import RunConfig
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.model.evaluation import compute_heldout_loss
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import configure_process
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
+from swarmpipe.runtime.arrays import Floats
 from swarmpipe.testbed.history import append_history
 from swarmpipe.testbed.layout import DISK_FILE_NAME, get_dataset_location, get_node_directory, load_manifest
 from swarmpipe.testbed.plan import REFEREE_NAME

@@ -1,10 +1,10 @@
-"""Draws faults from the seed, and injects each one when a machine reaches a protocol phase."""
+"""Samples faults from the seed, and injects each one when a machine reaches a protocol phase."""
 
 import functools
 from collections import Counter
 from collections.abc import Callable
 
-from swarmpipe.config import MIN_HOLDER_COUNT
+from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.testbed.simulation.lab import CoordinatorMachine
 from swarmpipe.testbed.simulation.network import Partition
 from swarmpipe.testbed.simulation.referee import RefereeMachine
@@ -18,7 +18,7 @@ PHASES = (
     "RequestLeases",
     "BatchesLeased committed",
     "Claim",
-    "Lodge",
+    "SubmitUpdate",
     "AuditReport",
     "round_started",
     "RoundPlan",
@@ -35,7 +35,7 @@ PHASES = (
     "entry_archived",
     "step_saved",
     "StageView",
-    "Convict",
+    "FlagNode",
     "NodesFlagged committed",
     "RolesAssigned committed",
 )
@@ -224,7 +224,7 @@ class FaultInjector:
     def _flag_worker(self, machine: Machine) -> None:
         if (worker := self._lose_worker(machine)) and self._referee.process:
             self._world.oracle.dishonest_ids.add(worker.node_id)
-            self._referee.process.spawn(self._referee.convict_node(worker.node_id))
+            self._referee.process.spawn(self._referee.flag_node(worker.node_id))
 
     def _fake_storage(self, machine: Machine) -> None:
         if worker := self._lose_worker(machine):

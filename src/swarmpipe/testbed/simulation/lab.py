@@ -12,13 +12,16 @@ import numpy as np
 from blake3 import blake3
 from nacl.exceptions import BadSignatureError
 
-from swarmpipe.coordinator import leader_service, process, replicated_log, supervisor, supervisor_service
-from swarmpipe.lab import RunDescription
+from swarmpipe.coordinator import process, replicated_log
+from swarmpipe.coordinator.leader import service as leader_service
+from swarmpipe.coordinator.supervisor import service as supervisor_service
+from swarmpipe.coordinator.supervisor import stage as supervisor
 from swarmpipe.protocol import signing
 from swarmpipe.protocol.contact import REFEREE_ID, Contact
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.secret import RunSecret
 from swarmpipe.runlog import replica
+from swarmpipe.runlog.lab_directories import RunDescription
 from swarmpipe.testbed.simulation.network import SimulatedEndpoint
 from swarmpipe.testbed.simulation.scheduler import Machine
 from swarmpipe.testbed.simulation.storage import ModelArchive, ModelLogClient

@@ -9,9 +9,9 @@ from typing import Any
 
 import msgspec
 
-from swarmpipe.errors import ProtocolError, UnavailableError
 from swarmpipe.protocol.contact import Contact, Role
 from swarmpipe.protocol.encoding import decode, encode
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.testbed.simulation.scheduler import Machine, Process, Scheduler
 from swarmpipe.transport.certificates import Peer
 
@@ -47,12 +47,12 @@ class Network:
 
     def transmit(self, sender: Process, receiver: Process, function: Callable[..., object], *arguments: Any) -> bool:
         """Call function in the receiver after the link's delay. Return False if the message is dropped."""
-        draw = self.scheduler.random.random
-        if draw() < self.loss_rate or (self.partitions and self.is_blocked(sender.machine, receiver.machine)):
+        sample = self.scheduler.random.random
+        if sample() < self.loss_rate or (self.partitions and self.is_blocked(sender.machine, receiver.machine)):
             return False
         delay_s = (sender.machine.round_trip_s + receiver.machine.round_trip_s) / 4
-        for _ in range(1 + (draw() < self.duplicate_rate)):
-            extra_s = draw() * MAX_REORDER_DELAY_S if draw() < self.reorder_rate else 0.0
+        for _ in range(1 + (sample() < self.duplicate_rate)):
+            extra_s = sample() * MAX_REORDER_DELAY_S if sample() < self.reorder_rate else 0.0
             receiver.call_later(delay_s + extra_s, function, *arguments)
         return True
 

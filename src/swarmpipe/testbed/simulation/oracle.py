@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import cast
 
-from swarmpipe.config import RunConfig
+from swarmpipe.config.run import RunConfig
 from swarmpipe.ledger.hops import iterate_hops
 from swarmpipe.ledger.statements import WHOLE_RUN, compute_node_rows
 from swarmpipe.protocol.encoding import decode, unpack_ids

@@ -7,11 +7,11 @@ from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, NamedTuple
 
 from swarmpipe.compression.activations import get_nominal_size
-from swarmpipe.errors import UnavailableError
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.protocol.work import Receipt, Ticket
+from swarmpipe.runtime.errors import UnavailableError
 
 if TYPE_CHECKING:
     from swarmpipe.testbed.simulation.replica import ModelReplica

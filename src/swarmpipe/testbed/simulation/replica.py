@@ -1,26 +1,26 @@
-"""A model replica: it follows saved steps, lodges local updates and answers audits."""
+"""A model replica: it follows saved steps, submits local updates and answers audits."""
 
 import asyncio
 import contextlib
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
-from swarmpipe.errors import UnavailableError
 from swarmpipe.protocol import session_messages as messages
-from swarmpipe.protocol.audit_messages import Attestation, AuditReport, AuditTask, UpdateCase, Verdict
+from swarmpipe.protocol.audit_messages import Attestation, AuditAssignment, AuditReport, UpdateTask, Verdict
 from swarmpipe.protocol.encoding import encode_blob, pack_ids, unpack_ids
 from swarmpipe.protocol.work import MAX_UPDATE_HOPS, UpdateHeader
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.testbed.simulation.averaging import ModelAverager
 from swarmpipe.testbed.simulation.oracle import ModelUpdate
 from swarmpipe.testbed.simulation.pipeline import Microbatch, ModelPipeline
-from swarmpipe.testbed.simulation.referee import AUDIT_SERVICE_RATIO, judge_task
+from swarmpipe.testbed.simulation.referee import AUDIT_SERVICE_RATIO, verify_assignment
 from swarmpipe.testbed.simulation.world import World
 
 if TYPE_CHECKING:
     from swarmpipe.testbed.simulation.worker import WorkerMachine
 
 RETRY_DELAY_S = 0.5
-FALSE_ACCUSATION_RATIO = 0.1  # relative to message_fault_rate
+FALSE_DISPUTE_RATIO = 0.1  # relative to message_fault_rate
 
 
 class ModelReplica:
@@ -42,7 +42,7 @@ class ModelReplica:
         self.updates: dict[bytes, ModelUpdate] = {}  # unresolved, by id
         self.pipeline = ModelPipeline(self)
         self.averager = ModelAverager(self)
-        self._last_lodge_time = 0.0
+        self._last_submit_time = 0.0
         self._is_syncing = False
         self._update_timer = self.process.call_soon(self._close_update)
         self.handlers: dict[type, Callable[[Any], None]] = {
@@ -51,7 +51,7 @@ class ModelReplica:
             messages.RoundPlan: self.averager.handle_plan,
             messages.RoundResult: self.averager.handle_result,
             messages.StorageChallenge: self.averager.handle_challenge,
-            AuditTask: self._schedule_audit,
+            AuditAssignment: self._schedule_audit,
         }
 
     @property
@@ -68,7 +68,7 @@ class ModelReplica:
     def resume_session(self, view: messages.StageView) -> None:
         self._handle_view(view)
         for update in self.updates.values():
-            self.session.send(messages.Lodge(self.machine.signer.sign(update.header)))
+            self.session.send(messages.SubmitUpdate(self.machine.signer.sign(update.header)))
 
     def create_heartbeat(self) -> messages.Heartbeat:
         return_s = max(self.pipeline.return_delays, default=0.0)
@@ -76,7 +76,7 @@ class ModelReplica:
 
     def is_usable(self, version: int, node_ids: tuple[int, ...]) -> bool:
         """Return whether a filtering worker accumulates this gradient now."""
-        parent_step = self.saved_step + (self.process.time() > self._last_lodge_time)
+        parent_step = self.saved_step + (self.process.time() > self._last_submit_time)
         return self._is_admissible(version, node_ids, parent_step)
 
     def _is_admissible(self, version: int, node_ids: tuple[int, ...], parent_step: int) -> bool:
@@ -92,7 +92,7 @@ class ModelReplica:
             self.flagged_ids = frozenset(unpack_ids(view.flagged_ids))
         self.view, self.saved_step = view, saved_step
         self.commit_times.setdefault(saved_step, self.process.time())
-        self._last_lodge_time = self.process.time() + view.cut_in_s - 2 * self.machine.round_trip_s
+        self._last_submit_time = self.process.time() + view.cutoff_in_s - 2 * self.machine.round_trip_s
         self.updates = {
             update_id: update
             for update_id, update in self.updates.items()
@@ -148,9 +148,9 @@ class ModelReplica:
             self._adopt_stored_step([summary, *self.view.recent_steps])
 
     def _schedule_update(self) -> None:
-        """Close local_steps updates a step, timed so that one arrives just before each cut."""
+        """Close local_steps updates a step, timed so that one arrives just before each cutoff."""
         period_s = self.view.step_interval_s / self.world.config.local_steps
-        delay_s = (self._last_lodge_time - self.process.time() - period_s / 100) % period_s + period_s / 100
+        delay_s = (self._last_submit_time - self.process.time() - period_s / 100) % period_s + period_s / 100
         self._update_timer.cancel()
         self._update_timer = self.process.call_later(delay_s, self._close_update)
 
@@ -171,17 +171,17 @@ class ModelReplica:
         signed = self.machine.signer.sign(header)
         update = ModelUpdate(self.node_id, encode_blob(signed).root, header)
         self.updates[update.update_id] = update
-        self.session.send(messages.Lodge(signed))
+        self.session.send(messages.SubmitUpdate(signed))
 
-    def _schedule_audit(self, task: AuditTask) -> None:
-        self.process.call_later(AUDIT_SERVICE_RATIO * self.machine.service_s, self._report_audit, task)
+    def _schedule_audit(self, assignment: AuditAssignment) -> None:
+        self.process.call_later(AUDIT_SERVICE_RATIO * self.machine.service_s, self._report_audit, assignment)
 
-    def _report_audit(self, task: AuditTask) -> None:
-        world, case = self.world, task.case
-        verdict = judge_task(world, self.machine, task)
-        if world.random.random() < FALSE_ACCUSATION_RATIO * world.settings.message_fault_rate:
-            verdict = Verdict("failed", case.node_id, "a false accusation")
+    def _report_audit(self, assignment: AuditAssignment) -> None:
+        world, task = self.world, assignment.task
+        verdict = verify_assignment(world, self.machine, assignment)
+        if world.random.random() < FALSE_DISPUTE_RATIO * world.settings.message_fault_rate:
+            verdict = Verdict("failed", task.node_id, "a false dispute")
         attestation = None
-        if isinstance(case, UpdateCase):
-            attestation = self.machine.signer.sign(Attestation(case.node_id, case.update_id, task.seed, b""))
-        self.session.send(AuditReport(task.task_id, task.stage_index, verdict, attestation))
+        if isinstance(task, UpdateTask):
+            attestation = self.machine.signer.sign(Attestation(task.node_id, task.update_id, assignment.seed, b""))
+        self.session.send(AuditReport(assignment.task_id, assignment.stage_index, verdict, attestation))

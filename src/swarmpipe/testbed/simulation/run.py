@@ -61,8 +61,8 @@ class Simulation:
             lambda: all(new > old for new, old in zip(oracle.saved_hop_counts, hop_counts, strict=True)),
             "saved work in every stage",
         )
-        convicted_ids, entry_count = set(self.referee.convicted_ids), len(world.log.entries)
-        self._wait_until(lambda: convicted_ids <= oracle.log.flagged_ids, "the flags of all convicted nodes")
+        flagged_ids, entry_count = set(self.referee.flagged_ids), len(world.log.entries)
+        self._wait_until(lambda: flagged_ids <= oracle.log.flagged_ids, "the flags of all convicted nodes")
         archives = [machine.archive for machine in world.coordinators]
         self._wait_until(lambda: all(item.count_entries() >= entry_count for item in archives), "complete archives")
         self._wait_until(lambda: archives[0].count_entries() == len(world.log.entries), "a current archive")

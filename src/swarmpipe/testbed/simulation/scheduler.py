@@ -8,7 +8,7 @@ from collections import deque
 from collections.abc import Callable, Coroutine, Iterable
 from typing import Any, cast
 
-from swarmpipe.errors import UnavailableError
+from swarmpipe.runtime.errors import UnavailableError
 
 DISK_LATENCY_S = (0.001, 0.02)
 MAX_CLOCK_OFFSET_S = 1e6

@@ -3,7 +3,7 @@
 import random
 from dataclasses import dataclass
 
-from swarmpipe.config import RunConfig, create_config
+from swarmpipe.config.run import RunConfig, create_config
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -25,14 +25,14 @@ class SimulationSettings:
     message_loss_rate: float = 0.0
     churn_per_hour: float = 0.0
     cheater_fraction: float = 0.0
-    # False makes workers keep and lodge stale, duplicate and flagged work, so that only admission keeps it out.
+    # False makes workers keep and submit stale, duplicate and flagged work, so that only admission keeps it out.
     has_worker_filters: bool = True
     tick_interval_s: float = 0.25  # replaces the coordinators' polling intervals, which dominate an idle simulation
     heartbeat_interval_s: float = 1.0  # also the interval of stage statuses
     retained_entry_count: int = 1000  # before the log is compacted, and between snapshots of the state
 
 
-def draw_settings(seed: int) -> SimulationSettings:
+def sample_settings(seed: int) -> SimulationSettings:
     """Return a small swarm under frequent faults. Small swarms have no spare copies, so they expose the most."""
     generator = random.Random(seed)
     stage_count = generator.choice([2, 2, 3])

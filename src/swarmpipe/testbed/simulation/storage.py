@@ -5,8 +5,8 @@ import errno
 from collections.abc import Callable, Sequence
 from typing import Any
 
-from swarmpipe.errors import UnavailableError
 from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.liveness import Heartbeat, LivenessTracker
 from swarmpipe.storage.log import CompactedError, check_entry_size
 from swarmpipe.testbed.simulation.network import Network

@@ -5,11 +5,11 @@ import contextlib
 import itertools
 from typing import Any, cast
 
-from swarmpipe.errors import UnavailableError, UserError
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.contact import ANONYMOUS_ID, COORDINATORS, Contact
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.signing import Signer
+from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.testbed.simulation.network import SimulatedConnection, SimulatedEndpoint
 from swarmpipe.testbed.simulation.replica import ModelReplica
 from swarmpipe.testbed.simulation.scheduler import Machine

@@ -1,1 +1,1 @@
-"""The parts of one replica's round of averaging. worker/averager.py connects them to the network."""
+"""The parts of one replica's round of averaging. worker/averaging/averager.py connects them to the network."""

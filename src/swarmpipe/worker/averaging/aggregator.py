@@ -8,7 +8,6 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 
 from swarmpipe.compression.tiles import get_tile_size
-from swarmpipe.errors import ProtocolError, UnavailableError
 from swarmpipe.model.layout import Tile
 from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.contact import Contact
@@ -17,13 +16,14 @@ from swarmpipe.protocol.peer_messages import BackUpState, Contribute, Publish
 from swarmpipe.protocol.session_messages import AggregatorDuty, TilesAggregated
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateInput, AggregateStatement, ContributionStatement
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.storage.spill import collect_blob
-from swarmpipe.tasks import Notifier
 from swarmpipe.transport.endpoint import Priority
 from swarmpipe.worker.averaging.round_state import RoundState
 from swarmpipe.worker.averaging.sender import Phase, TileSender, Transfer
+from swarmpipe.worker.averaging.tile_states import TileStates
 from swarmpipe.worker.context import ReplicaContext
-from swarmpipe.worker.tile_states import TileStates
 
 ComputeAggregate = Callable[[Tile, Sequence[AggregateInput], Blob | None], tuple[bytes, bytes]]
 

@@ -7,11 +7,11 @@ import math
 import random
 import time
 
-from swarmpipe.errors import ProtocolError, UnavailableError
 from swarmpipe.optimization.published import validate_published_tile
 from swarmpipe.protocol.blobs import Blob, get_digest, hash_bytes
 from swarmpipe.protocol.peer_messages import Chunks, FetchPublished
 from swarmpipe.protocol.session_messages import RoundResult, TilesMissing
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.worker.averaging.round_state import RoundState
 from swarmpipe.worker.context import ReplicaContext
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.session_messages import RoundPlan
-from swarmpipe.tasks import Notifier
+from swarmpipe.runtime.tasks import Notifier
 
 EMPTY_DIGEST = hash_bytes(b"")
 
@@ -18,7 +18,7 @@ class RoundState:
     published: dict[bytes, bytes] = field(default_factory=lambda: {EMPTY_DIGEST: b""})  # by digest
     published_indices: set[int] = field(default_factory=set)
     own_contributions: dict[int, bytes] = field(default_factory=dict)  # of the screened tiles
-    lost_ids: set[int] = field(default_factory=set)  # replicas that have left since the cut
+    lost_ids: set[int] = field(default_factory=set)  # replicas that have left since the cutoff
     changes: Notifier = field(default_factory=Notifier)  # of published and lost_ids
 
     def get_aggregator_id(self, tile_index: int) -> int:

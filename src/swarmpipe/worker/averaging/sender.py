@@ -9,9 +9,9 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass
 from enum import IntEnum
 
-from swarmpipe.errors import UnavailableError
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Message
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport.endpoint import Endpoint, Priority
 
 WINDOW_S = 1.0  # of the uplink; a connection in slow start needs about four round trips of 200 ms for a large tile

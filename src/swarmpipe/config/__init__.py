@@ -1,0 +1,1 @@
+"""The run configuration, grouped by component, and the presets."""

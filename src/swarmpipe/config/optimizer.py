@@ -1,0 +1,42 @@
+"""The settings of the local and the outer optimizer."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta
+
+from swarmpipe.config.pipeline import PipelineConfig
+from swarmpipe.config.types import Fraction, Index, Positive, TileBits
+
+
+class OptimizerConfig(PipelineConfig, frozen=True, kw_only=True):
+    """get_default_rates adjusts four of these defaults to stage_count."""
+
+    step_interval_s: Positive  # the minimum; the leader lengthens it to follow the microbatch round trip
+    local_steps: Annotated[int, Meta(ge=1, le=64)] = 4
+    local_learning_rate: Fraction  # of a step; each local update takes 1 / local_steps of it
+    # nesterov and average save the orthogonalization, but end 0.6 nats or more behind; journal/optimizer.md.
+    outer_optimizer: Literal["muon", "nesterov", "average"] = "muon"
+    learning_rate: Positive
+    embedding_rate_ratio: Positive = 4.0  # multiplies learning_rate
+    head_rate_ratio: Positive = 2.0  # multiplies both learning rates, as does the next
+    query_key_rate_ratio: Positive = 1.5
+    residual_rate_ratio: Positive = 1.0  # the same for the attention output and down projections
+    last_stage_rate_ratio: Positive = 2.0  # multiplies the local rate; earlier stages interpolate towards 1
+    momentum: Annotated[float, Meta(ge=0, lt=1)] = 0.9
+    gradient_weight: Fraction = 0.5  # share of the newest gradient in a muon step; the rest is momentum
+    # Steps by which saved weights lead the optimizer's iterate. One run with gradient_weight=0.3 gained 0.02 nats;
+    # with the default, which already anticipates delay, it costs 0.04. Try it with a low weight; journal/optimizer.md.
+    lookahead: Annotated[float, Meta(ge=0, le=2)] = 0.0
+    weight_decay: Annotated[float, Meta(ge=0, le=100)] = 1.5  # relative to unit-RMS updates
+    warmup_steps: Index = 2
+    total_steps: Index = 0  # the learning rate decays until this step; 0 keeps it constant
+    total_seconds: Annotated[float, Meta(ge=0)] = 0.0  # the same by training time, since the step interval adapts
+    decay_fraction: Annotated[float, Meta(gt=0, le=1)] = 0.5  # the final share of total_steps with a linear decay
+    update_bits: TileBits = 4
+    offset_bits: TileBits = 1
+    contribution_bits: TileBits = 2
+    published_bits: TileBits = 2
+
+    @property
+    def max_unsaved_updates(self) -> int:
+        return (self.max_staleness + 2) * self.local_steps

@@ -1,0 +1,38 @@
+"""The settings of microbatches and their tensors."""
+
+from typing import Annotated
+
+from msgspec import Meta
+
+from swarmpipe.config.model import ModelConfig
+from swarmpipe.config.types import Count, Positive
+
+ACTIVATION_CHUNK_ROWS = 32
+
+
+class PipelineConfig(ModelConfig, frozen=True, kw_only=True):
+    microbatch_size: Count  # sequences
+    # create_config supplies the defaults of the next three. Those given here are for runs stored without them.
+    activation_bits: Annotated[float, Meta(ge=3, le=8)]
+    gradient_bits: Annotated[float, Meta(ge=2, le=8)] = 8.0
+    # False selects the fixed-rate format, with activation_bits in both directions. It takes half the CPU time and 1.5
+    # times the upload, so it suits only narrow models on compute-bound swarms; journal/entropy-coding.md.
+    entropy_coding: bool = False
+    max_staleness: Annotated[int, Meta(ge=1, le=16)] = 2
+    successor_count: Annotated[int, Meta(ge=1, le=32)] = 6
+    queue_factor: Positive = 4.0  # target ratio of a microbatch's queueing time to its service time
+    # Microbatches in flight for each first-stage replica. A low limit trades goodput for smaller steps, which use
+    # tokens better. Lower it when tokens are scarcer than time; journal/token-efficiency.md.
+    max_window_size: Count = 512
+    kept_activation_mib: Annotated[int, Meta(ge=0, le=1 << 20)] = 0  # of each replica; passes beyond it are recomputed
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        if self.sequence_length % ACTIVATION_CHUNK_ROWS:
+            raise ValueError(f"sequence_length={self.sequence_length} must be a multiple of {ACTIVATION_CHUNK_ROWS}")
+        if not self.entropy_coding and self.activation_bits % 1:
+            raise ValueError(f"activation_bits={self.activation_bits} must be an integer with entropy_coding=false")
+
+    @property
+    def microbatch_tokens(self) -> int:
+        return self.microbatch_size * self.sequence_length

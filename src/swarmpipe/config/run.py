@@ -1,0 +1,37 @@
+"""The run configuration, which every node of a run shares."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import msgspec
+
+from swarmpipe.config.presets import PRESETS, get_default_rates
+from swarmpipe.config.verification import VerificationConfig
+from swarmpipe.runtime.errors import UserError
+
+
+class RunConfig(VerificationConfig, frozen=True, kw_only=True):
+    """Resolved settings. Fields without a default come from the preset that `model` names.
+
+    Each base class holds the settings of one component. Inheritance keeps the keys flat in files and in the log.
+    """
+
+
+def get_default_bits(stage_count: int, entropy_coding: bool) -> dict[str, float]:
+    """Quantization noise accumulates over the stage boundaries; see journal/entropy-coding.md."""
+    bits = 5.0 if stage_count <= 6 else 6.0 if stage_count <= 12 else 7.0
+    return {"activation_bits": bits - 0.5 if entropy_coding else bits, "gradient_bits": bits - 2}
+
+
+def create_config(values: Mapping[str, Any]) -> RunConfig:
+    """Merge values over the defaults of the preset values["model"], and validate the result."""
+    model = values.get("model")
+    if not isinstance(model, str) or model not in PRESETS:
+        raise UserError(f"model={model!r} is not a preset; expected one of {', '.join(PRESETS)}")
+    preset = {"entropy_coding": True, **PRESETS[model]}
+    try:
+        config = msgspec.convert({"activation_bits": 8, **preset, **values}, RunConfig)
+        bits = get_default_bits(config.stage_count, config.entropy_coding)
+        return msgspec.convert({**bits, **preset, **get_default_rates(model, config.stage_count), **values}, RunConfig)
+    except msgspec.ValidationError as error:
+        raise UserError(f"invalid run configuration: {error}") from error

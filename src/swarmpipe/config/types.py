@@ -1,0 +1,12 @@
+"""Constrained types of settings."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta
+
+Count = Annotated[int, Meta(ge=1)]
+Index = Annotated[int, Meta(ge=0)]
+Positive = Annotated[float, Meta(gt=0, le=1e12)]
+Fraction = Annotated[float, Meta(ge=0, le=1)]
+TileBits = Literal[1, 2, 4, 8]
+Precision = Literal["fp32", "bf16"]

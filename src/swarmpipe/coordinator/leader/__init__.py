@@ -1,0 +1,1 @@
+"""The leader: admission, leases, placement, flags and commits."""

@@ -1,0 +1,215 @@
+"""The leader's decisions. Each is a proposed entry, valid only as the successor of the state that it was built from."""
+
+import math
+from collections import Counter, deque
+from collections.abc import Mapping, Sequence
+
+from swarmpipe.config.membership import MIN_HOLDER_COUNT
+from swarmpipe.coordinator.leader.placement import StageLoad, confirm_moves, measure_stages, place_joiner, plan_moves
+from swarmpipe.optimization.schedule import get_rate_factor
+from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.encoding import encode
+from swarmpipe.protocol.session_messages import JoinRequest
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.entries import Flag, NodeRecord, StageRecord
+from swarmpipe.runlog.messages import StagePrepared, StageStatus
+from swarmpipe.runlog.state import RunState
+
+RETURN_MARGIN = 1.1
+MAX_RETURN_INTERVALS = 4.0  # with MAX_RETURN_S, bounds the delay that the first stage's reports can cause
+MAX_RETURN_S = 60.0
+MIN_CUTOFF_DELAY = 0.1  # of the interval, so that replicas rebase before the next cutoff
+INTERVAL_SMOOTHING = 0.3
+STARTUP_STEPS = 3
+PLACEMENT_INTERVAL_S = 2.5
+DRAIN_STEPS = 3
+ARRIVAL_TIMEOUT_S = 15.0
+MIN_IMBALANCE_S = 10.0
+MIN_FLAG_GAP_STEPS = 1 / 16
+MAX_FLAG_GAP_STEPS = 3
+RECORD_LIFETIME_S = 5.0  # a supervisor repeats its record every second, for as long as its holders are online
+
+Proposal = tuple[entries.Entry, list[bytes]]  # with the blobs that must be durable on a majority first
+
+
+class Leader:
+    def __init__(self, state: RunState, statuses: Mapping[int, StageStatus], now: float) -> None:
+        self.state = state
+        self.pending_flags: dict[int, Flag] = {}
+        self._statuses = statuses
+        self._prepared: dict[int, tuple[StageRecord, float]] = {}  # with the time of arrival
+        self._node_ids = {node.public_key: node.node_id for node in state.nodes.values()}
+        self._account_sizes = Counter(node.account for node in state.nodes.values())
+        self._arrivals: dict[int, tuple[int, float]] = {}  # node id -> its new stage and the time of assignment
+        self._cutoff_time = now
+        self._commit_times: deque[float] = deque(maxlen=state.config.max_staleness)
+        self._flag_gap_steps = 0.0
+        self._flag_time = now
+        self._balanced_time = now
+        self._placement_time = now
+        self._planned_moves: dict[int, int] = {}  # of draining nodes
+        self._move_step = 0
+
+    def handle_prepared(self, message: StagePrepared, now: float) -> None:
+        if message.record is None:
+            self._prepared.pop(message.stage_index, None)
+        elif message.record.step > self.state.step:
+            self._prepared[message.record.stage_index] = message.record, now
+
+    def handle_entry(self, entry: entries.Entry, now: float) -> None:
+        if isinstance(entry, entries.StepSaved):
+            self._prepared, self._flag_gap_steps = {}, 0.0
+            self._commit_times.append(now)
+            self._cutoff_time = now + entry.cutoff_delay_s
+        elif isinstance(entry, entries.NodesFlagged):
+            self._flag_gap_steps = min(max(2 * self._flag_gap_steps, MIN_FLAG_GAP_STEPS), MAX_FLAG_GAP_STEPS)
+            self._flag_time = now
+        elif isinstance(entry, entries.NodesAdmitted):
+            for node in entry.nodes:
+                self._node_ids[node.public_key] = node.node_id
+                self._account_sizes[node.account] += 1
+                self._arrivals[node.node_id] = node.stage_index, now
+        elif isinstance(entry, entries.NodesMoved):
+            self._arrivals.update({node_id: (index, now) for node_id, index in entry.stage_indices.items()})
+            self._balanced_time = now
+
+    def propose_entry(self, now: float, unix_time: float) -> Proposal | None:
+        if flags := self._propose_flags(now):
+            return flags, []
+        if proposal := self._propose_step(now, unix_time):
+            return proposal
+        if now < self._placement_time:
+            return None
+        self._placement_time = now + (PLACEMENT_INTERVAL_S if self.state.is_started else 0.1)
+        entry = self._propose_moves(now, unix_time) if self.state.is_started else self._propose_start()
+        return (entry, []) if entry else None
+
+    def find_node(self, public_key: bytes) -> NodeRecord | None:
+        return self.state.nodes.get(self._node_ids.get(public_key, -1))
+
+    def find_join_rejection(self, request: JoinRequest, pending_count: int = 0) -> str:
+        invite = self.state.invites.get(hash_bytes(request.token))
+        if invite is None or invite.invite_id in self.state.revoked_invite_ids:
+            return "the invite is unknown or was revoked; ask the operator for a new one"
+        if not invite.is_trusted and (request.account or request.host_id or request.stage_index is not None):
+            return "only a trusted invite may choose an account, a host or a stage"
+        if (request.stage_index or 0) >= self.state.config.stage_count:
+            return f"stage_index={request.stage_index} is outside stage_count={self.state.config.stage_count}"
+        account = request.account or invite.account
+        if self._account_sizes[account] + pending_count >= invite.max_node_count:
+            return f"account {account!r} has reached its limit of {invite.max_node_count} machines"
+        return ""
+
+    def propose_admissions(self, requests: Sequence[JoinRequest], now: float) -> entries.NodesAdmitted | None:
+        loads = self._measure_stages(now)
+        nodes: dict[bytes, NodeRecord] = {}
+        pending_counts: Counter[str] = Counter()
+        for request in requests:
+            invite = self.state.invites.get(hash_bytes(request.token))
+            if invite is None or request.public_key in nodes or self.find_node(request.public_key):
+                continue
+            account = request.account or invite.account
+            if not self.find_join_rejection(request, pending_counts[account]):
+                pending_counts[account] += 1
+                stage_index = place_joiner(loads) if request.stage_index is None else request.stage_index
+                node_id = self.state.next_node_id + len(nodes)
+                nodes[request.public_key] = NodeRecord(
+                    node_id, request.public_key, account, invite.invite_id, request.host_id, stage_index
+                )
+        return entries.NodesAdmitted(list(nodes.values())) if nodes else None
+
+    def find_operator_rejection(self, entry: entries.OperatorEntry) -> str:
+        if isinstance(entry, entries.FlagOverturned) and entry.node_id not in self.state.flags:
+            return f"node {entry.node_id} is not flagged"
+        if isinstance(entry, entries.InviteRevoked) and entry.invite_id not in self.state.invites:
+            return f"no invite has id {entry.invite_id.hex()}"
+        if isinstance(entry, entries.LearningRateChanged) and not 0 < entry.learning_rate <= 1:
+            return f"learning_rate={entry.learning_rate} must be above 0 and at most 1"
+        return ""
+
+    def _propose_flags(self, now: float) -> entries.NodesFlagged | None:
+        """Each flag can force a redo. The gap between flags doubles within a step, until a round fits into it."""
+        self.pending_flags = {n: flag for n, flag in self.pending_flags.items() if n not in self.state.flags}
+        is_deferred = now < self._flag_time + self._flag_gap_steps * self.state.step_interval_s
+        return (
+            entries.NodesFlagged(list(self.pending_flags.values())) if self.pending_flags and not is_deferred else None
+        )
+
+    def _propose_step(self, now: float, unix_time: float) -> Proposal | None:
+        state, config = self.state, self.state.config
+        if len(self._prepared) < config.stage_count:
+            return None
+        self._prepared = {
+            index: (record, arrival_time)
+            for index, (record, arrival_time) in self._prepared.items()
+            if now < arrival_time + RECORD_LIFETIME_S and not state.find_record_fault(record)
+        }
+        if len(self._prepared) < config.stage_count:
+            return None
+        blobs = [encode(self._prepared[index][0]) for index in range(config.stage_count)]
+        interval_s, cutoff_delay_s = self._schedule_cutoff(now)
+        learning_rate = state.base_learning_rate * get_rate_factor(
+            config, state.step + 2, state.training_s + interval_s
+        )
+        digests = list(map(hash_bytes, blobs))
+        return entries.StepSaved(state.step + 1, digests, unix_time, interval_s, cutoff_delay_s, learning_rate), blobs
+
+    def _schedule_cutoff(self, now: float) -> tuple[float, float]:
+        """Return the smoothed step interval, and the delay from a commit at now to the next cutoff.
+
+        That cut is the last that can admit gradients of K steps ago, so it waits until they have returned.
+        """
+        state, config, status = self.state, self.state.config, self._statuses.get(0)
+        interval_s = state.step_interval_s
+        if state.step < 0:
+            return interval_s, interval_s
+        superseded_time = [*self._commit_times, now][-config.max_staleness :][0]
+        return_s = min(
+            RETURN_MARGIN * status.return_s if status else 0.0, max(MAX_RETURN_S, MAX_RETURN_INTERVALS * interval_s)
+        )
+        cutoff_time = max(
+            self._cutoff_time + config.step_interval_s, superseded_time + return_s, now + MIN_CUTOFF_DELAY * interval_s
+        )
+        save_s = now - self._cutoff_time
+        if state.step < STARTUP_STEPS:  # smoothing alone needs ten steps to reach a deep pipeline's interval
+            interval_s = max(interval_s, return_s / config.max_staleness)
+        # Spreading the wait over K steps keeps the intervals even.
+        cutoff_time = max(cutoff_time, self._cutoff_time + min(interval_s, (return_s + save_s) / config.max_staleness))
+        interval_s += INTERVAL_SMOOTHING * (min(cutoff_time - self._cutoff_time, 2 * interval_s) - interval_s)
+        return max(config.step_interval_s, interval_s), cutoff_time - now
+
+    def _propose_start(self) -> entries.RunStarted | None:
+        config = self.state.config
+        rosters = [status.replicas for status in self._statuses.values()]
+        host_counts = [len({replica.host_id for replica in roster}) for roster in rosters]
+        is_ready = len(rosters) == config.stage_count and min(host_counts) >= MIN_HOLDER_COUNT
+        return entries.RunStarted() if is_ready and sum(map(len, rosters)) >= config.start_worker_count else None
+
+    def _propose_moves(self, now: float, unix_time: float) -> entries.NodesDraining | entries.NodesMoved | None:
+        """Movers first drain, since each holds open microbatches of many paths, unless a stage cannot save."""
+        state = self.state
+        if state.step <= 0 or state.is_paused or unix_time - state.start_unix_time < state.config.rebalance_after_s:
+            self._balanced_time = now
+            return None
+        loads = self._measure_stages(now)
+        is_urgent = any(load.host_count < MIN_HOLDER_COUNT for load in loads)
+        if self._planned_moves and not is_urgent:
+            if state.step < self._move_step:
+                return None
+            moves, self._planned_moves = confirm_moves(loads, self._planned_moves), {}
+            return entries.NodesMoved(moves) if moves else None
+        if not (moves := plan_moves(loads)):
+            self._balanced_time = now
+        if now - self._balanced_time < max(MIN_IMBALANCE_S, 2 * state.step_interval_s):
+            return None
+        if is_urgent:
+            self._planned_moves = {}
+            return entries.NodesMoved(moves)
+        self._planned_moves, self._move_step = moves, state.step + DRAIN_STEPS
+        until_step = self._move_step + 1 + math.ceil(PLACEMENT_INTERVAL_S / state.step_interval_s)
+        return entries.NodesDraining(list(moves), until_step)
+
+    def _measure_stages(self, now: float) -> list[StageLoad]:
+        self._arrivals = {n: arrival for n, arrival in self._arrivals.items() if now < arrival[1] + ARRIVAL_TIMEOUT_S}
+        arrivals = {node_id: stage_index for node_id, (stage_index, _) in self._arrivals.items()}
+        return measure_stages(self.state.config.stage_count, self._statuses, arrivals)

@@ -1,0 +1,119 @@
+"""Which stage a joiner gets, and which replicas move toward the slowest stage."""
+
+import statistics
+from collections import Counter
+from collections.abc import Mapping
+
+from swarmpipe.config.membership import MIN_HOLDER_COUNT
+from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
+
+IMBALANCE_TOLERANCE = 1.06
+MAX_MOVE_COUNT = 64
+
+
+class StageLoad:
+    """A stage's replicas, counting those that are assigned to it but not yet registered."""
+
+    def __init__(self, stage_index: int, replicas: list[ReplicaStatus], replica_capacity: float) -> None:
+        self.stage_index = stage_index
+        self.replicas = replicas
+        self.replica_capacity = replica_capacity  # of a typical replica
+        self.capacity = sum(replica.capacity or replica_capacity for replica in replicas)
+        self._hosts = Counter(replica.host_id for replica in replicas)
+        self._arriving_count = 0
+
+    @property
+    def host_count(self) -> int:
+        return len(self._hosts) + self._arriving_count
+
+    @property
+    def rank(self) -> tuple[int, float]:
+        """Stages that lack the hosts for a save come first, then those with the least capacity."""
+        return min(self.host_count, MIN_HOLDER_COUNT), self.capacity
+
+    def add_arrivals(self, count: int) -> None:
+        self._arriving_count += count
+        self.capacity += count * self.replica_capacity
+
+    def remove_replica(self, replica: ReplicaStatus) -> None:
+        self.replicas.remove(replica)
+        self.capacity -= replica.capacity or self.replica_capacity
+        self._hosts -= Counter([replica.host_id])
+
+
+def measure_stages(
+    stage_count: int, statuses: Mapping[int, StageStatus], arrivals: Mapping[int, int]
+) -> list[StageLoad]:
+    """arrivals maps recently assigned node ids to their stages."""
+    rosters = [statuses[index].replicas if index in statuses else [] for index in range(stage_count)]
+    overall = [replica.capacity for roster in rosters for replica in roster if replica.capacity] or [1.0]
+    loads = []
+    for index, roster in enumerate(rosters):
+        replicas = [replica for replica in roster if arrivals.get(replica.contact.node_id, index) == index]
+        registered_ids = {replica.contact.node_id for replica in replicas}
+        arriving_count = sum(stage == index and node_id not in registered_ids for node_id, stage in arrivals.items())
+        replicas = [replica for replica in replicas if replica.condition != "suspended"]
+        capacities = [replica.capacity for replica in replicas if replica.capacity] or overall
+        loads.append(StageLoad(index, replicas, statistics.fmean(capacities)))
+        loads[-1].add_arrivals(arriving_count)
+    return loads
+
+
+def place_joiner(loads: list[StageLoad]) -> int:
+    load = min(loads, key=lambda load: load.rank)
+    load.add_arrivals(1)
+    return load.stage_index
+
+
+def plan_moves(loads: list[StageLoad]) -> dict[int, int]:
+    """Return {node id: new stage}. A donor keeps enough copies, and stays as fast as the receiver becomes."""
+    moves: dict[int, int] = {}
+    while len(moves) < MAX_MOVE_COUNT:
+        receiver = min(loads, key=lambda load: load.rank)
+        if not any(replica.condition == "working" for replica in receiver.replicas):
+            break  # a mover would have nobody to download from
+        donors = sorted((load for load in loads if load is not receiver), key=lambda load: -load.capacity)
+        pair = next(((load, mover) for load in donors if (mover := _select_mover(load, receiver))), None)
+        if pair is None:
+            break
+        donor, mover = pair
+        is_worthwhile = (
+            donor.capacity > IMBALANCE_TOLERANCE * receiver.capacity
+            and donor.capacity - (mover.capacity or donor.replica_capacity)
+            >= receiver.capacity + 0.8 * receiver.replica_capacity
+        )
+        if not is_worthwhile and receiver.host_count >= MIN_HOLDER_COUNT:
+            break
+        donor.remove_replica(mover)
+        receiver.add_arrivals(1)
+        moves[mover.contact.node_id] = receiver.stage_index
+    return moves
+
+
+def confirm_moves(loads: list[StageLoad], moves: Mapping[int, int]) -> dict[int, int]:
+    """Return the planned moves whose node is still present, and whose donor still has enough other copies."""
+    confirmed: dict[int, int] = {}
+    for load in loads:
+        staying = [r for r in load.replicas if r.contact.node_id not in moves and r.condition == "working"]
+        if len({replica.host_id for replica in staying}) >= MIN_HOLDER_COUNT:
+            confirmed |= {
+                r.contact.node_id: moves[r.contact.node_id] for r in load.replicas if r.contact.node_id in moves
+            }
+    return confirmed
+
+
+def _select_mover(donor: StageLoad, receiver: StageLoad) -> ReplicaStatus | None:
+    """Prefer a typical replica on a host that the receiver lacks."""
+    working = [replica for replica in donor.replicas if replica.condition == "working"]
+    host_ids = [replica.host_id for replica in working]
+    host_count = len(set(host_ids))
+    receiver_host_ids = {replica.host_id for replica in receiver.replicas}
+    return min(
+        (
+            r
+            for r in working
+            if host_count > MIN_HOLDER_COUNT or (host_count == MIN_HOLDER_COUNT and host_ids.count(r.host_id) > 1)
+        ),
+        key=lambda replica: (replica.host_id in receiver_host_ids, abs(replica.capacity - donor.replica_capacity)),
+        default=None,
+    )

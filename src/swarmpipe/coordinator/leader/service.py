@@ -1,0 +1,167 @@
+"""Connects the leader's decisions to the network and the log."""
+
+import asyncio
+import contextlib
+import secrets
+import time
+from collections.abc import Callable, Sequence
+
+from swarmpipe.coordinator.leader.decisions import Leader, Proposal
+from swarmpipe.coordinator.replicated_log import ReplicatedLog
+from swarmpipe.coordinator.supervisor.leases import MAX_POOL_SIZE
+from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
+from swarmpipe.protocol.session_messages import JoinReply, JoinRequest
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.lab_directories import LabDirectory
+from swarmpipe.runlog.messages import (
+    BatchLease,
+    FlagNode,
+    LeaseBatches,
+    Operate,
+    OperateReply,
+    StagePrepared,
+    StageStatus,
+)
+from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+from swarmpipe.runtime.events import EventLog
+from swarmpipe.runtime.tasks import Notifier
+from swarmpipe.transport.endpoint import Connection, Endpoint
+
+POLL_INTERVAL_S = 0.1
+REQUEST_TIMEOUT_S = 2.5
+MAX_PENDING_JOINS = 1000
+
+
+class LeaderService:
+    """`leader` exists only while the log names this coordinator. The log's compare-and-swap fences a deposed one."""
+
+    def __init__(
+        self,
+        lab: LabDirectory,
+        state: RunState,
+        log: ReplicatedLog,
+        endpoint: Endpoint,
+        statuses: dict[int, StageStatus],
+        events: EventLog,
+    ) -> None:
+        self.leader: Leader | None = None
+        self._lab = lab
+        self._index = lab.credentials.peer.node_id - FIRST_COORDINATOR_ID
+        self._authority = lab.load_authority()
+        self._state = state
+        self._log = log
+        self._endpoint = endpoint
+        self._statuses = statuses
+        self._events = events
+        self._pending_joins: dict[bytes, JoinRequest] = {}
+        self._wakeup = asyncio.Event()
+        self._changes = Notifier()
+        endpoint.register(StagePrepared, lambda _, message: self.handle_prepared(message), ["coordinator"])
+        endpoint.register(LeaseBatches, lambda _, message: self.lease_batches(message), ["coordinator"])
+        endpoint.register(JoinRequest, self._handle_join, ["anonymous", "coordinator"])
+        endpoint.register(FlagNode, self._handle_flag_request, ["referee"])
+        endpoint.register(Operate, self._handle_operation, ["admin"])
+        self._refresh_role()
+
+    async def run(self) -> None:
+        while True:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(POLL_INTERVAL_S):
+                    await self._wakeup.wait()
+            self._wakeup.clear()
+            with contextlib.suppress(UnavailableError, OSError):
+                while self.leader and await self._append(self._propose_next):
+                    pass
+
+    def handle_entry(self, entry: entries.Entry, records: Sequence[entries.StageRecord]) -> None:
+        if self.leader:
+            self.leader.handle_entry(entry, time.monotonic())
+        self._refresh_role()
+        self._changes.notify()
+
+    def handle_prepared(self, message: StagePrepared) -> None:
+        if self.leader:
+            self.leader.handle_prepared(message, time.monotonic())
+            self._wakeup.set()
+
+    async def lease_batches(self, message: LeaseBatches) -> BatchLease:
+        lease = BatchLease(-1, [])
+
+        def propose(leader: Leader) -> Proposal:
+            nonlocal lease
+            lease = BatchLease(self._state.step, self._state.batches.select_batches(min(message.count, MAX_POOL_SIZE)))
+            return entries.BatchesLeased(lease.batch_ids, secrets.token_bytes(8)), []
+
+        await self._append(propose)
+        return lease
+
+    def _refresh_role(self) -> None:
+        if self._state.leader_index != self._index:
+            self.leader = None
+        elif self.leader is None:
+            self.leader = Leader(self._state, self._statuses, time.monotonic())
+            self._events.emit("leader_elected")
+
+    def _get_leader(self) -> Leader:
+        if self.leader is None:
+            raise UnavailableError(f"coordinator {self._index} is not the leader")
+        return self.leader
+
+    async def _append(self, propose: Callable[[Leader], Proposal | None]) -> entries.Entry | None:
+        self._get_leader()
+        return await self._log.append(lambda: propose(self._get_leader()))
+
+    def _propose_next(self, leader: Leader) -> Proposal | None:
+        if proposal := leader.propose_entry(time.monotonic(), time.time()):
+            if isinstance(proposal[0], entries.StepSaved):
+                self._events.emit("step_proposed", step=proposal[0].step)
+            return proposal
+        requests, self._pending_joins = list(self._pending_joins.values()), {}
+        entry = leader.propose_admissions(requests, time.monotonic()) if requests else None
+        return (entry, []) if entry else None
+
+    async def _handle_join(self, connection: Connection, request: JoinRequest) -> JoinReply:
+        """Joins that arrive together share one log entry."""
+        state = self._state
+        if self.leader is None and connection.peer.role == "anonymous" and state.leader_index >= 0:
+            contact = self._lab.description.coordinators[state.leader_index]
+            return await self._endpoint.call(contact, request, JoinReply, 2 * REQUEST_TIMEOUT_S)
+        leader = self._get_leader()
+
+        def is_decided() -> object:
+            return leader.find_node(request.public_key) or leader.find_join_rejection(request)
+
+        if not is_decided() and len(self._pending_joins) < MAX_PENDING_JOINS:
+            self._pending_joins[request.public_key] = request
+            self._wakeup.set()
+            await self._changes.wait_until(is_decided, REQUEST_TIMEOUT_S)
+        if node := leader.find_node(request.public_key):
+            certificate_pem = self._authority.issue(node.public_key, node.node_id, "worker", node.account)
+            return JoinReply(state.get_rejection(node.node_id), certificate_pem, self._lab.description.relays)
+        if not leader.find_join_rejection(request):
+            raise UnavailableError("the admission is not in the log yet")
+        await self._log.catch_up()  # a deposed leader must not refuse an invite that it has not seen
+        if not (rejection := self._get_leader().find_join_rejection(request)):
+            raise UnavailableError("the invite has just reached the log")
+        return JoinReply(rejection)
+
+    async def _handle_flag_request(self, connection: Connection, message: FlagNode) -> None:
+        node_id = message.flag.node_id
+        if node_id not in self._state.nodes:
+            raise ProtocolError(f"node {node_id} was never admitted")
+        self._get_leader().pending_flags.setdefault(node_id, message.flag)
+        self._wakeup.set()
+        if not await self._changes.wait_until(lambda: node_id in self._state.flags, REQUEST_TIMEOUT_S):
+            raise UnavailableError(f"the flag of node {node_id} is not in the log yet")
+
+    async def _handle_operation(self, connection: Connection, message: Operate) -> OperateReply:
+        rejection = ""
+
+        def propose(leader: Leader) -> Proposal | None:
+            nonlocal rejection
+            rejection = leader.find_operator_rejection(message.entry)
+            return None if rejection else (message.entry, [])
+
+        await self._append(propose)
+        return OperateReply(rejection)

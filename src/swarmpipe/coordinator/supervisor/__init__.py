@@ -1,0 +1,1 @@
+"""The supervisor of a stage: sessions, wiring and averaging rounds."""

@@ -1,0 +1,289 @@
+"""Connects the supervisors that this coordinator hosts to the network, the dataset and the clock."""
+
+import asyncio
+import contextlib
+import functools
+import random
+import time
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+
+from swarmpipe.coordinator.audit import scheduler as audits
+from swarmpipe.coordinator.leader.service import LeaderService
+from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.coordinator.supervisor.leases import LeasePool, create_ticket
+from swarmpipe.coordinator.supervisor.stage import MEMBER_MESSAGE_TYPES, Supervisor
+from swarmpipe.data.dataset import Dataset
+from swarmpipe.model.layout import create_layout
+from swarmpipe.protocol import session_messages as messages
+from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, REFEREE_ID, WORKERS
+from swarmpipe.protocol.referee_messages import RefereeStarted
+from swarmpipe.protocol.work import MAX_UPDATE_HOPS, Ticket, encode_tokens
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.lab_directories import LabDirectory
+from swarmpipe.runlog.messages import BatchLease, LeaseBatches, StagePrepared, StageStatus
+from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
+from swarmpipe.runtime.events import EventLog
+from swarmpipe.runtime.tasks import Notifier
+from swarmpipe.transport.endpoint import Connection, Endpoint
+
+TICK_INTERVAL_S = 0.02
+STALL_THRESHOLD_S = 0.5
+STATUS_LIFETIME_S = 2.5
+LEASE_TIMEOUT_S = 2.0
+MAX_SOURCE_COUNT = 32
+
+
+class SupervisorService:
+    def __init__(
+        self,
+        lab: LabDirectory,
+        state: RunState,
+        endpoint: Endpoint,
+        dataset: Dataset,
+        statuses: dict[int, StageStatus],
+        leader_service: LeaderService,
+        events: EventLog,
+    ) -> None:
+        self.supervisors: dict[int, Supervisor] = {}
+        self._description = lab.description
+        self._node_id = lab.credentials.peer.node_id
+        self._secret = lab.load_secret()
+        self._state = state
+        self._endpoint = endpoint
+        self._dataset = dataset
+        self._statuses = statuses
+        self._leader_service = leader_service
+        self._events = events
+        self._is_serving = False
+        self._status_times: dict[int, float] = {}  # by coordinator index
+        self._cutoff_time = 0.0
+        self._pool = LeasePool(state.config.max_unsaved_updates * MAX_UPDATE_HOPS)
+        self._pool_changes = Notifier()
+        endpoint.on_close = self._handle_close
+        endpoint.register(messages.Register, self._handle_register, WORKERS)
+        endpoint.register(messages.RequestLeases, self._handle_lease_request, WORKERS)
+        endpoint.register(messages.GetCredit, lambda c, _: state.ledger.get_credit(c.peer.node_id), WORKERS)
+        endpoint.register(messages.GetPublicKey, self._handle_key_request, WORKERS)
+        endpoint.register(messages.GetSources, self._handle_sources, ["worker", "referee", "admin"])
+        endpoint.register(StageStatus, lambda c, status: self._store_status(c.peer.node_id, status), ["coordinator"])
+        endpoint.register(RefereeStarted, self._handle_referee_start, ["referee"])
+        for message_type in MEMBER_MESSAGE_TYPES:
+            endpoint.register(message_type, self._handle_member_message, WORKERS)
+        for audit_type, roles in audits.MESSAGE_TYPES.items():
+            endpoint.register(audit_type, self._handle_audit_message, roles)
+
+    async def run(self) -> None:
+        tick_time = time.monotonic()
+        while True:
+            await asyncio.sleep(TICK_INTERVAL_S)
+            stall_s, tick_time = time.monotonic() - tick_time, time.monotonic()
+            for supervisor in list(self.supervisors.values()):
+                if stall_s > STALL_THRESHOLD_S:  # heartbeats could not be heard meanwhile
+                    for member in supervisor.stage.members.values():
+                        member.heard_time += stall_s
+                supervisor.stage.now = time.monotonic()
+                supervisor.tick()
+
+    async def refill_leases(self) -> None:
+        state = self._state
+
+        def count_needed() -> int:
+            is_active = 0 in self.supervisors and state.step >= 0 and not state.is_paused
+            return self._pool.count_needed(state.step) if is_active else 0
+
+        while True:
+            await self._pool_changes.wait_until(count_needed)
+            request = LeaseBatches(count_needed())
+            try:
+                if self._leader_service.leader:
+                    lease = await self._leader_service.lease_batches(request)
+                else:
+                    contact = self._description.coordinators[state.leader_index]
+                    lease = await self._endpoint.call(contact, request, BatchLease, LEASE_TIMEOUT_S)
+            except (UnavailableError, OSError):
+                await asyncio.sleep(0.1)
+                continue
+            self._pool.add_lease(lease)
+            self._pool_changes.notify()
+
+    def list_reporting_indices(self) -> set[int]:
+        """Return the coordinators whose supervisors have just sent a status. One without a quorum soon stops."""
+        return {index for index, sent_s in self._status_times.items() if time.monotonic() < sent_s + STATUS_LIFETIME_S}
+
+    def set_serving(self, is_serving: bool) -> None:
+        """A coordinator without a quorum ends its sessions, so that its workers look for the majority."""
+        if is_serving != self._is_serving:
+            self._is_serving = is_serving
+            self._refresh_supervisors()
+
+    def handle_entry(self, entry: entries.Entry, records: Sequence[entries.StageRecord]) -> None:
+        if isinstance(entry, entries.RolesAssigned):
+            self._refresh_supervisors()
+        elif isinstance(entry, entries.StepSaved):
+            self._cutoff_time = time.monotonic() + entry.cutoff_delay_s
+        for supervisor in self.supervisors.values():
+            supervisor.stage.now = time.monotonic()
+            supervisor.handle_entry(entry, records)
+        self._pool_changes.notify()
+
+    def _refresh_supervisors(self) -> None:
+        stage_indices = [
+            stage_index
+            for stage_index, index in enumerate(self._state.supervisor_indices)
+            if self._is_serving and FIRST_COORDINATOR_ID + index == self._node_id
+        ]
+        self.supervisors = {
+            index: self.supervisors.get(index) or self._create_supervisor(index) for index in stage_indices
+        }
+        self._pool_changes.notify()
+
+    def _create_supervisor(self, stage_index: int) -> Supervisor:
+        stage = StageContext(
+            state=self._state,
+            layout=create_layout(self._state.config, stage_index),
+            secret=self._secret,
+            random=random.Random(self._secret.derive("supervisor", random.SystemRandom().randbytes(16))),
+            send=self._send,
+            emit=functools.partial(self._events.emit, stage_index=stage_index),
+            now=time.monotonic(),
+        )
+        return Supervisor(stage, self._statuses, self._publish_status, self._cutoff_time)
+
+    def _send(self, node_id: int, message: msgspec.Struct) -> None:
+        if node_id >= FIRST_WORKER_ID:
+            if connection := self._endpoint.get_connection(node_id):
+                with contextlib.suppress(UnavailableError):
+                    connection.send(message)
+        elif node_id == REFEREE_ID:
+            self._endpoint.send(self._description.referee, message)
+        elif node_id != self._node_id:
+            self._endpoint.send(self._description.coordinators[node_id - FIRST_COORDINATOR_ID], message)
+        elif isinstance(message, StagePrepared):
+            self._leader_service.handle_prepared(message)
+        elif isinstance(message, StageStatus):
+            self._store_status(node_id, message)
+
+    def _publish_status(self, status: StageStatus) -> None:
+        for contact in self._description.coordinators:
+            self._send(contact.node_id, status)
+
+    def _store_status(self, sender_id: int, status: StageStatus) -> None:
+        """A deposed supervisor's roster is empty or old, and would unwire the stage."""
+        indices = self._state.supervisor_indices
+        if indices and sender_id == FIRST_COORDINATOR_ID + indices[status.stage_index]:
+            self._status_times[sender_id - FIRST_COORDINATOR_ID] = time.monotonic()
+            self._statuses[status.stage_index] = status
+
+    def _get_supervisor(self, stage_index: int) -> Supervisor:
+        if (supervisor := self.supervisors.get(stage_index)) is None:
+            raise UnavailableError(f"this coordinator does not supervise stage {stage_index}")
+        supervisor.stage.now = time.monotonic()
+        return supervisor
+
+    def _get_node(self, connection: Connection) -> entries.NodeRecord:
+        if (node := self._state.nodes.get(connection.peer.node_id)) is None:
+            raise UnavailableError(f"node {connection.peer.node_id} is not in this coordinator's log yet")
+        if node.public_key != connection.peer.public_key:
+            raise ProtocolError(f"node {node.node_id} was admitted with another key; join again in a new directory")
+        return node
+
+    def _handle_register(self, connection: Connection, message: messages.Register) -> messages.RegisterReply:
+        state, node = self._state, self._get_node(connection)
+        if not self._is_serving or not state.supervisor_indices:
+            raise UnavailableError("this coordinator has no quorum")
+        if rejection := state.get_rejection(node.node_id):
+            return messages.RegisterReply(rejection=rejection)
+        if node.stage_index not in self.supervisors:
+            return messages.RegisterReply(
+                redirect=self._description.coordinators[state.supervisor_indices[node.stage_index]]
+            )
+        contact = msgspec.structs.replace(
+            message.contact, node_id=node.node_id, host=message.contact.host or connection.remote_host
+        )
+        if len(contact.host) > 255 or contact.relay not in (None, *self._description.relays):
+            raise ProtocolError(f"node {node.node_id} has an invalid address or relay")
+        supervisor = self._get_supervisor(node.stage_index)
+        view = supervisor.register(contact, node.host_id or connection.remote_host, message.incarnation)
+        grant_key, coordinators = self._secret.grant_signer.public_key, self._description.coordinators
+        return messages.RegisterReply(
+            messages.Welcome(state.config, node.stage_index, grant_key, contact, coordinators, view)
+        )
+
+    def _handle_close(self, connection: Connection) -> None:
+        node = self._state.nodes.get(connection.peer.node_id)
+        if node and node.stage_index in self.supervisors and self._endpoint.get_connection(node.node_id) is None:
+            self._get_supervisor(node.stage_index).remove_member(node.node_id, "disconnected")
+
+    def _handle_member_message(self, connection: Connection, message: Any) -> Any:
+        node = self._get_node(connection)
+        return self._get_supervisor(node.stage_index).handle(node.node_id, message)
+
+    def _handle_audit_message(self, connection: Connection, message: Any) -> Any:
+        stage_index = (
+            self._get_node(connection).stage_index if connection.peer.role == "worker" else message.stage_index
+        )
+        return self._get_supervisor(stage_index).audits.handle(connection.peer.node_id, message)
+
+    def _handle_referee_start(self, connection: Connection, message: RefereeStarted) -> None:
+        for supervisor in self.supervisors.values():
+            supervisor.audits.on_referee_started()
+
+    def _handle_key_request(self, connection: Connection, message: messages.GetPublicKey) -> messages.PublicKey:
+        if (node := self._state.nodes.get(message.node_id)) is None:
+            raise ProtocolError(f"node {message.node_id} was never admitted")
+        return messages.PublicKey(node.public_key)
+
+    def _handle_sources(self, connection: Connection, message: messages.GetSources) -> messages.Sources:
+        """The referee serves only a paused stage: after a restore from backup, it holds the only copy."""
+        state = self._state
+        if not self._is_serving or message.stage_index >= state.config.stage_count:
+            raise UnavailableError(f"this coordinator cannot list the sources of stage {message.stage_index}")
+        status = self._statuses.get(message.stage_index)
+        contacts = [
+            replica.contact
+            for replica in (status.replicas if status else ())
+            if replica.step >= max(0, state.step - 2) and replica.condition != "suspended"
+        ]
+        contacts = [contact for contact in contacts if contact.node_id != connection.peer.node_id]
+        contacts = random.sample(contacts, min(len(contacts), MAX_SOURCE_COUNT))
+        if (not contacts or (status and status.pause_reason)) and connection.peer.role != "referee":
+            contacts.append(self._description.referee)
+        return messages.Sources(state.stages[message.stage_index].history, contacts)
+
+    async def _handle_lease_request(self, connection: Connection, message: messages.RequestLeases) -> messages.Leases:
+        node_id = connection.peer.node_id
+        if node_id not in self._get_supervisor(0).stage.members:
+            raise UnavailableError(f"node {node_id} is not a member of stage 0")
+        batch_ids: list[int] = []
+
+        def take_batches() -> bool:
+            batch_ids.extend(() if batch_ids else self._pool.take_batches(node_id, message.count, self._state.step))
+            return bool(batch_ids)
+
+        if not await self._pool_changes.wait_until(take_batches, LEASE_TIMEOUT_S):
+            raise UnavailableError("no batch is leased")
+        lease_step = self._pool.step
+        self._pool_changes.notify()
+        try:
+            return messages.Leases(await asyncio.to_thread(self._read_batches, node_id, batch_ids, lease_step))
+        except UserError as error:
+            self._events.emit("dataset_failed", reason=str(error))
+            raise UnavailableError("the dataset is unavailable") from error
+
+    def _read_batches(self, node_id: int, batch_ids: list[int], lease_step: int) -> list[tuple[Ticket, bytes]]:
+        config, batches = self._state.config, []
+        for batch_id in batch_ids:
+            probe_index = self._secret.get_probe_index(batch_id, lease_step, config.probe_rate)
+            if probe_index is None:
+                tokens = self._dataset.read_batch(config, batch_id)
+            else:
+                size = config.microbatch_size
+                tokens = self._dataset.read_heldout(config, "scoring", size, start=probe_index * size)
+            data = encode_tokens(config, tokens)
+            batches.append((create_ticket(self._secret, batch_id, lease_step, node_id, hash_bytes(data)), data))
+        return batches

@@ -1,0 +1,331 @@
+"""The supervisor of one stage: sessions, submitted updates and rounds. All of its state is soft."""
+
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any
+
+from swarmpipe.config.membership import MIN_HOLDER_COUNT
+from swarmpipe.coordinator.audit.scheduler import AuditScheduler
+from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
+from swarmpipe.coordinator.supervisor.leases import ClaimTable
+from swarmpipe.coordinator.supervisor.round import Round
+from swarmpipe.coordinator.supervisor.stage_status import describe_replicas, get_median_return_s
+from swarmpipe.coordinator.supervisor.stage_wiring import StageWiring
+from swarmpipe.protocol import session_messages as messages
+from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Contact
+from swarmpipe.protocol.encoding import encode_blob, pack_ids, unpack_ids
+from swarmpipe.protocol.work import UpdateHeader
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.entries import StageRecord
+from swarmpipe.runlog.messages import StagePrepared, StageStatus
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+
+STATUS_INTERVAL_S = 1.0
+MIN_STATUS_INTERVAL_S = 0.1
+STATUS_INTERVAL_PER_MEMBER_S = 0.005
+RESEND_INTERVAL_S = 1.0
+REDO_DELAY_S = 0.2
+SILENCE_FRACTION = 0.5  # of heartbeat_timeout_s
+FIRST_CUTOFF_WAIT_STEPS = 20
+RECENT_STEP_COUNT = 2
+
+ROUND_MESSAGE_TYPES = (messages.TilesAggregated, messages.TilesMissing, messages.StepStored, messages.StorageProof)
+MEMBER_MESSAGE_TYPES = (messages.Heartbeat, messages.Leave, messages.SubmitUpdate, messages.Claim, *ROUND_MESSAGE_TYPES)
+
+
+class Supervisor:
+    """statuses holds the latest StageStatus of every stage, which publish_status sends to all coordinators."""
+
+    audits_class = AuditScheduler
+
+    def __init__(
+        self,
+        stage: StageContext,
+        statuses: Mapping[int, StageStatus],
+        publish_status: Callable[[StageStatus], None],
+        cutoff_time: float = 0.0,
+    ) -> None:
+        self.stage = stage
+        self.audits = self.audits_class(stage)
+        self.claims = ClaimTable(stage)
+        self.round: Round | None = None
+        self._statuses = statuses
+        self._publish_status = publish_status
+        self._record: StageRecord | None = None
+        self._record_send_time = 0.0
+        self._cutoff_time = max(cutoff_time, stage.now)
+        self._status_time = self._liveness_time = self._commit_time = 0.0
+        self._is_roster_changed = False
+        self._wiring = StageWiring(stage)
+        self._failure = ""
+        self._timeout_scale = 1.0
+        self._training_loss = 0.0
+        # After a failover, an empty roster must not unwire the stage or produce an empty step.
+        inherited = statuses.get(stage.stage_index)
+        self._expected_count = 0.9 * len(inherited.replicas) if inherited else float("inf")
+        self._settle_time = stage.now + (stage.config.heartbeat_timeout_s if stage.state.step >= 0 else 0.0)
+
+    def register(self, contact: Contact, host_id: str, incarnation: int) -> messages.StageView:
+        stage, node_id = self.stage, contact.node_id
+        member = stage.members.get(node_id)
+        if member and (member.incarnation, member.contact, member.host_id) != (incarnation, contact, host_id):
+            self.remove_member(node_id, "restarted")
+        if node_id not in stage.members:
+            account = stage.state.nodes[node_id].account
+            stage.members[node_id] = Member(contact, host_id, account, incarnation, stage.now)
+        stage.members[node_id].heard_time, stage.members[node_id].is_confirmed = stage.now, False
+        self._is_roster_changed = True
+        return self._create_view(node_id, pack_ids(stage.state.flags))
+
+    def remove_member(self, node_id: int, reason: str) -> None:
+        if self.stage.members.pop(node_id, None):
+            self.stage.emit("member_lost", member_id=node_id, reason=reason)
+            self._is_roster_changed = True
+            if self.round:
+                self.round.remove_replica(node_id)
+            if self._record and any(holder.node_id == node_id for holder in self._record.holders):
+                self._withdraw_record()
+
+    def handle(self, node_id: int, message: Any) -> messages.ClaimReply | None:
+        """Handle one of MEMBER_MESSAGE_TYPES."""
+        if (member := self.stage.members.get(node_id)) is None:
+            raise UnavailableError(f"node {node_id} has no session with this supervisor")
+        if isinstance(message, messages.Claim):
+            return self.claims.handle_claim(node_id, message)
+        if isinstance(message, messages.Heartbeat):
+            self._handle_heartbeat(member, message)
+        elif isinstance(message, messages.SubmitUpdate):
+            self._handle_submission(member, message)
+        elif isinstance(message, messages.Leave):
+            self.remove_member(node_id, "left")
+        elif self.round and message.round_id == self.round.round_id and node_id in self.round.replicas:
+            self._handle_round_message(self.round, node_id, message)
+        return None
+
+    def handle_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
+        """React to an entry that stage.state already includes."""
+        stage, state = self.stage, self.stage.state
+        if isinstance(entry, entries.StepSaved):
+            record = records[stage.stage_index]
+            for work in record.work:
+                if member := stage.members.get(work.node_id):
+                    member.submitted = {
+                        s: update for s, update in member.submitted.items() if s > work.resolved_sequence
+                    }
+            self.round, self._record, self._failure = None, None, ""
+            self._commit_time, self._cutoff_time = stage.now, stage.now + entry.cutoff_delay_s
+            self.claims.expire_claims()
+            self.audits.on_step_saved(record)
+        if isinstance(entry, entries.NodesDraining):
+            for node_id in stage.members.keys() & entry.node_ids:
+                stage.members[node_id].draining_until_step = entry.until_step
+                self._is_roster_changed = True
+        if isinstance(entry, entries.NodesFlagged | entries.NodesMoved | entries.InviteRevoked):
+            for node_id in list(stage.members):
+                if state.get_rejection(node_id) or state.nodes[node_id].stage_index != stage.stage_index:
+                    self.remove_member(node_id, "dismissed")
+        is_flag = isinstance(entry, entries.NodesFlagged)
+        if is_flag and self.round and state.depends_on_flagged(self.round.list_dependencies()):
+            self._redo_round("the round depends on a flagged node")
+        if isinstance(entry, entries.RolesAssigned):
+            self._record_send_time = 0.0
+        if isinstance(entry, entries.StepSaved | entries.NodesFlagged | entries.FlagOverturned | entries.PauseChanged):
+            flagged_ids = pack_ids(state.flags)
+            for node_id in stage.members:
+                stage.send(node_id, self._create_view(node_id, flagged_ids))
+
+    def tick(self) -> None:
+        stage = self.stage
+        self.audits.tick()
+        if stage.now < self._settle_time:
+            if sum(map(stage.is_synced, stage.members.values())) < self._expected_count:
+                return
+            self._settle_time = stage.now
+        if stage.now >= self._liveness_time + MIN_STATUS_INTERVAL_S:
+            self._check_liveness()
+        # In a large stage the roster always changes, and every coordinator must decode each status.
+        interval_s = max(MIN_STATUS_INTERVAL_S, STATUS_INTERVAL_PER_MEMBER_S * len(stage.members))
+        interval_s = interval_s if self._is_roster_changed else max(STATUS_INTERVAL_S, 2 * interval_s)
+        if stage.now >= self._status_time + interval_s:
+            self._wiring.invalidate_if_outdated(self.audits.excluded_ids)
+            self._status_time, self._is_roster_changed = stage.now, False
+            self._publish_status(self._create_status())
+        self._wiring.refresh(self._statuses.get(stage.stage_index + 1), self.audits.excluded_ids)
+        if self.round is None and self._is_cutoff_due() and not self._find_pause_reason():
+            self._start_round()
+        if self.round:
+            self.round.tick()
+            self._advance_round(self.round)
+
+    def _check_liveness(self) -> None:
+        stage, timeout_s = self.stage, self.stage.config.heartbeat_timeout_s
+        self._liveness_time = stage.now
+        for member in list(stage.members.values()):
+            if stage.now > member.heard_time + timeout_s:
+                self.remove_member(member.node_id, "silent")
+            elif stage.now > member.heard_time + SILENCE_FRACTION * timeout_s and not member.is_silent:
+                member.is_silent = self._is_roster_changed = True
+
+    def _handle_heartbeat(self, member: Member, message: messages.Heartbeat) -> None:
+        was_working, was_synced = self._is_working(member), member.step >= 0
+        member.heard_time, member.is_accepting, member.is_silent = self.stage.now, message.is_accepting, False
+        # A worker ignores what overtakes its Welcome, and a connection that is replaced loses what it carried.
+        if not member.is_confirmed or message.step == member.step < self.stage.state.step:
+            self.stage.send(member.node_id, self._create_view(member.node_id, pack_ids(self.stage.state.flags)))
+        if not member.is_confirmed:
+            self._wiring.resend_successors(member.node_id)
+        if not member.is_confirmed and self.round and not self.round.failure:
+            self.round.resend_plan(member.node_id)
+        member.is_confirmed = True
+        member.step = min(message.step, self.stage.state.step)
+        member.service_s, member.return_s = message.service_s, message.return_s
+        self._is_roster_changed |= was_working != self._is_working(member)
+        if member.step >= 0 and not was_synced:
+            self.audits.on_member_joined(member.node_id)
+        for batch_id, loss in message.losses:
+            if (claim := self.claims.find_claim(member.node_id, batch_id)) and 0 <= loss < 100:
+                self._training_loss += (loss - self._training_loss) * (0.02 if self._training_loss else 1.0)
+                self.audits.on_loss(*claim, loss, self.claims.get_probe_index(claim[0]))
+
+    def _handle_submission(self, member: Member, message: messages.SubmitUpdate) -> None:
+        stage, node_id = self.stage, member.node_id
+        header = message.header.verify(UpdateHeader, stage.state.nodes[node_id].public_key)
+        if header.sequence in member.submitted or header.sequence <= stage.state.resolved_sequences.get(node_id, -1):
+            return
+        if (message.header.signer_id, header.stage_index) != (node_id, stage.stage_index):
+            raise ProtocolError(f"node {node_id} submitted an update of another node or stage")
+        dependency_ids = set(unpack_ids(header.dependencies))
+        if node_id not in dependency_ids or not dependency_ids <= stage.state.nodes.keys():
+            raise ProtocolError(f"update {header.sequence} of node {node_id} omits that node or names an unknown one")
+        if len(member.submitted) >= 2 * stage.config.max_unsaved_updates:
+            del member.submitted[min(member.submitted)]  # an honest replica has dropped it as stale
+        update = SubmittedUpdate(node_id, encode_blob(message.header).root, header)
+        update.is_sampled = self.audits.on_submitted(update)
+        member.submitted[header.sequence] = update
+
+    def _handle_round_message(self, current: Round, node_id: int, message: Any) -> None:
+        if isinstance(message, messages.TilesAggregated):
+            if statements := current.handle_aggregates(node_id, message):
+                self.audits.on_aggregates(current.round_id, statements)
+        elif isinstance(message, messages.TilesMissing):
+            current.handle_missing(node_id, message)
+        elif current.holders:
+            if isinstance(message, messages.StepStored):
+                current.holders.handle_stored(node_id, message.weights_root)
+                self.audits.on_agreements(current.round_id, node_id, message.agreements)
+            else:
+                current.holders.handle_proof(node_id, message)
+            current.holders.advance()
+        self._advance_round(current)
+
+    def _list_replicas(self) -> list[Member]:
+        stage = self.stage
+        members = (member for member in stage.members.values() if not member.is_silent)
+        return [member for member in members if stage.is_synced(member) and stage.now >= member.suspended_until]
+
+    def _is_working(self, member: Member) -> bool:
+        return self._get_condition(member) == "working"
+
+    def _get_condition(self, member: Member) -> str:
+        if member.node_id in self.audits.excluded_ids or self.stage.now < member.suspended_until:
+            return "suspended"
+        if member.is_silent or self.stage.state.step <= member.draining_until_step:
+            return "idle"
+        if self.stage.state.step <= 0:
+            return "working"  # wired in advance, so that training starts on open connections
+        if member.step < max(0, self.stage.state.step - 2):
+            return "syncing"
+        return "working" if member.is_accepting else "idle"
+
+    def _is_cutoff_due(self) -> bool:
+        """The first stage waits for a gradient, since an empty step would only age the microbatches in flight."""
+        stage = self.stage
+        if stage.now < self._cutoff_time:
+            return False
+        is_waiting = (
+            stage.layout.is_first
+            and stage.state.step == 0
+            and stage.now < self._cutoff_time + FIRST_CUTOFF_WAIT_STEPS * stage.state.step_interval_s
+        )
+        return not is_waiting or any(member.submitted for member in stage.members.values())
+
+    def _find_pause_reason(self) -> str:
+        """Return why no round can start, or ""."""
+        state = self.stage.state
+        replicas = self._list_replicas()
+        host_count = len({member.host_id for member in replicas})
+        # Heartbeats lag a commit, so a replica that is one step behind counts as a holder until a round has failed.
+        is_overdue = self._failure and self.stage.now > self._commit_time + state.config.heartbeat_timeout_s
+        is_held = any(member.step == state.step or not is_overdue for member in replicas)
+        if state.is_paused:
+            return "the operator paused the run"
+        if state.step >= 0 and not is_held:
+            stage = self.stage
+            holders = [stage.members.get(holder.node_id) for holder in state.stages[stage.stage_index].holders]
+            if any(member and member.step >= 0 and not member.is_silent for member in holders):
+                return f"the holders of step {state.step} are connected, but none is ready for the next step"
+            return f"no holder of step {state.step} is online; the run resumes when one returns"
+        if host_count < MIN_HOLDER_COUNT:
+            return f"replicas are ready on {host_count} hosts, and a save needs {MIN_HOLDER_COUNT}"
+        return "" if state.is_started else "step 0 waits for the other stages and for start_worker_count workers"
+
+    def _start_round(self) -> None:
+        stage = self.stage
+        self.round = Round(stage, self._list_replicas(), self.audits.excluded_ids, self._timeout_scale)
+        stage.emit("round_started", step=self.round.step, round_id=self.round.round_id)
+        self.audits.on_round_started(self.round.round_id, self.round.admitted)
+
+    def _advance_round(self, current: Round) -> None:
+        stage = self.stage
+        if current.failure:
+            self._timeout_scale = current.get_next_timeout_scale()
+            return self._redo_round(current.failure)
+        if self._record is None:
+            if not (current.holders and current.holders.is_proven) or self.audits.is_blocking():
+                return None
+            if not current.participant_ids.isdisjoint(self.audits.excluded_ids):
+                return self._redo_round("the round contains a suspect")
+            self._record, self._record_send_time = current.create_record(self.audits.get_outcomes()), 0.0
+            self._timeout_scale = current.get_next_timeout_scale()
+            stage.emit("round_prepared", step=current.step)
+        if not self._record_send_time or stage.now >= self._record_send_time + RESEND_INTERVAL_S:
+            self._record_send_time = stage.now
+            self._send_prepared()
+        return None
+
+    def _redo_round(self, reason: str) -> None:
+        self.stage.emit("round_restarted", reason=reason)
+        self.round, self._failure = None, reason
+        self._cutoff_time = self.stage.now + REDO_DELAY_S
+        self._withdraw_record()
+
+    def _withdraw_record(self) -> None:
+        if self._record:
+            self._record = None
+            self._send_prepared()
+
+    def _send_prepared(self) -> None:
+        leader_id = FIRST_COORDINATOR_ID + self.stage.state.leader_index
+        self.stage.send(leader_id, StagePrepared(self.stage.stage_index, self._record))
+
+    def _create_view(self, node_id: int, flagged_ids: bytes) -> messages.StageView:
+        stage, state = self.stage, self.stage.state
+        return messages.StageView(
+            state.stages[stage.stage_index].history[-RECENT_STEP_COUNT:],
+            state.resolved_sequences.get(node_id, -1),
+            flagged_ids,
+            state.is_paused,
+            state.step_interval_s,
+            self._cutoff_time - stage.now,
+            min(1.0, state.next_learning_rate / stage.config.learning_rate),
+        )
+
+    def _create_status(self) -> StageStatus:
+        members = self.stage.members.values()
+        pause_reason = self._failure if self.round else self._find_pause_reason() or self._failure
+        previous = self._statuses.get(self.stage.stage_index)
+        if pause_reason and (previous is None or previous.pause_reason != pause_reason):
+            self.stage.emit("paused", reason=pause_reason)
+        replicas = describe_replicas(members, self._get_condition)
+        return StageStatus(
+            self.stage.stage_index, replicas, pause_reason, get_median_return_s(members), self._training_loss
+        )

@@ -1,0 +1,118 @@
+"""The directories of the lab's processes: identities, secrets and the addresses of one run."""
+
+import secrets
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import msgspec
+
+from swarmpipe.config.run import RunConfig
+from swarmpipe.protocol.contact import ADMIN_ID, FIRST_COORDINATOR_ID, FIRST_RELAY_ID, REFEREE_ID, Contact, Role
+from swarmpipe.protocol.secret import RunSecret
+from swarmpipe.protocol.signing import Signer
+from swarmpipe.runtime.errors import UserError
+from swarmpipe.storage.files import write_durably
+from swarmpipe.transport.certificates import CertificateAuthority, Credentials
+
+LAB_FORMAT_VERSION = 1
+DESCRIPTION_FILE_NAME = "run.json"
+SECRET_FILE_NAME = "run.secret"
+ARCHIVE_FILE_NAME = "archive.sqlite"
+AUTHORITY_DIRECTORY_NAME = "authority"
+LOG_MARKER_NAME = "log-exists"
+
+Address = tuple[str, int]
+
+
+class RunDescription(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: int = LAB_FORMAT_VERSION
+    config: RunConfig
+    dataset: str  # a directory or URL
+    coordinators: list[Contact]
+    referee: Contact
+    relays: list[Contact]
+
+
+@dataclass(frozen=True)
+class LabDirectory:
+    path: Path
+    description: RunDescription
+    credentials: Credentials
+
+    @classmethod
+    def open(cls, path: Path, role: Role | None = None) -> "LabDirectory":
+        try:
+            description = msgspec.json.decode((path / DESCRIPTION_FILE_NAME).read_bytes(), type=RunDescription)
+        except (OSError, msgspec.DecodeError) as error:
+            raise UserError(f"{path} is not a directory that `swarmpipe init` wrote: {error}") from error
+        if description.format_version > LAB_FORMAT_VERSION:
+            raise UserError(f"{path} has format_version={description.format_version}; upgrade swarmpipe")
+        credentials = Credentials.load(path)
+        if role is not None and credentials.peer.role != role:
+            raise UserError(f"{path} has role={credentials.peer.role!r}; expected {role!r}")
+        return cls(path, description, credentials)
+
+    def load_secret(self) -> RunSecret:
+        return RunSecret((self.path / SECRET_FILE_NAME).read_bytes())
+
+    def load_authority(self) -> CertificateAuthority:
+        return CertificateAuthority.load(self.path / AUTHORITY_DIRECTORY_NAME)
+
+    def has_log_marker(self) -> bool:
+        return (self.path / LOG_MARKER_NAME).exists()
+
+    def write_log_marker(self) -> None:
+        """Record that the run has a log, so that this coordinator never creates another."""
+        if not self.has_log_marker():
+            write_durably(self.path / LOG_MARKER_NAME, [])
+
+
+def parse_address(text: str) -> Address:
+    try:
+        parts = urlsplit(f"//{text.strip()}")
+        if parts.hostname and parts.port and parts.netloc == text.strip() and len(parts.netloc.split()) == 1:
+            return parts.hostname, parts.port
+    except ValueError:
+        pass
+    raise UserError(f"address={text!r} is not HOST:PORT with a port from 1 to 65535")
+
+
+def format_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def create_lab_directories(
+    output_directory: Path,
+    config: RunConfig,
+    dataset: str,
+    coordinators: Sequence[Address],
+    referee: Address,
+    relays: Sequence[Address] = (),
+) -> None:
+    """Write coordinator-N, referee, relay-N and admin under output_directory, each with only the secrets it needs."""
+    description = RunDescription(
+        config=config,
+        dataset=dataset,
+        coordinators=[Contact(FIRST_COORDINATOR_ID + index, *address) for index, address in enumerate(coordinators)],
+        referee=Contact(REFEREE_ID, *referee),
+        relays=[Contact(FIRST_RELAY_ID + index, *address) for index, address in enumerate(relays)],
+    )
+    authority = CertificateAuthority.create(f"swarmpipe-{secrets.token_hex(4)}")
+    run_secret = secrets.token_bytes(32)
+    members: list[tuple[str, int, Role]] = [("referee", REFEREE_ID, "referee"), ("admin", ADMIN_ID, "admin")]
+    members += [(f"coordinator-{i}", FIRST_COORDINATOR_ID + i, "coordinator") for i in range(len(coordinators))]
+    members += [(f"relay-{i}", FIRST_RELAY_ID + i, "relay") for i in range(len(relays))]
+    for name, node_id, role in members:
+        directory = output_directory / name
+        directory.mkdir(mode=0o700, parents=True)
+        seed = secrets.token_bytes(32)
+        certificate_pem = authority.issue(Signer(node_id, seed).public_key, node_id, role)
+        Credentials.save(directory, seed, certificate_pem, authority.certificate_pem)
+        write_durably(directory / DESCRIPTION_FILE_NAME, [msgspec.json.format(msgspec.json.encode(description))])
+        if role in ("coordinator", "referee"):
+            write_durably(directory / SECRET_FILE_NAME, [run_secret], private=True)
+        if role == "coordinator":
+            (directory / AUTHORITY_DIRECTORY_NAME).mkdir(mode=0o700)
+            authority.save(directory / AUTHORITY_DIRECTORY_NAME)

@@ -1,0 +1,1 @@
+"""What every process shares: the event loop, tasks, signals, events, errors and formatting."""

@@ -1,0 +1,35 @@
+"""Runs a long-lived process until it is asked to stop."""
+
+import asyncio
+import signal
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+from swarmpipe.runtime.event_loop import run_event_loop
+
+STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+
+
+def run_until_signal(serve: Callable[[], Coroutine[Any, Any, None]]) -> None:
+    """Cancel serve() on SIGINT or SIGTERM and return once it has cleaned up. A second signal kills the process."""
+
+    async def run_service() -> None:
+        loop, task = asyncio.get_running_loop(), asyncio.create_task(serve())
+
+        def request_stop(*_: object) -> None:
+            for signal_number in STOP_SIGNALS:
+                signal.signal(signal_number, signal.SIG_DFL)
+            loop.call_soon_threadsafe(task.cancel)
+
+        for signal_number in STOP_SIGNALS:
+            signal.signal(signal_number, request_stop)
+        await asyncio.wait([task])
+        if not task.cancelled():
+            task.result()
+
+    previous_handlers = [signal.getsignal(signal_number) for signal_number in STOP_SIGNALS]
+    try:
+        run_event_loop(run_service())
+    finally:
+        for signal_number, handler in zip(STOP_SIGNALS, previous_handlers, strict=True):
+            signal.signal(signal_number, handler)

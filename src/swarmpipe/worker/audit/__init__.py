@@ -1,0 +1,1 @@
+"""The audits that a replica performs, and the evidence that it keeps."""

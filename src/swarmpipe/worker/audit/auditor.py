@@ -1,0 +1,160 @@
+"""Audits and screens other replicas of this stage for the supervisor, and keeps this node's own evidence on disk."""
+
+import asyncio
+from collections.abc import Callable
+from typing import TypeVar
+
+from swarmpipe.config.types import Precision
+from swarmpipe.model.stage import StageExecutor
+from swarmpipe.protocol.audit_messages import (
+    Attestation,
+    AuditAssignment,
+    AuditReport,
+    FetchLatestPass,
+    LatestPass,
+    ReceiptTask,
+    RetainEvidence,
+    ScreenTask,
+    UpdateTask,
+    Verdict,
+)
+from swarmpipe.protocol.contact import COORDINATORS, WORKERS
+from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.tasks import Notifier
+from swarmpipe.transport.endpoint import Connection
+from swarmpipe.verification.materials import (
+    ChunkFetcher,
+    ExecutorCache,
+    Materials,
+    MissingWeightsError,
+    ReplayWeights,
+    TileReader,
+    create_requester,
+    create_tile_reader,
+    load_tiles,
+)
+from swarmpipe.verification.verifier import verify_task
+from swarmpipe.worker.compute import Urgency
+from swarmpipe.worker.context import Handlers, ReplicaContext
+from swarmpipe.worker.pipeline.trainer import Trainer
+
+T = TypeVar("T")
+
+STEP_WAIT_S = 2.0
+FLUSH_INTERVAL_S = 2.0
+
+
+class WorkerReplayer:
+    """Replays on the compute thread. A large stage borrows the trainer's executor for each pass and restores it."""
+
+    def __init__(self, context: ReplicaContext, trainer: Trainer, cache: ExecutorCache, is_screen: bool) -> None:
+        self._context = context
+        self._trainer = trainer
+        self._cache = cache
+        self._copies: dict[int, TileReader] = {}
+        self._lock = asyncio.Lock()
+        self._urgency, self._kind = (Urgency.SCREEN, "screen") if is_screen else (Urgency.PASS, "audit")
+
+    async def open_step(self, step: int) -> TileReader:
+        """An audit of a small stage copies the step, since its downloads may outlast several steps."""
+        saved = self._trainer.saved
+        async with self._lock:
+            if step in self._copies:
+                return self._copies[step]
+            await self._context.changes.wait_until(lambda: saved.step >= step, STEP_WAIT_S)
+            if not saved.oldest_step <= step <= saved.step:
+                raise MissingWeightsError(f"step={step} is outside the held steps {saved.oldest_step} to {saved.step}")
+            if self._kind == "screen" or saved.layout.is_large:
+                return lambda tile: saved.read_tile(tile, step)
+            self._copies[step] = create_tile_reader(await self.compute(lambda: saved.read_weights(step)))
+            return self._copies[step]
+
+    async def compute(self, function: Callable[[], T]) -> T:
+        return await self._context.compute.run(self._urgency, self._kind, function)
+
+    async def execute(self, weights: ReplayWeights, precision: Precision, function: Callable[[StageExecutor], T]) -> T:
+        layout, trainer = self._context.layout, self._trainer
+
+        def run_job() -> T:
+            if weights.is_approximate and trainer.weights is not None and trainer.weights.step == weights.key[0]:
+                return function(trainer.executor)
+            if layout.is_large:
+                return self._borrow_executor(weights, function)
+            return function(self._cache.load_executor(layout, weights, precision))
+
+        return await self.compute(run_job)
+
+    def _borrow_executor(self, weights: ReplayWeights, function: Callable[[StageExecutor], T]) -> T:
+        trainer = self._trainer
+        local_weights, trainer.weights = trainer.weights, None  # stays None if the restoration fails
+        try:
+            load_tiles(trainer.executor, weights.read_tile)
+            return function(trainer.executor)
+        finally:
+            if local_weights is not None:
+                trainer.load_executor(local_weights.step, local_weights.offset, local_weights.rate_factor)
+                trainer.weights = local_weights
+
+
+class Auditor:
+    def __init__(self, context: ReplicaContext, trainer: Trainer) -> None:
+        self.context = context
+        self._trainer = trainer
+        self._cache = ExecutorCache(context.device)
+        self._pin_changes = Notifier()
+        self.handlers: Handlers = {
+            AuditAssignment: (self.handle_task, COORDINATORS),
+            FetchLatestPass: (lambda *_: LatestPass(context.evidence.get_latest_pass()), WORKERS),
+            RetainEvidence: (self.handle_retention, COORDINATORS),
+        }
+
+    @property
+    def open_audit_count(self) -> int:
+        """The number of open audits of this node's updates."""
+        return self.context.evidence.pinned_count
+
+    async def run(self) -> None:
+        evidence = self.context.evidence
+        while True:
+            await evidence.flush()
+            await self._pin_changes.wait(FLUSH_INTERVAL_S)
+
+    def handle_retention(self, connection: Connection, message: RetainEvidence) -> None:
+        self.context.evidence.apply_retention(message)
+        if message.update_ids:
+            self._pin_changes.notify()
+
+    def handle_task(self, connection: Connection, assignment: AuditAssignment) -> None:
+        self.context.tasks.spawn(self._run_task(assignment))
+
+    async def verify_assignment(self, assignment: AuditAssignment) -> Verdict:
+        context = self.context
+        requester = create_requester(context.endpoint, assignment.contacts, assignment.timeout_s)
+        materials = Materials(
+            context.layout,
+            ChunkFetcher(requester, context.spill_directory, is_bulk=not assignment.is_urgent),
+            WorkerReplayer(context, self._trainer, self._cache, isinstance(assignment.task, ScreenTask)),
+            assignment.public_keys,
+            context.grant_public_key,
+            context.precision,
+            fetch_latest_pass=lambda: self._fetch_latest_pass(assignment),
+        )
+        return await verify_task(assignment.task, assignment.seed, materials, assignment.timeout_s)
+
+    async def _fetch_latest_pass(self, assignment: AuditAssignment) -> ReceiptTask | None:
+        try:
+            reply = await self.context.endpoint.call(
+                assignment.contacts[0], FetchLatestPass(), LatestPass, assignment.timeout_s / 2
+            )
+        except UnavailableError:
+            return None
+        return reply.task
+
+    async def _run_task(self, assignment: AuditAssignment) -> None:
+        verdict, attestation = await self.verify_assignment(assignment), None
+        if isinstance(assignment.task, UpdateTask) and verdict.outcome == "passed":
+            statement = Attestation(
+                assignment.task.node_id, assignment.task.update_id, assignment.seed, verdict.witness
+            )
+            attestation = self.context.signer.sign(statement)
+        self.context.session.send(AuditReport(assignment.task_id, assignment.stage_index, verdict, attestation))

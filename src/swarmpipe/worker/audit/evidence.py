@@ -1,0 +1,191 @@
+"""Keeps the blobs that an audit of this node's recent work can ask for."""
+
+import asyncio
+import contextlib
+import threading
+import weakref
+from collections import deque
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from swarmpipe.model.layout import StageLayout
+from swarmpipe.protocol.audit_messages import ReceiptTask, RetainEvidence
+from swarmpipe.protocol.blobs import Blob
+from swarmpipe.protocol.signing import Signed
+from swarmpipe.storage.mapped_chunks import MAX_HEAP_BYTES as MAX_SMALL_BLOB_BYTES
+from swarmpipe.storage.spill import collect_blob
+from swarmpipe.worker.audit.evidence_files import EvidenceFiles, Record, list_update_blobs, pack_blobs, unpack_blobs
+from swarmpipe.worker.work_items import Hop, LocalUpdate
+
+UPDATE_STEPS = 8  # the tensors of a resolved update, unless the supervisor releases them earlier
+UNRESOLVED_STEPS = 20
+TILE_STEPS = 5  # an update's own tiles, an aggregate, and a pass that entered no update
+UNPINNED_STEPS = 3  # a new supervisor may reopen an audit that it did not know of at first
+MAX_ITEM_COUNT = 4096  # of each kind; it bounds the store while no step is saved
+MAX_HEAP_BYTES = 256 << 20  # of the small blobs of updates, and again of aggregates
+MAX_LARGE_TENSOR_BYTES = 1_800_000_000  # on the heap; holds all tensors of a 20b replica at 150 tokens/s
+
+
+@dataclass
+class Bundle:
+    """The evidence of one update, kept in memory for screens and their disputes."""
+
+    step: int
+    sequence: int
+    blobs: list[Blob]
+    heap_bytes: int
+
+
+@dataclass
+class Pin:
+    blobs: list[Blob]
+    unpinned_step: int | None = None
+
+
+class EvidenceStore:
+    """register, register_tensor, get and write_update are thread-safe; the other methods belong to the event loop.
+
+    The index is weak, so a blob is served for as long as anything holds it. is_durable syncs every record at once.
+    """
+
+    def __init__(self, directory: Path, is_durable: bool = False) -> None:
+        self._directory = directory
+        self._files = EvidenceFiles(directory, self.register, is_durable)
+        self._lock = threading.Lock()
+        self._index: weakref.WeakValueDictionary[bytes, Blob] = weakref.WeakValueDictionary()
+        self._large_tensor_sizes: weakref.WeakKeyDictionary[Blob, int] = weakref.WeakKeyDictionary()
+        self._step = -1
+        self._sampled_sequence = -1
+        self._hops: dict[int, tuple[int, Hop]] = {}  # by id(hop), with the step
+        self._bundles: dict[bytes, Bundle] = {}  # by update id, like the records and pins
+        self._tiles: deque[tuple[int, list[Blob]]] = deque(maxlen=MAX_ITEM_COUNT)
+        self._records: dict[bytes, Record] = {record.blobs[0].root: record for record in self._files.load_records()}
+        self._pins = {update_id: Pin(record.blobs) for update_id, record in self._records.items()}
+
+    @property
+    def pinned_count(self) -> int:
+        return sum(pin.unpinned_step is None for pin in self._pins.values())
+
+    def register(self, blob: Blob) -> Blob:
+        """Index blob and return it, or the equal blob that is already indexed. The caller must keep the result."""
+        with self._lock:
+            indexed = self._index.setdefault(blob.root, blob)
+            # A term of an unversioned record has only its audited tiles, and an equal blob may have the others.
+            if type(indexed.chunks) is tuple and not all(map(len, indexed.chunks)):
+                indexed.chunks = tuple(max(pair, key=len) for pair in zip(indexed.chunks, blob.chunks, strict=True))
+            return indexed
+
+    def register_tensor(self, chunks: Sequence[bytes]) -> Blob:
+        """Index an activation or a gradient. A large one is written to disk only beyond MAX_LARGE_TENSOR_BYTES."""
+        byte_count = sum(map(len, chunks))
+        with self._lock:
+            free_bytes = MAX_LARGE_TENSOR_BYTES - sum(self._large_tensor_sizes.values())
+        if not MAX_SMALL_BLOB_BYTES < byte_count <= free_bytes:
+            return self.register(collect_blob(chunks, self._directory))
+        blob = Blob(tuple(chunks))
+        with self._lock:
+            self._large_tensor_sizes[blob] = byte_count
+        return self.register(blob)
+
+    def get(self, root: bytes) -> Blob | None:
+        with self._lock:
+            return self._index.get(root)
+
+    def retain_hop(self, hop: Hop) -> None:
+        self._hops[id(hop)] = (self._step, hop)
+        if len(self._hops) > MAX_ITEM_COUNT:
+            del self._hops[next(iter(self._hops))]
+
+    def get_latest_pass(self) -> ReceiptTask | None:
+        hop = next((hop for _, hop in reversed(self._hops.values())), None)
+        if hop is None or hop.forward is None:
+            return None
+        return ReceiptTask(hop.forward.signed_receipt.signer_id, hop.forward.signed_receipt, hop.tokens)
+
+    def write_update(self, layout: StageLayout, update: LocalUpdate, hops: Sequence[Hop]) -> None:
+        """Write the evidence of update to disk. Blocking. After an OSError, update must not be submitted."""
+        self._records[update.update_id] = self._files.write_record(layout, update, hops)
+
+    def retain_update(self, update: LocalUpdate, hops: list[Hop]) -> None:
+        passes = [result for hop in hops for result in (hop.forward, hop.backward) if result]
+        term_roots = {term.tiles.root for result in passes for term in result.weights.updates}
+        blobs = list_update_blobs(update, hops)
+        heap_bytes = sum(blob.byte_count for blob in list_spillable(blobs) if blob.root not in term_roots)
+        self._bundles[update.update_id] = Bundle(self._step, update.header.sequence, blobs, heap_bytes)
+        self._tiles.append((self._step, [update.header_blob, update.tiles]))
+        for hop in hops:
+            self._hops.pop(id(hop), None)
+
+    def retain_aggregate(self, statement: Signed, blobs: list[Blob]) -> None:
+        self._tiles.append((self._step, blobs))
+
+    def apply_retention(self, message: RetainEvidence) -> None:
+        """Pin the audited updates until a later message omits them. flush syncs their records."""
+        update_ids = set(message.update_ids)
+        for update_id, pin in self._pins.items():
+            if update_id in update_ids:
+                pin.unpinned_step = None
+            elif pin.unpinned_step is None:
+                pin.unpinned_step = self._step
+        for update_id in update_ids - self._pins.keys():
+            if evidence := self._records.get(update_id) or self._bundles.get(update_id):
+                self._pins[update_id] = Pin(evidence.blobs)
+        self._sampled_sequence = max(self._sampled_sequence, message.sampled_sequence)
+        self._bundles = {
+            update_id: bundle
+            for update_id, bundle in self._bundles.items()
+            if bundle.sequence >= message.first_sequence
+        }
+
+    def advance(self, step: int, resolved_sequence: int) -> None:
+        self._step = step
+        self._hops = {key: item for key, item in self._hops.items() if item[0] + TILE_STEPS > step}
+        self._bundles = {
+            update_id: bundle
+            for update_id, bundle in self._bundles.items()
+            if bundle.step + (UPDATE_STEPS if bundle.sequence <= resolved_sequence else UNRESOLVED_STEPS) > step
+        }
+        while self._tiles and self._tiles[0][0] + TILE_STEPS <= step:
+            self._tiles.popleft()
+        for update_id, pin in list(self._pins.items()):
+            if pin.unpinned_step == -1:  # it was unpinned after a restart, before this process knew the step
+                pin.unpinned_step = step
+            elif pin.unpinned_step is not None and pin.unpinned_step + UNPINNED_STEPS <= step:
+                del self._pins[update_id]
+
+    async def flush(self) -> None:
+        """Sync the pinned records, delete the unsampled ones, and move old bundles off the heap if the disk allows."""
+        records = self._records.copy()
+        for update_id in records.keys() & self._pins.keys():
+            if not records[update_id].is_synced:
+                with contextlib.suppress(OSError):
+                    await asyncio.to_thread(self._files.sync_record, records[update_id])
+        released_records = [
+            self._records.pop(update_id)
+            for update_id, record in records.items()
+            if record.sequence <= self._sampled_sequence and update_id not in self._pins
+        ]
+        with contextlib.suppress(OSError):
+            if released_records:
+                await asyncio.to_thread(self._files.delete_records, released_records)
+            excess_bytes = sum(bundle.heap_bytes for bundle in self._bundles.values()) - MAX_HEAP_BYTES
+            for bundle in list(self._bundles.values()):
+                if excess_bytes > 0 and bundle.heap_bytes:
+                    await asyncio.to_thread(self._spill_blobs, bundle.blobs)
+                    excess_bytes, bundle.heap_bytes = excess_bytes - bundle.heap_bytes, 0
+            tile_blobs = list_spillable({blob for _, blobs in self._tiles for blob in blobs})
+            if sum(blob.byte_count for blob in tile_blobs) > MAX_HEAP_BYTES:
+                await asyncio.to_thread(self._spill_blobs, tile_blobs)
+
+    def _spill_blobs(self, blobs: Iterable[Blob]) -> None:
+        """Replace the chunks of blobs, in place, by equal ones in an unlinked file."""
+        resident = list_spillable(blobs)
+        spilled = collect_blob(pack_blobs(resident), self._directory)
+        for blob, copy in zip(resident, unpack_blobs(spilled), strict=True):
+            blob.chunks = copy.chunks
+
+
+def list_spillable(blobs: Iterable[Blob]) -> list[Blob]:
+    """Return the blobs on the heap, except large tensors. Mapped chunks are a subclass of list."""
+    return [blob for blob in blobs if type(blob.chunks) is list]

@@ -1,0 +1,139 @@
+"""Starts a replica's parts of each averaging round, and checks and routes the round's messages."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+
+from swarmpipe.compression.tiles import get_tile_size
+from swarmpipe.model.layout import Tile
+from swarmpipe.optimization.local import combine_updates
+from swarmpipe.optimization.outer import aggregate_tile
+from swarmpipe.optimization.state import get_state_size
+from swarmpipe.protocol.blobs import Blob
+from swarmpipe.protocol.contact import COORDINATORS, WORKERS
+from swarmpipe.protocol.peer_messages import BackUpState, Chunks, Contribute, FetchPublished, Publish
+from swarmpipe.protocol.session_messages import ContributorLost, RoundPlan
+from swarmpipe.protocol.work import AggregateInput, ContributionStatement
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+from swarmpipe.runtime.tasks import Notifier
+from swarmpipe.transport.endpoint import Connection
+from swarmpipe.worker.averaging.aggregator import Aggregator
+from swarmpipe.worker.averaging.contributor import Contributor
+from swarmpipe.worker.averaging.round_state import RoundState
+from swarmpipe.worker.averaging.sender import TileSender
+from swarmpipe.worker.averaging.tile_states import TileStates
+from swarmpipe.worker.context import Handlers, ReplicaContext
+from swarmpipe.worker.work_items import LocalUpdate
+
+
+class Averager:
+    def __init__(self, context: ReplicaContext, get_updates: Callable[[], Sequence[LocalUpdate]]) -> None:
+        self.context = context
+        self.config = context.config
+        self.tiles = context.layout.tiles
+        self.states = TileStates(
+            context.directory / "optimizer", context.endpoint, context.node_id, self.config.state_backup_steps
+        )
+        self.round: RoundState | None = None
+        self._aggregator: Aggregator | None = None
+        self._round_tasks: list[asyncio.Task[None]] = []
+        self._round_changes = Notifier()
+        self._previous_published: dict[bytes, bytes] = {}
+        self._backup_step = -1
+        self._backup_indices: set[int] = set()
+        self._get_updates = get_updates
+        self.handlers: Handlers = {
+            RoundPlan: (self.handle_plan, COORDINATORS),
+            ContributorLost: (self.handle_contributor_lost, COORDINATORS),
+            Contribute: (self.handle_contribution, WORKERS),
+            Publish: (self.handle_publication, WORKERS),
+            FetchPublished: (self.handle_fetch, WORKERS),
+            BackUpState: (self.handle_backup, WORKERS),
+        }
+
+    def find_tile(self, digest: bytes) -> bytes | None:
+        published = self.round.published if self.round else {}
+        return published.get(digest, self._previous_published.get(digest))
+
+    def handle_plan(self, connection: Connection, plan: RoundPlan) -> None:
+        context = self.context
+        if previous := self.round:
+            if previous.plan.round_id == plan.round_id:
+                return
+            self._previous_published = previous.published
+            if previous.plan.step == plan.step:  # the round is redone; a finished one may still be publishing
+                for task in self._round_tasks:
+                    task.cancel()
+        self.round = state = RoundState(plan)
+        self._aggregator, self._round_tasks = None, []
+        sender = TileSender(context.endpoint, plan.timeout_s)
+        if plan.duty:
+            self._aggregator = Aggregator(context, state, plan.duty, sender, self.states, self.compute_aggregate)
+            self._round_tasks.append(context.tasks.spawn(self._aggregator.run()))
+        updates = [update for update in self._get_updates() if update.update_id in plan.update_ids]
+        if updates and len(updates) == len(plan.update_ids):
+            update_ids = [update_id.hex() for update_id in plan.update_ids]
+            context.events.emit("contributed", step=plan.step, round_id=plan.round_id, update_ids=update_ids)
+            contributor = Contributor(context, state, sender, lambda tile: self.encode_contribution(tile, updates))
+            self._round_tasks.append(context.tasks.spawn(contributor.run(self._aggregator)))
+        self._round_changes.notify()
+
+    def handle_contributor_lost(self, connection: Connection, message: ContributorLost) -> None:
+        if self.round and self.round.plan.round_id == message.round_id:
+            self.round.lost_ids.add(message.node_id)
+            self.round.changes.notify()
+            if self._aggregator:
+                self._aggregator.stop_awaiting(message.node_id)
+
+    async def handle_contribution(self, connection: Connection, message: Contribute) -> None:
+        statement = message.statement.verify(ContributionStatement, connection.peer.public_key)
+        if message.statement.signer_id != connection.peer.node_id:
+            raise ProtocolError(f"node {connection.peer.node_id} sent another node's contribution")
+        await self._wait_for_round(statement.round_id)
+        if self._aggregator is None:
+            raise UnavailableError(f"tile {statement.tile_index} is not open here")
+        self._aggregator.add_input(statement, message)
+
+    async def handle_publication(self, connection: Connection, message: Publish) -> None:
+        state, index = await self._wait_for_round(message.round_id), message.tile_index
+        if index >= len(state.plan.tile_owners) or state.get_aggregator_id(index) != connection.peer.node_id:
+            raise ProtocolError(f"node {connection.peer.node_id} does not aggregate tile {index}")
+        tile = self.tiles[index]
+        if len(message.payload) > get_tile_size(tile.row_count, tile.column_count, self.config.published_bits):
+            raise ProtocolError(f"published tile {index} has size={len(message.payload)}")
+        state.add_published(index, message.payload)
+
+    def handle_fetch(self, connection: Connection, message: FetchPublished) -> Chunks:
+        payload = self.find_tile(message.digest)
+        return Chunks([] if payload is None else [payload])
+
+    async def handle_backup(self, connection: Connection, message: BackUpState) -> None:
+        plan, index = self.round.plan if self.round else None, message.tile_index
+        if plan is None or connection.peer.node_id not in (contact.node_id for contact in plan.aggregators):
+            raise UnavailableError(f"node {connection.peer.node_id} is not an aggregator")
+        if index >= len(self.tiles) or len(message.state) != get_state_size(self.tiles[index]):
+            raise ProtocolError(f"the state of tile {index} has size={len(message.state)}")
+        if self._backup_step != plan.step:
+            self._backup_step, self._backup_indices = plan.step, set()
+        if index not in self._backup_indices:  # bounds the disk that a peer can fill
+            self._backup_indices.add(index)
+            await self.states.store(Blob([message.state]), is_backup=True)
+
+    def encode_contribution(self, tile: Tile, updates: Sequence[LocalUpdate]) -> bytes:
+        payloads = [update.tiles.chunks[tile.index] for update in updates]
+        hop_counts = [len(update.header.batch_ids) for update in updates]
+        return combine_updates(self.config, tile, payloads, hop_counts, self.config.contribution_bits)
+
+    def compute_aggregate(
+        self, tile: Tile, inputs: Sequence[AggregateInput], state: Blob | None
+    ) -> tuple[bytes, bytes]:
+        contributions = [(item.payload, item.hop_counts) for item in inputs]
+        return aggregate_tile(self.config, tile, contributions, state.chunks[0] if state else None)
+
+    async def _wait_for_round(self, round_id: bytes) -> RoundState:
+        """A peer may get the plan before this replica does, even by the time that a new session takes."""
+        await self._round_changes.wait_until(
+            lambda: self.round and self.round.plan.round_id == round_id, self.config.heartbeat_timeout_s
+        )
+        if self.round is None or self.round.plan.round_id != round_id:
+            raise UnavailableError(f"round {round_id.hex()[:16]} is not current")
+        return self.round

@@ -1,0 +1,1 @@
+"""The passes of a replica, and the exchange of activations and gradients."""

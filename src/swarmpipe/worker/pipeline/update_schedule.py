@@ -1,0 +1,20 @@
+"""When a replica closes its next local update. No I/O or clock."""
+
+MAX_PERIOD_DOUBLINGS = 2
+
+
+def get_update_period_s(step_interval_s: float, local_steps: int, unsaved_update_count: int) -> float:
+    """While a save is late, updates become rarer, so that training continues longer within max_unsaved_updates."""
+    late_step_count = max(0, unsaved_update_count // local_steps - 1)
+    return float(2 ** min(late_step_count, MAX_PERIOD_DOUBLINGS)) * step_interval_s / local_steps
+
+
+def get_next_close_time(now: float, previous_close_time: float, last_submit_time: float, period_s: float) -> float:
+    """Return a time that is a multiple of period_s from last_submit_time, and never skips last_submit_time.
+
+    Hops that were accepted for the next cutoff may be stale after it, and one stale hop voids its whole update.
+    """
+    earliest_time = max(previous_close_time + period_s / 2, now)
+    if previous_close_time < last_submit_time <= earliest_time:
+        return max(now, last_submit_time)
+    return earliest_time + (last_submit_time - earliest_time) % period_s

@@ -1,0 +1,321 @@
+import asyncio
+import time
+
+import msgspec
+import numpy as np
+import pytest
+
+from swarmpipe.optimization.local import combine_updates
+from swarmpipe.optimization.outer import aggregate_tile
+from swarmpipe.protocol.audit_messages import Attestation, ReceiptTask, RecheckTask, TileTask, UpdateTask
+from swarmpipe.protocol.blobs import Blob, hash_bytes
+from swarmpipe.protocol.encoding import decode, encode, encode_blob, pack_ids
+from swarmpipe.protocol.peer_messages import Chunks
+from swarmpipe.protocol.work import AggregateInput, AggregateStatement, ContributionStatement, HopRecord, Receipt
+from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.testbed.cheaters.factory import COMPONENTS
+from swarmpipe.testbed.cheaters.names import STRATEGIES
+from swarmpipe.testbed.cheaters.updates import negate_tile
+from swarmpipe.verification.evidence import replay_evidence, write_evidence
+from swarmpipe.verification.materials import MissingWeightsError, create_tile_reader
+from swarmpipe.verification.tolerances import REFUTATION_SEVERITY, get_severity
+from swarmpipe.verification.verifier import verify_task
+from swarmpipe.worker.audit.auditor import WorkerReplayer
+from tests.verification.miniature import AUDITOR_ID, NODE_IDS, SEED, Miniature
+
+replace = msgspec.structs.replace
+
+
+@pytest.fixture
+def swarm(tmp_path):
+    return Miniature(tmp_path)
+
+
+def test_every_strategy_has_an_implementation():
+    assert set(COMPONENTS) == set(STRATEGIES)
+
+
+@pytest.mark.parametrize(
+    ("worker_precision", "verifier_precision"), [("fp32", "fp32"), ("bf16", "fp32"), ("fp32", "bf16")]
+)
+def test_honest_updates_pass_audits_and_screens(tmp_path, worker_precision, verifier_precision):
+    swarm = Miniature(tmp_path, precision=worker_precision)
+    for stage_index, update in enumerate(swarm.create_updates()):
+        verdict = swarm.verify_update(stage_index, update, is_referee=False, precision=verifier_precision)
+        assert (verdict.outcome, verdict.hop_count) == ("passed", 2), verdict.reason
+        assert "offset" in verdict.errors
+        assert get_severity(verdict.errors) < REFUTATION_SEVERITY
+        assert swarm.screen_update(stage_index, update).outcome == "passed"
+
+
+@pytest.mark.parametrize(
+    ("strategy", "stage_index", "kind", "is_screened"),
+    [
+        ("zero_activation", 1, "activation", True),
+        ("noise_activation", 0, "activation", True),
+        ("skip_layers", 0, "activation", True),
+        ("skip_layers", 1, "activation", True),
+        ("skip_layers", 2, "gradient", True),
+        ("cached_output", 1, "activation", True),
+        ("flip_gradient", 1, "gradient", True),
+        ("flip_gradient", 0, "update", False),
+        ("random_update", 1, "update", True),
+        ("zero_update", 2, "update", True),
+        ("copy_update", 1, "update", False),
+        ("scaled_activation", 1, "activation", False),
+        ("corrupt_token", 1, "activation", False),
+        ("frame_neighbour", 0, "activation", True),
+        ("label_flip", 2, "gradient", True),
+        ("false_loss", 2, "loss", False),
+    ],
+)
+def test_cheater_is_convicted_and_its_neighbours_pass(tmp_path, strategy, stage_index, kind, is_screened):
+    swarm = Miniature(tmp_path, {stage_index: strategy}, precision="bf16")
+    updates = swarm.create_updates()
+    for index, update in enumerate(updates):
+        verdict = swarm.verify_update(index, update)
+        if index == stage_index:
+            assert (verdict.outcome, verdict.node_id) == ("failed", NODE_IDS[index])
+            assert f"has {kind}" in verdict.reason
+        else:
+            assert verdict.outcome == "passed", verdict.reason
+    if is_screened:
+        assert swarm.screen_update(stage_index, updates[stage_index]).outcome == "failed"
+
+
+def test_both_adjacent_colluders_are_convicted(tmp_path):
+    swarm = Miniature(tmp_path, {0: "collude_adjacent", 1: "collude_adjacent"})
+    outcomes = [swarm.verify_update(index, update).outcome for index, update in enumerate(swarm.create_updates())]
+    assert outcomes == ["failed", "failed", "passed"]
+
+
+def test_bias_under_the_tolerance_passes(tmp_path):
+    swarm = Miniature(tmp_path, {1: "under_tolerance"})
+    assert swarm.verify_update(1, swarm.create_updates()[1]).outcome == "passed"
+
+
+def test_weights_older_than_the_receipt_names_are_convicted(swarm):
+    swarm.create_updates()
+    trainer = swarm.trainers[1]
+    trainer.load_executor(0, None, 1.0)
+    trainer.executor.load_weights(trainer.saved.read_weights(0) + np.float32(0.004))
+    swarm.run_microbatch()
+    assert swarm.verify_update(1, swarm.close_updates()[1]).outcome == "failed"
+
+
+def test_offset_that_is_not_the_sum_of_its_updates_is_convicted(swarm):
+    trainer = swarm.trainers[1]
+    encode_offset_tile, bits = trainer.encode_offset_tile, swarm.config.offset_bits
+    trainer.encode_offset_tile = lambda tile, updates: negate_tile(tile, encode_offset_tile(tile, updates), bits)
+    assert "offset error" in swarm.verify_update(1, swarm.create_updates()[1]).reason
+
+
+def resign_receipt(swarm, signed, **changes):
+    return swarm.signers[signed.signer_id].sign(replace(signed.read(Receipt), **changes))
+
+
+RECORD_FORGERIES = {
+    "another input": lambda s, r: replace(r, forward=resign_receipt(s, r.forward, input_root=b"x" * 32)),
+    "another activation": lambda s, r: replace(r, forward=resign_receipt(s, r.forward, output_root=b"x" * 32)),
+    "another gradient": lambda s, r: replace(r, backward=resign_receipt(s, r.backward, gradient_root=b"x" * 32)),
+    "relabelled": lambda s, r: replace(r, backward=resign_receipt(s, r.backward, version=1, weights_step=1)),
+    "altered the path": lambda s, r: replace(r, backward=resign_receipt(s, r.backward, path=pack_ids(NODE_IDS[1:]))),
+    "grant for another path": lambda s, r: replace(r, forward=None),
+    "lacks its grant": lambda s, r: replace(r, grant=None),
+    "another batch": lambda s, r: replace(r, tokens=r.tokens[::-1]),
+    "invalid signature": lambda s, r: replace(r, upstream=replace(r.upstream, signature=bytes(64))),
+}
+
+
+def verify_forged_header(swarm, header):
+    blob = swarm.trainers[1].context.evidence.register(encode_blob(swarm.signers[101].sign(header)))
+    return swarm.verify(1, UpdateTask(101, blob.root))
+
+
+@pytest.mark.parametrize("expected_reason", RECORD_FORGERIES)
+def test_forged_hop_record_is_convicted(swarm, expected_reason):
+    update = swarm.create_updates()[1]
+    first, second = update.hop_records.chunks
+    forged = RECORD_FORGERIES[expected_reason](swarm, decode(first, HopRecord))
+    records = swarm.trainers[1].context.evidence.register(Blob([encode(forged), second]))
+    verdict = verify_forged_header(swarm, replace(update.header, hops_root=records.root))
+    assert (verdict.outcome, verdict.node_id) == ("failed", 101)
+    assert expected_reason in verdict.reason
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_reason"),
+    [
+        ({"version": 1}, "version=1"),
+        ({"dependencies": pack_ids([101, 102])}, "omits its dependency on node 100"),
+        ({"batch_ids": [4, 77]}, "another batch"),
+    ],
+)
+def test_forged_header_is_convicted(swarm, changes, expected_reason):
+    verdict = verify_forged_header(swarm, replace(swarm.create_updates()[1].header, **changes))
+    assert verdict.outcome == "failed"
+    assert expected_reason in verdict.reason
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected_outcome"),
+    [("missing", "withheld"), ("corrupt", "withheld"), ("offline", "unanswered"), ("slow", "unanswered")],
+)
+def test_data_that_is_not_served_never_convicts(tmp_path, fault, expected_outcome):
+    swarm = Miniature(tmp_path, {1: "noise_activation"})
+    update = swarm.create_updates()[1]
+
+    async def request_chunks(holder_id, request):
+        reply = await swarm.request_chunks(holder_id, request)
+        if request.root != update.hop_records.root:
+            return reply
+        if fault == "offline":
+            raise UnavailableError("timeout")
+        if fault == "slow":
+            await asyncio.sleep(60)
+        return Chunks([] if fault == "missing" else [chunk[::-1] for chunk in reply.chunks], reply.digests)
+
+    verdict = swarm.verify_update(1, update, request_chunks=request_chunks, timeout_s=1.0 if fault == "slow" else None)
+    assert (verdict.outcome, verdict.node_id) == (expected_outcome, 101)
+
+
+@pytest.mark.parametrize(
+    ("error", "expected_outcome"),
+    [(MissingWeightsError("pruned"), "missing_step"), (OSError("disk full"), "deferred"), (None, "deferred")],
+    ids=["pruned step", "full disk", "late step"],
+)
+def test_failure_of_the_verify_blames_nobody(swarm, error, expected_outcome):
+    update = swarm.create_updates()[1]
+
+    async def request_chunks(holder_id, request):
+        await asyncio.sleep(60 if request.root == update.tiles.root else 0)
+        return await swarm.request_chunks(holder_id, request)
+
+    materials = swarm.create_materials(1, request_chunks=request_chunks)
+    open_step, deadline = materials.replayer.open_step, time.monotonic() + 0.8
+
+    async def open_late_step(step):
+        if error:
+            raise error
+        await asyncio.sleep(deadline - time.monotonic())  # a download is then open when the task times out
+        return await open_step(step)
+
+    materials.replayer.open_step = open_late_step
+    verdict = asyncio.run(verify_task(UpdateTask(101, update.update_id), SEED, materials, timeout_s=1.0))
+    assert (verdict.outcome, verdict.node_id) == (expected_outcome, 0)
+
+
+@pytest.mark.parametrize(("weights_step", "expected_outcome"), [(3, "missing_step"), (4, "withheld")])
+def test_receipt_cannot_obtain_a_waiver_by_naming_a_step_that_is_not_pinned(swarm, weights_step, expected_outcome):
+    update = swarm.create_updates()[1]
+    record = decode(update.hop_records.chunks[0], HopRecord)
+    forged = replace(record, backward=resign_receipt(swarm, record.backward, weights_step=weights_step))
+    records = swarm.trainers[1].context.evidence.register(Blob([encode(forged), update.hop_records.chunks[1]]))
+    verdict = verify_forged_header(swarm, replace(update.header, hops_root=records.root))
+    assert verdict.outcome == expected_outcome
+
+
+def test_single_receipt_convicts_only_its_signer(tmp_path):
+    swarm = Miniature(tmp_path, {1: "noise_activation"})
+    honest = swarm.run_microbatch()[1]
+    swarm.is_cheating = True
+    forged = swarm.run_microbatch()[1]
+    receipt = forged.forward.signed_receipt
+    assert swarm.verify(1, ReceiptTask(101, honest.forward.signed_receipt, honest.tokens)).outcome == "passed"
+    assert swarm.verify(1, ReceiptTask(101, receipt, forged.tokens)).outcome == "failed"
+    assert swarm.verify(1, ReceiptTask(101, receipt, honest.tokens)).outcome == "unable"
+    assert swarm.verify(1, ReceiptTask(101, replace(receipt, signature=bytes(64)), forged.tokens)).outcome == "unable"
+
+
+def test_recheck_convicts_an_auditor_that_did_not_compute(swarm):
+    update = swarm.create_updates()[1]
+    witness = swarm.verify_update(1, update, is_referee=False, precision="bf16").witness
+
+    def recheck(claimed):
+        attestation = swarm.signers[AUDITOR_ID].sign(Attestation(101, update.update_id, SEED, claimed))
+        verdict = swarm.verify(1, RecheckTask(AUDITOR_ID, attestation))
+        return verdict.outcome, verdict.node_id
+
+    assert recheck(witness) == ("passed", 0)
+    permuted = np.frombuffer(witness, "<f4")[::-1].tobytes()
+    for claimed in (bytes(len(witness)), permuted, b"", b"\xff" * len(witness)):
+        assert recheck(claimed) == ("failed", AUDITOR_ID)
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected_id"),
+    [("", 0), ("payload", 100), ("state", 100), ("weight", 100), ("doubled", 100), ("unadmitted", 100), ("sum", 101)],
+)
+def test_tile_audit_blames_the_aggregator_or_the_contributor(swarm, fault, expected_id):
+    update, config, tile = swarm.create_updates()[1], swarm.config, swarm.trainers[1].layout.tiles[2]
+    contribution = combine_updates(config, tile, [update.tiles.chunks[2]], [2], config.contribution_bits)
+    if fault == "sum":
+        contribution = negate_tile(tile, contribution, config.contribution_bits)
+    signed = swarm.signers[101].sign(ContributionStatement(b"round", 2, [update.update_id], hash_bytes(contribution)))
+    inputs = [AggregateInput(signed, [9 if fault == "weight" else 2], contribution)] * (1 + (fault == "doubled"))
+    payload, state = aggregate_tile(config, tile, [(item.payload, item.hop_counts) for item in inputs], None)
+    if fault == "payload":
+        payload = negate_tile(tile, payload, config.published_bits)
+    if fault == "state":
+        state = aggregate_tile(config, tile, [(contribution, [2])], state)[1]
+    blobs = [Blob(list(map(encode, inputs))), Blob([state]), Blob([payload])]
+    blobs = list(map(swarm.trainers[0].context.evidence.register, blobs))
+    statement = AggregateStatement(
+        b"round", 1, 2, pack_ids([101] * len(inputs)), blobs[0].root, b"", blobs[1].root, hash_bytes(payload)
+    )
+    admitted = {} if fault == "unadmitted" else {101: [(update.update_id, 2)]}
+    verdict = swarm.verify(1, TileTask(100, swarm.signers[100].sign(statement), admitted))
+    assert (verdict.outcome, verdict.node_id) == ("failed" if fault else "passed", expected_id), verdict.reason
+
+
+def test_large_stage_borrows_and_restores_the_trainers_executor(swarm, monkeypatch):
+    monkeypatch.setattr("swarmpipe.model.layout.MAX_RESIDENT_PARAMETERS", 0)
+    update, trainer = swarm.create_updates()[1], swarm.trainers[1]
+    inputs = np.random.default_rng(0).standard_normal((1, 32, swarm.config.width), np.float32)
+    expected_output = trainer.executor.forward(inputs)
+
+    class Immediate:
+        async def run(self, urgency, kind, function):
+            return function()
+
+        async def wait_until(self, predicate, timeout_s):
+            return predicate()
+
+    trainer.context.compute = trainer.context.changes = Immediate()
+    materials = swarm.create_materials(1, is_referee=False)
+    replayer = WorkerReplayer(trainer.context, trainer, cache=None, is_screen=False)
+    materials = type(materials)(**vars(materials) | {"replayer": replayer})
+    assert asyncio.run(verify_task(UpdateTask(101, update.update_id), SEED, materials)).outcome == "passed"
+    assert np.array_equal(trainer.executor.forward(inputs), expected_output)
+
+
+def test_evidence_file_replays_alone_and_detects_tampering(tmp_path):
+    swarm = Miniature(tmp_path, {1: "scaled_activation"})
+    task, materials = UpdateTask(101, swarm.create_updates()[1].update_id), swarm.create_materials(1)
+    verdict, path = asyncio.run(verify_task(task, SEED, materials)), tmp_path / "node.evidence"
+    steps = {0: create_tile_reader(swarm.trainers[1].saved.read_weights(0))}
+    evidence_id = write_evidence(path, task, SEED, verdict, materials, steps)
+    replay = replay_evidence(path)
+    assert replay.is_confirmed and replay.evidence_id == evidence_id
+    assert verdict.reason in str(replay)
+
+    data = path.read_bytes()
+    for name, damaged in {"truncated": data[:-1], "weights": data[:-1] + bytes([data[-1] ^ 1]), "empty": b""}.items():
+        (tmp_path / name).write_bytes(damaged)
+        with pytest.raises(UserError, match="not an intact evidence file"):
+            replay_evidence(tmp_path / name)
+    position = data.rindex(materials.fetcher.ranges[task.update_id, 0, 1][0])
+    (tmp_path / "chunk").write_bytes(data[:position] + b"\0" + data[position + 1 :])
+    assert not replay_evidence(tmp_path / "chunk").is_confirmed
+
+
+def test_screen_at_a_cutoff_covers_a_forward_pass_that_is_in_no_update_yet(tmp_path):
+    swarm = Miniature(tmp_path, {0: "noise_activation"})
+    swarm.run_microbatch()
+    update, store = swarm.close_updates()[0], swarm.trainers[0].context.evidence
+    swarm.is_cheating = True
+    store.retain_hop(swarm.run_microbatch()[0])
+    assert swarm.screen_update(0, update).outcome == "passed"
+    verdict = swarm.screen_update(0, update, store.get_latest_pass())
+    assert verdict.outcome == "failed"
+    assert swarm.verify(0, verdict.latest_pass).outcome == "failed"

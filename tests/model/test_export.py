@@ -1,10 +1,15 @@
+import os
+
 import numpy as np
 import pytest
 import torch
-from tokenizers import Tokenizer, decoders, models, pre_tokenizers, trainers
+from tokenizers import Tokenizer, decoders, models, pre_tokenizers, processors, trainers
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from swarmpipe.config.run import create_config
+from swarmpipe.data.dataset import Dataset
+from swarmpipe.data.tokenization import create_encoder
+from swarmpipe.data.writer import write_dataset
 from swarmpipe.model.evaluation import compute_heldout_loss
 from swarmpipe.model.export import export_model
 from swarmpipe.model.layout import create_initial_weights, create_layout
@@ -13,7 +18,7 @@ from swarmpipe.runtime.errors import UserError
 TEXT = "def größe(x) :\n\treturn x  + 1 , '<0x41> 語' . \x00\n"
 
 
-def export_random_model(output_directory, tokenizer_json=None, **overrides):
+def export_random_model(output_directory, tokenizer=None, **overrides):
     config = create_config({"model": "tiny", "stage_count": 3, **overrides})
 
     def get_weights(stage_index):
@@ -21,7 +26,7 @@ def export_random_model(output_directory, tokenizer_json=None, **overrides):
         weights.flags.writeable = False
         return weights
 
-    export_model(config, get_weights, tokenizer_json, output_directory)
+    export_model(config, get_weights, tokenizer, output_directory)
     return config, get_weights
 
 
@@ -47,14 +52,49 @@ def test_byte_tokenizer_maps_text_to_its_utf8_bytes_and_drives_generation(tmp_pa
     assert model.generate(**tokenizer("def", return_tensors="pt"), max_new_tokens=4).shape == (1, 7)
 
 
-def test_subword_tokenizer_keeps_its_ids_and_end_token(tmp_path):
+@pytest.mark.parametrize("end_token", ["<|endoftext|>", "<|document_end|>"])
+def test_subword_tokenizer_reproduces_the_ids_and_end_token_of_training(tmp_path, end_token):
     original = Tokenizer(models.BPE())
     original.pre_tokenizer, original.decoder = pre_tokenizers.ByteLevel(add_prefix_space=False), decoders.ByteLevel()
-    original.train_from_iterator([TEXT] * 4, trainers.BpeTrainer(vocab_size=60, special_tokens=["<|endoftext|>"]))
-    export_random_model(tmp_path, original.to_str(), vocabulary_size=original.get_vocab_size())
-    tokenizer = AutoTokenizer.from_pretrained(tmp_path)
-    assert tokenizer(TEXT).input_ids == original.encode(TEXT).ids
-    assert tokenizer.eos_token_id == original.token_to_id("<|endoftext|>")
+    special_tokens = ["<s>", "<|endoftext|>", "<|document_end|>"]
+    original.train_from_iterator([TEXT] * 4, trainers.BpeTrainer(vocab_size=60, special_tokens=special_tokens))
+    original.post_processor = processors.TemplateProcessing(single="<s> $A", special_tokens=[("<s>", 0)])
+    original.save(str(tmp_path / "original.json"))
+    encoder = create_encoder(str(tmp_path / "original.json"), end_token)
+    documents = encoder.encode_documents([TEXT * count for count in range(1, 40)])
+    options = {"vocabulary_size": encoder.vocabulary_size, "tokenizer_json": encoder.tokenizer_json}
+    write_dataset(tmp_path / "dataset", documents, heldout_fraction=0.2, **options)
+    directory = tmp_path / "model"
+    export_random_model(directory, Dataset.open(str(tmp_path / "dataset")).read_tokenizer())
+
+    *expected_ids, expected_end_id = documents[0]
+    tokenizer, model = AutoTokenizer.from_pretrained(directory), AutoModelForCausalLM.from_pretrained(directory)
+    assert tokenizer(TEXT).input_ids == expected_ids
+    assert Tokenizer.from_file(str(directory / "tokenizer.json")).encode(TEXT).ids == expected_ids
+    assert expected_end_id == original.token_to_id(end_token)
+    assert tokenizer.eos_token_id == model.config.eos_token_id == expected_end_id
+    assert model.generation_config.eos_token_id == expected_end_id
+
+
+@pytest.mark.parametrize("name", ["model.safetensors", "model-00001-of-00002.safetensors", "adapter_config.json"])
+def test_files_of_another_model_are_refused_and_kept(tmp_path, name):
+    for existing_name in (name, "config.json"):
+        (tmp_path / existing_name).write_text("original")
+    with pytest.raises(UserError, match=name):
+        export_random_model(tmp_path)
+    assert [path.read_text() for path in tmp_path.iterdir()] == ["original"] * 2
+
+
+def test_repeated_export_follows_the_umask_and_keeps_other_files(tmp_path):
+    export_random_model(tmp_path)
+    previous_umask = os.umask(0o027)
+    try:
+        (tmp_path / "README.md").touch()
+        export_random_model(tmp_path, seed=1)
+    finally:
+        os.umask(previous_umask)
+    assert {path.stat().st_mode & 0o777 for path in tmp_path.iterdir()} == {0o640}
+    assert (tmp_path / "README.md").exists()
 
 
 def test_unwritable_output_directory_is_a_user_error(tmp_path):

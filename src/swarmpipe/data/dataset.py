@@ -17,6 +17,7 @@ from swarmpipe.data.manifest import (
     HeldoutSplit,
     Manifest,
     Shard,
+    StoredTokenizer,
     compute_digest,
     decode_manifest,
     get_token_dtype,
@@ -78,6 +79,13 @@ class Dataset:
         """The Hugging Face tokenizer, or None if the tokens are UTF-8 bytes."""
         digest = self._manifest.tokenizer_digest
         return None if digest is None else self._source.read_file(TOKENIZER_NAME, digest).decode()
+
+    def read_tokenizer(self) -> StoredTokenizer | None:
+        """Return None if the tokens are UTF-8 bytes. The end token is the last token of the last shard."""
+        if self.tokenizer_json is None:
+            return None
+        location = (len(self._manifest.shards) - 1, self._manifest.shards[-1].token_count - 1)
+        return StoredTokenizer(self.tokenizer_json, self._training_reader.read_samples([location], 0).item())
 
     def count_batches(self, config: RunConfig) -> int:
         """Return the number of batches in an epoch."""

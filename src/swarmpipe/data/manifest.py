@@ -49,6 +49,13 @@ class HeldoutManifest(Versioned, frozen=True):
     splits: dict[HeldoutSplit, list[Shard]]
 
 
+class StoredTokenizer(msgspec.Struct, frozen=True):
+    """A dataset's Hugging Face tokenizer, and the token that terminates each of its documents."""
+
+    json: str
+    end_token_id: int
+
+
 ManifestType = TypeVar("ManifestType", bound=Versioned)
 
 

@@ -1,6 +1,7 @@
 """Export of saved weights as a Hugging Face Llama directory."""
 
 import json
+import shutil
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -8,51 +9,68 @@ from typing import Any
 import numpy as np
 from safetensors import SafetensorError
 from safetensors.numpy import save_file
-from tokenizers import Tokenizer, decoders, models, pre_tokenizers
 
 from swarmpipe.config.run import RunConfig
-from swarmpipe.data.tokenization import END_OF_TEXT_TOKENS
+from swarmpipe.data.manifest import TOKENIZER_NAME, StoredTokenizer
+from swarmpipe.data.tokenizer_export import export_tokenizer
 from swarmpipe.model.layout import NORM_EPSILON, ROTARY_BASE, StageLayout, create_layout, get_block_indices
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UserError
+from swarmpipe.storage.files import write_atomically
+
+# Files that `transformers` reads, and may prefer to those of an export.
+MODEL_FILE_PATTERNS = (
+    "*.safetensors",
+    "pytorch_model*",
+    "adapter_config.json",
+    "added_tokens.json",
+    "special_tokens_map.json",
+    "chat_template.*",
+)
 
 
 def export_model(
-    config: RunConfig, get_weights: Callable[[int], Floats], tokenizer_json: str | None, output_directory: Path
+    config: RunConfig, get_weights: Callable[[int], Floats], tokenizer: StoredTokenizer | None, output_directory: Path
 ) -> None:
     """Write one safetensors shard a stage, so that one stage is resident at a time.
 
-    tokenizer_json=None selects the byte tokenizer. config.json is removed first and written last, so an interrupted
+    tokenizer=None selects the byte tokenizer. config.json is removed first and written last, so an interrupted
     export does not load.
     """
-    tokenizer = _create_byte_tokenizer() if tokenizer_json is None else Tokenizer.from_str(tokenizer_json)
-    end_token = next((token for token in END_OF_TEXT_TOKENS if tokenizer.token_to_id(token) is not None), None)
-    end_token_id = None if end_token is None else tokenizer.token_to_id(end_token)
+    names = [f"model-{index + 1:05}-of-{config.stage_count:05}.safetensors" for index in range(config.stage_count)]
+    end_token_id = None if tokenizer is None else tokenizer.end_token_id
     weight_map: dict[str, str] = {}
     total_size = 0
     try:
         output_directory.mkdir(parents=True, exist_ok=True)
+        _check_output_directory(output_directory, names)
         (output_directory / "config.json").unlink(missing_ok=True)
-        for stage_index in range(config.stage_count):
-            name = f"model-{stage_index + 1:05}-of-{config.stage_count:05}.safetensors"
+        export_tokenizer(tokenizer, config.sequence_length, output_directory)
+        for stage_index, name in enumerate(names):
             sizes = _write_shard(create_layout(config, stage_index), get_weights(stage_index), output_directory / name)
+            # safetensors renames a temporary file with mode 0600, whatever the umask is.
+            shutil.copymode(output_directory / TOKENIZER_NAME, output_directory / name)
             weight_map |= dict.fromkeys(sizes, name)
             total_size += sum(sizes.values())
-        (output_directory / "tokenizer.json").write_text(tokenizer.to_str(), encoding="utf-8")
         documents = {
             "model.safetensors.index.json": {"metadata": {"total_size": total_size}, "weight_map": weight_map},
-            "tokenizer_config.json": {
-                "tokenizer_class": "PreTrainedTokenizerFast",
-                "model_max_length": config.sequence_length,
-                "model_input_names": ["input_ids", "attention_mask"],
-                "eos_token": end_token,
-            },
+            "generation_config.json": {"eos_token_id": end_token_id},
             "config.json": _create_model_config(config, end_token_id),
         }
         for name, document in documents.items():
-            (output_directory / name).write_text(json.dumps(document, indent=2) + "\n", encoding="utf-8")
+            write_atomically(output_directory / name, [json.dumps(document, indent=2).encode(), b"\n"])
     except (OSError, SafetensorError) as error:
         raise UserError(f"cannot export to output_directory={output_directory}: {error}") from error
+
+
+def _check_output_directory(output_directory: Path, shard_names: list[str]) -> None:
+    """Refuse model files that the export would not overwrite."""
+    names = {path.name for pattern in MODEL_FILE_PATTERNS for path in output_directory.glob(pattern)}
+    if stale_names := sorted(names.difference(shard_names)):
+        raise UserError(
+            f"output_directory={output_directory} contains {', '.join(stale_names[:5])} of another model, "
+            "which `transformers` could load instead of the export; delete those files or choose another directory"
+        )
 
 
 def _write_shard(layout: StageLayout, weights: Floats, path: Path) -> dict[str, int]:
@@ -91,15 +109,3 @@ def _create_model_config(config: RunConfig, end_token_id: int | None) -> dict[st
         "eos_token_id": end_token_id,
         "torch_dtype": "float32",
     }
-
-
-def _create_byte_tokenizer() -> Any:
-    """Return a tokenizer whose token ids are the UTF-8 bytes of the text."""
-    # ByteLevel represents a printable byte by its own code point, and the others in order from U+0100.
-    characters = sorted(pre_tokenizers.ByteLevel.alphabet())
-    substitutes = (character for character in characters if ord(character) >= 256)
-    vocabulary = {chr(value) if chr(value) in characters else next(substitutes): value for value in range(256)}
-    tokenizer = Tokenizer(models.BPE(vocabulary, []))
-    tokenizer.pre_tokenizer = pre_tokenizers.ByteLevel(add_prefix_space=False, use_regex=False)
-    tokenizer.decoder = decoders.ByteLevel()
-    return tokenizer

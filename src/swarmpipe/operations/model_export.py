@@ -25,7 +25,7 @@ def export_step(location: RunLocation, step: int | None, dataset_location: str |
     export_model(
         state.config,
         lambda stage_index: saved_step.load_weights(stage_index, output_directory),
-        dataset.tokenizer_json,
+        dataset.read_tokenizer(),
         output_directory,
     )
     return state.step

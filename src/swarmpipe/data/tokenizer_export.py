@@ -1,0 +1,37 @@
+"""Writes a dataset's tokenizer into a Hugging Face model directory."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+from tokenizers import Tokenizer, decoders, models, pre_tokenizers, processors
+
+from swarmpipe.data.manifest import TOKENIZER_NAME, StoredTokenizer
+from swarmpipe.storage.files import write_atomically
+
+
+def export_tokenizer(stored: StoredTokenizer | None, sequence_length: int, output_directory: Path) -> None:
+    """Write files with which a document encodes to the token ids that training used. stored=None selects bytes."""
+    tokenizer = _create_byte_tokenizer() if stored is None else Tokenizer.from_str(stored.json)
+    tokenizer.post_processor = processors.Sequence([])  # Training saw none of the tokens that a template adds.
+    tokenizer_config = {
+        "tokenizer_class": "PreTrainedTokenizerFast",
+        "model_max_length": sequence_length,
+        "model_input_names": ["input_ids", "attention_mask"],
+        "clean_up_tokenization_spaces": False,
+        "eos_token": None if stored is None else tokenizer.id_to_token(stored.end_token_id),
+    }
+    write_atomically(output_directory / TOKENIZER_NAME, [tokenizer.to_str().encode()])
+    write_atomically(output_directory / "tokenizer_config.json", [json.dumps(tokenizer_config, indent=2).encode()])
+
+
+def _create_byte_tokenizer() -> Any:
+    """Return a tokenizer whose token ids are the UTF-8 bytes of the text."""
+    # ByteLevel represents a printable byte by its own code point, and the others in order from U+0100.
+    characters = sorted(pre_tokenizers.ByteLevel.alphabet())
+    substitutes = (character for character in characters if ord(character) >= 256)
+    vocabulary = {chr(value) if chr(value) in characters else next(substitutes): value for value in range(256)}
+    tokenizer = Tokenizer(models.BPE(vocabulary, []))
+    tokenizer.pre_tokenizer = pre_tokenizers.ByteLevel(add_prefix_space=False, use_regex=False)
+    tokenizer.decoder = decoders.ByteLevel()
+    return tokenizer

@@ -8,6 +8,7 @@ from typing import Protocol
 import msgspec
 
 from swarmpipe.config.run import RunConfig
+from swarmpipe.coordinator.audit.offenses import OffenseTracker
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.secret import RunSecret
@@ -62,6 +63,10 @@ class StageContext:
     emit: Emit
     now: float
     members: dict[int, Member] = field(default_factory=dict)
+    offenses: OffenseTracker = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.offenses = OffenseTracker(self.state, self.emit)
 
     @property
     def config(self) -> RunConfig:

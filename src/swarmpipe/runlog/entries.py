@@ -11,6 +11,7 @@ from swarmpipe.runtime.errors import UserError
 LOG_FORMAT_VERSION = 1
 
 RefusalReason = Literal["stale", "duplicate_batch", "unleased_batch", "flagged_dependency"]
+Duty = Literal["aggregate", "hold", "audit", "wire"]
 
 
 class Record(msgspec.Struct, frozen=True, array_like=True):
@@ -64,10 +65,22 @@ class AuditWaiver(Record, frozen=True):
     sequence: int
 
 
+class Penalty(Record, frozen=True):
+    """The duties that an offense costs its node, and the nodes of its account from first_covered_id on."""
+
+    node_id: int
+    kind: str
+    duties: tuple[Duty, ...]
+    level: int  # the number of earlier offenses of this kind that counted against it
+    until_step: int  # it ends when this step is saved
+    first_covered_id: int
+
+
 class AuditOutcomes(Record, frozen=True):
     passes: list[AuditPass] = []
     expired_ids: list[int] = []  # nodes with an audit unanswered for audit_deadline_s: their pending credit is void
     waivers: list[AuditWaiver] = []
+    penalties: list[Penalty] = []
 
 
 class StageRecord(Record, frozen=True):

@@ -14,6 +14,7 @@ from swarmpipe.protocol.work import is_fresh
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.batches import BatchTable
 from swarmpipe.runlog.entries import Flag, Holder, InviteRecord, NodeRecord, RefusalReason, StageRecord, TileRecord
+from swarmpipe.runlog.penalties import PenaltyTable
 
 MAX_COUNTED_INTERVALS = 3  # a longer gap between saves is a pause
 
@@ -47,6 +48,7 @@ class RunState(msgspec.Struct):
     revoked_invite_ids: set[bytes] = set()
     batches: BatchTable = msgspec.field(default_factory=BatchTable)
     ledger: Ledger = msgspec.field(default_factory=Ledger)
+    penalties: PenaltyTable = msgspec.field(default_factory=PenaltyTable)
 
     @classmethod
     def create(cls, entry: entries.RunCreated) -> "RunState":
@@ -153,6 +155,8 @@ class RunState(msgspec.Struct):
             del stage.history[: -2 * config.snapshot_steps - config.max_staleness]
             stage.holders, stage.tiles = record.holders, record.tiles
             stage.state_reset_count += sum(tile.is_state_reset for tile in record.tiles)
+            for penalty in record.audits.penalties:
+                self.penalties.add_penalty(penalty, self.nodes[penalty.node_id].account)
             for work in record.work:
                 batch_ids = [batch_id for update in work.updates for batch_id in update.batch_ids]
                 self.batches.mark_saved(record.stage_index, batch_ids)

@@ -177,6 +177,7 @@ class AuditScheduler:
         self._losses.append(PathLoss(ticket.lease_step, path, loss, probe_index))
 
     def on_step_saved(self, record: StageRecord) -> None:
+        self._stage.offenses.handle_step_saved(record.audits.penalties)
         self._tracker.remove_saved_outcomes(record.audits)
         sampled_ids = {work.node_id for work in record.work if any(update.is_sampled for update in work.updates)}
         for node_id in sampled_ids | self._joined_ids:  # the former stage of a joiner may have saved a sample
@@ -209,6 +210,7 @@ class AuditScheduler:
             [outcome for outcome in outcomes if isinstance(outcome, AuditPass)],
             sorted(self._tracker.expired_ids),
             [outcome for outcome in outcomes if isinstance(outcome, AuditWaiver)],
+            list(self._stage.offenses.unsaved),
         )
 
     def _create_audit(self, node_id: int, sequence: int, update_id: bytes) -> OpenTask:

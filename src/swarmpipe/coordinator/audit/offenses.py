@@ -1,0 +1,126 @@
+"""Attributed offenses and the duties that they cost. An offense never costs credit and never flags a node."""
+
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable
+from dataclasses import dataclass
+from typing import Literal
+
+from swarmpipe.runlog.entries import Duty, Penalty
+from swarmpipe.runlog.penalties import PenaltyHistory, PenaltyTable
+from swarmpipe.runlog.state import RunState
+
+OffenseKind = Literal[
+    "invalid_message",
+    "wasted_work",
+    "missed_aggregate",
+    "withheld_tiles",
+    "invalid_state",
+    "missed_storage",
+    "false_storage",
+    "withheld_evidence",
+    "missed_audit",
+    "false_dispute",
+]
+
+ALL_DUTIES: tuple[Duty, ...] = ("aggregate", "hold", "audit", "wire")
+MAX_LEVEL = 8
+MIN_REPORTER_COUNT = 2  # accounts
+REPORT_LIFETIME_STEPS = 4
+
+
+@dataclass(frozen=True)
+class OffenseRule:
+    duties: tuple[Duty, ...]
+    step_count: int  # of the first penalty; each repetition doubles it
+    # From this level on, the penalty covers all nodes of the account, and before it only those admitted later.
+    # None suits what a slow link or a crash causes, so that an account is not penalized for its size.
+    account_level: int | None = None
+
+
+OFFENSE_RULES: dict[OffenseKind, OffenseRule] = {
+    "invalid_message": OffenseRule(ALL_DUTIES, 4, account_level=2),  # it signed or sent what a validity rule refuses
+    "wasted_work": OffenseRule(("wire",), 2),  # dropped or late microbatches, or a false notice
+    "missed_aggregate": OffenseRule(("aggregate",), 10),
+    "withheld_tiles": OffenseRule(("aggregate",), 32, account_level=1),
+    "invalid_state": OffenseRule(("aggregate",), 32, account_level=1),  # of the outer optimizer
+    "missed_storage": OffenseRule(("hold",), 4),
+    "false_storage": OffenseRule(ALL_DUTIES, 100, account_level=1),
+    "withheld_evidence": OffenseRule(("aggregate", "hold", "audit"), 64, account_level=1),
+    "missed_audit": OffenseRule(("audit",), 8),
+    "false_dispute": OffenseRule(("audit",), 256, account_level=1),
+}
+
+
+class OffenseTracker:
+    """One supervisor's view of the penalties: those in the log, and its own until a stage record saves them.
+
+    Penalties end at a saved step, so a caller that cannot save without a barred node must use it anyway.
+    """
+
+    def __init__(self, state: RunState, emit: Callable[..., None]) -> None:
+        self.unsaved: list[Penalty] = []
+        self._state = state
+        self._emit = emit
+        self._unsaved_table = PenaltyTable()
+        self._report_steps: defaultdict[tuple[OffenseKind, int], dict[str, int]] = defaultdict(dict)  # by account
+
+    def is_allowed(self, node_id: int, duty: Duty) -> bool:
+        """node_id may belong to any stage."""
+        state = self._state
+        arguments = node_id, state.nodes[node_id].account, duty, state.step
+        return not (state.penalties.is_barred(*arguments) or self._unsaved_table.is_barred(*arguments))
+
+    def list_barred_ids(self, node_ids: Iterable[int], duty: Duty) -> set[int]:
+        return {node_id for node_id in node_ids if not self.is_allowed(node_id, duty)}
+
+    def record_offense(self, kind: OffenseKind, node_id: int, reason: str = "") -> None:
+        """Penalize what the supervisor observed or verified itself. One kind counts once a step for each node."""
+        state, rule, account = self._state, OFFENSE_RULES[kind], self._state.nodes[node_id].account
+        if any((penalty.node_id, penalty.kind) == (node_id, kind) for penalty in self.unsaved):
+            return
+        tables = state.penalties, self._unsaved_table
+        histories: list[PenaltyHistory | None] = [table.nodes.get(node_id) for table in tables]
+        if rule.account_level is not None:
+            histories += [table.accounts.get(account) for table in tables]
+        levels = [history.get_next_level(kind, state.step) for history in histories if history]
+        level = min(max(levels, default=0), MAX_LEVEL)
+        is_account_wide = rule.account_level is not None and level >= rule.account_level
+        until_step = state.step + (rule.step_count << level)
+        penalty = Penalty(node_id, kind, rule.duties, level, until_step, 0 if is_account_wide else state.next_node_id)
+        self.unsaved.append(penalty)
+        self._unsaved_table.add_penalty(penalty, account)
+        self._emit("offense_recorded", offender_id=node_id, kind=kind, until_step=until_step, reason=reason)
+
+    def record_report(self, kind: OffenseKind, node_id: int, reporter_id: int, witness_ids: Collection[int]) -> bool:
+        """Count a peer's unproven report, and return whether it completed a majority, which records the offense.
+
+        witness_ids are the nodes that could observe the offense. The supervisor must choose them, not the reporter.
+        Each account has one vote, and the offender's has none.
+        """
+        state = self._state
+        accounts = {state.nodes[witness_id].account for witness_id in witness_ids} - {state.nodes[node_id].account}
+        if reporter_id not in witness_ids:
+            return False
+        report_steps = self._report_steps[kind, node_id]
+        report_steps[state.nodes[reporter_id].account] = state.step
+        vote_count = len(accounts & report_steps.keys())
+        if vote_count < MIN_REPORTER_COUNT or 2 * vote_count <= len(accounts):
+            return False
+        del self._report_steps[kind, node_id]
+        self.record_offense(kind, node_id, f"reported by {vote_count} of {len(accounts)} accounts")
+        return True
+
+    def handle_step_saved(self, saved: Collection[Penalty]) -> None:
+        state = self._state
+        self.unsaved = [penalty for penalty in self.unsaved if penalty not in saved]
+        self._unsaved_table = PenaltyTable()
+        for penalty in self.unsaved:
+            self._unsaved_table.add_penalty(penalty, state.nodes[penalty.node_id].account)
+        for key, report_steps in list(self._report_steps.items()):
+            recent = {
+                account: step for account, step in report_steps.items() if step + REPORT_LIFETIME_STEPS > state.step
+            }
+            if recent:
+                self._report_steps[key] = recent
+            else:
+                del self._report_steps[key]

@@ -1,0 +1,48 @@
+"""The duties that nodes and accounts have lost: a deterministic function of the penalties in the log."""
+
+import msgspec
+
+from swarmpipe.runlog.entries import Duty, Penalty
+
+FORGIVENESS_STEPS = 256  # each such interval after a penalty has ended lowers its level by one
+
+
+class PenaltyHistory(msgspec.Struct, array_like=True):
+    """The penalties of one node or one account."""
+
+    latest: dict[str, Penalty] = {}  # by offense kind
+    until_steps: dict[str, int] = {}  # by duty: the first saved step at which the duty is allowed again
+
+    def add_penalty(self, penalty: Penalty) -> None:
+        self.latest[penalty.kind] = penalty
+        for duty in penalty.duties:
+            self.until_steps[duty] = max(self.until_steps.get(duty, 0), penalty.until_step)
+
+    def is_barred(self, duty: Duty, step: int) -> bool:
+        return step < self.until_steps.get(duty, step)
+
+    def get_next_level(self, kind: str, step: int) -> int:
+        """Return how many earlier offenses of this kind count against a new one at step."""
+        if (penalty := self.latest.get(kind)) is None:
+            return 0
+        return max(0, penalty.level + 1 - max(0, step - penalty.until_step) // FORGIVENESS_STEPS)
+
+
+class PenaltyTable(msgspec.Struct):
+    nodes: dict[int, PenaltyHistory] = {}
+    accounts: dict[str, PenaltyHistory] = {}
+
+    def add_penalty(self, penalty: Penalty, account: str) -> None:
+        self.nodes.setdefault(penalty.node_id, PenaltyHistory()).add_penalty(penalty)
+        self.accounts.setdefault(account, PenaltyHistory()).add_penalty(penalty)
+
+    def is_barred(self, node_id: int, account: str, duty: Duty, step: int) -> bool:
+        """A penalty covers its node, and those nodes of its account whose id is at least first_covered_id."""
+        if (history := self.accounts.get(account)) is None or not history.is_barred(duty, step):
+            return False
+        if node_id in self.nodes and self.nodes[node_id].is_barred(duty, step):
+            return True
+        return any(
+            duty in penalty.duties and step < penalty.until_step and node_id >= penalty.first_covered_id
+            for penalty in history.latest.values()
+        )

@@ -1,27 +1,49 @@
-"""The settings of the model's shape."""
+"""The settings of the model's shape and arithmetic."""
 
 from typing import Annotated
 
 import msgspec
 from msgspec import Meta
 
-from swarmpipe.config.types import Count, Index
+from swarmpipe.config.types import Arithmetic, Count, Index, Positive
 
 
 class ModelConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The defaults here are those of runs stored without the key. create_config supplies those of new runs."""
+
     model: str
     stage_count: Annotated[int, Meta(ge=2, le=256)]
     seed: Index = 0
     width: Count
     feed_forward_width: Count
     head_width: Count
+    key_value_head_count: Count | None = None  # None: one for each query head
+    query_key_norm: bool = False  # RMSNorm of each query and key head, with learned gains
+    norm_gains: bool = False  # whether the other RMSNorm gains are learned, or fixed at 1
+    norm_epsilon: Annotated[float, Meta(ge=1e-12, le=1)] = 1e-5
+    rope_theta: Positive = 10_000.0
     blocks_per_stage: Count
+    block_count: Count | None = None  # of the whole model; it replaces blocks_per_stage and need not divide evenly
     sequence_length: Count
     vocabulary_size: Count = 256
     tile_rows: Count
+    arithmetic: Arithmetic = "inexact"
+    inexact_accounts: tuple[str, ...] = ()  # may compute on GPUs, whose work is audited with tolerances
 
     def __post_init__(self) -> None:
         if self.width % self.head_width or self.head_width % 2:
             raise ValueError(f"head_width={self.head_width} must be even and divide width={self.width}")
         if self.width % 16 or self.feed_forward_width % 16:
             raise ValueError(f"width={self.width} and feed_forward_width={self.feed_forward_width} must divide by 16")
+        if self.width % self.key_value_width:
+            head_count = self.width // self.head_width
+            raise ValueError(f"key_value_head_count={self.key_value_head_count} must divide the {head_count} heads")
+        if self.query_key_norm and self.head_width % 16:
+            raise ValueError(f"head_width={self.head_width} must divide by 16 with query_key_norm=true")
+        if self.block_count is not None and self.block_count < self.stage_count:
+            raise ValueError(f"block_count={self.block_count} must be at least stage_count={self.stage_count}")
+
+    @property
+    def key_value_width(self) -> int:
+        """The columns of the key projection, and of the value projection."""
+        return self.width if self.key_value_head_count is None else self.key_value_head_count * self.head_width

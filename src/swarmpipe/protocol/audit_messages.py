@@ -82,6 +82,7 @@ class Verdict(Message, frozen=True):
     witness: Witness = b""
     neighbour_tasks: Annotated[list[ReceiptTask], msgspec.Meta(max_length=2)] = []
     latest_pass: ReceiptTask | None = None  # if the forward pass that a screen covered is not in its update
+    is_small_mismatch: bool = False  # it failed only an exact comparison, within the tolerances of inexact devices
 
 
 class AuditAssignment(Message, frozen=True):

@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 
 from swarmpipe.config.run import RunConfig
+from swarmpipe.config.types import Arithmetic
 from swarmpipe.protocol.encoding import pack_ids, unpack_ids
 from swarmpipe.protocol.signing import Signed, Statement
 from swarmpipe.runtime.errors import ProtocolError
@@ -77,7 +78,8 @@ class UpdateHeader(Statement, frozen=True):
     batch_ids: Annotated[list[Count], msgspec.Meta(min_length=1, max_length=MAX_UPDATE_HOPS)]
     dependencies: bytes  # packed, sorted union of its hops' paths
     tiles_root: Digest  # one chunk a tile
-    hops_root: Digest  # one encoded HopRecord a batch, in the order of batch_ids
+    hops_root: Digest  # one encoded HopRecord a batch, in the order of batch_ids, which is that of accumulation
+    arithmetic: Arithmetic = "inexact"  # of all its passes
 
 
 class WeightsManifest(msgspec.Struct, frozen=True, array_like=True):
@@ -87,6 +89,7 @@ class WeightsManifest(msgspec.Struct, frozen=True, array_like=True):
     update_ids: list[Digest]
     offset_root: Digest  # one chunk a tile; none without updates
     rate_factor: Annotated[float, msgspec.Meta(ge=0, le=1)] = 1.0  # of the local learning rate
+    arithmetic: Arithmetic = "inexact"  # of every pass that names these weights
 
 
 class ContributionStatement(Statement, frozen=True):
@@ -120,6 +123,12 @@ class AggregateStatement(Statement, frozen=True):
 def is_fresh(version: int, parent_step: int, max_staleness: int) -> bool:
     """Return whether a gradient of this version may enter step parent_step + 1."""
     return 0 <= parent_step - version <= max_staleness
+
+
+def is_arithmetic_allowed(config: RunConfig, arithmetic: Arithmetic, account: str) -> bool:
+    """Return whether a node of account may submit an update that declares this arithmetic."""
+    is_exempt = arithmetic == "inexact" and account in config.inexact_accounts
+    return is_exempt or config.arithmetic in (arithmetic, "inexact")
 
 
 def get_step_span(config: RunConfig) -> int:

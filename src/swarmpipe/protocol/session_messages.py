@@ -1,6 +1,6 @@
 """Messages between a worker and the coordinators. Those without a documented reply are one-way."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -10,6 +10,8 @@ from swarmpipe.protocol.peer_messages import Message, Seconds
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import Count, Digest, Ticket
 
+# "finishing" saves the last step, and "settling" audits what is in escrow.
+RunPhase = Literal["training", "finishing", "settling", "finished"]
 Label = Annotated[str, msgspec.Meta(max_length=128)]
 
 
@@ -44,7 +46,7 @@ class StepSummary(Message, frozen=True):
 
     step: int
     learning_rate: float
-    update_root: bytes  # the published tiles; none for step 0
+    update_root: bytes  # the published tiles; none for step 0 and for a rollback
     weights_root: bytes
 
 
@@ -58,6 +60,8 @@ class StageView(Message, frozen=True):
     step_interval_s: float
     cutoff_in_s: float
     rate_factor: float  # of the local learning rate
+    min_version: int = 0  # the latest rollback: work of an older version is stale, whatever max_staleness is
+    phase: RunPhase = "training"
 
 
 class Welcome(Message, frozen=True):
@@ -184,6 +188,15 @@ class RoundResult(Message, frozen=True):
     learning_rate: float
     digests: bytes  # of the published tiles; a tile that missed its deadline is the empty chunk
     sources: list[Contact]
+
+
+class RestoreWeights(Message, frozen=True):
+    """A rollback's round: store these weights of an earlier step as step, and answer with StepStored."""
+
+    round_id: bytes
+    step: int
+    weights_root: bytes
+    sources: list[Contact]  # none: use only this replica's disk
 
 
 class TilesMissing(Message, frozen=True):

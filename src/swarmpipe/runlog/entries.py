@@ -97,6 +97,10 @@ class StageRecord(Record, frozen=True):
     tiles: list[TileRecord]
     audits: AuditOutcomes
 
+    @property
+    def has_work(self) -> bool:
+        return any(work.updates for work in self.work)
+
 
 class NodeRecord(Record, frozen=True):
     node_id: int
@@ -199,7 +203,60 @@ class LearningRateChanged(BaseEntry, frozen=True):
     learning_rate: float  # replaces config.learning_rate; the schedule still applies
 
 
-OperatorEntry = FlagOverturned | InviteCreated | InviteRevoked | PauseChanged | LearningRateChanged
+class HeldoutMeasured(BaseEntry, frozen=True):
+    step: int
+    loss: float
+    pause_reason: str = ""  # pauses the run: the loss has diverged
+
+
+class RollbackRequested(BaseEntry, frozen=True):
+    """The next step has the weights of this one, no work and no optimizer state. It replaces an earlier request."""
+
+    step: int
+    weights_roots: list[bytes] = []  # one a stage; the leader fills them in
+
+
+class RollbackCancelled(BaseEntry, frozen=True):
+    pass
+
+
+class RunRestored(BaseEntry, frozen=True):
+    """A new lab continues this log. The old lab may have saved steps below next_step that the log lacks."""
+
+    next_step: int
+    covers_payouts: bool  # False: the old lab may have paid credit that is pending here
+
+
+class FinishRequested(BaseEntry, frozen=True):
+    """The next step is the last."""
+
+
+class TrainingEnded(BaseEntry, frozen=True):
+    """No step follows. Supervisors audit what is still in escrow."""
+
+
+class AuditsRecorded(BaseEntry, frozen=True):
+    """After TrainingEnded, this carries the outcomes that a stage record would."""
+
+    stage_index: int
+    audits: AuditOutcomes
+    is_settled: bool  # the stage has no open audit
+
+
+class RunFinished(BaseEntry, frozen=True):
+    """Every stage is settled. All credit becomes final or void, and workers exit."""
+
+
+OperatorEntry = (
+    FlagOverturned
+    | InviteCreated
+    | InviteRevoked
+    | PauseChanged
+    | LearningRateChanged
+    | RollbackRequested
+    | RollbackCancelled
+    | FinishRequested
+)
 Entry = (
     RunCreated
     | RolesAssigned
@@ -210,6 +267,11 @@ Entry = (
     | BatchesLeased
     | StepSaved
     | NodesFlagged
+    | HeldoutMeasured
+    | RunRestored
+    | TrainingEnded
+    | AuditsRecorded
+    | RunFinished
     | OperatorEntry
 )
 

@@ -2,7 +2,7 @@
 
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Message
-from swarmpipe.runlog.entries import Flag, OperatorEntry, StageRecord
+from swarmpipe.runlog.entries import AuditsRecorded, Flag, OperatorEntry, StageRecord
 
 
 class CountEntries(Message, frozen=True):
@@ -51,6 +51,7 @@ class StageStatus(Message, frozen=True):
     pause_reason: str
     return_s: float  # first stage only: the median of its replicas' Heartbeat.return_s
     training_loss: float  # last stage only
+    empty_step: int = -1  # the step for which the stage has prepared a record without work
 
 
 class StagePrepared(Message, frozen=True):
@@ -77,10 +78,29 @@ class FlagNode(Message, frozen=True):
     flag: Flag
 
 
+class ReportLoss(Message, frozen=True):
+    """From the referee to the leader. Reply: None, once the held-out loss is in the log."""
+
+    step: int
+    loss: float
+
+
+class RecordAudits(Message, frozen=True):
+    """From a supervisor to the leader, repeated until the log has it. entry_count is that of the sender's state."""
+
+    entry: AuditsRecorded
+    entry_count: int
+
+
+class ListSteps(Message, frozen=True):
+    """To the referee. Reply: a list of the steps that its disk can rebuild in every stage."""
+
+
 class Operate(Message, frozen=True):
     """From the operator to the leader. Reply: OperateReply."""
 
     entry: OperatorEntry
+    is_confirmed: bool = False  # the operator accepts an implausible change
 
 
 class OperateReply(Message, frozen=True):

@@ -9,7 +9,7 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.ledger.accounting import Ledger
 from swarmpipe.protocol.contact import FIRST_WORKER_ID
 from swarmpipe.protocol.encoding import unpack_ids
-from swarmpipe.protocol.session_messages import StepSummary
+from swarmpipe.protocol.session_messages import RunPhase, StepSummary
 from swarmpipe.protocol.work import is_fresh
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.batches import BatchTable
@@ -17,6 +17,7 @@ from swarmpipe.runlog.entries import Flag, Holder, InviteRecord, NodeRecord, Ref
 from swarmpipe.runlog.penalties import PenaltyTable
 
 MAX_COUNTED_INTERVALS = 3  # a longer gap between saves is a pause
+MAX_HELDOUT_LOSS_COUNT = 512
 
 
 class StageState(msgspec.Struct):
@@ -49,6 +50,18 @@ class RunState(msgspec.Struct):
     batches: BatchTable = msgspec.field(default_factory=BatchTable)
     ledger: Ledger = msgspec.field(default_factory=Ledger)
     penalties: PenaltyTable = msgspec.field(default_factory=PenaltyTable)
+    phase: RunPhase = "training"
+    last_step: int | None = None  # after FinishRequested
+    settled_stages: set[int] = set()
+    heldout_losses: list[tuple[int, float]] = []  # the latest (step, loss)
+    baseline_step: int = 0  # only losses from this step on count towards a divergence
+    divergence: str = ""  # why the run paused itself
+    rate_changes: list[tuple[int, float]] = []  # (latest saved step, the base_learning_rate that was replaced)
+    rollback: entries.RollbackRequested | None = None  # until its step is saved
+    rollbacks: dict[int, int] = {}  # saved step -> the step whose weights it has
+    min_version: int = 0
+    restored_step: int = 0  # the first step number of the latest restore
+    skipped_step_count: int = 0  # by all restores
 
     @classmethod
     def create(cls, entry: entries.RunCreated) -> "RunState":
@@ -59,6 +72,30 @@ class RunState(msgspec.Struct):
     def step(self) -> int:
         """The latest saved step, or -1."""
         return self.last_saved.step if self.last_saved else -1
+
+    @property
+    def next_step(self) -> int:
+        return max(self.step + 1, self.restored_step)
+
+    @property
+    def has_last_step(self) -> bool:
+        is_requested = self.last_step is not None and self.step >= self.last_step
+        return is_requested or 0 < self.config.total_steps < self.next_step - self.skipped_step_count
+
+    @property
+    def has_training_ended(self) -> bool:
+        return self.phase in ("settling", "finished")
+
+    @property
+    def stop_reason(self) -> str:
+        """Why no batch is leased and no training step is saved, or ""."""
+        if self.phase == "finished":
+            return f"the run finished at step {self.step}, and all credit is settled"
+        if self.rollback:
+            return f"rolling back to the weights of step {self.rollback.step}"
+        if self.has_training_ended or self.has_last_step:
+            return f"training ended at step {self.step}; the last audits are in progress"
+        return self.divergence or ("the operator paused the run" if self.is_paused else "")
 
     @property
     def step_interval_s(self) -> float:
@@ -77,6 +114,10 @@ class RunState(msgspec.Struct):
     def next_node_id(self) -> int:
         return FIRST_WORKER_ID + len(self.nodes)
 
+    def get_base_rate(self, step: int) -> float:
+        """Return the base_learning_rate that produced step. A change takes effect after the step in progress."""
+        return next((rate for saved_step, rate in self.rate_changes if saved_step + 1 >= step), self.base_learning_rate)
+
     def get_rejection(self, node_id: int) -> str:
         """Return why this admitted node may not work, or ""."""
         if flag := self.flags.get(node_id):
@@ -92,14 +133,21 @@ class RunState(msgspec.Struct):
         self, stage_index: int, version: int, batch_ids: list[int], planned_ids: set[int]
     ) -> RefusalReason | None:
         """Apply the staleness and at-most-once rules to an update bound for the next step."""
-        if not is_fresh(version, self.step, self.config.max_staleness):
+        if version < self.min_version or not is_fresh(version, self.step, self.config.max_staleness):
             return "stale"
         return self.batches.find_conflict(stage_index, batch_ids, planned_ids)
 
     def find_record_fault(self, record: StageRecord) -> str:
         """Return why record may not be part of the next step, or "". Every commit is conditional on this check."""
-        if record.step != self.step + 1:
+        if record.step != self.next_step:
             return f"step={record.step} does not follow the saved step {self.step}"
+        if self.rollback:
+            if record.update_root or record.weights_root != self.rollback.weights_roots[record.stage_index]:
+                return f"the record does not have the weights of step {self.rollback.step}"
+        elif self.has_training_ended or self.has_last_step or self.divergence:
+            return self.stop_reason
+        elif record.step and not record.update_root:
+            return "the record belongs to a cancelled rollback"
         if self.depends_on_flagged(record.dependencies):
             return "the round depends on a flagged node"
         host_ids = {holder.host_id for holder in record.holders if holder.node_id not in self.flags}
@@ -142,13 +190,47 @@ class RunState(msgspec.Struct):
                 self.revoked_invite_ids.add(entry.invite_id)
             case entries.PauseChanged():
                 self.is_paused = entry.is_paused
+                if self.divergence and not entry.is_paused:
+                    self.divergence, self.baseline_step = "", self.step
             case entries.LearningRateChanged():
-                self.base_learning_rate = entry.learning_rate
+                self._set_base_rate(entry.learning_rate)
+            case entries.HeldoutMeasured():
+                self.heldout_losses.append((entry.step, entry.loss))
+                del self.heldout_losses[:-MAX_HELDOUT_LOSS_COUNT]
+                self.divergence = self.divergence or entry.pause_reason
+            case entries.RollbackRequested():
+                self.rollback = entry
+                self._set_base_rate(min(self.base_learning_rate, self.get_base_rate(entry.step)))
+            case entries.RollbackCancelled():
+                self.rollback = None
+            case entries.RunRestored():
+                self.skipped_step_count += entry.next_step - self.next_step
+                self.restored_step = entry.next_step
+            case entries.FinishRequested() if self.phase == "training":
+                self.phase, self.last_step = "finishing", self.next_step
+            case entries.TrainingEnded():
+                self.phase = "settling"
+                self.batches.close_leases(self.step + 1, self.config.stage_count)
+            case entries.AuditsRecorded():
+                (self.settled_stages.add if entry.is_settled else self.settled_stages.discard)(entry.stage_index)
+            case entries.RunFinished():
+                self.phase = "finished"
         self.entry_count += 1
+
+    def _set_base_rate(self, learning_rate: float) -> None:
+        if learning_rate != self.base_learning_rate:
+            self.rate_changes.append((self.step, self.base_learning_rate))
+            self.base_learning_rate = learning_rate
 
     def _apply_step(self, entry: entries.StepSaved, records: Sequence[StageRecord]) -> None:
         config = self.config
+        if self.rollback:
+            self.rollbacks[entry.step] = self.rollback.step
+            self.rollback, self.divergence = None, ""
+            self.min_version = self.baseline_step = entry.step
         for stage, record in zip(self.stages, records, strict=True):
+            if entry.step > self.step + 1:  # a history has consecutive steps
+                stage.history.clear()
             stage.history.append(
                 StepSummary(entry.step, self.next_learning_rate, record.update_root, record.weights_root)
             )
@@ -168,5 +250,5 @@ class RunState(msgspec.Struct):
             elapsed_s = entry.unix_time - self.last_saved.unix_time
             self.training_s += min(max(0.0, elapsed_s), MAX_COUNTED_INTERVALS * entry.step_interval_s)
         self.last_saved = entry
-        self.batches.close_leases(entry.step - config.max_staleness, config.stage_count)
+        self.batches.close_leases(max(self.min_version, entry.step - config.max_staleness), config.stage_count)
         self.ledger.apply_step(config, entry.step, records)

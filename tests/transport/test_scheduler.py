@@ -24,7 +24,8 @@ class Simulation:
         self.completions = {}
         monkeypatch.setattr(scheduler_module, "time", SimpleNamespace(monotonic=lambda: self.now))
         monkeypatch.setattr(scheduler_module, "asyncio", SimpleNamespace(get_running_loop=lambda: self))
-        self.scheduler = Scheduler(SimpleNamespace(upload_rate=RATE), None) if is_shaped else Scheduler(None, 40)
+        link = SimpleNamespace(upload_rate=RATE, tensor_weight=1.0, get_frame_weight=lambda header, body: 1.0)
+        self.scheduler = Scheduler(link, None) if is_shaped else Scheduler(None, 40)
 
     def call_later(self, delay_s, callback):
         self.timer = (self.now + delay_s + self.lateness_s, callback)

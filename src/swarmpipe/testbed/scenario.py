@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Meta
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
+from swarmpipe.config.presets import PRESETS
 from swarmpipe.config.run import RunConfig, create_config
 from swarmpipe.config.types import Count, Fraction, Index, Positive
 from swarmpipe.runtime.errors import UserError
@@ -15,6 +16,20 @@ from swarmpipe.testbed.cheaters.names import STRATEGIES
 
 DEMO_PATH = Path(__file__).with_name("demo.toml")
 MAX_WORKER_COUNT = 100_000
+EMULATED_VOCABULARY_SIZE = 49_152
+# The settings that decide what is sent and stored. An emulation takes them from the emulated preset.
+EMULATED_KEYS = (
+    "activation_bits",
+    "gradient_bits",
+    "update_bits",
+    "offset_bits",
+    "contribution_bits",
+    "published_bits",
+    "local_steps",
+    "snapshot_steps",
+    "state_backup_steps",
+    "kept_activation_mib",
+)
 
 NonNegative = Annotated[float, Meta(ge=0, le=1e12)]
 Kernels = Literal["native", "avx512", "avx2", "torch_fp32", "torch_bf16", "cuda"]
@@ -74,6 +89,22 @@ class Profile(Table, frozen=True, kw_only=True):
             raise ValueError(f"rtt_ms={list(self.rtt_ms)} must be [minimum, maximum]")
 
 
+class EmulationTable(Table, frozen=True, kw_only=True):
+    """The run's model trains with the pass durations, transfer sizes and memory bounds of a larger preset."""
+
+    model: str
+    hop_s: Positive  # of a middle stage at slowdown 1, before time_scale
+    time_scale: Positive = 1.0
+
+    def __post_init__(self) -> None:
+        if self.model not in PRESETS:
+            raise ValueError(f"model={self.model!r} is not a preset; expected one of {', '.join(PRESETS)}")
+
+    def create_config(self, stage_count: int) -> RunConfig:
+        values = {"model": self.model, "stage_count": stage_count, "vocabulary_size": EMULATED_VOCABULARY_SIZE}
+        return create_config(values)
+
+
 class CheaterGroup(Table, frozen=True, kw_only=True):
     strategy: str
     count: Index = 1
@@ -123,9 +154,14 @@ class Scenario(Table, frozen=True, kw_only=True):
     dataset: str | None = None  # a URL, or a directory relative to the scenario file
     run: dict[str, Any]
     swarm: SwarmTable
+    emulation: EmulationTable | None = None
     profiles: Annotated[list[Profile], Meta(min_length=1)] = msgspec.field(default_factory=lambda: [Profile()])
     cheaters: list[CheaterGroup] = []
     events: list[Event] = []
+
+    @property
+    def time_scale(self) -> float:
+        return self.emulation.time_scale if self.emulation else 1.0
 
     def get_replica_counts(self) -> list[int]:
         counts = self.swarm.replicas_per_stage
@@ -133,12 +169,16 @@ class Scenario(Table, frozen=True, kw_only=True):
 
     def create_run_config(self, vocabulary_size: int = 256) -> RunConfig:
         """Return [run] over the values that follow from the rest of the scenario and from the dataset."""
-        derived = {
+        derived: dict[str, Any] = {
             "seed": self.seed,
             "vocabulary_size": vocabulary_size,
             "start_worker_count": sum(self.get_replica_counts()),
             "total_seconds": 0.0 if "total_steps" in self.run else self.duration_s,
         }
+        if self.emulation:
+            emulated = self.emulation.create_config(len(self.get_replica_counts()))
+            derived |= {key: getattr(emulated, key) for key in EMULATED_KEYS}
+            derived["step_interval_s"] = emulated.step_interval_s / self.time_scale
         return create_config(derived | self.run)
 
 
@@ -173,6 +213,8 @@ def _validate_relations(scenario: Scenario) -> None:
         raise ValueError(f"run.start_worker_count={start_count} exceeds the {sum(counts)} initial workers")
     if abs((total := sum(profile.fraction for profile in scenario.profiles)) - 1) > 0.011:
         raise ValueError(f"the values of profiles.fraction sum to {total:g}; expected 1")
+    if scenario.emulation and not swarm.shape_links:
+        raise ValueError("the emulation table needs swarm.shape_links=true")
     for index, group in enumerate(scenario.cheaters):
         limit = stage_count - 1 if group.strategy == "collude_adjacent" else stage_count
         if group.stage is not None and group.stage >= limit:

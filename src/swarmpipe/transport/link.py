@@ -49,6 +49,10 @@ class LinkStream(Protocol):
 class Link(Protocol):
     label: bytes  # at most 255 bytes; sent to each peer in the hello
     upload_rate: float | None  # bytes a second, enforced by the endpoint's scheduler
+    tensor_weight: float  # the usual result of get_frame_weight for an activation
+
+    def get_frame_weight(self, header: bytes, body: bytes) -> float:
+        """Return how many bytes of the uplink each byte of body occupies. It exceeds 1 in an emulation."""
 
     def open_stream(self, transport: asyncio.Transport, receiver: StreamReceiver) -> LinkStream: ...
 

@@ -17,6 +17,7 @@ from swarmpipe.transport.stream import Stream
 
 FRAGMENT_S = 0.004  # the longest wait of a CONTROL frame behind a fragment, down to MIN_FRAGMENT_BYTES
 MIN_FRAGMENT_BYTES = 1400
+MIN_WEIGHTED_FRAGMENT_BYTES = 64  # holds a frame header
 FRAME_OVERHEAD_BYTES = 512  # counted for each queued frame, so that the byte limits also bound the frame count
 WRITE_BYTES = 32 * 1024  # the largest write to an unshaped socket
 SHAPED_WRITE_BYTES = 256 * 1024
@@ -42,14 +43,25 @@ class Outbox:
 
 
 class Frame:
-    __slots__ = ("body", "header", "offset", "outbox", "priority")
+    __slots__ = ("body", "header", "offset", "outbox", "priority", "weight")
 
-    def __init__(self, outbox: Outbox, priority: int, header: bytes, body: bytes) -> None:
+    def __init__(self, outbox: Outbox, priority: int, header: bytes, body: bytes, weight: float) -> None:
         self.outbox = outbox
         self.priority = priority
         self.header = header  # empty once the first fragment has left
         self.body = body
         self.offset = 0
+        self.weight = weight  # see Link.get_frame_weight
+
+    @property
+    def remaining_size(self) -> int:
+        return int(self.weight * (len(self.body) - self.offset))
+
+    def get_fragment_size(self, rate: float | None) -> int:
+        if rate is None:
+            return MAX_FRAGMENT_BYTES
+        size = int(max(MIN_FRAGMENT_BYTES, rate * FRAGMENT_S) / self.weight)
+        return max(MIN_WEIGHTED_FRAGMENT_BYTES, min(MAX_FRAGMENT_BYTES, size))
 
 
 class Scheduler:
@@ -74,7 +86,7 @@ class Scheduler:
         return min(rate, self._pacer.rate) if rate and self._pacer.rate else rate or self._pacer.rate
 
     def get_upload_rate(self) -> float:
-        return self.get_rate_limit() or self._rate_estimate
+        return (self.get_rate_limit() or self._rate_estimate) / (self._link.tensor_weight if self._link else 1.0)
 
     def get_backlog_s(self) -> float:
         """Return the wait of a new TENSOR frame. It does not queue behind BULK frames, so their bytes do not count.
@@ -86,7 +98,7 @@ class Scheduler:
         if rate is None:
             deferred = (frame for outbox in self.stalled_outboxes for frame in outbox.deferred_frames)
             frames += [frame for frame in deferred if frame.priority != Priority.BULK]
-        byte_count = sum(len(frame.body) - frame.offset for frame in frames)
+        byte_count = sum(frame.remaining_size for frame in frames)
         if rate is None:
             return byte_count / self._rate_estimate
         return max(0.0, get_wire_size(byte_count) / rate + self._free_at - time.monotonic())
@@ -119,11 +131,12 @@ class Scheduler:
         """Return the queued frame, or None if it has already left."""
         now = time.monotonic()
         rate = self.get_rate_limit()
+        weight = self._link.get_frame_weight(header, body) if self._link else 1.0
         if self.queued_bytes:
             self._advance_clock(now, rate)
         if not any(self._queues):
             self._free_at = max(self._free_at, now)
-            if len(body) <= MIN_FRAGMENT_BYTES and not outbox.frames and outbox.stream.is_writable:
+            if weight * len(body) <= MIN_FRAGMENT_BYTES and not outbox.frames and outbox.stream.is_writable:
                 is_uplink_free = rate is None or self._free_at <= now + FRAGMENT_S
                 if is_uplink_free:
                     record = outbox.stream.encrypt(encode_fragment(priority, header, body))
@@ -131,7 +144,7 @@ class Scheduler:
                         self._free_at += get_wire_size(len(record)) / rate
                     self._write_records(outbox, record)
                     return None
-        frame = Frame(outbox, priority, header, body)
+        frame = Frame(outbox, priority, header, body, weight)
         outbox.frames[frame] = None
         self._count_bytes(outbox, len(body) + FRAME_OVERHEAD_BYTES)
         (outbox.deferred_frames or self._queues[priority]).append(frame)
@@ -220,21 +233,21 @@ class Scheduler:
             self._free_at = now
         else:
             self._free_at = max(self._free_at, now - (SHAPED_CATCH_UP_S if is_shaped else CAPPED_CATCH_UP_S))
-        fragment_bytes = _get_fragment_size(rate)
         write_bytes = SHAPED_WRITE_BYTES if is_shaped else WRITE_BYTES
         deadline = now + TIMER_RESOLUTION_S
         while self._free_at <= deadline and (frame := self._select_frame()) is not None:
             outbox, body, start = frame.outbox, memoryview(frame.body), frame.offset
-            records = []
+            records, fragment_bytes = [], frame.get_fragment_size(rate)
             while True:
                 stop = min(len(body), frame.offset + fragment_bytes - len(frame.header))
                 record = outbox.stream.encrypt(encode_fragment(frame.priority, frame.header, body[frame.offset : stop]))
                 records.append(record)
                 self._count_bytes(outbox, frame.offset - stop)
-                self._update_bulk_credit(frame.priority, len(record))
+                charged_size = len(record) + int((frame.weight - 1) * (stop - frame.offset))
+                self._update_bulk_credit(frame.priority, charged_size)
                 frame.header, frame.offset = b"", stop
                 if rate is not None:
-                    self._free_at += get_wire_size(len(record)) / rate
+                    self._free_at += get_wire_size(charged_size) / rate
                 if stop == len(body):
                     self._remove_frame(frame)
                     break
@@ -245,7 +258,7 @@ class Scheduler:
 
     def _update_bulk_credit(self, priority: int, byte_count: int) -> None:
         if priority == Priority.BULK:
-            self._bulk_credit = max(self._bulk_credit - 2 * byte_count, -2 * MAX_FRAGMENT_BYTES)
+            self._bulk_credit = max(self._bulk_credit - 2 * byte_count, -2 * max(byte_count, MAX_FRAGMENT_BYTES))
         elif priority != Priority.CONTROL and self._queues[Priority.BULK]:
             self._bulk_credit += byte_count
 
@@ -258,9 +271,9 @@ class Scheduler:
         while (frame := self._select_frame()) is not None:
             wake_at = now if rate is None else self._free_at
             if rate is not None and self._link is not None:
-                leading_bytes = len(frame.body) - frame.offset - _get_fragment_size(rate)
+                leading_bytes = len(frame.body) - frame.offset - frame.get_fragment_size(rate)
                 if leading_bytes > 0:  # wake when the last fragment has begun
-                    wake_at += min(SHAPED_BATCH_S, get_wire_size(len(frame.body) - frame.offset) / rate)
+                    wake_at += min(SHAPED_BATCH_S, get_wire_size(frame.remaining_size) / rate)
             if wake_at > now + TIMER_RESOLUTION_S:
                 if self._timer is None or wake_at < self._wake_at:
                     if self._timer is not None:
@@ -276,9 +289,3 @@ class Scheduler:
         rate = self.get_rate_limit()
         self._advance_clock(now, rate)
         self._schedule_wakeup(now, rate)
-
-
-def _get_fragment_size(rate: float | None) -> int:
-    if rate is None:
-        return MAX_FRAGMENT_BYTES
-    return max(MIN_FRAGMENT_BYTES, min(MAX_FRAGMENT_BYTES, int(rate * FRAGMENT_S)))

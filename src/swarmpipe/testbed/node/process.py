@@ -14,6 +14,8 @@ from swarmpipe.operations.service import OperatorService
 from swarmpipe.protocol.invite import parse_invite
 from swarmpipe.referee.process import Referee, RefereeSettings
 from swarmpipe.testbed.cheaters.factory import CheatPlan, create_cheater_class
+from swarmpipe.testbed.emulation.compute import create_emulated_thread_class
+from swarmpipe.testbed.emulation.link import EmulatedLink
 from swarmpipe.testbed.history import get_true_time
 from swarmpipe.testbed.launch.processes import NodeLaunch
 from swarmpipe.testbed.layout import get_node_directory
@@ -32,7 +34,8 @@ async def run_node(directory: Path, plan: Plan, launch: NodeLaunch) -> None:
     """The forkserver blocks RELOAD_SIGNAL and SIGTERM, so that one sent during start-up waits for its handler."""
     node, loop = plan.nodes[launch.name], asyncio.get_running_loop()
     node_directory = get_node_directory(directory, node.name)
-    link = ShapedLink(LinkSettings(node.name, node.upload_mbps, node.download_mbps, node.rtt_ms, node.role != "worker"))
+    link_settings = LinkSettings(node.name, node.upload_mbps, node.download_mbps, node.rtt_ms, node.role != "worker")
+    link = EmulatedLink(link_settings, plan.scenario) if plan.scenario.emulation else ShapedLink(link_settings)
     node_link = link if plan.scenario.swarm.shape_links else None
     injector = Injector(directory, node.name)
 
@@ -89,7 +92,11 @@ async def run_node(directory: Path, plan: Plan, launch: NodeLaunch) -> None:
 
 def create_worker_class(plan: Plan, name: str, injector: Injector) -> type[Worker]:
     node = plan.nodes[name]
-    worker_class = Worker if node.slowdown == 1 else create_slow_worker_class(node.slowdown)
+    worker_class = Worker
+    if plan.scenario.emulation:
+        worker_class = create_slow_worker_class(create_emulated_thread_class(plan.scenario, node.slowdown))
+    elif node.slowdown != 1:
+        worker_class = create_slow_worker_class(create_slow_thread_class(node.slowdown))
     if (cheat := node.cheat) is None:
         return worker_class
 
@@ -116,8 +123,8 @@ def restrict_kernels(kernels: str) -> Precision | None:
     return "bf16" if kernels == "torch_bf16" else "fp32"
 
 
-def create_slow_worker_class(slowdown: float) -> type[Worker]:
-    """Return a worker that sleeps after each job, in proportion to the job's CPU time."""
+def create_slow_thread_class(slowdown: float) -> type[ComputeThread]:
+    """Return a compute thread that sleeps after each job, in proportion to the job's CPU time."""
 
     class SlowComputeThread(ComputeThread):
         def execute(self, job: Callable[[], Any]) -> Any:
@@ -129,8 +136,12 @@ def create_slow_worker_class(slowdown: float) -> type[Worker]:
         def get_cpu_time(self) -> float:
             return slowdown * time.thread_time()
 
+    return SlowComputeThread
+
+
+def create_slow_worker_class(thread_class: type[ComputeThread]) -> type[Worker]:
     class SlowReplica(Replica):
-        compute_class = SlowComputeThread
+        compute_class = thread_class
 
     class SlowWorker(Worker):
         replica_class = SlowReplica

@@ -40,6 +40,8 @@ UNSHAPED_PEER = LinkSettings("", None, None, 0.0, is_lab=True)
 
 
 class ShapedLink:
+    tensor_weight = 1.0
+
     def __init__(self, settings: LinkSettings) -> None:
         self.settings = settings
         self.label = msgspec.msgpack.encode(settings)
@@ -51,6 +53,9 @@ class ShapedLink:
         self.closing_streams: set[ShapedStream] = set()
         self._download_rate = convert_mbps(settings.download_mbps)
         self._downlink_free_at = 0.0
+
+    def get_frame_weight(self, header: bytes, body: bytes) -> float:
+        return 1.0
 
     def set_upload_mbps(self, value: float | None) -> None:
         self.upload_rate = convert_mbps(value)

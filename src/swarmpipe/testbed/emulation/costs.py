@@ -1,0 +1,39 @@
+"""The duration of each operation of an emulated stage, as a share of a middle stage's hop."""
+
+from dataclasses import dataclass
+
+from swarmpipe.model.layout import StageLayout, create_layout
+from swarmpipe.planning.requirements import count_hop_operations
+from swarmpipe.testbed.scenario import EmulationTable
+
+# Measured on a 20b middle stage by benchmarks/real_stage.py, in core-seconds of an 87.5 s hop; journal/emulation.md.
+PASSES_PER_HOP = 4  # forward, its recomputation, the input gradient and the weight gradient
+ENCODE_SHARE = 2.5 / 87.5  # of a local update
+LOAD_SHARE = 5.4 / 87.5  # the offset and the local weights
+STEP_SHARE = 11.4 / 87.5  # a replica's part of averaging, the save and its share of a snapshot
+
+
+@dataclass(frozen=True, kw_only=True)
+class StageCosts:
+    """Seconds on the scaled clock, at slowdown 1."""
+
+    layout: StageLayout  # of the emulated model
+    pass_s: float  # one of PASSES_PER_HOP, for a whole microbatch
+    encode_s: float
+    load_s: float
+    step_s: float
+
+
+def compute_stage_costs(emulation: EmulationTable, stage_count: int, stage_index: int) -> StageCosts:
+    middle = create_layout(emulation.create_config(max(3, stage_count)), 1)
+    layout = create_layout(emulation.create_config(stage_count), stage_index)
+    hop_s = emulation.hop_s / emulation.time_scale
+    pass_count = PASSES_PER_HOP - layout.is_last  # the last stage recomputes nothing
+    parameter_s = hop_s * layout.parameter_count / middle.parameter_count
+    return StageCosts(
+        layout=layout,
+        pass_s=hop_s * count_hop_operations(layout) / count_hop_operations(middle) / pass_count,
+        encode_s=ENCODE_SHARE * parameter_s,
+        load_s=LOAD_SHARE * parameter_s,
+        step_s=STEP_SHARE * parameter_s,
+    )

@@ -1,0 +1,106 @@
+"""A shaped link that charges each tensor at the size that it has in the emulated model."""
+
+import contextlib
+import functools
+
+import msgspec
+
+from swarmpipe.compression.activations import decode_tensor, get_nominal_size
+from swarmpipe.config.run import RunConfig
+from swarmpipe.model.layout import create_layout
+from swarmpipe.planning.requirements import get_quantized_size
+from swarmpipe.protocol.encoding import decode
+from swarmpipe.protocol.peer_messages import Chunks, Message
+from swarmpipe.protocol.work import AggregateInput
+from swarmpipe.runtime.errors import ProtocolError
+from swarmpipe.testbed.node.shaper import LinkSettings, ShapedLink
+from swarmpipe.testbed.scenario import Scenario
+from swarmpipe.transport.frames import FRAME_HEADER
+
+TENSOR_FIELDS = frozenset({"chunks"})
+PARAMETER_FIELDS = frozenset({"payload", "state"})
+
+
+class EmulatedLink(ShapedLink):
+    """Receipts and control messages keep their own size. Downlinks are charged only for the real bytes."""
+
+    def __init__(self, settings: LinkSettings, scenario: Scenario) -> None:
+        assert scenario.emulation is not None
+        self._time_scale = scale = scenario.time_scale
+        upload_mbps, download_mbps = (rate and scale * rate for rate in (settings.upload_mbps, settings.download_mbps))
+        super().__init__(
+            LinkSettings(settings.name, upload_mbps, download_mbps, settings.rtt_ms / scale, settings.is_lab)
+        )
+        self._config = config = scenario.create_run_config()
+        shape = scenario.emulation.create_config(config.stage_count)
+        emulated = msgspec.structs.replace(shape, **{key: getattr(config, key) for key in _list_bit_settings()})
+        self.tensor_weight = _get_hop_size(emulated) / _get_hop_size(config)
+        self._tile_weight = _get_round_size(emulated) / _get_round_size(config)
+
+    def set_upload_mbps(self, value: float | None) -> None:
+        super().set_upload_mbps(value and self._time_scale * value)
+
+    def get_frame_weight(self, header: bytes, body: bytes) -> float:
+        """A reply has no name, and only those of type Chunks carry tensors."""
+        name = header[FRAME_HEADER.size :]
+        message_type = _list_message_types().get(name) if name else Chunks
+        if message_type is None or self.upload_rate is None:
+            return 1.0
+        try:
+            return 1 + self._count_extra_bytes(decode(body, message_type)) / len(body)
+        except ProtocolError:
+            return 1.0
+
+    def _count_extra_bytes(self, message: msgspec.Struct) -> float:
+        if isinstance(message, Chunks):
+            return sum(map(self._count_extra_chunk_bytes, message.chunks))
+        byte_count = 0.0
+        for name in message.__struct_fields__:
+            value = getattr(message, name)
+            if name in TENSOR_FIELDS:
+                byte_count += (self.tensor_weight - 1) * sum(map(len, value))
+            elif name in PARAMETER_FIELDS:
+                byte_count += (self._tile_weight - 1) * len(value)
+            elif isinstance(value, Message):
+                byte_count += self._count_extra_bytes(value)
+        return byte_count
+
+    def _count_extra_chunk_bytes(self, chunk: bytes) -> float:
+        """A blob does not name its format, so the decoder that accepts a chunk identifies it."""
+        with contextlib.suppress(ProtocolError):
+            return self._count_extra_bytes(decode(chunk, AggregateInput))
+        with contextlib.suppress(ProtocolError):
+            decode(chunk, list[object])  # any other record
+            return 0.0
+        with contextlib.suppress(ProtocolError):
+            decode_tensor(self._config, [chunk])
+            return (self.tensor_weight - 1) * len(chunk)
+        return (self._tile_weight - 1) * len(chunk)
+
+
+@functools.cache
+def _list_message_types() -> dict[bytes, type[Message]]:
+    """Return by name the messages that can carry a tensor or a tile."""
+
+    def has_payload(message_type: type[msgspec.Struct]) -> bool:
+        return any(
+            field.name in TENSOR_FIELDS | PARAMETER_FIELDS or (field.type in types and has_payload(field.type))
+            for field in msgspec.structs.fields(message_type)
+        )
+
+    types = Message.__subclasses__()
+    return {message_type.__name__.encode(): message_type for message_type in types if has_payload(message_type)}
+
+
+def _list_bit_settings() -> list[str]:
+    return [name for name in RunConfig.__struct_fields__ if name.endswith("_bits")]
+
+
+def _get_hop_size(config: RunConfig) -> int:
+    return get_nominal_size(config, is_gradient=False) + get_nominal_size(config, is_gradient=True)
+
+
+def _get_round_size(config: RunConfig) -> int:
+    """Return the bytes that a replica of a middle stage uploads to average one step."""
+    layout = create_layout(config, 1)
+    return get_quantized_size(layout, config.contribution_bits) + get_quantized_size(layout, config.published_bits)

@@ -1,0 +1,73 @@
+import msgspec
+import numpy as np
+import pytest
+
+from swarmpipe.compression.activations import encode_tensor, get_nominal_size
+from swarmpipe.model.layout import create_layout
+from swarmpipe.planning.requirements import get_quantized_size
+from swarmpipe.protocol.encoding import encode
+from swarmpipe.protocol.peer_messages import Chunks, Publish
+from swarmpipe.runtime.errors import UserError
+from swarmpipe.testbed.emulation.costs import PASSES_PER_HOP, compute_stage_costs
+from swarmpipe.testbed.emulation.link import EmulatedLink
+from swarmpipe.testbed.node.shaper import LinkSettings
+from swarmpipe.testbed.scenario import read_scenario
+from swarmpipe.transport.frames import REPLY, REQUEST, encode_frame_header
+
+SCENARIO = """
+duration_s = 10
+[run]
+model = "tiny"
+stage_count = 24
+microbatch_size = 1
+[swarm]
+replicas_per_stage = 3
+[emulation]
+model = "20b"
+hop_s = 12
+time_scale = 60
+"""
+
+
+@pytest.fixture
+def scenario(tmp_path):
+    (tmp_path / "scenario.toml").write_text(SCENARIO)
+    return read_scenario(tmp_path / "scenario.toml")
+
+
+def get_charged_size(scenario, kind, name, message):
+    link, body = EmulatedLink(LinkSettings("worker", 40, 200, 120), scenario), encode(message)
+    return len(body) * link.get_frame_weight(encode_frame_header(kind, 1, name, len(body)), body)
+
+
+def test_time_scale_divides_durations_and_multiplies_rates(scenario):
+    link = EmulatedLink(LinkSettings("worker", 40, 200, 120), scenario)
+    assert (link.upload_rate, link.settings.rtt_ms) == (60 * 5e6, 2)
+    assert PASSES_PER_HOP * compute_stage_costs(scenario.emulation, 24, 5).pass_s == pytest.approx(12 / 60)
+    assert scenario.create_run_config().step_interval_s == scenario.emulation.create_config(24).step_interval_s / 60
+
+
+def test_tensor_is_charged_at_the_emulated_size(scenario):
+    config = scenario.create_run_config()
+    values = np.random.default_rng(0).standard_normal((config.microbatch_tokens, config.width), np.float32)
+    message = Chunks(encode_tensor(config, values, is_gradient=False))
+    expected_size = get_nominal_size(scenario.emulation.create_config(24), is_gradient=False)
+    assert get_charged_size(scenario, REPLY, b"", message) == pytest.approx(expected_size, rel=0.1)
+
+
+def test_tiles_are_charged_at_the_emulated_size(scenario):
+    configs = scenario.create_run_config(), scenario.emulation.create_config(24)
+    real_size, expected_size = (get_quantized_size(create_layout(config, 1), 2) for config in configs)
+    message = msgspec.convert([b"", 0, b"\x01" * real_size], Publish)
+    assert get_charged_size(scenario, REQUEST, b"Publish", message) == pytest.approx(expected_size, rel=0.1)
+
+
+def test_records_keep_their_size(scenario):
+    message = Chunks([encode([b"tokens" * 100, None])])
+    assert get_charged_size(scenario, REPLY, b"", message) == len(encode(message))
+
+
+def test_unknown_preset_is_named(tmp_path):
+    (tmp_path / "scenario.toml").write_text(SCENARIO.replace('"20b"', '"30b"'))
+    with pytest.raises(UserError, match="model='30b' is not a preset"):
+        read_scenario(tmp_path / "scenario.toml")

@@ -21,7 +21,7 @@ from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.messages import BatchLease, ReplicaStatus, StagePrepared, StageStatus
 from swarmpipe.runlog.state import RunState
-from swarmpipe.runtime.errors import ProtocolError
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 
 CONFIG = create_config({"model": "tiny", "stage_count": 2, "screening": False})
 LAYOUT = create_layout(CONFIG, 0)
@@ -169,7 +169,7 @@ def test_update_that_names_unknown_nodes_is_rejected():
 def test_only_the_last_stage_gets_a_grant():
     stage = Stage()
     claim = messages.Claim(Ticket(0, 0, b""), stage.signers[100].sign(UpdateHeader(0, 1, 0, [0], b"", b"", b"")))
-    with pytest.raises(ProtocolError, match="only the last stage"):
+    with pytest.raises(UnavailableError, match="only the last stage"):
         stage.supervisor.handle(100, claim)
 
 

@@ -57,7 +57,9 @@ def test_handlers_start_in_arrival_order(network):
     network.run(run_case)
 
 
-@pytest.mark.parametrize("error", [ProtocolError("bad step=3"), UnavailableError("bad step=3"), KeyError("bad step=3")])
+@pytest.mark.parametrize(
+    "error", [ProtocolError("bad step=3"), UnavailableError("bad step=3"), OSError(5, "bad step=3")]
+)
 @pytest.mark.parametrize("is_async", [False, True])
 def test_handler_errors_reach_the_caller(network, error, is_async):
     def raise_error(connection, message):
@@ -72,6 +74,40 @@ def test_handler_errors_reach_the_caller(network, error, is_async):
         with pytest.raises(RefusedError, match="bad step=3"):
             await client.call(server.contact, Note(1), type(None), 30)
         assert await client.call(server.contact, Echo(), Echo, 30) == Echo()
+
+    network.run(run_case)
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_internal_error_of_a_handler_ends_its_process(network, is_async):
+    def raise_error(connection, message):
+        raise KeyError("step=3")
+
+    async def raise_error_later(connection, message):
+        raise_error(connection, message)
+
+    async def run_case():
+        client, server = await network.start_node(100), await network.start_node(101)
+        server.register(Note, raise_error_later if is_async else raise_error, ["worker"])
+        client.send(server.contact, Note(1))
+        with pytest.raises(KeyError, match="step=3"):
+            await server.watch_handlers()
+
+    network.run(run_case)
+
+
+def test_invalid_one_way_message_is_answered_counted_and_attributed(network, caplog):
+    def check_note(connection, note):
+        raise (ProtocolError if note.index else UnavailableError)(f"index={note.index}")
+
+    async def run_case():
+        client, server, rejections = await network.start_node(100), await network.start_node(101), []
+        server.register(Note, check_note, ["worker"])
+        server.start_task(server.watch_handlers(lambda peer, reason: rejections.append((peer.node_id, reason))))
+        for index in (0, 1):
+            client.send(server.contact, Note(index))
+        await wait_until(lambda: "rejected a message: index=1" in caplog.text)
+        assert (rejections, server.rejection_count) == ([(100, "index=1")], 1)
 
     network.run(run_case)
 

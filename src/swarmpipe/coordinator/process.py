@@ -149,6 +149,7 @@ class Coordinator:
         for coroutine in (leader.run(), supervisors.run(), supervisors.refill_leases(), self._follow_log(supervisors)):
             tasks.spawn_service(coroutine)
         tasks.spawn_service(self._announce_presence(tasks, supervisors))
+        tasks.spawn_service(self.endpoint.watch_handlers(supervisors.handle_rejection))
         for start_service in self.on_start:
             tasks.spawn(start_service(self))
         await tasks.run()

@@ -98,6 +98,7 @@ class Referee:
             threads = [AccountedThread(self._cpu_seconds) for _ in range(3)]
             try:
                 self._tasks.spawn_service(self._serve(*threads))
+                self._tasks.spawn_service(self.endpoint.watch_handlers())
                 await self._tasks.run()
             finally:
                 self._emit_usage()

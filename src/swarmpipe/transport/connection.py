@@ -75,6 +75,10 @@ class NodeState:
     relayed_byte_count: int = 0
     dropped_message_count: int = 0
     held_bytes: int = 0
+    rejection_count: int = 0
+    on_rejection: Callable[[Peer, str], None] | None = None  # with the reason
+    handler_error: Exception | None = None
+    has_handler_error: asyncio.Event = field(default_factory=asyncio.Event)
 
     def start_task(self, coroutine: Coroutine[Any, Any, Reply]) -> asyncio.Task[Reply]:
         task = asyncio.get_running_loop().create_task(coroutine)
@@ -131,7 +135,7 @@ class Connection:
         self._silent_sweep_count: int | None = None  # None while no byte is expected from the peer
         self._unacknowledged_sweep_count: int | None = None  # None while the peer expects no byte
         self._swept_written_bytes = 0
-        self._has_sent_retire = self._has_received_retire = False
+        self._has_sent_retire = self._has_received_retire = self._has_logged_rejection = False
         stream.listener = self
         node.connections.add(self)
 
@@ -275,19 +279,36 @@ class Connection:
                 self._report_error(call_id, registration, error)
 
     def _refuse_frame(self, call_id: int, reason: str) -> None:
+        """call_id is 0 for a one-way message."""
         logger.debug("refused a message from %s: %s", self, reason)
-        if call_id:
-            try:
-                self._submit_frame(REFUSAL, call_id, "Refusal", b"", _encode_reason(reason), Priority.CONTROL)
-            except UnavailableError as error:
-                self.stream.close(str(error))
+        try:
+            self._submit_frame(REFUSAL, call_id, "Refusal", b"", _encode_reason(reason), Priority.CONTROL)
+        except UnavailableError as error:
+            self.stream.close(str(error))
+
+    def _reject_frame(self, call_id: int, reason: str) -> None:
+        """Answer, count and attribute a message that no correct peer sends."""
+        self._refuse_frame(call_id, reason)
+        self._node.rejection_count += 1
+        if self._node.on_rejection:
+            self._node.on_rejection(self.peer, reason)
 
     def _report_error(self, call_id: int, registration: Registration, error: Exception) -> None:
-        if isinstance(error, ProtocolError | UnavailableError):
-            self._refuse_frame(call_id, str(error))
-        else:
-            logger.error("the handler of %s from %s failed", registration.name, self, exc_info=error)
-            self._refuse_frame(call_id, f"internal error: {type(error).__name__}: {error}")
+        """ProtocolError is the peer's fault, and UnavailableError and OSError nobody's. Any other is this node's."""
+        if isinstance(error, ProtocolError):
+            self._reject_frame(call_id, str(error))
+            return
+        reason = str(error)
+        if isinstance(error, OSError):
+            logger.warning("the handler of %s from %s failed: %s", registration.name, self, error)
+            reason = f"the receiver's system failed: {error.strerror}"  # str(error) may contain a local path
+        elif not isinstance(error, UnavailableError):
+            error.add_note(f"in the handler of {registration.name} from {self}")
+            self._node.handler_error = self._node.handler_error or error
+            self._node.has_handler_error.set()
+            reason = f"internal error: {type(error).__name__}"
+        if call_id:
+            self._refuse_frame(call_id, reason)
 
     def _expect_bytes(self) -> None:
         if self._silent_sweep_count is None:
@@ -369,6 +390,8 @@ class Connection:
         if self.is_closed:
             return False
         self.used_at = self._received_at
+        if kind == REFUSAL and not call_id:
+            return body_size <= MAX_REASON_BYTES
         if kind >= REPLY:
             future = self._calls.get(call_id)
             if future is not None and not future.done() and body_size > self._max_frame_bytes:
@@ -377,18 +400,26 @@ class Connection:
             return future is not None and not future.done()
         self._schedule_acknowledgement()
         registration = self._node.registrations.get(name)
-        if registration is None:
-            reason = f"no handler is registered for {_decode_reason(name)}"
-        elif self.peer.role not in registration.roles:
+        call_id = call_id if kind == REQUEST else 0
+        if registration is None:  # a node that has just started registers its handlers after it listens
+            if call_id:
+                self._refuse_frame(call_id, f"no handler is registered for {_decode_reason(name)}")
+            return False
+        if self.peer.role not in registration.roles:
             reason = f"role={self.peer.role} may not send {registration.name}"
         elif body_size > self._max_frame_bytes:
             reason = f"{registration.name} has {body_size} bytes, exceeding max_frame_bytes={self._max_frame_bytes}"
         else:
             return True
-        self._refuse_frame(call_id if kind == REQUEST else 0, reason)
+        self._reject_frame(call_id, reason)
         return False
 
     def receive_frame(self, kind: int, call_id: int, name: bytes, body: bytes | bytearray) -> None:
+        if kind == REFUSAL and not call_id:
+            if not self._has_logged_rejection:  # once, so that a peer cannot fill the log
+                self._has_logged_rejection = True
+                logger.warning("%s rejected a message: %s", self, _decode_reason(body))
+            return
         if kind >= REPLY:
             future = self._calls.get(call_id)
             if future is None or future.done():

@@ -21,6 +21,7 @@ from swarmpipe.transport.anonymous import AuthorityCertificate, GetAuthority
 from swarmpipe.transport.certificates import (
     ANONYMOUS_PEER,
     Credentials,
+    Peer,
     read_peer,
 )
 from swarmpipe.transport.connection import DEFAULT_MAX_FRAME_BYTES, Connection, NodeState, Registration
@@ -97,6 +98,11 @@ class Endpoint:
         return self._node.dropped_message_count
 
     @property
+    def rejection_count(self) -> int:
+        """Received messages that were malformed, unauthorized or refused by their handler with ProtocolError."""
+        return self._node.rejection_count
+
+    @property
     def connection_count(self) -> int:
         return len(self._node.connections)
 
@@ -129,6 +135,16 @@ class Endpoint:
         is_async = inspect.iscoroutinefunction(handler)
         registration = Registration(name, message_type, handler, is_async, frozenset(roles), reply_priority)
         self._node.registrations[name.encode()] = registration
+
+    async def watch_handlers(self, on_rejection: Callable[[Peer, str], None] | None = None) -> None:
+        """Pass each rejected message's sender and reason to on_rejection. Raise the first internal error of a handler.
+
+        Every long-running process runs this as a service, so that a violated invariant terminates it.
+        """
+        self._node.on_rejection = on_rejection
+        await self._node.has_handler_error.wait()
+        assert self._node.handler_error is not None
+        raise self._node.handler_error
 
     async def listen(self, host: str, port: int, protocol_factory: Callable[[], asyncio.Protocol] | None = None) -> int:
         """Return the bound port. A protocol_factory must hand swarmpipe streams over to accept_stream."""

@@ -272,6 +272,6 @@ async def run_relay(credentials: Credentials, host: str, port: int, rate_mbps: f
     relay = Relay(credentials, rate_mbps)
     try:
         await relay.listen(host, port)
-        await asyncio.Event().wait()
+        await relay.endpoint.watch_handlers()
     finally:
         await relay.close()

@@ -23,7 +23,7 @@ from swarmpipe.transport.link import Link, LinkStream, get_wire_size
 from swarmpipe.transport.pacing import ConnectionSample
 
 # Increase with every incompatible change of a message or of the framing. The layout of HELLO never changes.
-WIRE_VERSION = 2
+WIRE_VERSION = 3
 MAGIC = b"SWRM"
 HELLO = struct.Struct("!4sH8sB")  # magic, wire version, session id, length of the link label that follows
 

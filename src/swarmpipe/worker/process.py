@@ -20,6 +20,7 @@ from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import TaskSet
 from swarmpipe.storage.files import create_directory, lock_directory
+from swarmpipe.transport.certificates import Peer
 from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
 from swarmpipe.transport.link import Link
 from swarmpipe.worker.audit.evidence import EvidenceStore
@@ -154,6 +155,7 @@ class Worker:
                 return self._contact
 
             self._tasks.spawn_service(self.session.run(get_contact, self._handle_welcome, self._create_heartbeat))
+            self._tasks.spawn_service(self.endpoint.watch_handlers(self._handle_rejection))
             self._tasks.spawn(self._report_usage())
             await self._tasks.run()
         finally:
@@ -218,6 +220,10 @@ class Worker:
             raise ProtocolError(f"node {peer.node_id} is flagged")
         return self.replica.handlers[type(message)][0](connection, message)
 
+    def _handle_rejection(self, peer: Peer, reason: str) -> None:
+        if self.replica:
+            self.replica.handle_rejection(peer.node_id, reason)
+
     def _create_heartbeat(self) -> Heartbeat:
         assert self.replica is not None
         return self.replica.create_heartbeat()
@@ -275,6 +281,7 @@ class Worker:
             compute_s={kind: round(seconds, 3) for kind, seconds in self._compute.cpu_seconds.copy().items()},
             sent_bytes=dict(self.endpoint.sent_bytes),
             relayed_byte_count=self.endpoint.relayed_byte_count,
+            rejection_count=self.endpoint.rejection_count,
             forward_count=forward_count,
             backward_count=backward_count,
         )

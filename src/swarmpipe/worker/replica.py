@@ -4,6 +4,7 @@ import asyncio
 import math
 import shutil
 import time
+from collections import Counter
 from collections.abc import Iterator
 
 from swarmpipe.protocol.contact import COORDINATORS
@@ -50,6 +51,7 @@ class Replica:
         self.is_enabled = True  # False while the volunteer pauses or drains
         self.base_step = -1  # of the local weights
         self._applied_view: StageView | None = None
+        self._rejection_counts: Counter[int] = Counter()  # by sender id
         self._cleanup_step: float = context.saved_step + 2
         self.handlers: Handlers = {
             StageView: (self.handle_view, COORDINATORS),
@@ -81,6 +83,12 @@ class Replica:
 
     def handle_view(self, connection: Connection, view: StageView) -> None:
         self.set_view(view)
+
+    def handle_rejection(self, sender_id: int, reason: str) -> None:
+        """Only counts that are powers of two are logged, so that a peer cannot fill the disk."""
+        self._rejection_counts[sender_id] += 1
+        if (count := self._rejection_counts[sender_id]).bit_count() == 1:
+            self.context.events.emit("message_rejected", sender_id=sender_id, count=count, reason=reason[:200])
 
     def set_view(self, view: StageView) -> None:
         context = self.context

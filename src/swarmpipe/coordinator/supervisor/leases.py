@@ -8,7 +8,7 @@ from swarmpipe.protocol.secret import RunSecret
 from swarmpipe.protocol.session_messages import Claim, ClaimReply
 from swarmpipe.protocol.work import Grant, Receipt, Ticket, extend_path, is_fresh, validate_forward_receipt
 from swarmpipe.runlog.messages import BatchLease
-from swarmpipe.runtime.errors import ProtocolError
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 
 MIN_POOL_SIZE = 64
 MAX_POOL_SIZE = 50_000
@@ -64,14 +64,14 @@ class ClaimTable:
     def handle_claim(self, node_id: int, claim: Claim) -> ClaimReply:
         stage, ticket = self._stage, claim.ticket
         if not stage.layout.is_last:
-            raise ProtocolError(f"node {node_id} of stage {stage.stage_index} sent a claim; only the last stage may")
+            raise UnavailableError(f"node {node_id} of stage {stage.stage_index} sent a claim; only the last stage may")
         if (signer := stage.state.nodes.get(claim.receipt.signer_id)) is None:
             raise ProtocolError(f"the claim of batch {ticket.batch_id} has a receipt of an unknown node")
         receipt = claim.receipt.verify(Receipt, signer.public_key)
         validate_forward_receipt(receipt, signer.node_id, stage.stage_index, receipt.token_digest)
         holder_id = unpack_ids(receipt.path)[0]
         if ticket != create_ticket(stage.secret, receipt.batch_id, ticket.lease_step, holder_id, receipt.token_digest):
-            raise ProtocolError(f"the claim of batch {ticket.batch_id} has an invalid ticket")
+            raise UnavailableError(f"the claim of batch {ticket.batch_id} has an invalid ticket")
         path, version = extend_path(receipt.path, node_id), min(receipt.version, ticket.lease_step)
         earlier = self._claims.get(ticket.batch_id)
         if (earlier and earlier[0].lease_step >= ticket.lease_step) or not self._is_fresh(version):

@@ -29,6 +29,7 @@ from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier
+from swarmpipe.transport.certificates import Peer
 from swarmpipe.transport.endpoint import Connection, Endpoint
 
 TICK_INTERVAL_S = 0.02
@@ -130,6 +131,13 @@ class SupervisorService:
             supervisor.stage.now = time.monotonic()
             supervisor.handle_entry(entry, records)
         self._pool_changes.notify()
+
+    def handle_rejection(self, peer: Peer, reason: str) -> None:
+        """The key comparison protects a node whose id was issued again after a restore from a backup."""
+        node = self._state.nodes.get(peer.node_id)
+        if node and node.public_key == peer.public_key and self.supervisors:
+            supervisor = self.supervisors.get(node.stage_index) or next(iter(self.supervisors.values()))
+            supervisor.stage.offenses.record_offense("invalid_message", node.node_id, reason[:200])
 
     def _refresh_supervisors(self) -> None:
         stage_indices = [

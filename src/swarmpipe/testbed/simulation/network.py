@@ -89,6 +89,9 @@ class SimulatedEndpoint:
     def get_connection(self, node_id: int) -> SimulatedConnection | None:
         return self._connections.get(node_id)
 
+    async def watch_handlers(self, on_rejection: object = None) -> None:
+        await asyncio.Event().wait()
+
     async def listen(self, host: str, port: int) -> int:
         return port
 

@@ -16,7 +16,15 @@ KEY_DESCRIPTIONS = {
         "width": "Hidden size; a multiple of 16 and of head_width.",
         "feed_forward_width": "SwiGLU hidden size; a multiple of 16.",
         "head_width": "Size of one attention head; even.",
+        "key_value_head_count": "Key and value heads, for grouped-query attention. Unset: one for each query head.",
+        "query_key_norm": "RMSNorm of each query and key head. The model then exports as Qwen3.",
+        "norm_gains": "Learn the RMSNorm gains of the blocks and the head; false fixes them at 1.",
+        "norm_epsilon": "Added to the mean square in RMSNorm.",
+        "rope_theta": "Base of the rotary embedding.",
         "blocks_per_stage": "Transformer blocks in each stage.",
+        "block_count": "Blocks of the whole model, instead of blocks_per_stage; at least stage_count.",
+        "arithmetic": "Operands of matrix products: int8, bf16 or fp32. Each gives the same bits on every CPU.",
+        "inexact_accounts": "Accounts that may compute on GPUs. Their work is audited with tolerances.",
         "sequence_length": "Tokens a sequence; a multiple of 32.",
         "tile_rows": "Matrix rows in a tile, the unit of averaging, storage and optimizer state.",
     },
@@ -101,7 +109,9 @@ def render_run_file(
         lines += [f"## {group}", ""]
         for key, description in descriptions.items():
             prefix = "" if key in run_values else "# "
-            lines += [f"# {description}", f"{prefix}{key} = {_format_value(getattr(config, key))}", ""]
+            value = getattr(config, key)
+            assignments = [] if value is None else [f"{prefix}{key} = {_format_value(value)}"]
+            lines += [f"# {description}", *assignments, ""]
     return "\n".join(lines)
 
 

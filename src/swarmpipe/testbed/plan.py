@@ -9,7 +9,7 @@ import msgspec
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.runtime.errors import UserError
-from swarmpipe.testbed.cheaters.names import FORWARD_STRATEGIES
+from swarmpipe.testbed.cheaters.names import get_eligible_stages
 from swarmpipe.testbed.scenario import CheaterGroup, Event, Profile, Scenario
 
 REFEREE_NAME = "referee"
@@ -194,7 +194,7 @@ def _place_cheaters(scenario: Scenario, replica_counts: list[int]) -> dict[int, 
         elif group.stage is not None:
             stages = [group.stage] * group.count
         else:
-            eligible_stages = _get_eligible_stages(group.strategy, len(replica_counts))
+            eligible_stages = get_eligible_stages(group.strategy, len(replica_counts))
             candidates = [stage for stage in eligible_stages for _ in honest_indices[stage]]
             stages = generator.sample(candidates, min(group.count, len(candidates)))
         if len(stages) < group.count or any(n > len(honest_indices[s]) for s, n in Counter(stages).items()):
@@ -202,12 +202,3 @@ def _place_cheaters(scenario: Scenario, replica_counts: list[int]) -> dict[int, 
         indices = [honest_indices[stage].pop() for stage in stages]
         cheats.update(dict.fromkeys(indices, (group, indices if is_coalition else [])))
     return cheats
-
-
-def _get_eligible_stages(strategy: str, stage_count: int) -> range:
-    """Return the stages that perform the operation which strategy falsifies."""
-    if strategy in ("label_flip", "false_loss", "duplicate_claim"):
-        return range(stage_count - 1, stage_count)
-    if strategy in FORWARD_STRATEGIES:
-        return range(stage_count - 1)
-    return range(1 if strategy in ("flip_gradient", "black_hole") else 0, stage_count)

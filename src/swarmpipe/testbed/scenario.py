@@ -46,7 +46,7 @@ Action = Literal[
     "power_cut",
     "clock_skew",
 ]
-Target = Literal["workers", "hosts", "leader", "coordinators", "checkpoint_holders", "all"]
+Target = Literal["workers", "hosts", "leader", "coordinators", "checkpoint_holders", "referee", "all"]
 Direction = Literal["both", "inbound", "outbound"]
 Phase = Literal[
     "update_lodged",
@@ -144,7 +144,7 @@ class Event(Table, frozen=True, kw_only=True):
             raise ValueError("action='clock_skew' needs offset_s")
         if self.action == "join" and self.target != "workers":
             raise ValueError(f"action='join' needs target='workers', got target={self.target!r}")
-        if self.stage is not None and self.target in ("leader", "coordinators", "all"):
+        if self.stage is not None and self.target in ("leader", "coordinators", "referee", "all"):
             raise ValueError(f"stage={self.stage} cannot filter target={self.target!r}")
 
 

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from swarmpipe.testbed.cheaters import duties, passes, updates
+from swarmpipe.testbed.cheaters import aggregates, duties, passes, routing, sessions, updates, weight_gradients
 from swarmpipe.testbed.cheaters.base import CheatPlan, Dishonest
 from swarmpipe.worker.process import Worker
 from swarmpipe.worker.replica import Replica
@@ -38,6 +38,16 @@ COMPONENTS: dict[str, tuple[type[Dishonest], ...]] = {
     "frame_neighbour": (passes.FrameNeighbour,),
     "never_lodge": (passes.NoiseActivation, duties.NeverLodge),
     "vanish_when_audited": (passes.ScaledActivation, duties.VanishWhenAudited),
+    "oversized_repair": (routing.OversizedRepair,),
+    "false_heartbeat": (updates.RandomUpdate, sessions.FalseHeartbeat),
+    "padded_update": (sessions.PaddedHeader, sessions.PaddingLeases),
+    "forged_momentum": (aggregates.ForgedMomentum, aggregates.DeferredRandomUpdate, aggregates.MomentumHandover),
+    "withhold_tiles": (sessions.WithholdTiles,),
+    "unknown_path_node": (routing.UnknownPathNode,),
+    "withhold_evidence": (updates.BadAggregate, aggregates.WithholdEvidence),
+    "partial_weight_gradient": (weight_gradients.PartialWeightGradient,),
+    "abandon_audit": (updates.RandomUpdate, sessions.AbandonAudit),
+    "late_gradient": (routing.LateGradient,),
 }
 
 

@@ -1,4 +1,4 @@
-"""The names of the strategies that a scenario can select."""
+"""The names of the strategies that a scenario can select, and the stages that each one needs."""
 
 STRATEGIES = (
     "zero_activation",
@@ -28,6 +28,17 @@ STRATEGIES = (
     "frame_neighbour",
     "never_lodge",
     "vanish_when_audited",
+    # Strategies against the protocol
+    "oversized_repair",
+    "false_heartbeat",
+    "padded_update",
+    "forged_momentum",
+    "withhold_tiles",
+    "unknown_path_node",
+    "withhold_evidence",
+    "partial_weight_gradient",
+    "abandon_audit",
+    "late_gradient",
 )
 
 # These falsify the forward pass, which the last stage does not have.
@@ -42,3 +53,17 @@ FORWARD_STRATEGIES = (
     "never_lodge",
     "vanish_when_audited",
 )
+BACKWARD_STRATEGIES = ("flip_gradient", "black_hole", "unknown_path_node", "late_gradient")
+
+
+def get_eligible_stages(strategy: str, stage_count: int) -> range:
+    """Return the stages that perform the operation which strategy falsifies."""
+    if strategy in ("label_flip", "false_loss", "duplicate_claim"):
+        return range(stage_count - 1, stage_count)
+    if strategy == "padded_update":
+        return range(1)
+    if strategy == "oversized_repair":  # the last stage has no substitutes
+        return range(max(stage_count - 2, 1))
+    if strategy in FORWARD_STRATEGIES:
+        return range(stage_count - 1)
+    return range(1 if strategy in BACKWARD_STRATEGIES else 0, stage_count)

@@ -4,7 +4,7 @@ from collections.abc import Collection, Iterable
 
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.testbed.launch.run_view import RunView
-from swarmpipe.testbed.plan import Plan, PlannedEvent, count_selected, get_coordinator_name
+from swarmpipe.testbed.plan import REFEREE_NAME, Plan, PlannedEvent, count_selected, get_coordinator_name
 from swarmpipe.testbed.scenario import Event
 
 
@@ -53,6 +53,8 @@ def select_targets(plan: Plan, planned: PlannedEvent, present_names: Collection[
             groups = [[leader_name]]
         case "coordinators":
             groups = [[name] for name in coordinator_names]
+        case "referee":
+            groups = [[REFEREE_NAME]]
         case "all":
             groups = [[name] for name in sort_names(present_names)]
     groups = groups[: count_selected(event, len(groups))]

@@ -1,0 +1,76 @@
+"""Cheats on the optimizer state and the evidence of an aggregator."""
+
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from swarmpipe.model.layout import Tile
+from swarmpipe.optimization.state import decode_state, encode_state
+from swarmpipe.protocol.blobs import Blob
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
+from swarmpipe.protocol.session_messages import Heartbeat, TilesAggregated
+from swarmpipe.protocol.work import AggregateInput, AggregateStatement
+from swarmpipe.testbed.cheaters.base import Dishonest
+from swarmpipe.testbed.cheaters.interception import Interceptor, Message
+from swarmpipe.testbed.cheaters.updates import RandomUpdate
+from swarmpipe.transport.endpoint import Connection
+from swarmpipe.worker.averaging.averager import Averager
+
+FORGED_MOMENTUM_RMS = 1e9
+HANDOVER_STEP_COUNT = 5
+FALSE_SERVICE_RATIO = 10
+
+
+class ForgedMomentum(Dishonest, Averager):
+    """In one step, publishes correct tiles but commits to states with a momentum of FORGED_MOMENTUM_RMS."""
+
+    forged_step: int | None = None
+
+    def compute_aggregate(
+        self, tile: Tile, inputs: Sequence[AggregateInput], state: Blob | None
+    ) -> tuple[bytes, bytes]:
+        payload, next_state = super().compute_aggregate(tile, inputs, state)
+        step = self.context.saved_step + 1
+        if payload and self.forged_step in (None, step) and self.try_cheat(step=step):
+            self.forged_step, forged = step, decode_state(tile, next_state)
+            forged.momentum = np.float32(FORGED_MOMENTUM_RMS) * self.create_noise(forged.momentum.shape)
+            next_state = encode_state(forged)
+        return payload, next_state
+
+
+class DeferredRandomUpdate(RandomUpdate):
+    is_enabled = False
+
+    def sample_cheat(self) -> bool:
+        return self.is_enabled
+
+
+class MomentumHandover(Interceptor):
+    """Reports a long service_s, so that an honest aggregator loads the forged state. Later forgeries get it flagged."""
+
+    averager: ForgedMomentum
+    trainer: DeferredRandomUpdate
+
+    async def intercept_call(self, contact: Contact, message: Message) -> Message:
+        if not isinstance(message, Heartbeat) or (forged_step := self.averager.forged_step) is None:
+            return message
+        self.trainer.is_enabled = self.context.saved_step >= forged_step + HANDOVER_STEP_COUNT
+        return msgspec.structs.replace(message, service_s=FALSE_SERVICE_RATIO * message.service_s)
+
+
+class WithholdEvidence(Interceptor):
+    """Serves none of the inputs that an audit of its aggregates requests."""
+
+    _withheld_roots: frozenset[bytes] = frozenset()
+
+    def intercept_send(self, contact: Contact, message: Message) -> Iterator[Message]:
+        if isinstance(message, TilesAggregated) and self.plan.is_active():
+            self._withheld_roots |= {signed.read(AggregateStatement).inputs_root for signed in message.statements}
+        yield message
+
+    def intercept_incoming(self, handler: Callable[..., Any], connection: Connection, message: Message) -> Any:
+        is_withheld = isinstance(message, FetchChunks) and message.root in self._withheld_roots
+        return Chunks([]) if is_withheld else handler(connection, message)

@@ -1,0 +1,42 @@
+"""A trainer that saves compute on the weight gradient, which no neighbour sees."""
+
+from typing import Any
+
+import numpy as np
+
+from swarmpipe.model.hardware import create_operations
+from swarmpipe.model.stage import StageExecutor
+from swarmpipe.runtime.arrays import Floats
+from swarmpipe.testbed.cheaters.base import Dishonest
+from swarmpipe.worker.pipeline.trainer import Trainer
+from swarmpipe.worker.work_items import Hop
+
+SKIPPED_TOKEN_FRACTION = 0.24
+
+
+class PartialWeightGradient(Dishonest, Trainer):
+    """Replaces the smallest SKIPPED_TOKEN_FRACTION of the terms of each weight-gradient product by a rank-1 term."""
+
+    _is_skipping = False
+
+    def run_backward(self, hop: Hop) -> None:
+        self._is_skipping = self.try_cheat(batch_id=hop.batch_id)
+        try:
+            super().run_backward(hop)
+        finally:
+            self._is_skipping = False
+
+    def _create_executor(self) -> StageExecutor:
+        operations: Any = create_operations(self.context.precision, self.context.device)
+        accumulate_product = operations.accumulate_product
+
+        def accumulate_partial_product(accumulator: Floats, left: Floats, right: Floats) -> None:
+            if self._is_skipping:
+                squared_norms = np.einsum("it,it->t", left, left) * np.einsum("tj,tj->t", right, right)
+                skipped, kept = np.split(np.argsort(squared_norms), [round(SKIPPED_TOKEN_FRACTION * len(right))])
+                accumulator += np.outer(left.T[skipped].sum(0), right[skipped].mean(0))
+                left, right = left.T[kept].T, right[kept]
+            accumulate_product(accumulator, left, right)
+
+        operations.accumulate_product = accumulate_partial_product
+        return StageExecutor(self.layout, self.context.precision, operations=operations)

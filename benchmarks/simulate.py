@@ -1,35 +1,24 @@
-"""Runs the seeded simulation: many small faulty swarms, one large swarm, or a day at the 20b run's timing.
+"""Runs the seeded simulation. Set TMPDIR to a RAM disk such as /dev/shm, since each node writes real files.
 
 python benchmarks/simulate.py seeds --count 10000 --processes 4
-python benchmarks/simulate.py trace --seed 25
-python benchmarks/simulate.py scale --workers 10000
-python benchmarks/simulate.py day --workers 4000
+python benchmarks/simulate.py trace --seed 25 --output-directory runs/seed-25
 """
 
 import argparse
-import gc
-import multiprocessing
-import resource
 import sys
-import time
+import traceback
 from collections import Counter, defaultdict
+from pathlib import Path
 
 import numpy as np
 
-from swarmpipe.config.run import create_config
+from swarmpipe.runtime.events import EVENTS_FILE_NAME
+from swarmpipe.testbed.history import iterate_records, read_history
+from swarmpipe.testbed.layout import create_empty_directory
+from swarmpipe.testbed.simulation.environment import START_UNIX_TIME
 from swarmpipe.testbed.simulation.run import Simulation, SimulationError, SimulationResult
-from swarmpipe.testbed.simulation.settings import SimulationSettings, sample_settings
-
-STAGE_COUNT = 24
-DESKTOP_FLOPS = 1e12
-STAGE_FLOP_PER_TOKEN = 8 * 833e6
-
-
-def run_seed(seed: int) -> SimulationResult | str:
-    try:
-        return Simulation(sample_settings(seed)).run()
-    except SimulationError as error:
-        return str(error)
+from swarmpipe.testbed.simulation.search import create_pool, try_simulation
+from swarmpipe.testbed.simulation.settings import sample_settings
 
 
 def format_percentiles(values: list[float]) -> str:
@@ -50,14 +39,14 @@ def print_results(results: list[SimulationResult]) -> None:
 
 def run_seeds(arguments: argparse.Namespace) -> int:
     results = []
-    with multiprocessing.Pool(arguments.processes) as pool:
+    with create_pool(arguments.processes) as pool:
         seeds = range(arguments.seed, arguments.seed + arguments.count)
-        for done_count, outcome in enumerate(pool.imap(run_seed, seeds, chunksize=20), 1):
+        for done_count, outcome in enumerate(pool.imap_unordered(try_simulation, map(sample_settings, seeds)), 1):
             if isinstance(outcome, str):
-                print(outcome, flush=True)
+                print(outcome[:600], flush=True)
             else:
                 results.append(outcome)
-            if done_count % 500 == 0:
+            if done_count % 100 == 0:
                 print(f"{done_count} seeds done", flush=True)
     print(f"{len(results)} of {arguments.count} seeds passed")
     if results:
@@ -65,74 +54,38 @@ def run_seeds(arguments: argparse.Namespace) -> int:
     return int(len(results) < arguments.count)
 
 
-def print_trace(arguments: argparse.Namespace) -> int:
-    simulation = Simulation(sample_settings(arguments.seed))
+def write_trace(seed: int, directory: Path) -> str:
+    """Keep the seed's run directory, and merge its events into trace.txt. Return the outcome."""
+    settings, outcome = sample_settings(seed), "passed"
+    create_empty_directory(directory)
     try:
-        simulation.run()
-    finally:
-        print(simulation.settings, simulation.world.format_trace(), sep="\n")
-    return 0
+        Simulation(settings, directory).run()
+    except SimulationError as error:
+        outcome = "".join(traceback.format_exception(error))
+    records = [("testbed", record) for record in read_history(directory)]
+    for path in sorted(directory.rglob(EVENTS_FILE_NAME)):
+        records += [(f"{path.parent.name}/{record.pop('node_id')}", record) for record in iterate_records(path)]
+    with (directory / "trace.txt").open("w") as file:
+        for name, record in sorted(records, key=lambda item: item[1]["time"]):
+            print(f"{record.pop('time') - START_UNIX_TIME:8.3f} {name} {record.pop('event')} {record}", file=file)
+    return f"{settings}\n{outcome}"
 
 
-def create_large_settings(arguments: argparse.Namespace) -> SimulationSettings:
-    replica_count, remainder = divmod(arguments.workers, STAGE_COUNT)
-    shape = {
-        "seed": arguments.seed,
-        "replica_counts": [replica_count + (index < remainder) for index in range(STAGE_COUNT)],
-        "host_count": 10 * arguments.workers,
-        "coordinator_count": 5,
-        "churn_per_hour": 0.15,
-    }
-    run = {"stage_count": STAGE_COUNT, "start_worker_count": arguments.workers}
-    if arguments.command == "scale":
-        return SimulationSettings(
-            **shape,
-            config=create_config(run | {"model": "tiny", "step_interval_s": 8.0, "local_steps": 2}),
-            duration_s=arguments.duration_s or 50.0,
-            recovery_timeout_s=600.0,
-            service_s=0.1,
-            utilization=0.05,
-            fault_interval_s=10.0,
-            message_fault_rate=0.001,
-            cheater_fraction=0.05,
-        )
-    config = create_config(run | {"model": "20b", "heartbeat_timeout_s": 120.0})
-    return SimulationSettings(
-        **shape,
-        config=config,
-        duration_s=arguments.duration_s or 86400.0,
-        recovery_timeout_s=14400.0,
-        service_s=config.microbatch_tokens * STAGE_FLOP_PER_TOKEN / DESKTOP_FLOPS,
-        tick_interval_s=2.0,
-        heartbeat_interval_s=30.0,
-    )
-
-
-def print_step(step: int, simulated_s: float) -> None:
-    print(f"step {step} at {simulated_s:.1f} s, after {time.process_time():.0f} s of CPU", flush=True)
-
-
-def run_large_swarm(arguments: argparse.Namespace) -> int:
-    simulation = Simulation(create_large_settings(arguments))
-    simulation.world.on_step_saved = print_step
-    result = simulation.run()
-    print_results([result])
-    print("saved_hops_by_stage:", simulation.world.oracle.saved_hop_counts)
-    print(f"cpu_s: {time.process_time():.0f}, peak_mib: {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss >> 10}")
+def trace_seed(arguments: argparse.Namespace) -> int:
+    with create_pool(1) as pool:
+        print(pool.apply(write_trace, (arguments.seed, arguments.output_directory)))
     return 0
 
 
 def main() -> int:
-    commands = {"seeds": run_seeds, "trace": print_trace, "scale": run_large_swarm, "day": run_large_swarm}
+    commands = {"seeds": run_seeds, "trace": trace_seed}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("command", choices=commands)
     parser.add_argument("--seed", type=int, default=0, help="the seed, or the first of --count")
     parser.add_argument("--count", type=int, default=1000)
     parser.add_argument("--processes", type=int, default=2)
-    parser.add_argument("--workers", type=int, default=4000)
-    parser.add_argument("--duration-s", type=float, help="simulated (default: 50 for scale, 86400 for day)")
+    parser.add_argument("--output-directory", type=Path, default=Path("runs/simulation"))
     arguments = parser.parse_args()
-    gc.set_threshold(200_000)  # the default collects so often that it dominates a large simulation
     return commands[arguments.command](arguments)
 
 

@@ -7,6 +7,7 @@ import sys
 from collections import Counter
 
 import pytest
+from swarmpipe.testbed.simulation.storage import ModelLog
 
 from swarmpipe.coordinator import replicated_log
 from swarmpipe.coordinator.leader.decisions import Leader
@@ -17,7 +18,6 @@ from swarmpipe.runlog.batches import BatchTable
 from swarmpipe.testbed.simulation.faults import PHASES
 from swarmpipe.testbed.simulation.run import Simulation, SimulationError
 from swarmpipe.testbed.simulation.settings import sample_settings
-from swarmpipe.testbed.simulation.storage import ModelLog
 
 SEEDS_PER_TEST = 100
 

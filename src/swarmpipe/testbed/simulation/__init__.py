@@ -1,1 +1,1 @@
-"""A seeded simulation that runs the production coordinator and worker session in virtual time."""
+"""The testbed in virtual time: the production processes in one interpreter, with a seed that fixes every event."""

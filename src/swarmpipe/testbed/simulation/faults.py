@@ -1,18 +1,21 @@
 """Samples faults from the seed, and injects each one when a machine reaches a protocol phase."""
 
 import functools
+import itertools
 from collections import Counter
 from collections.abc import Callable
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
-from swarmpipe.testbed.simulation.lab import CoordinatorMachine
+from swarmpipe.testbed.history import append_history
+from swarmpipe.testbed.node.conditions import Fault
+from swarmpipe.testbed.node.injection import drop_unsynced_writes, wipe_disk
+from swarmpipe.testbed.plan import REFEREE_NAME, PlannedEvent
+from swarmpipe.testbed.scenario import Event
 from swarmpipe.testbed.simulation.network import Partition
-from swarmpipe.testbed.simulation.referee import RefereeMachine
-from swarmpipe.testbed.simulation.scheduler import Machine
-from swarmpipe.testbed.simulation.worker import WorkerMachine
-from swarmpipe.testbed.simulation.world import World
+from swarmpipe.testbed.simulation.oracle import Oracle
+from swarmpipe.testbed.simulation.world import NodeMachine, World
 
-# The arrival of a message, a coordinator's event, or a step of the log.
+# The arrival of a message, a node's event, or a step of the log.
 PHASES = (
     "Register",
     "RequestLeases",
@@ -32,8 +35,13 @@ PHASES = (
     "step_proposed",
     "PutBlobs",
     "StepSaved committed",
-    "entry_archived",
     "step_saved",
+    "step_applied",
+    "AuditAssignment",
+    "RetainEvidence",
+    "Contribute",
+    "Publish",
+    "FetchChunks",
     "StageView",
     "FlagNode",
     "NodesFlagged committed",
@@ -46,88 +54,82 @@ PHASE_TIMEOUT_S = 4.0  # a fault whose phase does not occur is then injected any
 class FaultInjector:
     """Permanent losses stay below the number of copies, so that progress is required once the faults stop."""
 
-    def __init__(self, world: World, referee: RefereeMachine) -> None:
-        self.workers: list[WorkerMachine] = []
+    def __init__(self, world: World, oracle: Oracle) -> None:
         self.counts: Counter[str] = Counter()  # by fault and by phase
         self._world = world
-        self._referee = referee
+        self._oracle = oracle
         self._environment = world.scheduler.environment
         self._random = world.random
         self._is_active = False
         self._recoveries: list[Callable[[], object]] = []
-        self._worker_count = 0
-        self._lost_workers: list[WorkerMachine] = []
-        self._wiped_count = 0
-        self.actions: dict[str, Callable[[Machine], None]] = {
+        self._fault_indices = itertools.count()
+        self._lost_count = sum(group.count for group in world.settings.scenario.cheaters)  # of workers' copies
+        self.actions: dict[str, Callable[[NodeMachine], None]] = {
             "crash": lambda machine: self._crash_machines([self._choose_target(machine)]),
             "crash_leader": lambda machine: self._crash_machines([self._get_leader()]),
+            "crash_referee": lambda machine: self._crash_machines([world.machines[REFEREE_NAME]]),
             "crash_stage": self._crash_stage,
-            "power_cut": lambda machine: self._crash_machines([*world.coordinators, *self.workers]),
+            "power_cut": lambda machine: self._crash_machines(list(world.machines.values()), is_power_cut=True),
+            "local_power_cut": lambda machine: self._crash_machines([self._choose_target(machine)], is_power_cut=True),
             "empty_disk": self._wipe_disk,
-            "full_disk": self._fill_disk,
+            "full_disk": lambda machine: self._set_condition(machine, Event(action="fill_disk")),
+            "clock_skew": self._skew_clock,
             "freeze": lambda machine: self._freeze_machine(self._choose_target(machine)),
             "freeze_leader": lambda machine: self._freeze_machine(self._get_leader()),
             "partition": lambda machine: self._partition_network(self._choose_target(machine)),
             "partition_leader": lambda machine: self._partition_network(self._get_leader()),
             "lost_commit_reply": lambda machine: setattr(world.log, "is_next_reply_lost", True),
-            "flag": self._flag_worker,
-            "cheat": self._start_cheating,
-            "false_storage": self._fake_storage,
         }
-
-    def add_worker(self, stage_index: int | None, host_id: str | None = None) -> None:
-        world, index = self._world, self._worker_count
-        self._worker_count += 1
-        host_id = host_id or f"host-{index % world.settings.host_count}"
-        self.workers.append(worker := WorkerMachine(world, f"worker-{index}", host_id, stage_index))
-        worker.is_cheating = self._random.random() < world.settings.cheater_fraction
-        world.start_machine(worker)
 
     def start_faults(self) -> None:
         settings = self._world.settings
         self._is_active = True
-        self._set_message_faults(settings.message_fault_rate, settings.message_loss_rate)
-        if settings.fault_interval_s:
-            self._repeat_action(self._arm_fault, settings.fault_interval_s)
-        if settings.churn_per_hour:
-            self._repeat_action(self._replace_worker, 3600 / settings.churn_per_hour / len(self.workers))
+        self._set_message_faults(settings.message_fault_rate, settings.reset_rate)
+        self._schedule_fault()
+        for planned in self._world.plan.events:
+            self._environment.call_later(planned.event.at_s, self._perform_churn, planned)
 
     def stop_faults(self) -> None:
         self._is_active = self._world.log.is_next_reply_lost = False
         self._set_message_faults(0.0, 0.0)
         self._world.phase_actions.clear()
-        self._world.emit_event("faults_stopped")
+        append_history(self._world.directory, "faults_stopped")
         while self._recoveries:
             self._recoveries.pop()()
 
-    def _set_message_faults(self, fault_rate: float, loss_rate: float) -> None:
+    def _set_message_faults(self, fault_rate: float, reset_rate: float) -> None:
         network, log = self._world.network, self._world.log
-        network.duplicate_rate = network.reorder_rate = fault_rate
-        log.lost_reply_rate = log.late_write_rate = fault_rate / 4
-        network.loss_rate = loss_rate
+        network.delay_spike_rate, network.reset_rate = fault_rate, reset_rate
+        log.lost_reply_rate = log.late_write_rate = fault_rate
 
-    def _repeat_action(self, action: Callable[[], None], mean_interval_s: float) -> None:
-        def run_action() -> None:
-            if self._is_active:
-                action()
-                self._repeat_action(action, mean_interval_s)
+    def _perform_churn(self, planned: PlannedEvent) -> None:
+        """Churn is the only kind of scenario event that a simulation performs."""
+        world = self._world
+        self.counts[planned.event.action] += 1
+        for name in planned.joiner_names:
+            world.machines[name].has_departed = False
+            world.start_machine(world.machines[name])
+        if not planned.joiner_names:
+            machine = self._random.choice([worker for worker in world.workers if not worker.has_departed])
+            machine.has_departed = True
+            if planned.event.action == "leave" and machine.leave and machine.process:
+                append_history(world.directory, "leaving", name=machine.name)
+                machine.process.call_soon(machine.leave)
+            else:
+                world.kill_machine(machine, is_silent=True)
 
-        self._environment.call_later(self._random.expovariate(1 / mean_interval_s), run_action)
-
-    def _replace_worker(self) -> None:
-        """One worker vanishes without notice, and a new one lets the leader choose its stage."""
-        self.counts["churn"] += 1
-        self._world.kill_machine(self.workers.pop(self._random.randrange(len(self.workers))))
-        self.add_worker(None)
+    def _schedule_fault(self) -> None:
+        if self._is_active and (interval_s := self._world.settings.fault_interval_s):
+            self._environment.call_later(self._random.expovariate(1 / interval_s), self._arm_fault)
 
     def _arm_fault(self) -> None:
         phase, name = self._random.choice(PHASES), self._random.choice(list(self.actions))
         actions = self._world.phase_actions
 
-        def inject_fault(machine: Machine, reached_phase: str = phase) -> None:
+        def inject_fault(machine: NodeMachine, reached_phase: str = phase) -> None:
             if self._is_active:
                 self.counts.update([name, reached_phase])
-                self._world.emit_event("fault", kind=name, phase=reached_phase, machine=machine.name)
+                append_history(self._world.directory, "fault", kind=name, phase=reached_phase, name=machine.name)
                 self.actions[name](machine)
 
         def handle_timeout() -> None:
@@ -137,6 +139,7 @@ class FaultInjector:
 
         actions[phase] = inject_fault
         self._environment.call_later(PHASE_TIMEOUT_S, handle_timeout)
+        self._schedule_fault()
 
     def _schedule_recovery(self, recover: Callable[[], object]) -> None:
         def run_recovery() -> None:
@@ -147,85 +150,83 @@ class FaultInjector:
         self._recoveries.append(recover)
         self._environment.call_later(self._random.uniform(*DURATION_S), run_recovery)
 
-    def _get_leader(self) -> CoordinatorMachine:
-        return self._world.coordinators[self._world.oracle.log.leader_index]
+    def _get_leader(self) -> NodeMachine:
+        assert self._oracle.state is not None
+        return self._world.coordinators[self._oracle.state.leader_index]
 
-    def _choose_target(self, machine: Machine) -> Machine:
+    def _choose_target(self, machine: NodeMachine) -> NodeMachine:
         """Usually choose the machine that reached the phase."""
-        candidates: list[Machine] = [*self._world.coordinators, *self.workers]
-        return machine if machine in candidates and self._random.random() < 0.7 else self._random.choice(candidates)
+        return machine if self._random.random() < 0.7 else self._random.choice(list(self._world.machines.values()))
 
-    def _crash_machines(self, machines: list[Machine]) -> None:
-        world, is_silent = self._world, self._random.random() < 0.5
-        for endpoint in () if is_silent else list(world.network.endpoints.values()):
-            if endpoint.process.is_alive and endpoint.process.machine in machines:
-                endpoint.close_remote_connections()
+    def _crash_machines(self, machines: list[NodeMachine], is_power_cut: bool = False) -> None:
+        world, is_silent = self._world, is_power_cut or self._random.random() < 0.3
         for machine in machines:
-            world.kill_machine(machine)
-            self._schedule_recovery(functools.partial(self._restart_machine, machine))
+            world.kill_machine(machine, is_silent)
+            if is_power_cut:
+                file_count = drop_unsynced_writes(machine.directory)
+                append_history(world.directory, "power_cut", name=machine.name, truncated_file_count=file_count)
+            self._schedule_recovery(functools.partial(world.start_machine, machine))
 
-    def _restart_machine(self, machine: Machine) -> None:
-        if machine in self.workers or machine in self._world.coordinators:
-            self._world.start_machine(machine)
+    def _crash_stage(self, machine: NodeMachine) -> None:
+        stage_index = self._random.choice(self._world.workers).node.stage_index
+        self._crash_machines([worker for worker in self._world.workers if worker.node.stage_index == stage_index])
 
-    def _crash_stage(self, machine: Machine) -> None:
-        stage_index = self._random.randrange(self._world.config.stage_count)
-        self._crash_machines([worker for worker in self.workers if worker.stage_index == stage_index])
+    def _freeze_machine(self, machine: NodeMachine) -> None:
+        def resume_process() -> None:
+            append_history(self._world.directory, "resumed", name=machine.name)
+            process.resume()
 
-    def _freeze_machine(self, machine: Machine) -> None:
-        if process := machine.process:
+        if machine.process and not machine.process.is_frozen:
+            append_history(self._world.directory, "paused", name=machine.name)
+            process = machine.process
             process.is_frozen = True
-            self._schedule_recovery(process.resume)
+            self._schedule_recovery(resume_process)
 
-    def _fill_disk(self, machine: Machine) -> None:
-        target = self._choose_target(machine)
-        target.is_disk_full = True
-        self._schedule_recovery(functools.partial(setattr, target, "is_disk_full", False))
+    def _skew_clock(self, machine: NodeMachine) -> None:
+        self._set_condition(machine, Event(action="clock_skew", offset_s=self._random.uniform(-1e5, 1e5)))
 
-    def _partition_network(self, target: Machine) -> None:
+    def _set_condition(self, machine: NodeMachine, event: Event) -> None:
+        target, conditions, index = self._choose_target(machine), self._world.conditions, next(self._fault_indices)
+
+        def apply_conditions(kind: str) -> None:
+            target.injector.apply_conditions(conditions)
+            append_history(self._world.directory, kind, event_index=index, action=event.action, names=[target.name])
+
+        def remove_condition() -> None:
+            del conditions.faults[index]
+            apply_conditions("event_ended")
+
+        conditions.faults[index] = Fault(event, {target.name})
+        apply_conditions("event_started")
+        self._schedule_recovery(remove_condition)
+
+    def _partition_network(self, target: NodeMachine) -> None:
         """Isolate target with some other machines, in one direction or in both."""
         world, share = self._world, self._random.choice([0.0, 0.3, 0.8])
-        inside = {target} | {worker for worker in self.workers if self._random.random() < share}
-        inside |= {machine for machine in world.coordinators if self._random.random() < share / 4}
-        outside = {*world.coordinators, *self.workers, self._referee} - inside
+        inside = [target, *(worker for worker in world.workers if self._random.random() < share)]
+        inside += [machine for machine in world.coordinators if self._random.random() < share / 4]
+        outside = [machine for machine in world.machines.values() if machine not in inside]
         cuts = [Partition(inside, outside), Partition(outside, inside)]
         cuts = self._random.sample(cuts, self._random.choice([1, 2]))
         world.network.partitions += cuts
-        self._schedule_recovery(lambda: list(map(world.network.partitions.remove, cuts)))
+        names = [[[machine.name for machine in side] for side in (cut.senders, cut.receivers)] for cut in cuts]
+        append_history(world.directory, "partitioned", cuts=names)
 
-    def _lose_worker(self, machine: Machine) -> WorkerMachine | None:
-        """Choose a worker whose copy will stop counting, and start a new one on its host."""
-        candidates = [worker for worker in self.workers if worker.node_id and worker not in self._lost_workers]
-        if not candidates:
-            return None
-        worker = (
-            machine if isinstance(machine, WorkerMachine) and machine in candidates else self._random.choice(candidates)
-        )
-        if sum(lost.stage_index == worker.stage_index for lost in self._lost_workers) >= MIN_HOLDER_COUNT - 1:
-            return None
-        self._lost_workers.append(worker)
-        self.add_worker(worker.stage_index, worker.host_id)
-        return worker
+        def heal_partition() -> None:
+            append_history(world.directory, "healed", cuts=names)
+            for cut in cuts:
+                world.network.partitions.remove(cut)
 
-    def _wipe_disk(self, machine: Machine) -> None:
-        target = self._choose_target(machine)
-        if isinstance(target, CoordinatorMachine) and 2 * (self._wiped_count + 1) < len(self._world.coordinators):
-            self._wiped_count += 1
-            self._crash_machines([target])
-            target.wipe_disk()
-        elif worker := self._lose_worker(target):
-            self.workers.remove(worker)
-            self._crash_machines([worker])
+        self._schedule_recovery(heal_partition)
 
-    def _start_cheating(self, machine: Machine) -> None:
-        if worker := self._lose_worker(machine):
-            self._world.oracle.dishonest_ids.add(worker.node_id)
-
-    def _flag_worker(self, machine: Machine) -> None:
-        if (worker := self._lose_worker(machine)) and self._referee.process:
-            self._world.oracle.dishonest_ids.add(worker.node_id)
-            self._referee.process.spawn(self._referee.flag_node(worker.node_id))
-
-    def _fake_storage(self, machine: Machine) -> None:
-        if worker := self._lose_worker(machine):
-            worker.is_faking_storage = True
+    def _wipe_disk(self, machine: NodeMachine) -> None:
+        world, target, wiped_names = self._world, self._choose_target(machine), self._oracle.wiped_names
+        if target.node.role == "coordinator" and 2 * (len(wiped_names) + 1) < len(world.coordinators):
+            wiped_names.add(target.name)
+        elif target.node.role == "worker" and self._lost_count < MIN_HOLDER_COUNT - 1:
+            self._lost_count += 1
+        else:
+            return
+        self._crash_machines([target])
+        wipe_disk(world.directory, target.node)
+        append_history(world.directory, "wiped", name=target.name)

@@ -1,12 +1,18 @@
-"""Runs one simulation: start the swarm, inject faults, stop them, and require progress."""
+"""Runs one simulation: start the swarm, inject faults, stop them, require progress, and check the run directory."""
 
+import tempfile
 from collections.abc import Callable
 from dataclasses import dataclass
+from pathlib import Path
 
 from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.testbed import history
+from swarmpipe.testbed.checker.check import examine_run
+from swarmpipe.testbed.checker.findings import Findings
+from swarmpipe.testbed.simulation.environment import replace_environment
 from swarmpipe.testbed.simulation.faults import FaultInjector
-from swarmpipe.testbed.simulation.lab import CoordinatorMachine, replace_environment
-from swarmpipe.testbed.simulation.referee import RefereeMachine
+from swarmpipe.testbed.simulation.nodes import create_invite, prepare_directory, run_node
+from swarmpipe.testbed.simulation.oracle import Oracle
 from swarmpipe.testbed.simulation.settings import SimulationSettings
 from swarmpipe.testbed.simulation.world import World
 
@@ -20,86 +26,92 @@ class SimulationError(Exception):
 
 @dataclass(frozen=True, kw_only=True)
 class SimulationResult:
-    log_digest: bytes  # equal for equal settings
+    log_digest: bytes  # equal for equal settings and PYTHONHASHSEED
     save_times: list[float]  # simulated seconds
     recovery_s: float  # from the end of the faults to the next saved step
     simulated_s: float
     counts: dict[str, dict[str, int]]
 
 
+def run_simulation(settings: SimulationSettings) -> SimulationResult:
+    with tempfile.TemporaryDirectory(prefix="swarmpipe-simulation-") as directory:
+        return Simulation(settings, Path(directory)).run()
+
+
 class Simulation:
-    def __init__(self, settings: SimulationSettings) -> None:
+    """Fills an empty directory as `swarmpipe local` does."""
+
+    def __init__(self, settings: SimulationSettings, directory: Path) -> None:
         self.settings = settings
-        self.world = world = World(settings)
-        world.coordinators += [CoordinatorMachine(world, index) for index in range(settings.coordinator_count)]
-        self.referee = RefereeMachine(world)
-        self.faults = FaultInjector(world, self.referee)
+        self.world = World(settings, directory, run_node)
+        self.oracle = Oracle(self.world)
+        self.faults = FaultInjector(self.world, self.oracle)
 
     def run(self) -> SimulationResult:
+        scheduler = self.world.scheduler
         with replace_environment(self.world):
             try:
                 return self._run_phases()
             except Exception as error:
-                now = self.world.scheduler.now
-                raise SimulationError(f"seed={self.settings.seed} failed at {now:.1f} s: {error!r}") from error
+                description = " ".join([repr(error), *getattr(error, "__notes__", ())])
+                seed = self.settings.scenario.seed
+                raise SimulationError(f"seed={seed} failed at {scheduler.now:.1f} s: {description}") from error
             finally:
-                self._stop_machines()
+                scheduler.release_processes()
 
     def _run_phases(self) -> SimulationResult:
-        settings, world, scheduler = self.settings, self.world, self.world.scheduler
-        oracle = world.oracle
-        scheduler.environment.call_soon(self._start_machines)
-        self._wait_until(lambda: oracle.log.step >= 0, "step 0")
+        world, oracle, scheduler = self.world, self.oracle, self.world.scheduler
+        self._start_swarm()
         scheduler.environment.call_soon(self.faults.start_faults)
-        stop_time = scheduler.now + settings.duration_s
+        stop_time = scheduler.now + self.settings.scenario.duration_s
         while scheduler.now < stop_time:
             self._advance_time()
         scheduler.environment.call_soon(self.faults.stop_faults)
-        step, hop_counts = oracle.log.step, list(oracle.saved_hop_counts)
-        self._wait_until(lambda: oracle.log.step >= step + RECOVERY_STEP_COUNT, f"a step after step {step}")
+        step, hop_counts = oracle.step, list(oracle.saved_hop_counts)
+        self._wait_until(lambda: oracle.step >= step + RECOVERY_STEP_COUNT, f"a step after step {step}")
         self._wait_until(
             lambda: all(new > old for new, old in zip(oracle.saved_hop_counts, hop_counts, strict=True)),
             "saved work in every stage",
         )
-        flagged_ids, entry_count = set(self.referee.flagged_ids), len(world.log.entries)
-        self._wait_until(lambda: flagged_ids <= oracle.log.flagged_ids, "the flags of all convicted nodes")
-        archives = [machine.archive for machine in world.coordinators]
-        self._wait_until(lambda: all(item.count_entries() >= entry_count for item in archives), "complete archives")
-        self._wait_until(lambda: archives[0].count_entries() == len(world.log.entries), "a current archive")
-        oracle.check_ledger(archives[0])
-        self._raise_violations()
+        findings = examine_run(world.directory)
+        self._raise_violations(findings)
         return SimulationResult(
             log_digest=hash_bytes(b"".join(world.log.entries)),
-            save_times=world.save_times,
-            recovery_s=world.save_times[step + 1] - stop_time,
+            save_times=oracle.save_times,
+            recovery_s=oracle.save_times[step + 1] - stop_time,
             simulated_s=scheduler.now,
             counts={
                 "faults": self.faults.counts,
                 "entries": oracle.entry_counts,
-                "events": world.event_counts,
                 "messages": world.network.message_counts,
-                "refused_hops": oracle.refused_hops,
-                "checked": oracle.findings.coverage,
+                "checked": findings.coverage,
             },
         )
 
-    def _start_machines(self) -> None:
-        for machine in (*self.world.coordinators, self.referee):
-            self.world.start_machine(machine)
-        for stage_index, count in enumerate(self.settings.replica_counts):
-            for _ in range(count):
-                self.faults.add_worker(stage_index)
-
-    def _stop_machines(self) -> None:
-        self.world.scheduler.shut_down([*self.world.coordinators, self.referee, *self.faults.workers])
+    def _start_swarm(self) -> None:
+        world = self.world
+        prepare_directory(world)
+        for machine in world.machines.values():
+            if machine.node.role != "worker":
+                world.start_machine(machine)
+        invitation = world.scheduler.environment.create_task(create_invite(world))
+        self._wait_until(invitation.done, "the invite")
+        invitation.result()
+        for machine in world.workers:
+            world.start_machine(machine)
+        self._wait_until(lambda: self.oracle.step >= 0, "step 0")
+        assert self.oracle.state is not None
+        world.conditions.coalition_ids = {node.account: node.node_id for node in self.oracle.state.nodes.values()}
+        world.conditions.origin_time = history.get_true_time()
+        history.append_history(world.directory, "clock_started", origin_time=world.conditions.origin_time, seconds=0.0)
 
     def _advance_time(self) -> None:
         scheduler = self.world.scheduler
         scheduler.run_until(scheduler.now + POLL_INTERVAL_S)
-        self._raise_violations()
+        self._raise_violations(self.oracle.findings)
 
-    def _raise_violations(self) -> None:
-        if violations := self.world.oracle.findings.list_violations():
+    def _raise_violations(self, findings: Findings) -> None:
+        if violations := findings.list_violations():
             raise AssertionError("; ".join(violations))
 
     def _wait_until(self, is_done: Callable[[], bool], subject: str) -> None:

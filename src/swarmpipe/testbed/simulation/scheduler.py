@@ -1,16 +1,21 @@
 """Virtual time, and one asyncio event loop a simulated process. A seed fixes the order of all callbacks."""
 
 import asyncio
+import contextlib
+import functools
 import heapq
 import itertools
 import random
 from collections import deque
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Callable, Coroutine
+from concurrent.futures import Executor
 from typing import Any, cast
+
+from greenlet import getcurrent, greenlet
 
 from swarmpipe.runtime.errors import UnavailableError
 
-DISK_LATENCY_S = (0.001, 0.02)
+THREAD_LATENCY_S = (0.0005, 0.01)
 MAX_CLOCK_OFFSET_S = 1e6
 
 
@@ -28,24 +33,48 @@ class Callback:
         self.function, self.arguments = None, ()
 
 
+class OrderedTask(asyncio.Task[Any]):
+    """Its hash is its sequence number, so the order of a set of tasks does not depend on memory addresses."""
+
+    def __init__(self, coroutine: Coroutine[Any, Any, Any], loop: asyncio.AbstractEventLoop, sequence: int) -> None:
+        self._sequence = sequence
+        super().__init__(coroutine, loop=loop)
+
+    def __hash__(self) -> int:
+        return self._sequence
+
+
+class Machine:
+    """What outlives a process."""
+
+    def __init__(self, name: str) -> None:
+        self.name = name
+        self.process: Process | None = None
+
+    @property
+    def is_running(self) -> bool:
+        return self.process is not None and not self.process.is_frozen
+
+    def handle_crash(self, error: BaseException) -> None:
+        """Handle an exception that the production code does not expect. Raising it ends the simulation."""
+        raise error
+
+
 class Scheduler:
     def __init__(self, generator: random.Random) -> None:
         self.now = 0.0
         self.random = generator
-        self.errors: list[BaseException] = []  # unexpected exceptions of tasks
         self.ready: deque[Callback] = deque()
+        self.timers: list[tuple[float, int, Callback]] = []
+        self.sequences = itertools.count()
+        self.processes: list[Process] = []
         self.current = self.environment = Process(self, Machine("environment"))  # it never fails
-        self._timers: list[tuple[float, int, Callback]] = []
-        self._sequences = itertools.count()
-
-    def add_timer(self, delay_s: float, callback: Callback) -> None:
-        heapq.heappush(self._timers, (self.now + max(0.0, delay_s), next(self._sequences), callback))
 
     def run_until(self, end_time: float) -> None:
-        ready, timers = self.ready, self._timers
+        ready, timers = self.ready, self.timers
         try:
             self.enter_process(self.current)
-            while not self.errors:
+            while True:
                 if ready:
                     callback = ready.popleft()
                 elif timers and timers[0][0] <= end_time:
@@ -54,23 +83,26 @@ class Scheduler:
                     self.now = end_time
                     return
                 process = callback.process
-                if callback.function is None or not process.is_alive:
+                if callback.function is None:
                     continue
                 if process.is_frozen:
                     process.deferred.append(callback)
                     continue
                 if process is not self.current:
                     self.enter_process(process)
-                callback.function(*callback.arguments)
-            raise self.errors[0]
+                try:
+                    callback.function(*callback.arguments)
+                except Exception as error:
+                    process.machine.handle_crash(error)
         finally:
             asyncio._set_running_loop(None)
 
-    def shut_down(self, machines: Iterable["Machine"]) -> None:
+    def release_processes(self) -> None:
+        """Run the cleanup that killing a process skips. It closes files, so call it after the last check."""
         try:
-            for machine in machines:
-                if machine.process:
-                    machine.process.kill()
+            for process in self.processes:
+                self.enter_process(process)
+                process.release_resources()
         finally:
             asyncio._set_running_loop(None)
 
@@ -79,25 +111,24 @@ class Scheduler:
         asyncio._set_running_loop(process.loop)
 
 
-class Machine:
-    """What outlives a process."""
+class Thread(greenlet):
+    """Runs until it calls suspend. Its attributes are the state of a real thread."""
 
-    def __init__(self, name: str, round_trip_s: float = 0.002) -> None:
-        self.name = name
-        self.round_trip_s = round_trip_s
-        self.process: Process | None = None
-        self.is_disk_full = False
+    cpu_s = 0.0
 
-    @property
-    def is_running(self) -> bool:
-        return self.process is not None and not self.process.is_frozen
+    def suspend(self) -> None:
+        assert self.parent is not None
+        self.parent.switch()
 
-    async def run(self) -> None:
-        """The main task of each process on this machine. The environment has none."""
+
+def get_current_thread() -> Thread:
+    thread = getcurrent()
+    assert isinstance(thread, Thread), "a blocking call on the event loop"
+    return thread
 
 
 class Process:
-    """An event loop that can be frozen and killed. Its clock has an arbitrary origin."""
+    """An event loop with threads, which can be frozen and killed. Its clock has an arbitrary origin."""
 
     def __init__(self, scheduler: Scheduler, machine: Machine) -> None:
         self.machine = machine
@@ -108,30 +139,44 @@ class Process:
         self.clock_offset_s = scheduler.random.uniform(0, MAX_CLOCK_OFFSET_S)
         self._scheduler = scheduler
         self._tasks: dict[asyncio.Task[Any], None] = {}
+        self._threads: list[Thread] = []
+        self._executor_times: dict[Executor, float] = {}
+        scheduler.processes.append(self)
 
     def resume(self) -> None:
-        self.is_frozen = False
-        self._scheduler.ready.extend(self.deferred)
-        self.deferred = []
+        """Each callback is a timer, so the tasks that it wakes run before the next one, as after separate reads."""
+        if self.is_alive:
+            self.is_frozen, deferred, self.deferred = False, self.deferred, []
+            for callback in deferred:
+                heapq.heappush(self._scheduler.timers, (self._scheduler.now, next(self._scheduler.sequences), callback))
 
     def kill(self) -> None:
-        """Drop all pending callbacks. Closing the coroutines keeps their cleanup out of the garbage collector."""
-        self.is_alive = False
-        caller = self._scheduler.current
-        self._scheduler.enter_process(self)
+        """As with SIGKILL, no cleanup runs: the process stays frozen, and keeps its objects."""
+        self.is_alive, self.is_frozen = False, True
+
+    def release_resources(self) -> None:
+        self.kill()
+        for thread in self._threads:
+            thread.throw()
         for task in list(self._tasks):
-            cast(Coroutine[Any, Any, Any], task.get_coro()).close()
-        self._tasks, self.deferred = {}, []
-        self._scheduler.enter_process(caller)
+            coroutine = cast(Any, task.get_coro())
+            while coroutine.cr_frame is not None:  # cleanup that awaits is interrupted in turn
+                with contextlib.suppress(Exception):
+                    coroutine.close()
 
-    def spawn(self, coroutine: Coroutine[Any, Any, Any]) -> None:
-        """Start a task. Any exception other than UnavailableError stops the simulation."""
-        self.create_task(coroutine).add_done_callback(self._check_task)
+    def start_thread(self, function: Callable[[], object]) -> None:
+        self.call_soon(self._enter_thread, function)
 
-    def _check_task(self, task: asyncio.Task[Any]) -> None:
-        error = None if task.cancelled() else task.exception()
-        if error and not isinstance(error, UnavailableError):
-            self._scheduler.errors.append(error)
+    def _enter_thread(self, function: Callable[[], object]) -> None:
+        self._threads.append(thread := Thread(function))
+        thread.switch()
+
+    def sleep(self, duration_s: float) -> None:
+        """Suspend the current thread. The time counts as its CPU time."""
+        thread = get_current_thread()
+        thread.cpu_s += duration_s
+        self.call_later(duration_s, thread.switch)
+        thread.suspend()
 
     # The methods of asyncio.AbstractEventLoop that the production code reaches
 
@@ -142,9 +187,13 @@ class Process:
         self._scheduler.ready.append(callback := Callback(self, function, arguments))
         return callback
 
+    call_soon_threadsafe = call_soon
+
     def call_later(self, delay_s: float, function: Callable[..., object], *arguments: Any) -> Callback:
         # A nanosecond more ensures that the deadline has passed on this process's clock, despite rounding.
-        self._scheduler.add_timer(delay_s + 1e-9, callback := Callback(self, function, arguments))
+        scheduler, callback = self._scheduler, Callback(self, function, arguments)
+        due_time = scheduler.now + (delay_s if delay_s > 0 else 0.0) + 1e-9
+        heapq.heappush(scheduler.timers, (due_time, next(scheduler.sequences), callback))
         return callback
 
     def call_at(self, deadline: float, function: Callable[..., object], *arguments: Any) -> Callback:
@@ -153,31 +202,48 @@ class Process:
     def create_future(self) -> asyncio.Future[Any]:
         return asyncio.Future(loop=self.loop)
 
-    def create_task(self, coroutine: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
-        task = asyncio.Task(coroutine, loop=self.loop)
+    def create_task(self, coroutine: Coroutine[Any, Any, Any], **options: object) -> asyncio.Task[Any]:
+        task = OrderedTask(coroutine, self.loop, next(self._scheduler.sequences))
         self._tasks[task] = None
         task.add_done_callback(self._tasks.pop)
         return task
 
-    def run_in_executor(self, executor: None, function: Callable[[], object]) -> asyncio.Future[Any]:
-        """Threads do only disk I/O. It happens after a delay, so a crash can precede it."""
-        future = self.create_future()
+    def run_in_executor(
+        self, executor: Executor | None, function: Callable[..., object], *arguments: Any
+    ) -> asyncio.Future[Any]:
+        """The function runs after a delay, so a crash can precede it. Only the default executor reorders calls."""
+        future, scheduler = self.create_future(), self._scheduler
 
-        def run_function() -> None:
-            if future.done():
+        def complete_future(setter: Callable[[Any], None], value: object) -> None:
+            if not future.done():
+                setter(value)
+
+        def run_function(is_started: bool) -> None:
+            if future.done() and not is_started:  # cancelling does not stop a function that a thread has begun
                 return
             try:
-                future.set_result(function())
+                complete_future(future.set_result, function(*arguments))
             except Exception as error:
-                future.set_exception(error)
+                complete_future(future.set_exception, error)
 
-        self.call_later(self._scheduler.random.uniform(*DISK_LATENCY_S), run_function)
+        delay_s = scheduler.random.uniform(*THREAD_LATENCY_S)
+        if executor is not None:
+            delay_s += max(0.0, self._executor_times.get(executor, 0.0) - scheduler.now)
+            self._executor_times[executor] = scheduler.now + delay_s
+        self.call_later(delay_s, run_function, scheduler.random.random() < 0.5)
         return future
+
+    def set_default_executor(self, executor: Executor) -> None:
+        """run_in_executor never submits to an executor."""
+
+    def is_closed(self) -> bool:
+        return False
 
     def get_debug(self) -> bool:
         return False
 
     def call_exception_handler(self, context: dict[str, Any]) -> None:
-        """asyncio calls this for a task that nobody awaited, and for the pending tasks of a killed process."""
-        if not isinstance(error := context.get("exception"), OSError | UnavailableError | None):
-            self._scheduler.errors.append(error)
+        """asyncio calls this for a task that nobody awaited."""
+        error = context.get("exception")
+        if self.is_alive and not isinstance(error, OSError | UnavailableError | None):
+            self.call_soon(functools.partial(self.machine.handle_crash, error))

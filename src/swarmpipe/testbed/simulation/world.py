@@ -1,78 +1,119 @@
-"""What the simulated machines share."""
+"""The simulated machines, and what they share."""
 
+import math
 import random
-from collections import Counter, deque
-from collections.abc import Callable
-from typing import TYPE_CHECKING
+from collections.abc import Awaitable, Callable
+from pathlib import Path
 
-from swarmpipe.model.layout import create_layout
-from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Contact
-from swarmpipe.runlog import entries
-from swarmpipe.testbed.simulation.network import Network
-from swarmpipe.testbed.simulation.oracle import Aggregate, Oracle
+from swarmpipe.runtime.errors import UserError
+from swarmpipe.testbed.history import append_history
+from swarmpipe.testbed.layout import ADMIN_NAME, get_node_directory
+from swarmpipe.testbed.node.conditions import Conditions
+from swarmpipe.testbed.node.injection import Injector
+from swarmpipe.testbed.plan import NodePlan, create_plan
+from swarmpipe.testbed.simulation.log import ModelLog
+from swarmpipe.testbed.simulation.network import Interface, Network
 from swarmpipe.testbed.simulation.scheduler import Machine, Process, Scheduler
 from swarmpipe.testbed.simulation.settings import SimulationSettings
-from swarmpipe.testbed.simulation.storage import ModelLog
+from swarmpipe.transport.link import convert_mbps
 
-if TYPE_CHECKING:
-    from swarmpipe.testbed.simulation.lab import CoordinatorMachine
-    from swarmpipe.testbed.simulation.replica import ModelReplica
+RESTART_DELAY_S = 2.0  # of the service manager
 
-INVITE_TOKEN = b"simulation"
-TRACE_LENGTH = 2000
+
+class PhaseInjector(Injector):
+    """Reports each phase instead of stopping the process at one."""
+
+    def __init__(self, directory: Path, name: str, reach_phase: Callable[[str], None]) -> None:
+        super().__init__(directory, name)
+        self._reach_phase = reach_phase
+
+    def _hold_at_phase(self, phase: str) -> None:
+        self._reach_phase(phase)
+
+
+class NodeMachine(Machine):
+    def __init__(self, world: "World", node: NodePlan) -> None:
+        super().__init__(node.name)
+        self.node = node
+        self.slowdown = node.slowdown
+        self.directory = get_node_directory(world.directory, node.name)
+        self.injector = PhaseInjector(world.directory, node.name, world.reach_phase)
+        self.injector.apply_conditions(world.conditions)
+        self.leave: Callable[[], None] | None = None  # of a running worker
+        self.has_departed = not node.is_initial
+        self._world = world
+
+    def handle_crash(self, error: BaseException) -> None:
+        """A cheater may break its own process, and a full disk may stop an honest one with a message."""
+        world = self._world
+        is_disk_error = isinstance(error, UserError) and world.conditions.find_events("fill_disk", self.name)
+        if not (self.node.cheat or is_disk_error):
+            error.add_note(f"in {self.name}")
+            raise error
+        append_history(world.directory, "exited", name=self.name, reason=repr(error), is_crash=False)
+        world.kill_machine(self, is_silent=False)
+        world.scheduler.environment.call_later(RESTART_DELAY_S * (1 if is_disk_error else 5), world.start_machine, self)
 
 
 class World:
-    def __init__(self, settings: SimulationSettings) -> None:
+    def __init__(
+        self, settings: SimulationSettings, directory: Path, run_node: Callable[["World", NodeMachine], Awaitable[None]]
+    ) -> None:
         self.settings = settings
-        self.config = config = settings.config
-        self.layouts = [create_layout(config, stage_index) for stage_index in range(config.stage_count)]
-        self.random = random.Random(settings.seed)
+        self.directory = directory
+        self.plan = create_plan(settings.scenario)
+        self.random = random.Random(settings.scenario.seed)
         self.scheduler = Scheduler(self.random)
         self.network = Network(self.scheduler, self.reach_phase)
-        self.oracle = Oracle(config)
-        self.coordinators: list[CoordinatorMachine] = []
-        self.contacts = [Contact(FIRST_COORDINATOR_ID + index, "lab", 1) for index in range(settings.coordinator_count)]
-        self.log = ModelLog(self.network, self.coordinators, self._handle_commit)
-        self.replicas: dict[int, ModelReplica] = {}  # of each node's latest process
-        self.aggregates: dict[int, dict[bytes, list[Aggregate]]] = {}  # by step and round id
-        self.phase_actions: dict[str, Callable[[Machine], None]] = {}
-        self.event_counts: Counter[str] = Counter()
-        self.recent_events: deque[tuple[float, str, str, dict[str, object]]] = deque(maxlen=TRACE_LENGTH)
-        self.save_times: list[float] = []
-        self.on_step_saved: Callable[[int, float], None] | None = None
+        self.conditions = Conditions()
+        self.phase_actions: dict[str, Callable[[NodeMachine], None]] = {}
+        self.machines = {name: NodeMachine(self, node) for name, node in self.plan.nodes.items()}
+        self.coordinators = [self.machines[name] for name in self.plan.get_names("coordinator")]
+        self.workers = [self.machines[name] for name in self.plan.get_names("worker")]
+        self.log = ModelLog(self.network, self.coordinators)
+        self._run_node = run_node
+        self._admin_injector = PhaseInjector(directory, ADMIN_NAME, self.reach_phase)
+        self.network.interfaces[self.scheduler.environment.machine] = Interface(
+            address="10.0.0.1", round_trip_s=0.002, upload_rate=math.inf
+        )
+        host_indices: dict[str, int] = {}
+        for machine in self.machines.values():
+            node = machine.node
+            host_index = host_indices.setdefault(node.host_id, len(host_indices) + 1)
+            self.network.interfaces[machine] = Interface(
+                address=f"10.{host_index >> 8}.{host_index & 255}.1",
+                round_trip_s=node.rtt_ms / 1000,
+                upload_rate=convert_mbps(node.upload_mbps) or math.inf,
+            )
 
-    def start_machine(self, machine: Machine) -> None:
-        if machine.process is None:
-            self.emit_event("machine_started", name=machine.name)
-            machine.process = Process(self.scheduler, machine)
-            machine.process.spawn(machine.run())
+    def get_machine(self) -> NodeMachine:
+        return self.machines[self.scheduler.current.machine.name]
 
-    def kill_machine(self, machine: Machine) -> None:
+    def get_injector(self) -> Injector:
+        return getattr(self.scheduler.current.machine, "injector", self._admin_injector)
+
+    def start_machine(self, machine: NodeMachine) -> None:
+        async def run_process() -> None:
+            try:
+                await self._run_node(self, machine)
+            except Exception as error:
+                process.call_soon(machine.handle_crash, error)
+            else:
+                self.kill_machine(machine, is_silent=False)
+
+        if machine.process is None and not machine.has_departed:
+            append_history(self.directory, "started", name=machine.name)
+            machine.process = process = Process(self.scheduler, machine)
+            process.create_task(run_process())
+
+    def kill_machine(self, machine: NodeMachine, is_silent: bool) -> None:
         if process := machine.process:
-            self.emit_event("machine_killed", name=machine.name)
-            machine.process = None
+            append_history(self.directory, "killed", name=machine.name)
+            machine.process = machine.leave = None
             process.kill()
+            self.network.remove_endpoints(machine, is_silent)
 
-    def emit_event(self, event: str, **fields: object) -> None:
-        self.event_counts[event] += 1
-        self.recent_events.append((self.scheduler.now, self.scheduler.current.machine.name, event, fields))
-        self.reach_phase(event)
-
-    def format_trace(self) -> str:
-        return "\n".join(f"{time:9.3f} {name} {event} {fields}" for time, name, event, fields in self.recent_events)
-
-    def reach_phase(self, phase: str, machine: Machine | None = None) -> None:
+    def reach_phase(self, phase: str, machine: NodeMachine | None = None) -> None:
         """Run the action that waits for this phase as soon as the current callback returns."""
-        if self.phase_actions and (action := self.phase_actions.pop(phase, None)):
-            self.scheduler.environment.call_soon(action, machine or self.scheduler.current.machine)
-
-    def _handle_commit(self, writer_index: int, data: bytes) -> None:
-        entry = entries.decode_entry(data)
-        self.oracle.check_commit(writer_index, entry, [machine.list_digests() for machine in self.coordinators])
-        if isinstance(entry, entries.StepSaved):
-            self.save_times.append(self.scheduler.now)
-            self.aggregates.pop(entry.step - 1, None)
-            if self.on_step_saved:
-                self.on_step_saved(entry.step, self.scheduler.now)
-        self.reach_phase(f"{type(entry).__name__} committed", self.coordinators[writer_index])
+        if phase in self.phase_actions and (machine := machine or self.machines.get(self.scheduler.current.machine.name)):
+            self.scheduler.environment.call_soon(self.phase_actions.pop(phase), machine)

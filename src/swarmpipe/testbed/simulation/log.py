@@ -1,11 +1,9 @@
-"""Models of the compare-and-swap log and of a coordinator's archive."""
+"""A model of the compare-and-swap log, in place of etcd."""
 
 import asyncio
-import errno
 from collections.abc import Callable, Sequence
 from typing import Any
 
-from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.liveness import Heartbeat, LivenessTracker
 from swarmpipe.storage.log import CompactedError, check_entry_size
@@ -20,15 +18,15 @@ MAX_LATE_WRITE_S = 8.0
 class ModelLog:
     """Linearizable, like etcd with one member on each coordinator's machine. It serves only a connected majority."""
 
-    def __init__(self, network: Network, members: Sequence[Machine], on_commit: Callable[[int, bytes], None]) -> None:
+    def __init__(self, network: Network, members: Sequence[Machine]) -> None:
         self.network = network
         self.entries: list[bytes] = []
         self.first_index = 0
         self.heartbeats: dict[int, Heartbeat] = {}
         self.lost_reply_rate = self.late_write_rate = 0.0
         self.is_next_reply_lost = False
+        self.listeners: list[Callable[[int, bytes], None]] = []  # take the writer's index and each new entry
         self._members = members
-        self._on_commit = on_commit
 
     def has_quorum(self, machine: Machine) -> bool:
         return 2 * sum(self.network.is_connected(machine, member) for member in self._members) > len(self._members)
@@ -36,7 +34,8 @@ class ModelLog:
     def append_entry(self, writer_index: int, index: int, entry: bytes) -> bool:
         if index == len(self.entries):
             self.entries.append(entry)
-            self._on_commit(writer_index, entry)
+            for listener in self.listeners:
+                listener(writer_index, entry)
         return self.first_index <= index < len(self.entries) and self.entries[index] == entry
 
     def read_entries(self, start: int, limit: int) -> list[bytes] | CompactedError:
@@ -112,52 +111,3 @@ class ModelLogClient:
             delay_s = generator.uniform(0, MAX_LATE_WRITE_S) if is_late else generator.uniform(*LATENCY_S)
             self._scheduler.environment.call_later(delay_s, execute_request)
         return future
-
-
-class ModelArchive:
-    """Has the interface of storage.archive.Archive. All archives share one copy of each blob, to save memory."""
-
-    def __init__(self, machine: Machine, log: ModelLog, blobs: dict[bytes, bytes]) -> None:
-        self.digests: set[bytes] = set()
-        self._machine = machine
-        self._log = log
-        self._blobs = blobs
-        self._entry_count = 0
-        self._snapshot: tuple[int, bytes] | None = None
-
-    def count_entries(self) -> int:
-        return self._entry_count
-
-    def append_entries(self, start: int, entries: Sequence[bytes]) -> None:
-        self._check_space()
-        end = start + len(entries)
-        if start > self._entry_count or list(entries) != self._log.entries[start:end]:
-            raise AssertionError(f"{self._machine.name} archives entries {start} to {end}, which the log lacks")
-        self._entry_count = max(self._entry_count, end)
-        self._log.network.reach_phase("entry_archived")
-
-    def read_entries(self, start: int, limit: int) -> list[bytes]:
-        return self._log.entries[start : min(start + limit, self._entry_count)]
-
-    def put_blobs(self, blobs: Sequence[bytes]) -> None:
-        self._check_space()
-        for blob in blobs:
-            self.digests.add(digest := hash_bytes(blob))
-            self._blobs.setdefault(digest, blob)
-
-    def get_blob(self, digest: bytes) -> bytes | None:
-        return self._blobs[digest] if digest in self.digests else None
-
-    def save_snapshot(self, entry_count: int, data: bytes) -> None:
-        self._check_space()
-        self._snapshot = entry_count, data
-
-    def load_snapshot(self) -> tuple[int, bytes] | None:
-        return self._snapshot
-
-    def close(self) -> None:
-        """The archive belongs to the machine, and outlives the process."""
-
-    def _check_space(self) -> None:
-        if self._machine.is_disk_full:
-            raise OSError(errno.ENOSPC, "No space left on device")

@@ -1,0 +1,80 @@
+"""Creates a simulation's run directory, and runs the production process of each machine in it."""
+
+import asyncio
+import functools
+import random
+
+from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings
+from swarmpipe.data.writer import write_dataset
+from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Contact
+from swarmpipe.protocol.invite import Invite
+from swarmpipe.referee.process import Referee, RefereeSettings
+from swarmpipe.runlog.client import CoordinatorClient
+from swarmpipe.runlog.entries import InviteCreated, InviteRecord
+from swarmpipe.runlog.lab_directories import LabDirectory, create_lab_directories
+from swarmpipe.runlog.messages import Operate, OperateReply
+from swarmpipe.testbed import layout
+from swarmpipe.testbed.history import append_history
+from swarmpipe.testbed.node.process import create_worker_class
+from swarmpipe.testbed.plan import REFEREE_NAME
+from swarmpipe.testbed.simulation.network import SimulatedEndpoint
+from swarmpipe.testbed.simulation.world import NodeMachine, World
+from swarmpipe.worker.settings import WorkerSettings
+
+INVITE_TOKEN = b"simulation"
+LAB_PORT = 9000
+VOCABULARY_SIZE = 32
+DOCUMENT_COUNT = 100
+
+
+def prepare_directory(world: World) -> None:
+    directory, scenario = world.directory, world.settings.scenario
+    dataset, generator = directory / "dataset", random.Random(0)
+    config = scenario.create_run_config(VOCABULARY_SIZE)
+    document_size = world.settings.epoch_batch_count * config.microbatch_tokens // DOCUMENT_COUNT + 1
+    weights = [1 / rank for rank in range(1, VOCABULARY_SIZE + 1)]
+    text = bytes(generator.choices(range(VOCABULARY_SIZE), weights, k=document_size + 50 * DOCUMENT_COUNT))
+    documents = [text[50 * index :][:document_size] for index in range(DOCUMENT_COUNT)]
+    write_dataset(dataset, documents, vocabulary_size=VOCABULARY_SIZE, tokenizer_json=None, heldout_fraction=0.1)
+    *coordinators, referee = [
+        (world.network.interfaces[machine].address, LAB_PORT)
+        for machine in (*world.coordinators, world.machines[REFEREE_NAME])
+    ]
+    create_lab_directories(directory / layout.LAB_DIRECTORY_NAME, config, str(dataset), coordinators, referee)
+    layout.save_manifest(directory, layout.Manifest(run_id="", scenario=scenario, addresses=["lab"], etcd_ports=[]))
+    for node in world.plan.nodes.values():
+        fields = {"role": node.role, "host_id": node.host_id, "stage_index": node.stage_index}
+        append_history(directory, "planned", name=node.name, **fields, strategy=node.cheat and node.cheat.strategy)
+
+
+async def create_invite(world: World) -> None:
+    admin = LabDirectory.open(layout.get_node_directory(world.directory, layout.ADMIN_NAME))
+    client = CoordinatorClient(SimulatedEndpoint(world.network, admin.credentials), admin.description.coordinators)  # type: ignore[arg-type]
+    invite = InviteRecord(hash_bytes(INVITE_TOKEN), "simulation", max_node_count=1 << 30, is_trusted=True)
+    await client.call(Operate(InviteCreated(invite)), OperateReply)
+
+
+async def run_node(world: World, machine: NodeMachine) -> None:
+    node = machine.node
+    if node.role == "coordinator":
+        await Coordinator(CoordinatorSettings(directory=machine.directory, is_verbose=True)).run()
+    elif node.role == "referee":
+        await Referee(RefereeSettings(directory=machine.directory, is_verbose=True)).run()
+    else:
+        await asyncio.sleep(world.random.uniform(0.0, 0.5))
+        coordinators = [
+            Contact(FIRST_COORDINATOR_ID + index, world.network.interfaces[coordinator].address, LAB_PORT)
+            for index, coordinator in enumerate(world.coordinators)
+        ]
+        settings = WorkerSettings(
+            directory=machine.directory,
+            invite=Invite(coordinators, b"", INVITE_TOKEN),
+            account=node.name,
+            host_id=node.host_id,
+            stage_index=node.stage_index,
+            is_verbose=True,
+        )
+        worker = create_worker_class(world.plan, node.name, machine.injector)(settings)
+        machine.leave = functools.partial(worker.leave, True)
+        await worker.run()

@@ -211,7 +211,7 @@ def _find_references(originals: tuple[object, ...]) -> list[tuple[tuple[object, 
 
 @functools.cache
 def _find_classes_hashed_by_address() -> list[type]:
-    return [cls for cls in _list_classes() if cls.__hash__ is object.__hash__ and cls.__dictoffset__]
+    return [cls for cls in _list_classes() if cast(object, cls.__hash__) is object.__hash__ and cls.__dictoffset__]
 
 
 def _create_hash_method(sequences: Iterator[int]) -> Callable[[object], int]:

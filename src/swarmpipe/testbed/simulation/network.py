@@ -239,7 +239,8 @@ class SimulatedConnection:
             if self.peer.role not in roles:
                 raise ProtocolError(f"role={self.peer.role} may not send {name}")
             local.network.reach_phase(name)
-            reply = handler(self, message := decode(body, cast(type, message_type)))
+            message: Any = decode(body, cast(type, message_type))
+            reply = handler(self, message)
         except Exception as error:
             return send_reply(None, error)
         if inspect.isawaitable(reply):

@@ -115,5 +115,7 @@ class World:
 
     def reach_phase(self, phase: str, machine: NodeMachine | None = None) -> None:
         """Run the action that waits for this phase as soon as the current callback returns."""
-        if phase in self.phase_actions and (machine := machine or self.machines.get(self.scheduler.current.machine.name)):
+        if phase in self.phase_actions and (
+            machine := machine or self.machines.get(self.scheduler.current.machine.name)
+        ):
             self.scheduler.environment.call_soon(self.phase_actions.pop(phase), machine)

@@ -29,9 +29,10 @@ class OptimizerConfig(PipelineConfig, frozen=True, kw_only=True):
     lookahead: Annotated[float, Meta(ge=0, le=2)] = 0.0
     weight_decay: Annotated[float, Meta(ge=0, le=100)] = 1.5  # relative to unit-RMS updates
     warmup_steps: Index = 2
-    total_steps: Index = 0  # the learning rate decays until this step; 0 keeps it constant
+    total_steps: Index = 0  # the learning rate decays until this step, which ends the run; 0 keeps it constant
     total_seconds: Annotated[float, Meta(ge=0)] = 0.0  # the same by training time, since the step interval adapts
     decay_fraction: Annotated[float, Meta(gt=0, le=1)] = 0.5  # the final share of total_steps with a linear decay
+    pause_on_divergence: bool = True  # False only for experiments that must continue with a ruined model
     update_bits: TileBits = 4
     offset_bits: TileBits = 1
     contribution_bits: TileBits = 2

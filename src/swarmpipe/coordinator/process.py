@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from swarmpipe.coordinator.leader.decisions import Proposal
+from swarmpipe.coordinator.leader.decisions import Proposal, is_step_empty
 from swarmpipe.coordinator.leader.election import propose_roles
 from swarmpipe.coordinator.leader.service import LeaderService
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
@@ -87,8 +87,12 @@ class Coordinator:
     def get_pause_reasons(self) -> list[str]:
         if self.log_error:
             return [f"this coordinator cannot follow the log: {self.log_error}"]
-        statuses = sorted(self.stage_statuses.items())
-        reasons = [f"stage {index}: {status.pause_reason}" for index, status in statuses if status.pause_reason]
+        stop_reason, statuses = self.state.stop_reason, sorted(self.stage_statuses.items())
+        reasons = [stop_reason] if stop_reason else []
+        if not stop_reason or self.state.rollback:
+            reasons += [f"stage {index}: {status.pause_reason}" for index, status in statuses if status.pause_reason]
+        if not reasons and is_step_empty(self.state, self.stage_statuses):
+            reasons.append(f"no stage has work for step {self.state.next_step} yet")
         if self.is_leader and self.log.append_error:
             reasons.append(f"the leader cannot append to the log: {self.log.append_error}")
         return reasons
@@ -164,6 +168,10 @@ class Coordinator:
             self.events.emit("step_saved", step=entry.step, token_count=self.state.token_count)
             if self.is_leader:
                 self.endpoint.send(self.lab.description.referee, LogAdvanced())
+        elif isinstance(entry, entries.RollbackRequested) and self.is_leader:
+            self.endpoint.send(self.lab.description.referee, LogAdvanced())
+        elif isinstance(entry, entries.HeldoutMeasured) and entry.pause_reason:
+            self.events.emit("diverged", step=entry.step, reason=entry.pause_reason)
         elif isinstance(entry, entries.NodesFlagged):
             for flag in entry.flags:
                 self.events.emit("flagged", flagged_id=flag.node_id, reason=flag.reason)

@@ -78,4 +78,4 @@ class StageContext:
 
     def is_synced(self, member: Member) -> bool:
         """Return whether member can store the next step. Heartbeats may lag the latest commit by one step."""
-        return member.step >= max(0, self.state.step - 1) or self.state.step < 0
+        return member.step >= max(self.state.min_version, self.state.step - 1) or self.state.step < 0

@@ -38,9 +38,7 @@ class OperatorService:
             raise UnavailableError(f"the coordinator has not read the log yet; {reason}")
         if self._cached_status is None or time.monotonic() - self._cached_status[0] > STATUS_CACHE_S:
             coordinator = self._coordinator
-            reasons = (
-                ["the operator paused the run"] if coordinator.state.is_paused else coordinator.get_pause_reasons()
-            )
+            reasons = coordinator.get_pause_reasons()
             status = self._collector.create_status(coordinator.state, coordinator.stage_statuses, reasons, time.time())
             self._cached_status = time.monotonic(), status
         return self._cached_status[1]

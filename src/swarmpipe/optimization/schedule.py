@@ -5,7 +5,7 @@ import math
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import Tile
 
-# A run that outlasts total_steps continues at this fraction of the peak rate.
+# A run that outlasts total_seconds continues at this fraction of the peak rate.
 MIN_RATE_FACTOR = 0.03
 HEAD_REFERENCE_VOCABULARY_SIZE = 256
 HEAD_RATE_EXPONENT = 0.75  # fitted at vocabulary sizes 256 and 1,024 only

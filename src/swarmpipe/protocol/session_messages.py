@@ -196,7 +196,7 @@ class RestoreWeights(Message, frozen=True):
     round_id: bytes
     step: int
     weights_root: bytes
-    sources: list[Contact]  # none: use only this replica's disk
+    may_download: bool  # False: use only this replica's disk
 
 
 class TilesMissing(Message, frozen=True):

@@ -28,9 +28,11 @@ from swarmpipe.referee.scoring import Scorer
 from swarmpipe.referee.stages import AccountedThread, StageCopy
 from swarmpipe.referee.verdicts import VerdictService
 from swarmpipe.replication.download import select_chunks
+from swarmpipe.replication.retention import list_return_steps
 from swarmpipe.runlog.client import CoordinatorClient
+from swarmpipe.runlog.divergence import is_loss_elevated
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
-from swarmpipe.runlog.messages import CountEntries, LogAdvanced
+from swarmpipe.runlog.messages import CountEntries, ListSteps, LogAdvanced, ReportLoss
 from swarmpipe.runlog.replica import LogReplica
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
@@ -148,11 +150,13 @@ class Referee:
         endpoint.register(PathLosses, self._handle_losses, COORDINATORS)
         endpoint.register(ScoreUpdates, lambda _, message: scorer.add_updates(message), COORDINATORS)
         endpoint.register(FetchEvidence, lambda _, request: service.read_evidence(request), ["admin"], Priority.BULK)
+        endpoint.register(ListSteps, self._handle_step_list, ["coordinator", "admin"])
         endpoint.register(FetchChunks, self._handle_fetch, ["worker", "admin"], Priority.BULK)
         for contact in self.lab.description.coordinators:
             endpoint.send(contact, RefereeStarted())
         for stage in self._stages:
             self._tasks.spawn_service(self._follow_stage(stage))
+        self._tasks.spawn_service(self._prepare_rollbacks())
         self._tasks.spawn_service(self._evaluate_steps(evaluation))
         self._tasks.spawn_service(self._score_steps())
         while True:
@@ -187,6 +191,25 @@ class Referee:
 
         return await asyncio.to_thread(read_chunks)
 
+    async def _handle_step_list(self, connection: Connection, message: ListSteps) -> list[int]:
+        steps = (stage.list_held_steps(message.first_step, message.last_step) for stage in self._stages)
+        return await asyncio.to_thread(lambda: sorted(set.intersection(*steps)))
+
+    async def _prepare_rollbacks(self) -> None:
+        state = self._state
+        while True:
+            await self._changes.wait_until(lambda: state.rollback)
+            if (rollback := state.rollback) is None:
+                continue
+            retry_s, next_step = None, state.next_step
+            for stage in self._stages:
+                try:
+                    await asyncio.to_thread(stage.prepare_rollback, rollback.step, next_step)
+                except (MissingWeightsError, OSError) as error:
+                    self.events.emit("sync_failed", stage_index=stage.layout.stage_index, reason=str(error))
+                    retry_s = state.step_interval_s
+            await self._changes.wait_until(lambda rollback=rollback: state.rollback is not rollback, retry_s)  # type: ignore[misc]
+
     def _send_to_supervisor(self, stage_index: int, message: Message) -> None:
         if indices := self._state.supervisor_indices:
             self.endpoint.send(self.lab.description.coordinators[indices[stage_index]], message)
@@ -206,7 +229,9 @@ class Referee:
             previous_step, stage_index = stage.step, stage.layout.stage_index
             audited_steps = self._state.ledger.list_audited_steps(stage_index)
             try:
-                await stage.catch_up(audited_steps.union(self._audited_steps.get(stage_index, ())))
+                await stage.catch_up(
+                    audited_steps.union(self._audited_steps.get(stage_index, ())), list_return_steps(self._state)
+                )
             except (UnavailableError, OSError) as error:
                 self.events.emit("sync_failed", stage_index=stage_index, reason=str(error))
             self._changes.notify()
@@ -237,6 +262,9 @@ class Referee:
                 self.events.emit("heldout_loss", step=step, loss=loss)
                 self._heldout_losses.append((step, loss))
                 self._send_report()
+                self._tasks.spawn(self._client.call(ReportLoss(step, loss), type(None)))
+                if is_loss_elevated(self._state, loss):
+                    continue  # the next measurements decide whether the run pauses
             await asyncio.sleep(EVALUATION_IDLE_RATIO * (time.monotonic() - start_time))
 
     async def _score_steps(self) -> None:

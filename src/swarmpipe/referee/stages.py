@@ -63,13 +63,14 @@ class StageCopy:
     def step(self) -> int:
         return self._follower.durable_step
 
-    async def catch_up(self, audited_steps: Iterable[int]) -> None:
+    async def catch_up(self, audited_steps: Iterable[int], return_steps: set[int]) -> None:
         """audited_steps are those at which an update with an open audit was submitted or saved.
 
         Later steps are pinned too, since a cheater can name one in a receipt and stay offline until it is pruned.
         """
         span = get_step_span(self.layout.config)
-        self.checkpoints.pinned_steps = {step + offset for step in audited_steps for offset in range(-span, span + 2)}
+        pinned_steps = {step + offset for step in audited_steps for offset in range(-span, span + 2)}
+        self.checkpoints.pinned_steps = pinned_steps | return_steps
         stage_index = self.layout.stage_index
         sources = await self._client.call(GetSources(stage_index), Sources, affinity=stage_index)
         contacts = [contact for contact in sources.contacts if contact.node_id != REFEREE_ID]
@@ -80,9 +81,27 @@ class StageCopy:
         try:
             return self.saved.read_weights(step)
         except UnavailableError:
-            steps = range(max(0, step - step % self.layout.config.snapshot_steps), step + 1)
-            history = read_summaries(self._archive, self.layout.stage_index, steps)
-            weights = self.checkpoints.restore(history) if len(history) == len(steps) else None
+            return self._restore_weights(step)
+
+    def prepare_rollback(self, step: int, next_step: int) -> None:
+        """Store the exact weights of step as the snapshot of next_step, where replicas can download them. Blocking."""
+        saved = SavedWeights(self.layout)
+        saved.reset(next_step, self._restore_weights(step))
+        self.checkpoints.put_candidate(next_step, saved.get_snapshot())
+
+    def list_held_steps(self, first_step: int, last_step: int) -> set[int]:
+        """Blocking."""
+        held_steps = set()
+        for steps in self.checkpoints.list_segments():
+            if steps.start <= last_step and first_step < steps.stop:
+                history = read_summaries(self._archive, self.layout.stage_index, steps)
+                held_steps.update(self.checkpoints.list_held_steps(history))
+        return {step for step in held_steps if first_step <= step <= last_step}
+
+    def _restore_weights(self, step: int) -> Floats:
+        steps = range(max(0, step - step % self.layout.config.snapshot_steps), step + 1)
+        history = read_summaries(self._archive, self.layout.stage_index, steps)
+        weights = self.checkpoints.restore(history) if len(history) == len(steps) else None
         if weights is None:
             raise MissingWeightsError(f"the referee does not hold step {step} of stage {self.layout.stage_index}")
         return weights

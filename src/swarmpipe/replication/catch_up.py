@@ -1,18 +1,16 @@
 """Brings a stage's weights to the latest saved step, from disk where possible and from peers otherwise."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable, Sequence
-from pathlib import Path
-
-import numpy as np
 
 from swarmpipe.compression.tiles import get_tile_size
 from swarmpipe.protocol.blobs import Blob, get_digest
 from swarmpipe.protocol.session_messages import Sources, StepSummary
-from swarmpipe.protocol.weights_tree import hash_weight_tile
 from swarmpipe.replication.checkpoints import Checkpoints
-from swarmpipe.replication.download import MAX_SOURCE_COUNT, Download, Source, create_sources
-from swarmpipe.replication.saved_weights import SavedWeights, view_bytes
+from swarmpipe.replication.download import Download, Source, create_sources
+from swarmpipe.replication.saved_weights import SavedWeights
+from swarmpipe.replication.snapshot_download import SnapshotDownload, get_partial_path
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport.endpoint import Endpoint
 
@@ -53,7 +51,8 @@ class StageFollower:
             await self._finish_step(history)
         self._sources = create_sources(sources.contacts)
         try:
-            if self.saved.step < max(0, history[0].step - 1):
+            history = await self._skip_to_rollback(history)
+            if self.saved.step < history[0].step - bool(history[0].update_root):
                 await self._load_snapshot(history)
             try:
                 await self._apply_updates(history)
@@ -68,6 +67,14 @@ class StageFollower:
                 await self._apply_updates(history)
         finally:
             self._prefetch_updates([])
+
+    async def _skip_to_rollback(self, history: list[StepSummary]) -> list[StepSummary]:
+        """Return history from its latest step without an update, which no earlier step leads to."""
+        index = max((index for index, summary in enumerate(history) if not summary.update_root), default=0)
+        if index and self._needs_earlier_steps and self.durable_step < history[index - 1].step:
+            with contextlib.suppress(UnavailableError):  # open audits may need the steps before the rollback
+                await self.catch_up(Sources(history[:index], [source.contact for source in self._sources]))
+        return history[index:]
 
     def _prefetch_updates(self, summaries: Sequence[StepSummary]) -> None:
         """Fetch as many of these updates as MAX_PREFETCH_BYTES allows, and stop fetching any others."""
@@ -109,11 +116,11 @@ class StageFollower:
     async def _fetch_snapshot(self, history: Sequence[StepSummary]) -> None:
         """Try an interrupted download first, and then the step that needs the fewest bytes."""
         latest = history[-1]
-        candidates = [summary for summary in reversed(history) if self.checkpoints.is_snapshot_step(summary.step)]
-        if not self.checkpoints.is_snapshot_step(latest.step):
+        candidates = [s for s in reversed(history) if self.checkpoints.is_snapshot_step(s.step) or not s.update_root]
+        if latest not in candidates:
             is_seeded = bool(candidates) and candidates[0].step == 0
             candidates.insert(len(candidates) if is_seeded or self._needs_earlier_steps else 0, latest)
-        interrupted = [summary for summary in history if self._get_partial_path(summary).exists()]
+        interrupted = [s for s in history if get_partial_path(self.checkpoints, s.weights_root).exists()]
         for summary in interrupted + [summary for summary in candidates if summary not in interrupted]:
             self._prefetch_updates([later for later in history if later.step > summary.step])
             try:
@@ -126,50 +133,13 @@ class StageFollower:
                 error = download_error
         raise error
 
-    def _get_partial_path(self, summary: StepSummary) -> Path:
-        return self.checkpoints.directory / f"partial-{summary.weights_root.hex()}"
-
     async def _download_snapshot(self, summary: StepSummary) -> None:
-        """Download into memory and into a sparse partial file, whose verified tiles a later attempt reuses."""
-        tiles = self.saved.layout.tiles
-        download = Download(
-            self.endpoint, self._sources, summary.weights_root, [4 * tile.size for tile in tiles], hash_weight_tile
-        )
-        await download.fetch_digests(MAX_SOURCE_COUNT)  # which also dials all of them at once
+        download = SnapshotDownload(self.endpoint, self._sources, self.checkpoints, summary.weights_root)
+        snapshot = await download.fetch_snapshot(lambda fraction: setattr(self, "download_fraction", fraction))
         self.durable_step = -1
-        self.saved.reset()
-        values = np.zeros(self.saved.layout.parameter_count, np.float32)
-        views = [view_bytes(values[tile.start : tile.stop]) for tile in tiles]
-        path = self._get_partial_path(summary)
-
-        def find_missing_tiles() -> set[int]:
-            path.parent.mkdir(parents=True, exist_ok=True)
-            for other_path in set(path.parent.glob("partial-*")) - {path}:
-                other_path.unlink()
-            path.touch()
-            with path.open("rb") as file:
-                return {
-                    index
-                    for index, view in enumerate(views)
-                    if not file.readinto(view) or hash_weight_tile(view) != get_digest(download.digests, index)
-                }
-
-        def write_tile(index: int, chunk: bytes) -> None:
-            views[index][:] = chunk
-            with path.open("r+b") as file:
-                file.seek(4 * tiles[index].start)
-                file.write(chunk)
-
-        async def store_tile(index: int, chunk: bytes) -> None:
-            await asyncio.to_thread(write_tile, index, chunk)
-            missing.discard(index)
-            self.download_fraction = 1 - len(missing) / len(tiles)
-
-        missing = await asyncio.to_thread(find_missing_tiles)
-        await download.fetch_chunks(missing, store_tile)
-        await asyncio.to_thread(self.saved.reset, summary.step, values)
+        await asyncio.to_thread(self.saved.load_snapshot, summary.step, snapshot)
         await asyncio.to_thread(self.checkpoints.put_snapshot, self.saved)
-        path.unlink()
+        download.path.unlink(missing_ok=True)
 
     async def _get_update(self, summary: StepSummary) -> Blob:
         if update := await asyncio.to_thread(self.checkpoints.get_update, summary):

@@ -2,7 +2,7 @@
 
 Directory S holds the snapshot of step S, and the published updates of steps S + 1 to S + snapshot_steps. A node
 that joined between two snapshot steps has the snapshot of a later step there. Files are named by the roots in the log,
-so a candidate that was never committed is never read.
+so a candidate that was never committed is never read. A rollback's step has a snapshot and no update.
 """
 
 import functools
@@ -75,6 +75,29 @@ class Checkpoints:
         for step in [step for step in unpinned_steps if step + self._interval <= oldest_step]:
             shutil.rmtree(self._segments.pop(step).directory, ignore_errors=True)
 
+    def put_candidate(self, step: int, snapshot: Blob) -> None:
+        """Persist the weights of a rollback that is not committed yet. Unlike put_snapshot, it deletes nothing."""
+        self._open_segment(step).put(snapshot)
+
+    def list_segments(self) -> list[range]:
+        """Return the steps that each directory can hold."""
+        return [range(step, step + self._interval) for step in sorted(self._segments.copy())]
+
+    def list_held_steps(self, history: Sequence[StepSummary]) -> list[int]:
+        """Return the steps of history for which restore would find its files. Their contents are not hashed."""
+
+        def has_file(step: int, root: bytes) -> bool:
+            segment = self._segments.get(self._get_segment_step(step))
+            return segment is not None and segment.contains(root)
+
+        steps: list[int] = []
+        for summary in history:
+            step = summary.step
+            is_derived = steps[-1:] == [step - 1] and has_file(step - 1, summary.update_root)
+            if is_derived or has_file(step, summary.weights_root):
+                steps.append(step)
+        return steps
+
     def is_snapshot_step(self, step: int) -> bool:
         return step % self._interval == 0
 
@@ -85,10 +108,7 @@ class Checkpoints:
             blob = segment.get(summary.weights_root) if segment else None
             if blob is None or list(map(len, blob.chunks)) != [4 * tile.size for tile in self.layout.tiles]:
                 continue
-            values = np.empty(self.layout.parameter_count, np.float32)
-            for tile, chunk in zip(self.layout.tiles, blob.chunks, strict=True):
-                values[tile.start : tile.stop] = np.frombuffer(chunk, np.float32)
-            saved.reset(summary.step, values)
+            saved.load_snapshot(summary.step, blob)
             if saved.root == summary.weights_root:
                 if self.layout.is_large:
                     saved.attach_snapshot(blob)

@@ -53,6 +53,14 @@ class SavedWeights:
             self.step = step
             self._hash_tiles()
 
+    def load_snapshot(self, step: int, snapshot: Blob) -> None:
+        """Replace the weights with a copy of snapshot. The earlier ones are released first."""
+        self.reset()
+        values = np.empty(self.layout.parameter_count, np.float32)
+        for tile, chunk in zip(self.layout.tiles, snapshot.chunks, strict=True):
+            values[tile.start : tile.stop] = np.frombuffer(chunk, np.float32)
+        self.reset(step, values)
+
     def attach_snapshot(self, snapshot: Blob | None) -> None:
         """Read from snapshot, the memory-mapped file of the held step, from now on."""
         with self._lock:

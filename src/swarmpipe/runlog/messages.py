@@ -93,7 +93,10 @@ class RecordAudits(Message, frozen=True):
 
 
 class ListSteps(Message, frozen=True):
-    """To the referee. Reply: a list of the steps that its disk can rebuild in every stage."""
+    """To the referee. Reply: a list of those steps of this range that its disk can rebuild in every stage."""
+
+    first_step: int
+    last_step: int
 
 
 class Operate(Message, frozen=True):

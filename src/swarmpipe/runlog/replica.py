@@ -10,7 +10,7 @@ from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.runlog.client import CoordinatorClient
-from swarmpipe.runlog.entries import Entry, RunCreated, StageRecord, StepSaved, decode_entry
+from swarmpipe.runlog.entries import Entry, RollbackRequested, RunCreated, StageRecord, StepSaved, decode_entry
 from swarmpipe.runlog.messages import Blobs, GetBlobs, ReadLog
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
@@ -41,8 +41,8 @@ def iterate_entries(archive: Archive, start: int = 0) -> Iterator[tuple[Entry, l
         start += len(batch)
 
 
-def read_summaries(archive: Archive, stage_index: int, steps: range) -> list[StepSummary]:
-    """Return the summaries of those steps that the archive holds. A binary search finds the first."""
+def read_saves(archive: Archive, steps: range) -> list[StepSaved]:
+    """Return the entries of those steps that the archive holds. A binary search finds the first."""
 
     def iterate_saves(start: int) -> Iterator[StepSaved]:
         while batch := archive.read_entries(start, SEARCH_READ_LIMIT):
@@ -52,9 +52,19 @@ def read_summaries(archive: Archive, stage_index: int, steps: range) -> list[Ste
     def find_next_step(start: int) -> int:
         return next((entry.step for entry in iterate_saves(start)), steps.stop)
 
-    start = bisect.bisect_left(range(archive.count_entries()), steps.start - 1, key=find_next_step)
+    start = bisect.bisect_left(range(archive.count_entries()), steps.start, key=find_next_step)
+    return list(itertools.takewhile(lambda entry: entry.step < steps.stop, iterate_saves(start)))
+
+
+def create_rollback(archive: Archive, step: int) -> RollbackRequested:
+    for entry in read_saves(archive, range(step, step + 1)):
+        return RollbackRequested(step, [record.weights_root for record in read_records(archive, entry)])
+    raise UserError(f"the log has no step {step}")
+
+
+def read_summaries(archive: Archive, stage_index: int, steps: range) -> list[StepSummary]:
     summaries, learning_rate = [], 0.0
-    for entry in itertools.takewhile(lambda entry: entry.step < steps.stop, iterate_saves(start)):
+    for entry in read_saves(archive, range(steps.start - 1, steps.stop)):
         if entry.step in steps:
             record = _read_record(archive, entry.record_digests[stage_index])
             summaries.append(StepSummary(entry.step, learning_rate, record.update_root, record.weights_root))

@@ -47,6 +47,7 @@ class VolunteerRunner:
         self._display = ProgressDisplay()
         self._counted_bytes = 0  # of the current worker
         self._disk_bytes = 0
+        self._is_run_finished = False
 
     async def run(self) -> None:
         """Return after a drain request. Cancellation leaves the run at once, which forfeits only unsaved hops."""
@@ -54,7 +55,7 @@ class VolunteerRunner:
         with lock_directory(self.files.directory):
             self.files.drain_request.unlink(missing_ok=True)
             try:
-                while not self.files.drain_request.exists():
+                while not self.files.drain_request.exists() and not self._is_run_finished:
                     if suspension := self._find_suspension():
                         self._publish_progress(f"suspended: {suspension.reason}")
                         await asyncio.sleep(POLL_INTERVAL_S)
@@ -110,7 +111,8 @@ class VolunteerRunner:
             try:
                 await worker_task
             finally:
-                self.progress = worker.get_progress()
+                self.progress, self._is_run_finished = worker.get_progress(), worker.is_run_finished
+                self.credit = worker.final_credit or self.credit
                 self._count_traffic(worker)
                 self._traffic.save()
 
@@ -135,6 +137,8 @@ class VolunteerRunner:
             self._counted_bytes = byte_count
 
     def _describe_exit(self) -> str:
+        if self._is_run_finished:
+            return "the run has finished, and your credit is settled"
         if self.progress is not None and self.progress.open_audit_count:
             return "stopped with audits open; join again before their deadline, or the pending credit is void"
         return "stopped"

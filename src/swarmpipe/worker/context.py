@@ -69,4 +69,5 @@ class ReplicaContext:
     def will_be_fresh(self, version: int) -> bool:
         """Return whether a gradient accumulated now will be fresh at the step that it is bound for."""
         parent_step = self.saved_step + (time.monotonic() > self.last_submit_time)
-        return is_fresh(min(version, parent_step), parent_step, self.config.max_staleness)
+        is_recent = is_fresh(min(version, parent_step), parent_step, self.config.max_staleness)
+        return is_recent and version >= self.view.min_version

@@ -65,6 +65,8 @@ class Worker:
         self.link = link
         self.replica: Replica | None = None
         self.node_id = 0
+        self.is_run_finished = False
+        self.final_credit: Credit | None = None
         self._is_paused = False
         self._is_draining = False
         self._leave_request = asyncio.Event()
@@ -74,7 +76,7 @@ class Worker:
         self._contact_time = 0.0
 
     async def run(self) -> None:
-        """Work until leave() is called. Raises UserError if the run refuses this machine."""
+        """Work until leave() is called or the run has finished. Raises UserError if the run refuses this machine."""
         with lock_directory(self.settings.directory):
             asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(SIDE_THREAD_COUNT))
             configure_process(self.settings.thread_count)
@@ -209,6 +211,15 @@ class Worker:
                 self.endpoint.register(message_type, self._dispatch, roles, priority)
         self._refresh_enabled()
         self._replica_task = self._tasks.spawn_service(self.replica.run())
+        self._tasks.spawn(self._leave_when_finished(context))
+
+    async def _leave_when_finished(self, context: ReplicaContext) -> None:
+        await context.changes.wait_until(lambda: context.view.phase == "finished")
+        with contextlib.suppress(UnavailableError):
+            self.final_credit = await self.get_credit()
+        self.is_run_finished = True
+        self.events.emit("run_finished", step=context.saved_step)
+        self.leave(drain=False)
 
     def _dispatch(self, connection: Connection, message: Any) -> Any:
         """Pass a message to the current replica, unless its sender is a deposed supervisor or a flagged node."""

@@ -148,7 +148,7 @@ class Replica:
         return self.context.session.round_trip.value + 2 * self.pipeline.backward_time.value + 0.02
 
     def _is_able(self) -> bool:
-        return self.is_enabled and self.base_step >= max(0, self.context.saved_step - 1)
+        return self.is_enabled and self.base_step >= max(self.context.view.min_version, self.context.saved_step - 1)
 
     async def _follow_view(self) -> None:
         """Rebase whenever this replica holds the viewed step and the view has changed."""

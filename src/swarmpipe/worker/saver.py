@@ -13,6 +13,7 @@ from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.contact import COORDINATORS, Contact
 from swarmpipe.protocol.session_messages import (
     GetSources,
+    RestoreWeights,
     RoundResult,
     Sources,
     StepStored,
@@ -31,6 +32,7 @@ from swarmpipe.worker.averaging.averager import Averager
 from swarmpipe.worker.averaging.collector import Collector
 from swarmpipe.worker.averaging.round_state import RoundState
 from swarmpipe.worker.context import Handlers, ReplicaContext
+from swarmpipe.worker.restorer import Restorer
 
 RETRY_DELAY_S = 0.3
 MAX_RETRY_DELAY_S = 2.0
@@ -55,12 +57,14 @@ class Saver:
         self.follower = StageFollower(context.endpoint, saved, self.checkpoints)
         self.follower.find_tile = averager.find_tile
         self.follower.on_step = self._announce_step
+        self.restorer = Restorer(context, self.checkpoints)
         self.error = ""  # why this replica cannot reach the saved step
         self._candidate: Candidate | None = None
         self._result: RoundResult | None = None
         self._store_task: asyncio.Task[None] | None = None
         self.handlers: Handlers = {
             RoundResult: (self.handle_result, COORDINATORS),
+            RestoreWeights: (self.restorer.handle_request, COORDINATORS),
             StorageChallenge: (self.handle_challenge, COORDINATORS),
         }
 
@@ -68,6 +72,7 @@ class Saver:
         context, follower, delay_s = self.context, self.follower, RETRY_DELAY_S
         while True:
             await context.changes.wait_until(lambda: follower.durable_step < context.saved_step)
+            self.restorer.cancel(context.saved_step)
             try:
                 await follower.catch_up(await self._get_sources())
                 self.error, delay_s = "", RETRY_DELAY_S
@@ -90,6 +95,9 @@ class Saver:
     async def handle_challenge(self, connection: Connection, challenge: StorageChallenge) -> None:
         if self._candidate and self._candidate.result.round_id == challenge.round_id:
             proof = await self.context.compute.run_beside("saving", self.create_proof, self._candidate, challenge)
+            self.context.session.send(proof)
+        elif self.restorer.round_id == challenge.round_id:
+            proof = await self.context.compute.run_beside("saving", self.restorer.create_proof, challenge)
             self.context.session.send(proof)
 
     def create_proof(self, candidate: Candidate, challenge: StorageChallenge) -> StorageProof:

@@ -194,6 +194,17 @@ class AuditScheduler:
         self._send_scoring_samples()
         self._update_exclusions()
 
+    def on_training_ended(self) -> None:
+        for node_id in list(self._stage.state.ledger.unsettled_ids):
+            self._reopen_audits(node_id)
+
+    def on_outcomes_recorded(self, outcomes: AuditOutcomes) -> None:
+        self._stage.offenses.handle_step_saved(outcomes.penalties)
+        self._tracker.remove_saved_outcomes(outcomes)
+
+    def is_settled(self) -> bool:
+        return not any(task.update_id for task in self._tracker.tasks.values()) and not self._tracker.disputes
+
     def is_blocking(self) -> bool:
         """Return whether a screen of this round or a dispute is undecided, within bounded waits."""
         now, tracker = self._stage.now, self._tracker

@@ -12,7 +12,7 @@ from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.session_messages import JoinRequest
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import Flag, NodeRecord, StageRecord
-from swarmpipe.runlog.messages import StagePrepared, StageStatus
+from swarmpipe.runlog.messages import RecordAudits, StagePrepared, StageStatus
 from swarmpipe.runlog.state import RunState
 
 RETURN_MARGIN = 1.1
@@ -27,15 +27,23 @@ ARRIVAL_TIMEOUT_S = 15.0
 MIN_IMBALANCE_S = 10.0
 MIN_FLAG_GAP_STEPS = 1 / 16
 MAX_FLAG_GAP_STEPS = 3
+LAST_STEP_TIMEOUT_STEPS = 5
+MIN_LAST_STEP_TIMEOUT_S = 20.0
 RECORD_LIFETIME_S = 5.0  # a supervisor repeats its record every second, for as long as its holders are online
 
 Proposal = tuple[entries.Entry, list[bytes]]  # with the blobs that must be durable on a majority first
+
+
+def is_step_empty(state: RunState, statuses: Mapping[int, StageStatus]) -> bool:
+    """Return whether every stage has prepared the next step without work. Such a step is never saved."""
+    return sum(status.empty_step == state.next_step for status in statuses.values()) == state.config.stage_count
 
 
 class Leader:
     def __init__(self, state: RunState, statuses: Mapping[int, StageStatus], now: float) -> None:
         self.state = state
         self.pending_flags: dict[int, Flag] = {}
+        self.pending_audits: RecordAudits | None = None
         self._statuses = statuses
         self._prepared: dict[int, tuple[StageRecord, float]] = {}  # with the time of arrival
         self._node_ids = {node.public_key: node.node_id for node in state.nodes.values()}
@@ -45,6 +53,7 @@ class Leader:
         self._commit_times: deque[float] = deque(maxlen=state.config.max_staleness)
         self._flag_gap_steps = 0.0
         self._flag_time = now
+        self._finish_time = now
         self._balanced_time = now
         self._placement_time = now
         self._planned_moves: dict[int, int] = {}  # of draining nodes
@@ -64,6 +73,8 @@ class Leader:
         elif isinstance(entry, entries.NodesFlagged):
             self._flag_gap_steps = min(max(2 * self._flag_gap_steps, MIN_FLAG_GAP_STEPS), MAX_FLAG_GAP_STEPS)
             self._flag_time = now
+        elif isinstance(entry, entries.FinishRequested):
+            self._finish_time = now
         elif isinstance(entry, entries.NodesAdmitted):
             for node in entry.nodes:
                 self._node_ids[node.public_key] = node.node_id
@@ -78,7 +89,12 @@ class Leader:
             return flags, []
         if proposal := self._propose_step(now, unix_time):
             return proposal
-        if now < self._placement_time:
+        # Outcomes count once: only a supervisor that has seen every entry knows which ones the log lacks.
+        if self.pending_audits and self.pending_audits.entry_count == self.state.entry_count:
+            return self.pending_audits.entry, []
+        if end := self._propose_end(now):
+            return end, []
+        if now < self._placement_time or self.state.has_training_ended:
             return None
         self._placement_time = now + (PLACEMENT_INTERVAL_S if self.state.is_started else 0.1)
         entry = self._propose_moves(now, unix_time) if self.state.is_started else self._propose_start()
@@ -88,6 +104,8 @@ class Leader:
         return self.state.nodes.get(self._node_ids.get(public_key, -1))
 
     def find_join_rejection(self, request: JoinRequest, pending_count: int = 0) -> str:
+        if self.state.has_training_ended:
+            return f"training ended at step {self.state.step}"
         invite = self.state.invites.get(hash_bytes(request.token))
         if invite is None or invite.invite_id in self.state.revoked_invite_ids:
             return "the invite is unknown or was revoked; ask the operator for a new one"
@@ -118,14 +136,22 @@ class Leader:
                 )
         return entries.NodesAdmitted(list(nodes.values())) if nodes else None
 
-    def find_operator_rejection(self, entry: entries.OperatorEntry) -> str:
-        if isinstance(entry, entries.FlagOverturned) and entry.node_id not in self.state.flags:
-            return f"node {entry.node_id} is not flagged"
-        if isinstance(entry, entries.InviteRevoked) and entry.invite_id not in self.state.invites:
-            return f"no invite has id {entry.invite_id.hex()}"
-        if isinstance(entry, entries.LearningRateChanged) and not 0 < entry.learning_rate <= 1:
-            return f"learning_rate={entry.learning_rate} must be above 0 and at most 1"
-        return ""
+    def _propose_end(self, now: float) -> entries.TrainingEnded | entries.RunFinished | None:
+        """A requested finish forgoes its last step if that step has no work or cannot be saved."""
+        state, stage_count = self.state, self.state.config.stage_count
+        if state.has_training_ended:
+            is_settled = len(state.settled_stages) == stage_count and not self.pending_flags
+            return entries.RunFinished() if is_settled and state.phase == "settling" else None
+        if state.rollback:
+            return None
+        timeout_s = max(MIN_LAST_STEP_TIMEOUT_S, LAST_STEP_TIMEOUT_STEPS * state.step_interval_s)
+        is_forgone = state.phase == "finishing" and (
+            bool(state.stop_reason)
+            or not state.is_started
+            or is_step_empty(state, self._statuses)
+            or now > self._finish_time + timeout_s
+        )
+        return entries.TrainingEnded() if state.has_last_step or is_forgone else None
 
     def _propose_flags(self, now: float) -> entries.NodesFlagged | None:
         """Each flag can force a redo. The gap between flags doubles within a step, until a round fits into it."""
@@ -146,13 +172,16 @@ class Leader:
         }
         if len(self._prepared) < config.stage_count:
             return None
+        is_training_step = state.step >= 0 and not state.rollback
+        if is_training_step and not any(record.has_work for record, _ in self._prepared.values()):
+            return None
         blobs = [encode(self._prepared[index][0]) for index in range(config.stage_count)]
         interval_s, cutoff_delay_s = self._schedule_cutoff(now)
         learning_rate = state.base_learning_rate * get_rate_factor(
-            config, state.step + 2, state.training_s + interval_s
+            config, state.next_step + 1 - state.skipped_step_count, state.training_s + interval_s
         )
         digests = list(map(hash_bytes, blobs))
-        return entries.StepSaved(state.step + 1, digests, unix_time, interval_s, cutoff_delay_s, learning_rate), blobs
+        return entries.StepSaved(state.next_step, digests, unix_time, interval_s, cutoff_delay_s, learning_rate), blobs
 
     def _schedule_cutoff(self, now: float) -> tuple[float, float]:
         """Return the smoothed step interval, and the delay from a commit at now to the next cutoff.
@@ -161,7 +190,7 @@ class Leader:
         """
         state, config, status = self.state, self.state.config, self._statuses.get(0)
         interval_s = state.step_interval_s
-        if state.step < 0:
+        if state.step < 0 or state.rollback:
             return interval_s, interval_s
         superseded_time = [*self._commit_times, now][-config.max_staleness :][0]
         return_s = min(
@@ -188,7 +217,7 @@ class Leader:
     def _propose_moves(self, now: float, unix_time: float) -> entries.NodesDraining | entries.NodesMoved | None:
         """Movers first drain, since each holds open microbatches of many paths, unless a stage cannot save."""
         state = self.state
-        if state.step <= 0 or state.is_paused or unix_time - state.start_unix_time < state.config.rebalance_after_s:
+        if state.step <= 0 or state.stop_reason or unix_time - state.start_unix_time < state.config.rebalance_after_s:
             self._balanced_time = now
             return None
         loads = self._measure_stages(now)

@@ -7,21 +7,27 @@ import time
 from collections.abc import Callable, Sequence
 
 from swarmpipe.coordinator.leader.decisions import Leader, Proposal
+from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
 from swarmpipe.coordinator.supervisor.leases import MAX_POOL_SIZE
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
 from swarmpipe.protocol.session_messages import JoinReply, JoinRequest
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.divergence import find_divergence
 from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runlog.messages import (
     BatchLease,
     FlagNode,
     LeaseBatches,
+    ListSteps,
     Operate,
     OperateReply,
+    RecordAudits,
+    ReportLoss,
     StagePrepared,
     StageStatus,
 )
+from swarmpipe.runlog.replica import create_rollback
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.runtime.events import EventLog
@@ -30,6 +36,7 @@ from swarmpipe.transport.endpoint import Connection, Endpoint
 
 POLL_INTERVAL_S = 0.1
 REQUEST_TIMEOUT_S = 2.5
+REFEREE_TIMEOUT_S = 2.0
 MAX_PENDING_JOINS = 1000
 
 
@@ -61,6 +68,8 @@ class LeaderService:
         endpoint.register(LeaseBatches, lambda _, message: self.lease_batches(message), ["coordinator"])
         endpoint.register(JoinRequest, self._handle_join, ["anonymous", "coordinator"])
         endpoint.register(FlagNode, self._handle_flag_request, ["referee"])
+        endpoint.register(ReportLoss, self._handle_loss, ["referee"])
+        endpoint.register(RecordAudits, lambda _, message: self.handle_audits(message), ["coordinator"])
         endpoint.register(Operate, self._handle_operation, ["admin"])
         self._refresh_role()
 
@@ -83,6 +92,11 @@ class LeaderService:
     def handle_prepared(self, message: StagePrepared) -> None:
         if self.leader:
             self.leader.handle_prepared(message, time.monotonic())
+            self._wakeup.set()
+
+    def handle_audits(self, message: RecordAudits) -> None:
+        if self.leader:
+            self.leader.pending_audits = message
             self._wakeup.set()
 
     async def lease_batches(self, message: LeaseBatches) -> BatchLease:
@@ -155,13 +169,41 @@ class LeaderService:
         if not await self._changes.wait_until(lambda: node_id in self._state.flags, REQUEST_TIMEOUT_S):
             raise UnavailableError(f"the flag of node {node_id} is not in the log yet")
 
+    async def _handle_loss(self, connection: Connection, message: ReportLoss) -> None:
+        state, step, loss = self._state, message.step, message.loss
+
+        def propose(leader: Leader) -> Proposal | None:
+            if state.heldout_losses and step <= state.heldout_losses[-1][0]:
+                return None
+            return entries.HeldoutMeasured(step, loss, find_divergence(state, step, loss)), []
+
+        await self._append(propose)
+
     async def _handle_operation(self, connection: Connection, message: Operate) -> OperateReply:
-        rejection = ""
+        entry, rejection = message.entry, ""
+        self._get_leader()
+        if isinstance(entry, entries.RollbackRequested) and 0 <= entry.step <= self._state.step:
+            if rejection := await self._find_retention_fault(entry.step):
+                return OperateReply(rejection)
+            entry = await asyncio.to_thread(create_rollback, self._log.replica.archive, entry.step)
 
         def propose(leader: Leader) -> Proposal | None:
             nonlocal rejection
-            rejection = leader.find_operator_rejection(message.entry)
-            return None if rejection else (message.entry, [])
+            rejection = find_operator_rejection(self._state, entry, message.is_confirmed)
+            return None if rejection else (entry, [])
 
         await self._append(propose)
         return OperateReply(rejection)
+
+    async def _find_retention_fault(self, step: int) -> str:
+        """Return why no node can supply the weights of step, or "". Replicas hold the latest snapshot_steps steps."""
+        state = self._state
+        if step > state.step - state.config.snapshot_steps and step >= state.min_version >= state.restored_step:
+            return ""
+        try:
+            request = ListSteps(step, step)
+            if await self._endpoint.call(self._lab.description.referee, request, list[int], REFEREE_TIMEOUT_S):
+                return ""
+        except UnavailableError as error:
+            return f"only the referee can hold step {step}, and it does not answer: {error}"
+        return f"step {step} is not retained; `swarmpipe admin steps` lists the steps that are"

@@ -45,6 +45,9 @@ class LeasePool:
         if lease.step == self.step:
             self._batch_ids.extend(lease.batch_ids)
 
+    def reset_quotas(self) -> None:
+        self._node_counts.clear()
+
     def take_batches(self, node_id: int, count: int, saved_step: int) -> list[int]:
         if self.step < saved_step:
             return []

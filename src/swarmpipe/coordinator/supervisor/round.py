@@ -42,7 +42,7 @@ class Round:
         self, stage: StageContext, replicas: Sequence[Member], excluded_ids: Collection[int], timeout_scale: float = 1.0
     ) -> None:
         self.stage = stage
-        self.step = stage.state.step + 1
+        self.step = stage.state.next_step
         self.replicas = {member.node_id: member for member in replicas}
         self.failure = ""
         self.holders: HolderTally | None = None

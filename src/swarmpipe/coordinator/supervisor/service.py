@@ -11,6 +11,7 @@ from typing import Any
 import msgspec
 
 from swarmpipe.coordinator.audit import scheduler as audits
+from swarmpipe.coordinator.leader.decisions import is_step_empty
 from swarmpipe.coordinator.leader.service import LeaderService
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.coordinator.supervisor.leases import LeasePool, create_ticket
@@ -24,7 +25,7 @@ from swarmpipe.protocol.referee_messages import RefereeStarted
 from swarmpipe.protocol.work import MAX_UPDATE_HOPS, Ticket, encode_tokens
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.lab_directories import LabDirectory
-from swarmpipe.runlog.messages import BatchLease, LeaseBatches, StagePrepared, StageStatus
+from swarmpipe.runlog.messages import BatchLease, LeaseBatches, RecordAudits, StagePrepared, StageStatus
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
@@ -37,6 +38,7 @@ STALL_THRESHOLD_S = 0.5
 STATUS_LIFETIME_S = 2.5
 LEASE_TIMEOUT_S = 2.0
 MAX_SOURCE_COUNT = 32
+EMPTY_QUOTA_STEPS = 10
 
 
 class SupervisorService:
@@ -62,7 +64,7 @@ class SupervisorService:
         self._events = events
         self._is_serving = False
         self._status_times: dict[int, float] = {}  # by coordinator index
-        self._cutoff_time = 0.0
+        self._cutoff_time = self._quota_time = 0.0
         self._pool = LeasePool(state.config.max_unsaved_updates * MAX_UPDATE_HOPS)
         self._pool_changes = Notifier()
         endpoint.on_close = self._handle_close
@@ -94,7 +96,7 @@ class SupervisorService:
         state = self._state
 
         def count_needed() -> int:
-            is_active = 0 in self.supervisors and state.step >= 0 and not state.is_paused
+            is_active = 0 in self.supervisors and state.step >= 0 and not state.stop_reason
             return self._pool.count_needed(state.step) if is_active else 0
 
         while True:
@@ -173,6 +175,8 @@ class SupervisorService:
             self._endpoint.send(self._description.coordinators[node_id - FIRST_COORDINATOR_ID], message)
         elif isinstance(message, StagePrepared):
             self._leader_service.handle_prepared(message)
+        elif isinstance(message, RecordAudits):
+            self._leader_service.handle_audits(message)
         elif isinstance(message, StageStatus):
             self._store_status(node_id, message)
 
@@ -259,7 +263,7 @@ class SupervisorService:
         ]
         contacts = [contact for contact in contacts if contact.node_id != connection.peer.node_id]
         contacts = random.sample(contacts, min(len(contacts), MAX_SOURCE_COUNT))
-        if (not contacts or (status and status.pause_reason)) and connection.peer.role != "referee":
+        if (not contacts or state.rollback or (status and status.pause_reason)) and connection.peer.role != "referee":
             contacts.append(self._description.referee)
         return messages.Sources(state.stages[message.stage_index].history, contacts)
 
@@ -267,6 +271,10 @@ class SupervisorService:
         node_id = connection.peer.node_id
         if node_id not in self._get_supervisor(0).stage.members:
             raise UnavailableError(f"node {node_id} is not a member of stage 0")
+        # Only a save renews the quotas, and a step without work is not saved.
+        if is_step_empty(self._state, self._statuses) and time.monotonic() > self._quota_time:
+            self._quota_time = time.monotonic() + EMPTY_QUOTA_STEPS * self._state.step_interval_s
+            self._pool.reset_quotas()
         batch_ids: list[int] = []
 
         def take_batches() -> bool:

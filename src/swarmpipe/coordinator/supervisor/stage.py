@@ -5,9 +5,13 @@ from typing import Any
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
+from swarmpipe.coordinator.leader.decisions import is_step_empty
 from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
+from swarmpipe.coordinator.supervisor.admission import admit_updates
 from swarmpipe.coordinator.supervisor.leases import ClaimTable
+from swarmpipe.coordinator.supervisor.rollback import RollbackRound
 from swarmpipe.coordinator.supervisor.round import Round
+from swarmpipe.coordinator.supervisor.settlement import Settlement
 from swarmpipe.coordinator.supervisor.stage_status import describe_replicas, get_median_return_s
 from swarmpipe.coordinator.supervisor.stage_wiring import StageWiring
 from swarmpipe.protocol import session_messages as messages
@@ -48,6 +52,7 @@ class Supervisor:
         self.audits = self.audits_class(stage)
         self.claims = ClaimTable(stage)
         self.round: Round | None = None
+        self._settlement: Settlement | None = None
         self._statuses = statuses
         self._publish_status = publish_status
         self._record: StageRecord | None = None
@@ -57,6 +62,7 @@ class Supervisor:
         self._is_roster_changed = False
         self._wiring = StageWiring(stage)
         self._failure = ""
+        self._stop_reason = stage.state.stop_reason
         self._timeout_scale = 1.0
         self._training_loss = 0.0
         # After a failover, an empty roster must not unwire the stage or produce an empty step.
@@ -126,9 +132,15 @@ class Supervisor:
         is_flag = isinstance(entry, entries.NodesFlagged)
         if is_flag and self.round and state.depends_on_flagged(self.round.list_dependencies()):
             self._redo_round("the round depends on a flagged node")
+        if isinstance(entry, entries.RollbackRequested | entries.RollbackCancelled | entries.TrainingEnded):
+            self.round, self._failure, self._cutoff_time = None, "", stage.now
+            self._withdraw_record()
+        if isinstance(entry, entries.AuditsRecorded) and entry.stage_index == stage.stage_index:
+            self.audits.on_outcomes_recorded(entry.audits)
         if isinstance(entry, entries.RolesAssigned):
             self._record_send_time = 0.0
-        if isinstance(entry, entries.StepSaved | entries.NodesFlagged | entries.FlagOverturned | entries.PauseChanged):
+        is_stop_changed, self._stop_reason = state.stop_reason != self._stop_reason, state.stop_reason
+        if is_stop_changed or isinstance(entry, entries.StepSaved | entries.NodesFlagged | entries.FlagOverturned):
             flagged_ids = pack_ids(state.flags)
             for node_id in stage.members:
                 stage.send(node_id, self._create_view(node_id, flagged_ids))
@@ -150,6 +162,12 @@ class Supervisor:
             self._status_time, self._is_roster_changed = stage.now, False
             self._publish_status(self._create_status())
         self._wiring.refresh(self._statuses.get(stage.stage_index + 1), self.audits.excluded_ids)
+        if stage.state.has_training_ended:
+            self._settlement = self._settlement or Settlement(stage, self.audits)
+            self._settlement.tick()
+        if self._is_record_empty() and is_step_empty(stage.state, self._statuses) and self._has_admissible_work():
+            self.round, self._is_roster_changed = None, True
+            self._withdraw_record()
         if self.round is None and self._is_cutoff_due() and not self._find_pause_reason():
             self._start_round()
         if self.round:
@@ -220,7 +238,17 @@ class Supervisor:
     def _list_replicas(self) -> list[Member]:
         stage = self.stage
         members = (member for member in stage.members.values() if not member.is_silent)
-        return [member for member in members if stage.is_synced(member) and stage.now >= member.suspended_until]
+        members = (member for member in members if stage.state.rollback or stage.is_synced(member))
+        return [member for member in members if stage.now >= member.suspended_until]
+
+    def _is_record_empty(self) -> bool:
+        state = self.stage.state
+        return self._record is not None and not self._record.has_work and state.step >= 0 and not state.rollback
+
+    def _has_admissible_work(self) -> bool:
+        eligible = [member for member in self._list_replicas() if member.node_id not in self.audits.excluded_ids]
+        admissions = admit_updates(self.stage.state, self.stage.stage_index, eligible)
+        return any(admission.admitted for admission in admissions.values())
 
     def _is_working(self, member: Member) -> bool:
         return self._get_condition(member) == "working"
@@ -243,7 +271,8 @@ class Supervisor:
             return False
         is_waiting = (
             stage.layout.is_first
-            and stage.state.step == 0
+            and stage.state.step == stage.state.min_version
+            and not stage.state.rollback
             and stage.now < self._cutoff_time + FIRST_CUTOFF_WAIT_STEPS * stage.state.step_interval_s
         )
         return not is_waiting or any(member.submitted for member in stage.members.values())
@@ -256,9 +285,9 @@ class Supervisor:
         # Heartbeats lag a commit, so a replica that is one step behind counts as a holder until a round has failed.
         is_overdue = self._failure and self.stage.now > self._commit_time + state.config.heartbeat_timeout_s
         is_held = any(member.step == state.step or not is_overdue for member in replicas)
-        if state.is_paused:
-            return "the operator paused the run"
-        if state.step >= 0 and not is_held:
+        if state.stop_reason and not state.rollback:
+            return state.stop_reason
+        if state.step >= 0 and not is_held and not state.rollback:
             stage = self.stage
             holders = [stage.members.get(holder.node_id) for holder in state.stages[stage.stage_index].holders]
             if any(member and member.step >= 0 and not member.is_silent for member in holders):
@@ -270,7 +299,10 @@ class Supervisor:
 
     def _start_round(self) -> None:
         stage = self.stage
-        self.round = Round(stage, self._list_replicas(), self.audits.excluded_ids, self._timeout_scale)
+        if stage.state.rollback:
+            self.round = RollbackRound(stage, self._list_replicas(), self._timeout_scale)
+        else:
+            self.round = Round(stage, self._list_replicas(), self.audits.excluded_ids, self._timeout_scale)
         stage.emit("round_started", step=self.round.step, round_id=self.round.round_id)
         self.audits.on_round_started(self.round.round_id, self.round.admitted)
 
@@ -286,6 +318,7 @@ class Supervisor:
                 return self._redo_round("the round contains a suspect")
             self._record, self._record_send_time = current.create_record(self.audits.get_outcomes()), 0.0
             self._timeout_scale = current.get_next_timeout_scale()
+            self._is_roster_changed |= self._is_record_empty()
             stage.emit("round_prepared", step=current.step)
         if not self._record_send_time or stage.now >= self._record_send_time + RESEND_INTERVAL_S:
             self._record_send_time = stage.now
@@ -313,10 +346,12 @@ class Supervisor:
             state.stages[stage.stage_index].history[-RECENT_STEP_COUNT:],
             state.resolved_sequences.get(node_id, -1),
             flagged_ids,
-            state.is_paused,
+            bool(state.stop_reason),
             state.step_interval_s,
             self._cutoff_time - stage.now,
             min(1.0, state.next_learning_rate / stage.config.learning_rate),
+            min_version=state.min_version,
+            phase=state.phase,
         )
 
     def _create_status(self) -> StageStatus:
@@ -327,5 +362,10 @@ class Supervisor:
             self.stage.emit("paused", reason=pause_reason)
         replicas = describe_replicas(members, self._get_condition)
         return StageStatus(
-            self.stage.stage_index, replicas, pause_reason, get_median_return_s(members), self._training_loss
+            self.stage.stage_index,
+            replicas,
+            pause_reason,
+            get_median_return_s(members),
+            self._training_loss,
+            empty_step=self.stage.state.next_step if self._is_record_empty() else -1,
         )

@@ -137,7 +137,8 @@ class Trainer:
         def find_refusal(version: int, dependencies: bytes) -> str:
             if self.context.depends_on_flagged(dependencies):
                 return "flagged_dependency"
-            return "" if is_fresh(min(version, step), step, self.config.max_staleness) else "stale"
+            is_recent = is_fresh(min(version, step), step, self.config.max_staleness)
+            return "" if is_recent and version >= self.context.view.min_version else "stale"
 
         kept_updates = []
         for update in self.updates:

@@ -1,0 +1,57 @@
+"""Downloads the weights of one step into a sparse file, whose verified tiles a later attempt reuses."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from swarmpipe.protocol.blobs import Blob, get_digest
+from swarmpipe.protocol.weights_tree import hash_weight_tile
+from swarmpipe.replication.checkpoints import Checkpoints
+from swarmpipe.replication.download import MAX_SOURCE_COUNT, Download, Source
+from swarmpipe.storage.computed_chunks import ComputedChunks
+from swarmpipe.transport.endpoint import Endpoint
+
+
+def get_partial_path(checkpoints: Checkpoints, weights_root: bytes) -> Path:
+    return checkpoints.directory / f"partial-{weights_root.hex()}"
+
+
+class SnapshotDownload:
+    def __init__(self, endpoint: Endpoint, sources: Sequence[Source], checkpoints: Checkpoints, root: bytes) -> None:
+        self.path = get_partial_path(checkpoints, root)
+        self._tiles = checkpoints.layout.tiles
+        self._download = Download(endpoint, sources, root, [4 * tile.size for tile in self._tiles], hash_weight_tile)
+
+    async def fetch_snapshot(self, report_fraction: Callable[[float], None] = lambda fraction: None) -> Blob:
+        """Return a view of the file at path, which the caller deletes."""
+        await self._download.fetch_digests(MAX_SOURCE_COUNT)  # which also dials all of them at once
+        missing = await asyncio.to_thread(self._find_missing_tiles)
+
+        async def store_tile(index: int, chunk: bytes) -> None:
+            await asyncio.to_thread(self._write_tile, index, chunk)
+            missing.discard(index)
+            report_fraction(1 - len(missing) / len(self._tiles))
+
+        await self._download.fetch_chunks(missing, store_tile)
+        return Blob(ComputedChunks(len(self._tiles), self._read_tile), self._download.digests)
+
+    def _find_missing_tiles(self) -> set[int]:
+        self.path.parent.mkdir(parents=True, exist_ok=True)
+        for other_path in set(self.path.parent.glob("partial-*")) - {self.path}:
+            other_path.unlink()
+        self.path.touch()
+        return {
+            index
+            for index in range(len(self._tiles))
+            if hash_weight_tile(self._read_tile(index)) != get_digest(self._download.digests, index)
+        }
+
+    def _read_tile(self, index: int) -> bytes:
+        with self.path.open("rb") as file:
+            file.seek(4 * self._tiles[index].start)
+            return file.read(4 * self._tiles[index].size)
+
+    def _write_tile(self, index: int, chunk: bytes) -> None:
+        with self.path.open("r+b") as file:
+            file.seek(4 * self._tiles[index].start)
+            file.write(chunk)

@@ -1,0 +1,41 @@
+"""Decides from the held-out losses in the log whether training has diverged; see journal/run-lifecycle.md."""
+
+import math
+
+from swarmpipe.runlog.state import RunState
+
+WINDOW_LOSS_COUNT = 256  # a slow rise, as from overfitting or another mix of data, moves the reference with it
+MIN_MARGIN = 0.5  # nats
+RELATIVE_MARGIN = 0.25
+CONFIRMATION_COUNT = 3  # a single spike often heals
+
+
+def find_best_loss(state: RunState) -> tuple[int, float] | None:
+    """Return the (step, loss) with the lowest recent loss since the latest rollback or accepted divergence."""
+    recent = state.heldout_losses[-WINDOW_LOSS_COUNT:]
+    losses = [(step, loss) for step, loss in recent if step >= state.baseline_step and math.isfinite(loss)]
+    return min(losses, key=lambda item: item[1], default=None)
+
+
+def is_loss_elevated(state: RunState, loss: float) -> bool:
+    best = find_best_loss(state)
+    return best is not None and not loss <= best[1] + max(MIN_MARGIN, RELATIVE_MARGIN * best[1])
+
+
+def find_divergence(state: RunState, step: int, loss: float) -> str:
+    """Return why the run must pause after this new measurement, or ""."""
+    if step < state.baseline_step or state.has_training_ended or not state.config.pause_on_divergence:
+        return ""
+    best = find_best_loss(state)
+    earlier = state.heldout_losses[1 - CONFIRMATION_COUNT :]
+    is_confirmed = best is not None and all(
+        later_step > best[0] and is_loss_elevated(state, later_loss)
+        for later_step, later_loss in [*earlier, (step, loss)]
+    )
+    if math.isfinite(loss) and not is_confirmed:
+        return ""
+    origin = f" from {best[1]:.3f} at step {best[0]}" if best else ""
+    return (
+        f"the held-out loss diverged{origin} to {loss:.3f} at step {step}; "
+        f"`admin rollback RUN --step {best[0] if best else 'N'}` returns, and `admin resume RUN` continues"
+    )

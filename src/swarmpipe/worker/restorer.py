@@ -1,0 +1,82 @@
+"""A replica's part in a rollback: it stores the weights of an earlier step beside the saved step, and proves it."""
+
+import asyncio
+import contextlib
+
+from swarmpipe.protocol.session_messages import (
+    GetSources,
+    RestoreWeights,
+    Sources,
+    StepStored,
+    StorageChallenge,
+    StorageProof,
+)
+from swarmpipe.protocol.weights_tree import create_proof, hash_weight_tile
+from swarmpipe.replication.checkpoints import Checkpoints
+from swarmpipe.replication.download import create_sources
+from swarmpipe.replication.snapshot_download import SnapshotDownload
+from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.transport.endpoint import Connection
+from swarmpipe.worker.context import ReplicaContext
+
+RETRY_DELAY_S = 0.5
+
+
+class Restorer:
+    """It works tile by tile through files, so it needs no second copy of the stage in memory."""
+
+    def __init__(self, context: ReplicaContext, checkpoints: Checkpoints) -> None:
+        self.round_id = b""  # whose weights are stored
+        self._context = context
+        self._checkpoints = checkpoints
+        self._weights_root = b""
+        self._step = -1
+        self._task: asyncio.Task[None] | None = None
+
+    def handle_request(self, connection: Connection, request: RestoreWeights) -> None:
+        self.cancel(self._step)
+        self._step, self._task = request.step, self._context.tasks.spawn(self._store_weights(request))
+
+    def cancel(self, saved_step: int) -> None:
+        """Once the step is saved, the follower continues an incomplete download."""
+        if self._task and self._step <= saved_step:
+            self._task.cancel()
+
+    def create_proof(self, challenge: StorageChallenge) -> StorageProof:
+        if (snapshot := self._checkpoints.get_blob(self._weights_root)) is None:
+            raise UnavailableError(f"snapshot {self._weights_root.hex()[:16]} is no longer held here")
+        return create_proof(challenge, snapshot.digests, snapshot.chunks[challenge.tile_index])
+
+    async def _store_weights(self, request: RestoreWeights) -> None:
+        context = self._context
+        try:
+            is_stored = await context.compute.run_beside("saving", self._copy_local_weights, request)
+            while not is_stored and request.may_download:
+                try:
+                    await self._download_weights(request)
+                    is_stored = True
+                except UnavailableError:  # the referee may still be rebuilding the step
+                    await asyncio.sleep(RETRY_DELAY_S)
+        except OSError as error:
+            context.events.emit("store_failed", step=request.step, reason=str(error))
+            return
+        if is_stored:
+            self.round_id, self._weights_root = request.round_id, request.weights_root
+            context.events.emit("step_stored", step=request.step, weights_root=request.weights_root)
+            context.session.send(StepStored(request.round_id, request.weights_root))
+
+    def _copy_local_weights(self, request: RestoreWeights) -> bool:
+        with contextlib.suppress(UnavailableError):
+            snapshot = self._checkpoints.get_blob(request.weights_root)
+            if snapshot and b"".join(map(hash_weight_tile, snapshot.chunks)) == snapshot.digests:
+                self._checkpoints.put_candidate(request.step, snapshot)
+                return True
+        return False
+
+    async def _download_weights(self, request: RestoreWeights) -> None:
+        context = self._context
+        contacts = (await context.session.call(GetSources(context.stage_index), Sources)).contacts
+        download = SnapshotDownload(context.endpoint, create_sources(contacts), self._checkpoints, request.weights_root)
+        snapshot = await download.fetch_snapshot()
+        await asyncio.to_thread(self._checkpoints.put_candidate, request.step, snapshot)
+        download.path.unlink(missing_ok=True)

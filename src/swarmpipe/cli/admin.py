@@ -14,6 +14,8 @@ from swarmpipe.cli.arguments import (
 )
 from swarmpipe.runtime.errors import UserError
 
+LIST_TIMEOUT_S = 120.0
+
 
 def add_commands(subparsers: Subparsers) -> None:
     commands = add_command_group(subparsers, "admin", "change, back up or repair a run")
@@ -22,6 +24,9 @@ def add_commands(subparsers: Subparsers) -> None:
         ("pause", "stop training and saving; workers stay connected", run_pause),
         ("resume", "continue a paused run", run_resume),
         ("learning-rate", "replace the outer learning rate; the schedule still applies", run_learning_rate),
+        ("steps", "list the steps that a rollback can return to, with their held-out loss", run_steps),
+        ("rollback", "save the weights of an earlier step as a new step, and continue from them", run_rollback),
+        ("finish", "end the run: last save, last audits, and all credit final or void", run_finish),
         ("flags", "list the flagged nodes", run_flags),
         ("evidence", "download the evidence for a flag and replay it on this machine", run_evidence),
         ("overturn", "remove a flag and restore the credit that it voided", run_overturn),
@@ -31,6 +36,10 @@ def add_commands(subparsers: Subparsers) -> None:
         add_run_arguments(parsers[name])
         parsers[name].set_defaults(run=run)
     parsers["learning-rate"].add_argument("learning_rate", metavar="RATE", type=parse_positive_number)
+    parsers["learning-rate"].add_argument("--yes", action="store_true", help="confirm an implausible change")
+    target = parsers["rollback"].add_mutually_exclusive_group(required=True)
+    target.add_argument("--step", metavar="N", type=parse_index, help="`admin steps` lists the choices")
+    target.add_argument("--cancel", action="store_true", help="abandon a rollback that is not saved yet")
     parsers["evidence"].add_argument("node_id", metavar="NODE", type=parse_index)
     parsers["evidence"].add_argument("--output", metavar="FILE", type=Path, help="(default: evidence-NODE.bin)")
     parsers["overturn"].add_argument("node_id", metavar="NODE", type=parse_index)
@@ -44,6 +53,12 @@ def add_commands(subparsers: Subparsers) -> None:
     parser.add_argument("backup", metavar="BACKUP", help="the output of `admin backup`")
     parser.add_argument("path", metavar="FILE", type=Path, help="the run's TOML file; its [lab] table may differ")
     parser.add_argument("--output-directory", metavar="DIR", type=Path, required=True)
+    parser.add_argument(
+        "--log",
+        metavar="DIR",
+        type=Path,
+        help="a coordinator's, admin or backup directory whose log has every payout period that was exported",
+    )
     parser.set_defaults(run=run_restore)
 
     parser = add_command(commands, "replace-coordinator", "create the directory for a coordinator that lost its disk")
@@ -71,8 +86,48 @@ def run_learning_rate(arguments: argparse.Namespace) -> None:
     from swarmpipe.runlog.entries import LearningRateChanged
 
     entry = LearningRateChanged(arguments.learning_rate)
-    get_run_location(arguments).require_live().execute(lambda client: client.commit_entry(entry))
+    get_run_location(arguments).require_live().execute(lambda client: client.commit_entry(entry, arguments.yes))
     print(f"The learning rate is {entry.learning_rate:g} after the step in progress.")
+
+
+def run_steps(arguments: argparse.Namespace) -> None:
+    from swarmpipe.operations.messages import GetProgress, RunProgress
+    from swarmpipe.runlog.messages import ListSteps
+    from swarmpipe.runtime.formatting import format_table
+
+    live = get_run_location(arguments).require_live()
+    progress = live.execute(lambda client: client.query(GetProgress(), RunProgress))
+    referee, request = live.admin.description.referee, ListSteps(0, progress.step)
+    steps = live.execute(lambda client: client.endpoint.call(referee, request, list[int], LIST_TIMEOUT_S))
+    losses = {step: f"{loss:.4f}" for step, loss in progress.heldout_losses}
+    rows = [(step, losses.get(step, "-"), progress.rollbacks.get(step, "-")) for step in steps]
+    print(format_table([("step", "held-out loss", "rollback to"), *rows], ">>>"))
+
+
+def run_rollback(arguments: argparse.Namespace) -> None:
+    from swarmpipe.operations.lifecycle import roll_back_run
+    from swarmpipe.runlog.entries import RollbackCancelled
+
+    live = get_run_location(arguments).require_live()
+    if arguments.cancel:
+        live.execute(lambda client: client.commit_entry(RollbackCancelled()))
+        print("The rollback is cancelled.")
+        return
+    progress = live.execute(lambda client: roll_back_run(client, arguments.step, print_progress))
+    print(f"Step {max(progress.rollbacks)} has the weights of step {arguments.step}.")
+    if progress.is_paused:
+        print("The run is still paused; `swarmpipe admin resume` continues it.")
+
+
+def run_finish(arguments: argparse.Namespace) -> None:
+    from swarmpipe.operations.lifecycle import finish_run
+
+    progress = get_run_location(arguments).require_live().execute(lambda client: finish_run(client, print_progress))
+    print(f"The run finished at step {progress.step}. All credit is final or void, and the workers exit.")
+
+
+def print_progress(text: str) -> None:
+    print(text, flush=True)
 
 
 def run_flags(arguments: argparse.Namespace) -> None:
@@ -140,8 +195,9 @@ def run_restore(arguments: argparse.Namespace) -> None:
     from swarmpipe.operations.run_file import load_run_file
     from swarmpipe.operations.runs import locate_run
 
-    step = restore_run(locate_run(arguments.backup), load_run_file(arguments.path), arguments.output_directory, print)
-    print(f"Restored step {step}. The run has new keys, so volunteers need new invites and empty directories.")
+    backup, run_file = locate_run(arguments.backup), load_run_file(arguments.path)
+    restore_run(backup, run_file, arguments.log, arguments.output_directory, print)
+    print("The run has new keys, so volunteers need new invites and empty directories.")
     print(describe_startup(arguments.output_directory))
 
 

@@ -1,20 +1,25 @@
 """Backup of a run's log and latest step to a directory outside the swarm, and restoration as a new run."""
 
-from collections.abc import Callable
+import contextlib
+import math
+import os
+import time
+from collections.abc import Callable, Sequence
 from contextlib import closing
 from pathlib import Path
 
 import msgspec
 
 from swarmpipe.data.dataset import Dataset
+from swarmpipe.ledger.statements import require_state
 from swarmpipe.operations.provisioning import create_output_directory, provision_lab
 from swarmpipe.operations.run_file import RunFile
-from swarmpipe.operations.runs import RunLocation
+from swarmpipe.operations.runs import LOG_CACHE_FILE_NAME, RunLocation
 from swarmpipe.operations.saved_steps import SavedStep
 from swarmpipe.protocol.encoding import encode
-from swarmpipe.runlog.entries import StepSaved, decode_entry
+from swarmpipe.runlog.entries import RunRestored, StepSaved, decode_entry
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, DESCRIPTION_FILE_NAME
-from swarmpipe.runlog.replica import READ_LIMIT
+from swarmpipe.runlog.replica import READ_LIMIT, create_rollback
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.archive import Archive
@@ -22,6 +27,8 @@ from swarmpipe.storage.files import write_durably
 from swarmpipe.storage.log import OrderedLog
 
 RESTORED_MARKER_NAME = "restored"
+ORIGIN_FILE_NAME = "origin"  # the directory that the backup was read through; it may hold a later log
+STEP_RATE_MARGIN = 2  # step_interval_s is a minimum, but a failover or a rollback can shorten one interval
 
 
 def back_up_run(location: RunLocation, output_directory: Path, report_progress: Callable[[str], None]) -> int:
@@ -32,32 +39,71 @@ def back_up_run(location: RunLocation, output_directory: Path, report_progress: 
         _copy_weights(saved_step, directory, report_progress)
         _copy_log(archive, saved_step.state, directory / ARCHIVE_FILE_NAME)
         write_durably(directory / DESCRIPTION_FILE_NAME, [msgspec.json.encode(location.load_description())])
+        origin = location.live.admin.path if location.live and not location.archive_paths else Path(location.name)
+        write_durably(directory / ORIGIN_FILE_NAME, [os.fsencode(origin.resolve())])
     return saved_step.state.step
 
 
 def restore_run(
-    backup: RunLocation, run_file: RunFile, output_directory: Path, report_progress: Callable[[str], None]
-) -> int:
-    """Create a lab that continues from the backup, and return its step.
+    backup: RunLocation,
+    run_file: RunFile,
+    log_directory: Path | None,
+    output_directory: Path,
+    report_progress: Callable[[str], None],
+) -> None:
+    """Create a lab that rolls the longest known log back to the backup's weights.
 
-    The lab gets a new certificate authority. No process of the old run can join it, so steps and node ids that the
-    old run issued after the backup never meet the ones that replace them.
+    The lab gets a new certificate authority, so no process of the old run can join it. Its step numbers start above
+    any that the old lab can have reached.
     """
-    archive = backup.open_archive()
-    saved_step = SavedStep.open(backup, archive)
-    state = saved_step.state
+    backup_archive = backup.open_archive()
+    saved_step = SavedStep.open(backup, backup_archive)
+    archive, covers_payouts = _select_log(backup, backup_archive, log_directory)
+    state, step = require_state(archive), saved_step.state.step
+    if state.has_training_ended or state.has_last_step:
+        raise UserError(f"training ended at step {state.step}; `export` and `ledger export` read a backup directly")
     for key, value in msgspec.structs.asdict(state.config).items():
         if getattr(run_file.config, key) != value:
             raise UserError(f"the configuration has {key}={getattr(run_file.config, key)!r}; the backup has {value!r}")
     if Dataset.open(run_file.dataset).digest != state.dataset_digest:
         raise UserError(f"dataset={run_file.dataset} is not the one that the backed-up run trained on")
+    restored = RunRestored(get_unused_step(state, time.time()), covers_payouts)
+    new_entries = [encode(restored), encode(create_rollback(archive, step))]
     with create_output_directory(output_directory) as directory:
         provision_lab(run_file, directory)
         _copy_weights(saved_step, directory / "referee", report_progress)
         for node_directory in directory.glob("coordinator-*"):
-            _copy_log(archive, state, node_directory / ARCHIVE_FILE_NAME)
-            write_durably(node_directory / RESTORED_MARKER_NAME, [b"%d" % state.entry_count])
-    return state.step
+            _copy_log(archive, state, node_directory / ARCHIVE_FILE_NAME, new_entries)
+            write_durably(node_directory / RESTORED_MARKER_NAME, [b"%d" % (state.entry_count + len(new_entries))])
+    report_progress(
+        f"The log reaches step {state.step}. Step {restored.next_step} will have the weights of step {step}."
+    )
+    if not covers_payouts:
+        report_progress("The old lab may have paid its pending credit, so that credit is void; see --log.")
+
+
+def get_unused_step(state: RunState, unix_time: float) -> int:
+    """Return a snapshot step that a lab with this log cannot have reached by unix_time."""
+    assert state.last_saved is not None
+    config, elapsed_s = state.config, max(0.0, unix_time - state.last_saved.unix_time)
+    step = state.next_step + math.ceil(STEP_RATE_MARGIN * elapsed_s / config.step_interval_s)
+    return (step // config.snapshot_steps + 1) * config.snapshot_steps
+
+
+def _select_log(backup: RunLocation, archive: Archive, log_directory: Path | None) -> tuple[Archive, bool]:
+    """Return the longest log that continues archive, and whether it has every payout period that was exported."""
+    origin_path = Path(backup.name) / ORIGIN_FILE_NAME
+    directory = log_directory or (Path(os.fsdecode(origin_path.read_bytes())) if origin_path.exists() else None)
+    last_index, logs = archive.count_entries() - 1, []
+    for name in (ARCHIVE_FILE_NAME, LOG_CACHE_FILE_NAME):
+        for path in [path for depth in range(3) for path in directory.glob("*/" * depth + name)] if directory else ():
+            with contextlib.suppress(UserError):  # the failure that made the restore necessary may have damaged it
+                log = Archive(path, read_only=True)
+                if log.read_entries(last_index, 1) == archive.read_entries(last_index, 1):
+                    logs.append((log, name == ARCHIVE_FILE_NAME or log_directory is not None))
+    if log_directory and not logs:
+        raise UserError(f"--log {log_directory} holds no log that continues that of {backup.name}")
+    return max(logs, key=lambda item: item[0].count_entries(), default=(archive, False))
 
 
 async def refill_log(coordinator_directory: Path, log: OrderedLog) -> None:
@@ -81,8 +127,8 @@ def _copy_weights(saved_step: SavedStep, directory: Path, report_progress: Calla
         report_progress(f"step {saved_step.state.step}: verified {stage_index + 1} of {stage_count} stages")
 
 
-def _copy_log(source: Archive, state: RunState, path: Path) -> None:
-    """Copy the entries that state reflects; source may have grown since."""
+def _copy_log(source: Archive, state: RunState, path: Path, new_entries: Sequence[bytes] = ()) -> None:
+    """Copy the entries that state reflects, then new_entries; source may have grown since."""
     with closing(Archive(path)) as target:
         for start in range(0, state.entry_count, READ_LIMIT):
             encoded_entries = source.read_entries(start, min(READ_LIMIT, state.entry_count - start))
@@ -92,4 +138,5 @@ def _copy_log(source: Archive, state: RunState, path: Path) -> None:
                 raise UserError(f"the log lacks a stage record among entries {start} to {start + READ_LIMIT - 1}")
             target.put_blobs([blob for blob in blobs if blob is not None])
             target.append_entries(start, encoded_entries)
+        target.append_entries(state.entry_count, new_entries)
         target.save_snapshot(state.entry_count, encode(state))

@@ -52,10 +52,10 @@ class AdminClient(CoordinatorClient):
             self.contacts, lambda contact: self.endpoint.call(contact, message, reply_type, QUERY_TIMEOUT_S)
         )
 
-    async def commit_entry(self, entry: OperatorEntry) -> None:
+    async def commit_entry(self, entry: OperatorEntry, is_confirmed: bool = False) -> None:
         """Return once the leader has committed entry to the log."""
         await self.query(GetRoster(), Roster)  # Fails at once if the run is down; the next call waits for an election.
-        reply = await self.call(Operate(entry), OperateReply)
+        reply = await self.call(Operate(entry, is_confirmed), OperateReply)
         if reply.rejection:
             raise UserError(reply.rejection)
 

@@ -6,6 +6,7 @@ import msgspec
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.protocol.peer_messages import Message
+from swarmpipe.protocol.session_messages import RunPhase
 from swarmpipe.protocol.work import Digest
 from swarmpipe.runlog.entries import Flag, InviteRecord
 
@@ -23,6 +24,21 @@ class InviteUsage(Message, frozen=True):
 class Roster(Message, frozen=True):
     invites: list[InviteUsage]
     flags: list[Flag]
+
+
+class GetProgress(Message, frozen=True):
+    """From the operator. Reply: RunProgress."""
+
+
+class RunProgress(Message, frozen=True):
+    step: int
+    phase: RunPhase
+    is_paused: bool
+    is_rolling_back: bool
+    rollbacks: dict[int, int]
+    learning_rate: float  # before the schedule
+    pause_reasons: list[str]
+    heldout_losses: list[tuple[int, float]]
 
 
 class DescribeRun(Message, frozen=True):

@@ -11,7 +11,15 @@ from msgspec.structs import replace
 from swarmpipe.coordinator.process import Coordinator
 from swarmpipe.dashboard.collector import StatusCollector
 from swarmpipe.dashboard.status import GetStatus, RunStatus
-from swarmpipe.operations.messages import DescribeRun, GetRoster, InviteUsage, Roster, RunOffer
+from swarmpipe.operations.messages import (
+    DescribeRun,
+    GetProgress,
+    GetRoster,
+    InviteUsage,
+    Roster,
+    RunOffer,
+    RunProgress,
+)
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.referee_messages import RefereeReport
 from swarmpipe.runlog.entries import Entry, StageRecord, StepSaved
@@ -61,6 +69,7 @@ class OperatorService:
         coordinator.endpoint.register(RefereeReport, record_report, ["referee"])
         coordinator.endpoint.register(GetStatus, lambda *_: self._read_status(), ["admin"])
         coordinator.endpoint.register(GetRoster, lambda *_: self._get_roster(), ["admin"])
+        coordinator.endpoint.register(GetProgress, lambda *_: self._read_progress(), ["admin"])
         coordinator.endpoint.register(DescribeRun, self._describe_run, ["anonymous"])
         await self._tasks.run()
 
@@ -82,6 +91,21 @@ class OperatorService:
         is_current = await self._catch_up()
         status = self.get_status()
         return status if is_current else replace(status, pause_reasons=[*status.pause_reasons, STALE_REASON])
+
+    async def _read_progress(self) -> RunProgress:
+        if not await self._catch_up():
+            raise UnavailableError(STALE_REASON)
+        state = self._coordinator.state
+        return RunProgress(
+            state.step,
+            state.phase,
+            state.is_paused,
+            state.rollback is not None,
+            state.rollbacks,
+            state.base_learning_rate,
+            self._coordinator.get_pause_reasons(),
+            state.heldout_losses,
+        )
 
     def _count_nodes(self) -> Counter[str]:
         return Counter(node.account for node in self._coordinator.state.nodes.values())

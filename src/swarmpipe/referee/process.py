@@ -196,19 +196,18 @@ class Referee:
         return await asyncio.to_thread(lambda: sorted(set.intersection(*steps)))
 
     async def _prepare_rollbacks(self) -> None:
-        state = self._state
+        state, prepared = self._state, None
         while True:
             await self._changes.wait_until(lambda: state.rollback)
-            if (rollback := state.rollback) is None:
-                continue
-            retry_s, next_step = None, state.next_step
-            for stage in self._stages:
-                try:
-                    await asyncio.to_thread(stage.prepare_rollback, rollback.step, next_step)
-                except (MissingWeightsError, OSError) as error:
-                    self.events.emit("sync_failed", stage_index=stage.layout.stage_index, reason=str(error))
-                    retry_s = state.step_interval_s
-            await self._changes.wait_until(lambda rollback=rollback: state.rollback is not rollback, retry_s)  # type: ignore[misc]
+            if (rollback := state.rollback) and rollback is not prepared:
+                prepared, next_step = rollback, state.next_step
+                for stage in self._stages:
+                    try:
+                        await asyncio.to_thread(stage.prepare_rollback, rollback.step, next_step)
+                    except (MissingWeightsError, OSError) as error:
+                        self.events.emit("sync_failed", stage_index=stage.layout.stage_index, reason=str(error))
+                        prepared = None
+            await asyncio.sleep(POLL_INTERVAL_S)
 
     def _send_to_supervisor(self, stage_index: int, message: Message) -> None:
         if indices := self._state.supervisor_indices:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Callable, Sequence
+from pathlib import Path
 
 from swarmpipe.compression.tiles import get_tile_size
 from swarmpipe.protocol.blobs import Blob, get_digest
@@ -10,7 +11,7 @@ from swarmpipe.protocol.session_messages import Sources, StepSummary
 from swarmpipe.replication.checkpoints import Checkpoints
 from swarmpipe.replication.download import Download, Source, create_sources
 from swarmpipe.replication.saved_weights import SavedWeights
-from swarmpipe.replication.snapshot_download import SnapshotDownload, get_partial_path
+from swarmpipe.replication.snapshot_download import SnapshotDownload
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport.endpoint import Endpoint
 
@@ -120,7 +121,7 @@ class StageFollower:
         if latest not in candidates:
             is_seeded = bool(candidates) and candidates[0].step == 0
             candidates.insert(len(candidates) if is_seeded or self._needs_earlier_steps else 0, latest)
-        interrupted = [s for s in history if get_partial_path(self.checkpoints, s.weights_root).exists()]
+        interrupted = [s for s in history if self._get_partial_path(s).exists()]
         for summary in interrupted + [summary for summary in candidates if summary not in interrupted]:
             self._prefetch_updates([later for later in history if later.step > summary.step])
             try:
@@ -133,13 +134,17 @@ class StageFollower:
                 error = download_error
         raise error
 
+    def _get_partial_path(self, summary: StepSummary) -> Path:
+        return self.checkpoints.directory / f"partial-{summary.weights_root.hex()}"
+
     async def _download_snapshot(self, summary: StepSummary) -> None:
-        download = SnapshotDownload(self.endpoint, self._sources, self.checkpoints, summary.weights_root)
+        path = self._get_partial_path(summary)
+        download = SnapshotDownload(self.endpoint, self._sources, self.saved.layout, summary.weights_root, path)
         snapshot = await download.fetch_snapshot(lambda fraction: setattr(self, "download_fraction", fraction))
         self.durable_step = -1
         await asyncio.to_thread(self.saved.load_snapshot, summary.step, snapshot)
         await asyncio.to_thread(self.checkpoints.put_snapshot, self.saved)
-        download.path.unlink(missing_ok=True)
+        path.unlink()
 
     async def _get_update(self, summary: StepSummary) -> Blob:
         if update := await asyncio.to_thread(self.checkpoints.get_update, summary):

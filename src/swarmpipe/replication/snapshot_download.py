@@ -4,22 +4,22 @@ import asyncio
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
+from swarmpipe.model.layout import StageLayout
 from swarmpipe.protocol.blobs import Blob, get_digest
 from swarmpipe.protocol.weights_tree import hash_weight_tile
-from swarmpipe.replication.checkpoints import Checkpoints
 from swarmpipe.replication.download import MAX_SOURCE_COUNT, Download, Source
 from swarmpipe.storage.computed_chunks import ComputedChunks
 from swarmpipe.transport.endpoint import Endpoint
 
 
-def get_partial_path(checkpoints: Checkpoints, weights_root: bytes) -> Path:
-    return checkpoints.directory / f"partial-{weights_root.hex()}"
-
-
 class SnapshotDownload:
-    def __init__(self, endpoint: Endpoint, sources: Sequence[Source], checkpoints: Checkpoints, root: bytes) -> None:
-        self.path = get_partial_path(checkpoints, root)
-        self._tiles = checkpoints.layout.tiles
+    """path is named PURPOSE-ROOT. The files of other roots with the same purpose are deleted."""
+
+    def __init__(
+        self, endpoint: Endpoint, sources: Sequence[Source], layout: StageLayout, root: bytes, path: Path
+    ) -> None:
+        self.path = path
+        self._tiles = layout.tiles
         self._download = Download(endpoint, sources, root, [4 * tile.size for tile in self._tiles], hash_weight_tile)
 
     async def fetch_snapshot(self, report_fraction: Callable[[float], None] = lambda fraction: None) -> Blob:
@@ -37,7 +37,7 @@ class SnapshotDownload:
 
     def _find_missing_tiles(self) -> set[int]:
         self.path.parent.mkdir(parents=True, exist_ok=True)
-        for other_path in set(self.path.parent.glob("partial-*")) - {self.path}:
+        for other_path in set(self.path.parent.glob(f"{self.path.name.partition('-')[0]}-*")) - {self.path}:
             other_path.unlink()
         self.path.touch()
         return {

@@ -1,6 +1,7 @@
 """A versioned SQLite file with serialized transactions."""
 
 import errno
+import os
 import sqlite3
 import threading
 from collections.abc import Iterator, Sequence
@@ -30,9 +31,11 @@ class Database:
         try:
             if not read_only:
                 create_directory(path.parent)
+            # A reader creates the -shm file. Where it cannot, the absence of a -wal file shows that no writer is open.
+            is_immutable = read_only and not os.access(path.parent, os.W_OK) and not Path(f"{path}-wal").exists()
             with self._translate_errors():
                 self._connection = sqlite3.connect(
-                    f"{path.absolute().as_uri()}?mode={'ro' if read_only else 'rwc'}",
+                    f"{path.absolute().as_uri()}?mode={'ro' if read_only else 'rwc'}&immutable={int(is_immutable)}",
                     uri=True,
                     timeout=_BUSY_TIMEOUT_S,
                     isolation_level=None,

@@ -45,6 +45,7 @@ Action = Literal[
     "fill_disk",
     "power_cut",
     "clock_skew",
+    "rollback",
 ]
 Target = Literal["workers", "hosts", "leader", "coordinators", "checkpoint_holders", "referee", "all"]
 Direction = Literal["both", "inbound", "outbound"]
@@ -133,6 +134,7 @@ class Event(Table, frozen=True, kw_only=True):
     upload_mbps: Positive | None = None
     coordinator_count: Index = 0
     direction: Direction = "both"  # the partition's dropped traffic, as seen from the targets
+    step: Index | None = None  # of a rollback, which also waits until this step is saved
     offset_s: Annotated[float, Meta(ge=-1e9, le=1e9)] | None = None
 
     def __post_init__(self) -> None:
@@ -140,6 +142,8 @@ class Event(Table, frozen=True, kw_only=True):
             raise ValueError(f"count={self.count} and fraction={self.fraction} exclude each other")
         if self.action == "throttle" and self.upload_mbps is None:
             raise ValueError("action='throttle' needs upload_mbps")
+        if self.action == "rollback" and self.step is None:
+            raise ValueError("action='rollback' needs step")
         if self.action == "clock_skew" and self.offset_s is None:
             raise ValueError("action='clock_skew' needs offset_s")
         if self.action == "join" and self.target != "workers":

@@ -34,13 +34,17 @@ class Restorer:
         self._task: asyncio.Task[None] | None = None
 
     def handle_request(self, connection: Connection, request: RestoreWeights) -> None:
-        self.cancel(self._step)
+        if self._task:
+            self._task.cancel()
         self._step, self._task = request.step, self._context.tasks.spawn(self._store_weights(request))
 
-    def cancel(self, saved_step: int) -> None:
-        """Once the step is saved, the follower continues an incomplete download."""
+    def discard_download(self, saved_step: int) -> None:
+        """Once the step is saved, the follower gets it like any other."""
         if self._task and self._step <= saved_step:
             self._task.cancel()
+            self._task = None
+            for path in self._checkpoints.directory.glob("rollback-*"):
+                path.unlink(missing_ok=True)
 
     def create_proof(self, challenge: StorageChallenge) -> StorageProof:
         if (snapshot := self._checkpoints.get_blob(self._weights_root)) is None:
@@ -76,7 +80,9 @@ class Restorer:
     async def _download_weights(self, request: RestoreWeights) -> None:
         context = self._context
         contacts = (await context.session.call(GetSources(context.stage_index), Sources)).contacts
-        download = SnapshotDownload(context.endpoint, create_sources(contacts), self._checkpoints, request.weights_root)
+        path = self._checkpoints.directory / f"rollback-{request.weights_root.hex()}"
+        sources = create_sources(contacts)
+        download = SnapshotDownload(context.endpoint, sources, context.layout, request.weights_root, path)
         snapshot = await download.fetch_snapshot()
         await asyncio.to_thread(self._checkpoints.put_candidate, request.step, snapshot)
-        download.path.unlink(missing_ok=True)
+        path.unlink(missing_ok=True)

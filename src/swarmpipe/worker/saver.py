@@ -72,8 +72,8 @@ class Saver:
         context, follower, delay_s = self.context, self.follower, RETRY_DELAY_S
         while True:
             await context.changes.wait_until(lambda: follower.durable_step < context.saved_step)
-            self.restorer.cancel(context.saved_step)
             try:
+                self.restorer.discard_download(context.saved_step)
                 await follower.catch_up(await self._get_sources())
                 self.error, delay_s = "", RETRY_DELAY_S
             except (UnavailableError, OSError) as error:

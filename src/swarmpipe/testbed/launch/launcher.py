@@ -32,6 +32,7 @@ from swarmpipe.transport.endpoint import Endpoint
 DISPLAY_INTERVAL_S = 0.5
 FINAL_COMMIT_DELAY_S = 2.0
 COORDINATOR_LINGER_S = 4.0
+WORKER_EXIT_TIMEOUT_S = 3.0
 
 
 class Launcher:
@@ -137,9 +138,19 @@ class Launcher:
             if self._manifest.machine_index == 0:
                 coroutines.append(self._show_progress(observer, end_s))
             tasks = [group.create_task(coroutine) for coroutine in coroutines]
-            await timeline.sleep_until(end_s)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(end_s - timeline.get_seconds()):
+                    await self._wait_for_finish(machine, observer)
             for task in tasks:
                 task.cancel()
+
+    async def _wait_for_finish(self, machine: Machine, observer: RunObserver) -> None:
+        """Return when the run has finished, and the workers that it can reach have heard of it and exited."""
+        while not (await observer.fetch_view()).is_finished:
+            await asyncio.sleep(DISPLAY_INTERVAL_S + self._machine_count / 50)
+        deadline = time.monotonic() + WORKER_EXIT_TIMEOUT_S
+        while time.monotonic() < deadline and any(machine.nodes[name].role == "worker" for name in machine.processes):
+            await asyncio.sleep(0.1)
 
     def _find_present_names(self, performed_indices: set[int]) -> set[str]:
         """Return the nodes to start: every lab node, and the workers that have arrived and not departed."""

@@ -34,6 +34,7 @@ class RunView(msgspec.Struct, frozen=True):
     training_loss: float = 0.0
     pause_reasons: list[str] = []
     flags: dict[str, str] = {}  # reasons by name
+    is_finished: bool = False
     # Only with_details:
     node_ids: dict[str, int] = {}
     stage_indices: dict[str, int] = {}

@@ -4,12 +4,16 @@ import asyncio
 import math
 import time
 
+from swarmpipe.runlog.client import CoordinatorClient
+from swarmpipe.runlog.entries import RollbackRequested
+from swarmpipe.runlog.messages import Operate, OperateReply
+from swarmpipe.runtime.errors import UserError
 from swarmpipe.testbed.history import append_history
 from swarmpipe.testbed.launch.machine import Machine
 from swarmpipe.testbed.launch.run_view import RunObserver, RunView
 from swarmpipe.testbed.launch.targets import needs_view, select_targets
 from swarmpipe.testbed.node.conditions import Fault
-from swarmpipe.testbed.plan import Plan, PlannedEvent
+from swarmpipe.testbed.plan import Plan, PlannedEvent, get_coordinator_name
 
 STEP_POLL_INTERVAL_S = 0.1
 MEMBERSHIP_ACTIONS = ("join", "leave", "kill")
@@ -61,6 +65,9 @@ class Timeline:
     async def _start_event(self, planned: PlannedEvent, view: RunView | None = None) -> None:
         """Select the targets and inject the first batch. Later batches and all recoveries run in the background."""
         event = planned.event
+        if event.action == "rollback":
+            self._tasks.create_task(self._request_rollback(planned))
+            return
         if view is None:
             view = await self._observer.fetch_view(with_details=True) if needs_view(event) else RunView()
         groups = select_targets(self._plan, planned, self._present_names, view)
@@ -82,6 +89,20 @@ class Timeline:
         await inject_batch(batches[0], 0)
         for index, batch in enumerate(batches[1:], 1):
             self._tasks.create_task(inject_batch(batch, event.over_s * index / len(batches)))
+
+    async def _request_rollback(self, planned: PlannedEvent) -> None:
+        """The machine of the first coordinator acts as the operator."""
+        step, observer = planned.event.step, self._observer
+        assert step is not None
+        while (await observer.fetch_view()).step < step:
+            await asyncio.sleep(STEP_POLL_INTERVAL_S)
+        if get_coordinator_name(0) in self._machine.nodes:
+            self._machine.print_notice(f"rollback: to step {step}")
+            client = CoordinatorClient(observer.endpoint, observer.coordinators)
+            reply = await client.call(Operate(RollbackRequested(step)), OperateReply, math.inf)
+            if reply.rejection:
+                raise UserError(f"the rollback of events[{planned.index}] was refused: {reply.rejection}")
+        self._record_event("event_started", planned, [])
 
     async def _inject_fault(self, planned: PlannedEvent, names: list[str]) -> None:
         machine, event = self._machine, planned.event

@@ -73,7 +73,7 @@ def test_run_is_administered_backed_up_and_restored_after_losing_every_machine(t
         assert not [path for path in (tmp_path / "backup").rglob("*") if path.suffix in (".key", ".secret")]
         expected_ledger = run_command("ledger", "export", *live, "--to-step", step)
         run_command("admin", "resume", *live)
-        run.wait_for_steps(2)
+        lost_step = run.wait_for_steps(2)["step"]
         run.check_logs()
 
         run.kill_processes()
@@ -82,11 +82,13 @@ def test_run_is_administered_backed_up_and_restored_after_losing_every_machine(t
         run_command("admin", "restore", tmp_path / "backup", run.path, "--output-directory", run.lab)
         run.start_lab("coordinator-0", "referee", "relay-0")
         restored_status = run.wait_for_status(bool)
-        assert restored_status["step"] == step
+        assert restored_status["step"] in (step, step + 1)  # a pause lets the step in progress be saved
         assert "belongs to another run" in get_error("invite", "list", *live)
         run_command("admin", "resume", run.lab)
         run.start_lab_workers("new-worker")
         run.wait_for_status(lambda status: status["token_count"] > restored_status["token_count"])
+        steps = [int(line.split()[0]) for line in run_command("admin", "steps", run.lab).splitlines()[1:]]
+        assert min(later for later in steps if later > step + 1) > lost_step
         assert run_command("ledger", "export", run.lab, "--to-step", step) == expected_ledger
         assert [run.stop_process(name, signal.SIGTERM) for name in ("relay-0", "referee", "coordinator-0")] == [0] * 3
         run.check_logs()

@@ -211,7 +211,8 @@ def test_round_timeout_shrinks_after_a_fast_round():
 
 def test_step_interval_follows_the_first_round_trips_at_once():
     stage = Stage()
-    record = msgspec.structs.replace(stage.commit_first_step(), step=1)
+    work = entries.NodeWork(100, 1, [entries.SavedUpdate(1, b"id", 0, [0], False)], 1.0, {})
+    record = msgspec.structs.replace(stage.commit_first_step(), step=1, update_root=b"update", work=[work])
     leader = Leader(stage.state, {0: StageStatus(0, [], "", 20.0, 0.0)}, 0.0)
     for index in range(CONFIG.stage_count):
         leader.handle_prepared(StagePrepared(index, msgspec.structs.replace(record, stage_index=index)), 20.0)

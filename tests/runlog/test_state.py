@@ -18,7 +18,7 @@ def create_record(state, stage_index, batch_ids=(), version=0, holders=HOLDERS, 
     work = [entries.NodeWork(100 + stage_index, step, updates, 1.0, {})]
     dependencies = pack_ids(dependency_ids)
     return entries.StageRecord(
-        stage_index, step, b"", b"", b"", holders, work, dependencies, [], entries.AuditOutcomes()
+        stage_index, step, b"", b"update", b"", holders, work, dependencies, [], entries.AuditOutcomes()
     )
 
 

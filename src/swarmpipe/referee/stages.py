@@ -63,14 +63,14 @@ class StageCopy:
     def step(self) -> int:
         return self._follower.durable_step
 
-    async def catch_up(self, audited_steps: Iterable[int], return_steps: set[int]) -> None:
+    async def catch_up(self, audited_steps: Iterable[int], return_steps: Iterable[int] = ()) -> None:
         """audited_steps are those at which an update with an open audit was submitted or saved.
 
         Later steps are pinned too, since a cheater can name one in a receipt and stay offline until it is pruned.
         """
         span = get_step_span(self.layout.config)
         pinned_steps = {step + offset for step in audited_steps for offset in range(-span, span + 2)}
-        self.checkpoints.pinned_steps = pinned_steps | return_steps
+        self.checkpoints.pinned_steps = pinned_steps.union(return_steps)
         stage_index = self.layout.stage_index
         sources = await self._client.call(GetSources(stage_index), Sources, affinity=stage_index)
         contacts = [contact for contact in sources.contacts if contact.node_id != REFEREE_ID]

@@ -18,6 +18,7 @@ class LogRules:
         self.config = config
         self.step = -1
         self.leader_index = -1
+        self._rollback_step = 0  # it closes every lease
         self.flagged_ids: set[int] = set()
         self.lease_steps: dict[int, int] = {}  # batch id -> the step of its latest lease
         self._host_ids = host_ids
@@ -59,7 +60,7 @@ class LogRules:
         def report(message: str) -> None:
             self._findings.add_violation(Promise.AT_MOST_ONCE, f"a lease at step {self.step} {message}")
 
-        oldest_fresh_step = self.step - self.config.max_staleness
+        oldest_fresh_step = max(self._rollback_step, self.step - self.config.max_staleness)
         has_new_batch = False
         for batch_id in batch_ids:
             earlier_step = self.lease_steps.get(batch_id)
@@ -79,6 +80,8 @@ class LogRules:
         elif step > self.step + 1:
             self._findings.add_violation(Promise.DURABILITY, f"step {step} follows step {self.step}")
         self.step = step
+        if records and not any(record.update_root or record.work for record in records):
+            self._rollback_step = step
         self._findings.coverage["saved steps"] += 1
         actual_keys = [(record.stage_index, record.step) for record in records]
         if actual_keys != [(stage_index, step) for stage_index in range(self.config.stage_count)]:

@@ -1,0 +1,171 @@
+import math
+
+import msgspec
+import pytest
+
+from swarmpipe.coordinator.leader.decisions import MIN_LAST_STEP_TIMEOUT_S, Leader
+from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
+from swarmpipe.operations.backup import get_unused_step
+from swarmpipe.replication.retention import list_milestones
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.divergence import find_divergence
+from swarmpipe.runlog.messages import RecordAudits, StagePrepared, StageStatus
+from swarmpipe.runlog.state import RunState
+from tests.runlog.test_state import CONFIG, create_record, save_step
+
+ROOTS = [b"first", b"second"]
+
+
+def create_state(**settings):
+    config = msgspec.structs.replace(CONFIG, **settings)
+    state = RunState.create(entries.RunCreated(entries.LOG_FORMAT_VERSION, config, 1000, b""))
+    state.apply_entry(entries.RunStarted())
+    save_step(state)
+    state.apply_entry(entries.BatchesLeased(state.batches.select_batches(4), b""))
+    return state
+
+
+def create_rollback_records(state):
+    fields = {"step": state.next_step, "update_root": b"", "work": []}
+    return [
+        msgspec.structs.replace(create_record(state, index), weights_root=root, **fields)
+        for index, root in enumerate(ROOTS)
+    ]
+
+
+def propose_entry(leader, records=(), now=0.0):
+    for record in records:
+        leader.handle_prepared(StagePrepared(record.stage_index, record), now)
+    proposal = leader.propose_entry(now, 0.0)
+    return proposal and proposal[0]
+
+
+def save_rollback(state, step):
+    state.apply_entry(entries.RollbackRequested(step, ROOTS))
+    records = create_rollback_records(state)
+    state.apply_entry(propose_entry(Leader(state, {}, 0.0), records), records)
+
+
+def measure_losses(state, losses):
+    for loss in losses:
+        save_step(state)
+        state.apply_entry(entries.HeldoutMeasured(state.step, loss, find_divergence(state, state.step, loss)))
+
+
+def test_step_is_saved_only_if_some_stage_has_work():
+    state = create_state()
+    leader = Leader(state, {}, 0.0)
+    assert propose_entry(leader, [create_record(state, 0), create_record(state, 1)]) is None
+    assert propose_entry(leader, [create_record(state, 1, [0])]).step == 1
+
+
+def test_rollback_closes_leases_and_refuses_earlier_work():
+    state = create_state()
+    save_step(state, [0], [0, 1])
+    save_rollback(state, 0)
+    assert (state.step, state.rollbacks) == (2, {2: 0})
+    assert state.batches.select_batches(3) == [2, 3, 4]
+    state.apply_entry(entries.BatchesLeased([2, 3], b""))
+    assert "stale" in state.find_record_fault(create_record(state, 0, [2], version=1))
+    assert state.find_record_fault(create_record(state, 0, [2], version=2)) == ""
+
+
+def test_only_the_requested_weights_are_saved_until_the_rollback_is_cancelled():
+    state = create_state()
+    state.apply_entry(entries.RollbackRequested(0, ROOTS))
+    record = create_rollback_records(state)[0]
+    assert state.find_record_fault(record) == ""
+    assert "weights of step 0" in state.find_record_fault(create_record(state, 0, [0]))
+    assert "weights of step 0" in state.find_record_fault(msgspec.structs.replace(record, weights_root=b"other"))
+    assert "2 hosts" in state.find_record_fault(msgspec.structs.replace(record, holders=record.holders[:2]))
+    state.apply_entry(entries.RollbackCancelled())
+    assert "cancelled" in state.find_record_fault(record)
+
+
+@pytest.mark.parametrize(("rate", "expected_rate"), [(0.9, CONFIG.learning_rate), (1e-3, 1e-3)])
+def test_rollback_reverts_only_a_raised_learning_rate(rate, expected_rate):
+    state = create_state(warmup_steps=0)
+    state.apply_entry(entries.LearningRateChanged(rate))
+    measure_losses(state, [3.0] * 3)
+    save_rollback(state, 1)
+    assert state.next_learning_rate == expected_rate
+
+
+@pytest.mark.parametrize(("factor", "is_plausible"), [(100, False), (3, False), (2, True), (0.2, True), (0.01, False)])
+def test_implausible_learning_rate_needs_a_confirmation(factor, is_plausible):
+    state, entry = create_state(), entries.LearningRateChanged(factor * CONFIG.learning_rate)
+    assert ("--yes" not in find_operator_rejection(state, entry, False)) == is_plausible
+    assert find_operator_rejection(state, entry, True) == ""
+    state.apply_entry(entry)
+    assert find_operator_rejection(state, entries.LearningRateChanged(CONFIG.learning_rate), False) == ""
+
+
+@pytest.mark.parametrize(
+    ("losses", "has_diverged"),
+    [
+        ([5.5, 3.0, 2.0, 9.0, 7.0, 2.2, 8.0, 2.1], False),
+        ([5.5, 3.3, 3.9, 4.0, 3.8, 3.2], False),
+        ([1.5 + index / 1000 for index in range(1000)], False),
+        ([5.5, 3.0, 2.0, 2.7, 3.1, 3.0], True),
+        ([5.5, 3.0, math.nan], True),
+    ],
+)
+def test_only_a_lasting_rise_of_the_loss_pauses(losses, has_diverged):
+    state = create_state()
+    measure_losses(state, losses)
+    assert ("diverged" in state.stop_reason) == has_diverged
+    assert bool(state.find_record_fault(create_record(state, 0))) == has_diverged
+
+
+def test_resume_accepts_a_diverged_loss_and_a_rollback_ends_the_pause():
+    state = create_state()
+    measure_losses(state, [2.0, 9.0, 9.0, 9.0])
+    state.apply_entry(entries.PauseChanged(False))
+    measure_losses(state, [9.0, 9.0, 9.0, 30.0, 30.0, 30.0])
+    assert "from 9.000" in state.stop_reason
+    save_rollback(state, 1)
+    assert find_divergence(state, state.step - 1, math.inf) == state.stop_reason == ""
+
+
+def test_run_ends_at_total_steps_once_every_stage_is_settled():
+    state = create_state(total_steps=3)
+    measure_losses(state, [3.0] * 3)
+    assert "training ended" in state.find_record_fault(create_record(state, 0))
+    leader = Leader(state, {}, 0.0)
+    state.apply_entry(propose_entry(leader))
+    assert state.phase == "settling"
+    for index in range(CONFIG.stage_count):
+        assert propose_entry(leader) is None
+        entry = entries.AuditsRecorded(index, entries.AuditOutcomes(), True)
+        leader.pending_audits = RecordAudits(entry, state.entry_count)
+        state.apply_entry(propose_entry(leader))
+    state.apply_entry(propose_entry(leader))
+    assert state.phase == "finished" and propose_entry(leader) is None
+    assert "training ended" in find_operator_rejection(state, entries.RollbackRequested(1), True)
+
+
+def test_finish_forgoes_a_last_step_that_is_empty_or_overdue():
+    state = create_state()
+    state.apply_entry(entries.FinishRequested())
+    assert propose_entry(Leader(state, {}, 0.0)) is None
+    assert propose_entry(Leader(state, {}, 0.0), now=MIN_LAST_STEP_TIMEOUT_S + 1) == entries.TrainingEnded()
+    statuses = {index: StageStatus(index, [], "", 0.0, 0.0, empty_step=1) for index in range(2)}
+    assert propose_entry(Leader(state, statuses, 0.0)) == entries.TrainingEnded()
+
+
+def test_restore_skips_step_numbers_but_not_the_schedule():
+    state = create_state(total_steps=10, warmup_steps=0)
+    next_step = get_unused_step(state, 100 * CONFIG.step_interval_s)
+    assert next_step > 100
+    state.apply_entry(entries.RunRestored(next_step, True))
+    save_rollback(state, 0)
+    assert (state.step, state.stop_reason, state.next_learning_rate) == (next_step, "", CONFIG.learning_rate)
+
+
+def test_milestones_are_few_and_include_an_old_step():
+    previous = {0}
+    for step in range(0, 60_000, 16):
+        milestones = list_milestones(step, 16)
+        assert len(milestones) <= 7 and milestones <= previous | {step}
+        assert step < 256 or any(128 <= step - milestone < 256 for milestone in milestones)
+        previous = milestones

@@ -194,3 +194,17 @@ def test_mutual_tls(tmp_path):
                 asyncio.run(run(url))
             finally:
                 server.kill()
+
+
+def test_full_database_names_the_alarm_and_its_remedy(tmp_path):
+    async def fill_database(client):
+        try:
+            for index in range(100):
+                await client.call("kv/put", {"key": b"%d" % index, "value": bytes(1 << 16)}, 2)
+        finally:
+            await client.close()
+
+    with start_cluster(tmp_path, flags=[*DEFAULT_FLAGS, f"--quota-backend-bytes={1 << 16}"]) as cluster:
+        cluster.wait_until_ready()
+        with pytest.raises(UnavailableError, match=r"NOSPACE alarm.*alarm disarm"):
+            asyncio.run(fill_database(EtcdClient(cluster.client_urls)))

@@ -6,6 +6,7 @@ import pytest
 from swarmpipe.config.run import create_config
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.session_messages import Heartbeat, Register, RegisterReply, StageView, Welcome
+from swarmpipe.runtime.clock import get_boot_time
 from swarmpipe.runtime.errors import ProtocolError, UserError
 from swarmpipe.runtime.tasks import TaskSet
 from swarmpipe.worker.session import Session
@@ -108,3 +109,19 @@ def test_protocol_error_ends_one_task_silently_but_surfaces_from_a_service():
 
     with pytest.raises(ProtocolError, match="service"):
         asyncio.run(run_case())
+
+
+def test_session_expires_when_only_the_boot_clock_advances(tmp_path, monkeypatch):
+    network = Network(tmp_path)
+
+    async def run_case():
+        coordinator = await start_coordinator(network, 1)
+        session, task = await start_session(network, [coordinator], ["host"])
+        await wait_until(lambda: session.round_trip.sample_count)
+        assert not session.has_expired
+        monkeypatch.setattr("swarmpipe.worker.session.get_boot_time", lambda: get_boot_time() + 3600)
+        assert session.has_expired
+        await wait_until(lambda: len(coordinator.hosts) == 2 and not session.has_expired)
+        task.cancel()
+
+    network.run(run_case)

@@ -78,8 +78,7 @@ def add_machine_arguments(parser: argparse.ArgumentParser) -> None:
         "--threads",
         metavar="N",
         type=parse_count,
-        default=max(1, (os.cpu_count() or 1) // 2),
-        help="compute threads (default: half of the CPUs, %(default)s)",
+        help="compute threads (default: half of the CPUs that affinity and cgroups allow)",
     )
     caps.add_argument("--max-memory-gb", metavar="GB", type=parse_positive_number)
     caps.add_argument("--max-disk-gb", metavar="GB", type=parse_positive_number)
@@ -105,6 +104,12 @@ def read_limits(arguments: argparse.Namespace) -> "Limits":
     )
 
 
+def get_thread_count(arguments: argparse.Namespace) -> int:
+    from swarmpipe.runtime.machine import count_usable_cpus
+
+    return arguments.threads or max(1, count_usable_cpus() // 2)
+
+
 def run_join(arguments: argparse.Namespace) -> None:
     invite, limits = read_invite(arguments.invite), read_limits(arguments)  # before torch's import, which is slow
 
@@ -118,7 +123,7 @@ def run_join(arguments: argparse.Namespace) -> None:
         listen_host=arguments.listen_host,
         listen_port=arguments.port,
         upload_mbps=arguments.upload_mbps,
-        thread_count=arguments.threads,
+        thread_count=get_thread_count(arguments),
         device=arguments.device,
         syncs_evidence=arguments.sync_evidence,
         account=arguments.account,
@@ -143,7 +148,7 @@ def run_doctor(arguments: argparse.Namespace) -> None:
         findings = [Finding("warn", "run", f"no INVITE, so the network is unchecked and {config.model} is assumed")]
     if config is not None:
         findings += check_resources(config, arguments.directory, arguments.device, limits)
-        findings.append(check_speed(config, arguments.threads, arguments.device))
+        findings.append(check_speed(config, get_thread_count(arguments), arguments.device))
     print(format_table(findings, "<<<"), flush=True)
     if subjects := [finding.subject for finding in findings if finding.level == "fail"]:
         raise UserError(f"this machine cannot join; failed checks: {', '.join(subjects)}")

@@ -1,6 +1,5 @@
 """The operator's authenticated connection to a live run."""
 
-import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
@@ -14,14 +13,14 @@ from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import OperatorEntry
 from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runlog.messages import Operate, OperateReply
-from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.transport.endpoint import Endpoint
+from swarmpipe.transport.hedging import call_first_available
 
 T = TypeVar("T")
 
 QUERY_TIMEOUT_S = 5.0
-HEDGE_DELAY_S = 0.25
 
 
 @dataclass(frozen=True)
@@ -58,27 +57,3 @@ class AdminClient(CoordinatorClient):
         reply = await self.call(Operate(entry, is_confirmed), OperateReply)
         if reply.rejection:
             raise UserError(reply.rejection)
-
-
-async def call_first_available(contacts: Sequence[Contact], call: Callable[[Contact], Awaitable[T]]) -> T:
-    """Call the contacts in order, each after its predecessor failed or HEDGE_DELAY_S passed. The first reply wins."""
-    waiting_contacts = list(contacts)
-    tasks: set[asyncio.Future[T]] = set()
-    errors: list[UnavailableError] = []
-    try:
-        while waiting_contacts or tasks:
-            if waiting_contacts:
-                tasks.add(asyncio.ensure_future(call(waiting_contacts.pop(0))))
-            timeout_s = HEDGE_DELAY_S if waiting_contacts else None
-            done_tasks, tasks = await asyncio.wait(tasks, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
-            failures = {task: task.exception() for task in done_tasks}
-            for task, failure in failures.items():
-                if not isinstance(failure, UnavailableError):
-                    return task.result()
-                errors.append(failure)
-    finally:
-        for task in tasks:
-            task.cancel()
-    if all(isinstance(error, UserError) for error in errors):  # another wire version, or another run
-        raise UserError(str(errors[0]))
-    raise UnavailableError(f"no coordinator answered ({'; '.join(map(str, errors))})")

@@ -87,7 +87,7 @@ def write_etcd_files(
         "key-file": "etcd/member.key",
         "client-cert-auth": True,
     }
-    listener = Contact(contact.node_id, get_listen_host(contact.host), contact.port)
+    listener = Contact(contact.node_id, get_listen_host(contact.host) or "0.0.0.0", contact.port)  # dual-stack in Go
     settings = {
         "name": name,
         "data-dir": "etcd/data",
@@ -102,18 +102,24 @@ def write_etcd_files(
         "logger": "zap",
         "log-level": "error",  # etcd warns about every gateway request that has a client certificate
         "client-transport-security": security,
-        "peer-transport-security": security,
+        # Behind NAT or a floating address, a peer's source address is not in its certificate. The dedicated CA
+        # authenticates it. The first key is that of etcd 3.6, and the second that of 3.4 and 3.5.
+        "peer-transport-security": security | {"skip-client-san-verification": True},
+        "PeerTLSInfo": {"SkipClientSANVerify": True},
     }
     lines = [f"{setting}: {json.dumps(value)}\n" for setting, value in settings.items()]
     write_durably(directory / "etcd.yaml", ["".join(lines).encode()])
 
 
 def get_listen_host(host: str) -> str:
-    """Return the interface for a process that peers reach at host: loopback stays on loopback."""
+    """Return the interface for a process that peers reach at host: loopback stays on loopback.
+
+    A name may have addresses of both families, so its result is "", which means all IPv4 and IPv6 interfaces.
+    """
     try:
         address = ipaddress.ip_address("127.0.0.1" if host == "localhost" else host)
     except ValueError:
-        return "0.0.0.0"
+        return ""
     return str(address) if address.is_loopback else "::" if address.version == 6 else "0.0.0.0"
 
 

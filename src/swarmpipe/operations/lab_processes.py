@@ -36,7 +36,7 @@ def select_listen_host(lab: LabDirectory, listen_host: str | None) -> str:
     """Return the interface for this directory's process, and log it."""
     contact = get_own_contact(lab)
     listen_host = listen_host or get_listen_host(contact.host)
-    log_line(f"starting the {lab.credentials.peer.role} on {format_address(listen_host, contact.port)}")
+    log_line(f"starting the {lab.credentials.peer.role} on {format_address(listen_host or '*', contact.port)}")
     return listen_host
 
 

@@ -19,6 +19,11 @@ Json = dict[str, Any]
 _HEDGE_COUNT = 5
 _RETRY_DELAY_S = 0.05
 _GRPC_OUT_OF_RANGE = 11
+_NO_SPACE_MESSAGE = "database space exceeded"
+_NO_SPACE_REASON = (
+    f"NOSPACE alarm, {_NO_SPACE_MESSAGE}; run `etcdctl defrag --cluster` or raise quota-backend-bytes, "
+    "then `etcdctl alarm disarm`"
+)
 # A member without a leader then rejects the request at once instead of queueing it.
 _HEADERS = {"Content-Type": "application/json", "Grpc-Metadata-hasleader": "true"}
 
@@ -119,6 +124,8 @@ class EtcdClient:
             return reply
         if reply.get("code") == _GRPC_OUT_OF_RANGE:
             raise RevisionCompactedError(reply.get("message"))
+        if _NO_SPACE_MESSAGE in str(reply.get("message")):
+            return _NO_SPACE_REASON
         return f"HTTP {response.status}: {reply.get('message', 'not an etcd reply')}"
 
 

@@ -1,14 +1,19 @@
 """Opens one stream and waits for its handshake."""
 
 import asyncio
+import ipaddress
 import socket
 from collections.abc import Callable
+
+import aiohappyeyeballs
 
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport.connection import Connection
 from swarmpipe.transport.stream import Stream
 
 HandshakeCallback = Callable[[Stream, UnavailableError | None], None]
+
+NEXT_ADDRESS_DELAY_S = 1.5  # covers one SYN retransmission
 
 
 async def open_stream(
@@ -33,8 +38,11 @@ async def open_stream(
         if isinstance(target, socket.socket):
             # Cancelling this call would let both uvloop and the socket object close the same descriptor.
             await asyncio.shield(loop.create_connection(lambda: stream, sock=target.dup()))
-        else:
+        elif _is_ip_address(target[0]):  # needs no resolver thread
             await loop.create_connection(lambda: stream, *target)
+        else:
+            with await _connect_by_name(*target) as raw_socket:
+                await asyncio.shield(loop.create_connection(lambda: stream, sock=raw_socket.dup()))
         result = await outcome
     except BaseException as error:
         stream.close("the dial was abandoned")
@@ -44,3 +52,21 @@ async def open_stream(
     if isinstance(result, UnavailableError):
         raise result
     return result
+
+
+async def _connect_by_name(host: str, port: int) -> socket.socket:
+    """Try all addresses of host with overlapping attempts (RFC 8305).
+
+    IPv4 is first, because the address that the lab observes becomes a worker's contact, which all peers must reach.
+    """
+    addresses = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
+    addresses.sort(key=lambda address: address[0] != socket.AF_INET)
+    return await aiohappyeyeballs.start_connection(addresses, happy_eyeballs_delay=NEXT_ADDRESS_DELAY_S)
+
+
+def _is_ip_address(host: str) -> bool:
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        return False
+    return True

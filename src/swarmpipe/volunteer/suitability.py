@@ -10,19 +10,19 @@ from typing import Literal, NamedTuple
 
 import msgspec
 import numpy as np
-import psutil
 
 from swarmpipe.config.run import RunConfig, create_config
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import StageExecutor, configure_process, select_precision
-from swarmpipe.operations.client import call_first_available
 from swarmpipe.operations.messages import DescribeRun, RunOffer
 from swarmpipe.planning.requirements import count_hop_operations, estimate_requirements, list_distinct_layouts
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.invite import Invite
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.formatting import escape_text, format_bytes, format_duration
+from swarmpipe.runtime.machine import read_memory
 from swarmpipe.transport.anonymous import call_anonymously
+from swarmpipe.transport.hedging import call_first_available
 from swarmpipe.volunteer.limits import Limits
 from swarmpipe.volunteer.state_files import measure_directory
 
@@ -81,12 +81,12 @@ async def probe_run(invite: Invite, listen_host: str, listen_port: int) -> tuple
 
 def check_resources(config: RunConfig, directory: Path, device: str, limits: Limits) -> list[Finding]:
     needs = estimate_requirements(config, select_precision(device))
-    memory = psutil.virtual_memory()
+    memory = read_memory()
     existing_directory = next(path for path in (directory, *directory.absolute().parents) if path.exists())
     free_disk_bytes = shutil.disk_usage(existing_directory).free + measure_directory(directory)
-    memory_finding = _compare_need("memory", needs.memory_bytes, memory.total, limits.memory_bytes)
-    if memory_finding.level == "ok" and needs.memory_bytes > memory.available:
-        text = f"{memory_finding.text}, but only {format_bytes(memory.available)} is free; close other programs"
+    memory_finding = _compare_need("memory", needs.memory_bytes, memory.total_bytes, limits.memory_bytes)
+    if memory_finding.level == "ok" and needs.memory_bytes > memory.available_bytes:
+        text = f"{memory_finding.text}, but only {format_bytes(memory.available_bytes)} is free; close other programs"
         memory_finding = Finding("warn", "memory", text)
     return [memory_finding, _compare_need("disk", needs.disk_bytes, free_disk_bytes, limits.disk_bytes)]
 

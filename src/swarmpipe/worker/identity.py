@@ -1,25 +1,35 @@
 """A worker's key, certificate and incarnation number."""
 
 import asyncio
+import math
 import random
 import secrets
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
 import msgspec
 
 from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.identity_messages import IncarnationReply, IncarnationStatement, RequestIncarnation
+from swarmpipe.protocol.invite import Invite
 from swarmpipe.protocol.session_messages import JoinReply, JoinRequest
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.files import check_format_version, write_durably
 from swarmpipe.transport.anonymous import call_anonymously
 from swarmpipe.transport.certificates import Credentials
-from swarmpipe.transport.errors import IncompatiblePeerError
+from swarmpipe.transport.hedging import call_first_available
 from swarmpipe.transport.link import Link
 from swarmpipe.worker.settings import WorkerSettings
 
 IDENTITY_FORMAT_VERSION = 1
 IDENTITY_FILE_NAME = "identity.json"
 JOIN_TIMEOUT_S = 120.0
+CALL_TIMEOUT_S = 8.0
+HEDGE_DELAY_S = 2.0
+MAX_BACKOFF_S = 4.0
+
+Reply = TypeVar("Reply", JoinReply, IncarnationReply)
 
 
 class Identity(msgspec.Struct, kw_only=True):
@@ -27,57 +37,78 @@ class Identity(msgspec.Struct, kw_only=True):
     authority_fingerprint: bytes
     seed: bytes
     is_admitted: bool = False
-    incarnation: int = 0  # counts starts, so that update sequence numbers never repeat
+    incarnation: int = 0  # increases with each start, so that update sequence numbers never repeat
     relays: list[Contact] = []
 
 
-async def open_identity(settings: WorkerSettings, link: Link | None) -> tuple[Identity, Credentials]:
-    """Start a new incarnation of the directory's identity, joining the run first if it has none."""
-    path = settings.directory / IDENTITY_FILE_NAME
-    identity = Identity(authority_fingerprint=settings.invite.authority_fingerprint, seed=secrets.token_bytes(32))
-    if path.exists():
+async def open_identity(
+    settings: WorkerSettings, link: Link | None, report_error: Callable[[str], None] = lambda _: None
+) -> tuple[Identity, Credentials]:
+    """Start a new incarnation of the directory's identity, joining the run first if it has none.
+
+    report_error receives the reason for each retry.
+    """
+    path, invite = settings.directory / IDENTITY_FILE_NAME, settings.invite
+    is_restart = path.exists()
+    identity = Identity(authority_fingerprint=invite.authority_fingerprint, seed=secrets.token_bytes(32))
+    if is_restart:
         try:
             identity = msgspec.json.decode(path.read_bytes(), type=Identity)
         except msgspec.DecodeError as error:
             raise UserError(f"{path} is damaged ({error}); restore it, or use another directory") from error
         check_format_version(path, identity.format_version, IDENTITY_FORMAT_VERSION)
-        if identity.authority_fingerprint != settings.invite.authority_fingerprint:
+        if identity.authority_fingerprint != invite.authority_fingerprint:
             raise UserError(f"{settings.directory} belongs to another run; use another directory for this invite")
     identity.incarnation += 1
+    route = invite, link, report_error
     try:
-        write_durably(path, [msgspec.json.encode(identity)], private=True)
         if not identity.is_admitted:
-            reply, authority_pem = await _request_admission(settings, Signer(0, identity.seed).public_key, link)
+            write_durably(path, [msgspec.json.encode(identity)], private=True)
+            public_key = Signer(0, identity.seed).public_key
+            request = JoinRequest(invite.token, public_key, settings.account, settings.host_id, settings.stage_index)
+            reply, authority_pem = await _call_coordinators(*route, request, JoinReply, JOIN_TIMEOUT_S)
             Credentials.save(settings.directory, identity.seed, reply.certificate_pem, authority_pem)
             identity.is_admitted, identity.relays = True, reply.relays
-            write_durably(path, [msgspec.json.encode(identity)], private=True)
+        credentials = Credentials.load(settings.directory)
+        if is_restart:  # The directory may be a copy, or restored from a backup.
+            statement = Signer(credentials.peer.node_id, identity.seed).sign(IncarnationStatement(identity.incarnation))
+            grant, _ = await _call_coordinators(*route, RequestIncarnation(statement), IncarnationReply, math.inf)
+            identity.incarnation = grant.incarnation
+        write_durably(path, [msgspec.json.encode(identity)], private=True)
     except OSError as error:
         raise UserError(f"cannot write to {settings.directory}: {error.strerror}") from error
-    return identity, Credentials.load(settings.directory)
+    return identity, credentials
 
 
-async def _request_admission(settings: WorkerSettings, public_key: bytes, link: Link | None) -> tuple[JoinReply, bytes]:
-    invite = settings.invite
-    request = JoinRequest(invite.token, public_key, settings.account, settings.host_id, settings.stage_index)
+async def _call_coordinators(
+    invite: Invite,
+    link: Link | None,
+    report_error: Callable[[str], None],
+    request: msgspec.Struct,
+    reply_type: type[Reply],
+    timeout_s: float,
+) -> tuple[Reply, bytes]:
+    """Retry until a coordinator answers. Return its reply and the authority's PEM certificate."""
+
+    def call_coordinator(contact: Contact) -> Awaitable[tuple[Reply, bytes]]:
+        fingerprint = invite.authority_fingerprint
+        return call_anonymously(contact.host, contact.port, fingerprint, request, reply_type, CALL_TIMEOUT_S, link)
+
     loop = asyncio.get_running_loop()
-    deadline, backoff_s = loop.time() + JOIN_TIMEOUT_S, 0.25
+    deadline, backoff_s = loop.time() + timeout_s, 0.25
     while True:
-        errors: list[UnavailableError] = []
-        for contact in random.sample(invite.coordinators, len(invite.coordinators)):
-            try:
-                reply, authority_pem = await call_anonymously(
-                    contact.host, contact.port, invite.authority_fingerprint, request, JoinReply, 6.0, link=link
-                )
-            except UnavailableError as error:
-                errors.append(error)
-                continue
-            if reply.rejection:
-                raise UserError(f"the run refuses this machine: {reply.rejection}")
-            return reply, authority_pem
-        details = "; ".join(map(str, errors))
-        if all(isinstance(error, IncompatiblePeerError) for error in errors):
-            raise UserError(f"no coordinator matches this invite and release ({details})")
-        if loop.time() > deadline:
-            raise UserError(f"no coordinator admitted this machine in {JOIN_TIMEOUT_S:.0f} s ({details})")
-        await asyncio.sleep(backoff_s * random.uniform(1, 2))
-        backoff_s = min(4.0, 2 * backoff_s)
+        contacts = random.sample(invite.coordinators, len(invite.coordinators))
+        try:
+            reply, authority_pem = await call_first_available(contacts, call_coordinator, HEDGE_DELAY_S)
+        except UserError as error:
+            raise UserError(f"no coordinator matches this invite and release ({error})") from error
+        except UnavailableError as error:
+            if loop.time() > deadline:
+                raise UserError(f"this machine was not admitted in {timeout_s:.0f} s: {error}") from error
+            report_error(str(error))
+            await asyncio.sleep(backoff_s * random.uniform(1, 2))
+            backoff_s = min(MAX_BACKOFF_S, 1.25 * backoff_s)
+            continue
+        if reply.rejection:
+            raise UserError(f"the run refuses this machine: {reply.rejection}")
+        return reply, authority_pem

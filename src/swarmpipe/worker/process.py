@@ -13,6 +13,7 @@ from typing import Any
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import configure_process, select_precision
 from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.identity_messages import SEQUENCE_BITS, ConfirmRunning
 from swarmpipe.protocol.peer_messages import FetchChunks, FetchPublished
 from swarmpipe.protocol.session_messages import Credit, GetCredit, Heartbeat, Leave, Welcome
 from swarmpipe.protocol.signing import Signer
@@ -74,6 +75,7 @@ class Worker:
         self._earlier_counts = (0, 0)  # passes of the replicas before the current one
         self._contact: Contact | None = None
         self._contact_time = 0.0
+        self._start_error = ""
 
     async def run(self) -> None:
         """Work until leave() is called or the run has finished. Raises UserError if the run refuses this machine."""
@@ -104,7 +106,9 @@ class Worker:
     def get_progress(self) -> WorkerProgress:
         replica = self.replica
         if replica is None:
-            return WorkerProgress(condition="connecting", detail=self.session.last_error if self.node_id else "")
+            return WorkerProgress(
+                condition="connecting", detail=self.session.last_error if self.node_id else self._start_error
+            )
         detail = replica.saver.error
         if self.session.supervisor is None:
             condition, detail = "connecting", self.session.last_error
@@ -132,12 +136,13 @@ class Worker:
 
     async def _serve(self) -> None:
         settings = self.settings
-        identity, credentials = await open_identity(settings, self.link)
+        identity, credentials = await open_identity(settings, self.link, self._record_start_error)
         self.endpoint = Endpoint(credentials, link=self.link, upload_mbps=settings.upload_mbps)
+        self.endpoint.register(ConfirmRunning, lambda *_: None, ["coordinator"])
         self.session = Session(self.endpoint, settings.invite.coordinators, identity.incarnation)
         self.node_id = self.events.node_id = credentials.peer.node_id
         self._signer = Signer(self.node_id, identity.seed)
-        self._sequences = itertools.count(identity.incarnation << 32)
+        self._sequences = itertools.count(identity.incarnation << SEQUENCE_BITS)
         self._compute = self.replica_class.compute_class()
         self._evidence = EvidenceStore(settings.directory / "evidence", settings.syncs_evidence)
         try:
@@ -164,6 +169,9 @@ class Worker:
             self._emit_usage()
             self._compute.stop()
             await self.endpoint.close()
+
+    def _record_start_error(self, error: str) -> None:
+        self._start_error = error
 
     def _handle_welcome(self, welcome: Welcome) -> None:
         assert self.session.supervisor is not None

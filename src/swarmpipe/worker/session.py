@@ -11,6 +11,7 @@ import msgspec
 
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.session_messages import Heartbeat, Register, RegisterReply, Welcome
+from swarmpipe.runtime.clock import get_boot_time
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.transport.endpoint import Endpoint
@@ -42,7 +43,7 @@ class Session:
     @property
     def has_expired(self) -> bool:
         """Whether this process was suspended beyond its session, so that its wiring and its inbox are obsolete."""
-        return time.monotonic() > self._expiry_time
+        return get_boot_time() > self._expiry_time
 
     def send(self, message: msgspec.Struct) -> None:
         """Send a one-way message if there is a session. A new session repeats what the supervisor needs."""
@@ -84,7 +85,7 @@ class Session:
         loop, connection = asyncio.get_running_loop(), self.endpoint.get_connection(supervisor.node_id)
         timeout_s = HEARTBEAT_TIMEOUT_FRACTION * self._timeout_s
         while not self.has_expired:
-            self._expiry_time = time.monotonic() + self._timeout_s
+            self._expiry_time = get_boot_time() + self._timeout_s
             self._heartbeat_request.clear()
             timer = loop.call_later(HEARTBEAT_INTERVAL_S, self._heartbeat_request.set)
             start_time = time.monotonic()

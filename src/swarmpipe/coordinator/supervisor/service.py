@@ -14,6 +14,7 @@ from swarmpipe.coordinator.audit import scheduler as audits
 from swarmpipe.coordinator.leader.decisions import is_step_empty
 from swarmpipe.coordinator.leader.service import LeaderService
 from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.coordinator.supervisor.incarnations import IncarnationRegistry
 from swarmpipe.coordinator.supervisor.leases import LeasePool, create_ticket
 from swarmpipe.coordinator.supervisor.stage import MEMBER_MESSAGE_TYPES, Supervisor
 from swarmpipe.data.dataset import Dataset
@@ -67,6 +68,7 @@ class SupervisorService:
         self._cutoff_time = self._quota_time = 0.0
         self._pool = LeasePool(state.config.max_unsaved_updates * MAX_UPDATE_HOPS)
         self._pool_changes = Notifier()
+        self._incarnations = IncarnationRegistry(state, endpoint, lambda index: index in self.supervisors)
         endpoint.on_close = self._handle_close
         endpoint.register(messages.Register, self._handle_register, WORKERS)
         endpoint.register(messages.RequestLeases, self._handle_lease_request, WORKERS)
@@ -219,6 +221,8 @@ class SupervisorService:
         )
         if len(contact.host) > 255 or contact.relay not in (None, *self._description.relays):
             raise ProtocolError(f"node {node.node_id} has an invalid address or relay")
+        if rejection := self._incarnations.register_incarnation(node.node_id, message.incarnation):
+            return messages.RegisterReply(rejection=rejection)
         supervisor = self._get_supervisor(node.stage_index)
         view = supervisor.register(contact, node.host_id or connection.remote_host, message.incarnation)
         grant_key, coordinators = self._secret.grant_signer.public_key, self._description.coordinators

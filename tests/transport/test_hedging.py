@@ -2,9 +2,9 @@ import asyncio
 
 import pytest
 
-from swarmpipe.operations.client import call_first_available
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.transport.errors import IncompatiblePeerError
+from swarmpipe.transport.hedging import call_first_available
 
 
 async def answer_request(behaviour):

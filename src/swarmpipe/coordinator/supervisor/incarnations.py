@@ -1,0 +1,60 @@
+"""Numbers the starts of each worker, and keeps an identity to one process at a time."""
+
+import contextlib
+from collections.abc import Callable
+
+from swarmpipe.protocol.identity_messages import (
+    SEQUENCE_BITS,
+    ConfirmRunning,
+    IncarnationReply,
+    IncarnationStatement,
+    RequestIncarnation,
+)
+from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.transport.endpoint import Connection, Endpoint
+
+CONFIRMATION_TIMEOUT_S = 3.0
+COPY_ADVICE = "a worker directory must not be copied to a second worker; join with an empty --directory instead"
+
+
+class IncarnationRegistry:
+    """A start is refused while another process of the node answers. Otherwise it supersedes all earlier ones."""
+
+    def __init__(self, state: RunState, endpoint: Endpoint, is_supervised: Callable[[int], bool]) -> None:
+        self._state = state
+        self._endpoint = endpoint
+        self._is_supervised = is_supervised  # by stage index
+        self._incarnations: dict[int, int] = {}  # the highest granted or registered here, by node id
+        endpoint.register(RequestIncarnation, self._handle_request, ["anonymous"])
+
+    def register_incarnation(self, node_id: int, incarnation: int) -> str:
+        """Record a registration, or return why it is refused."""
+        if incarnation < (latest := self._get_latest_incarnation(node_id)):
+            return (
+                f"node {node_id} was started elsewhere (incarnation={latest} supersedes {incarnation}); {COPY_ADVICE}"
+            )
+        self._incarnations[node_id] = incarnation
+        return ""
+
+    def _get_latest_incarnation(self, node_id: int) -> int:
+        saved_incarnation = self._state.resolved_sequences.get(node_id, 0) >> SEQUENCE_BITS
+        return max(saved_incarnation, self._incarnations.get(node_id, 0))
+
+    async def _handle_request(self, _: Connection, request: RequestIncarnation) -> IncarnationReply:
+        node_id = request.statement.signer_id
+        if (node := self._state.nodes.get(node_id)) is None:
+            raise UnavailableError(f"node {node_id} is not in this coordinator's log")
+        statement = request.statement.verify(IncarnationStatement, node.public_key)
+        if not self._is_supervised(node.stage_index):
+            raise UnavailableError(f"this coordinator does not supervise stage {node.stage_index}")
+        if connection := self._endpoint.get_connection(node_id):
+            with contextlib.suppress(UnavailableError):
+                await connection.call(ConfirmRunning(), type(None), CONFIRMATION_TIMEOUT_S)
+                return IncarnationReply(
+                    rejection=f"node {node_id} is already running at {connection.remote_host}; {COPY_ADVICE}"
+                )
+        # The step exceeds what an earlier supervisor granted to an incarnation that has saved no work.
+        incarnation = max(statement.min_incarnation, self._get_latest_incarnation(node_id) + 1, self._state.step)
+        self._incarnations[node_id] = incarnation
+        return IncarnationReply(incarnation)

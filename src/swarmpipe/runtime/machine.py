@@ -1,0 +1,59 @@
+"""The CPUs and memory that this process may use: the machine's, less what affinity and cgroups withhold."""
+
+import contextlib
+import math
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import psutil
+
+CGROUP_MEMBERSHIP = Path("/proc/self/cgroup")
+CGROUP_ROOT = Path("/sys/fs/cgroup")
+
+
+class Memory(NamedTuple):
+    total_bytes: int
+    available_bytes: int
+
+
+def count_usable_cpus() -> int:
+    process = psutil.Process()
+    counts = [len(process.cpu_affinity()) if hasattr(process, "cpu_affinity") else psutil.cpu_count() or 1]  # macOS
+    for directory in _list_cgroups("cpu"):
+        with contextlib.suppress(ValueError):  # no such files, or the quota "max"
+            quota_us, period_us = map(int, _read_words(directory, "cpu.max", "cpu.cfs_quota_us", "cpu.cfs_period_us"))
+            if quota_us > 0:
+                counts.append(math.ceil(quota_us / period_us))
+    return min(counts)
+
+
+def read_memory() -> Memory:
+    memory = psutil.virtual_memory()
+    total_bytes, available_bytes = memory.total, memory.available
+    for directory in _list_cgroups("memory"):
+        with contextlib.suppress(ValueError):  # no such files, or the limit "max"
+            (limit_bytes,) = map(int, _read_words(directory, "memory.max", "memory.limit_in_bytes"))
+            words = _read_words(directory, "memory.stat")
+            statistics = dict(zip(words[::2], words[1::2], strict=True))
+            used_bytes = int(statistics.get("anon") or statistics.get("total_rss", 0))  # without the page cache
+            total_bytes, available_bytes = min(total_bytes, limit_bytes), min(available_bytes, limit_bytes - used_bytes)
+    return Memory(total_bytes, available_bytes)
+
+
+def _list_cgroups(controller: str) -> Iterator[Path]:
+    """Yield this process's cgroups of versions 1 and 2, and their ancestors, whose limits apply too."""
+    for line in _read_words(CGROUP_MEMBERSHIP.parent, CGROUP_MEMBERSHIP.name, separator="\n"):
+        controllers, _, group = line.partition(":")[2].partition(":/")
+        if line and (not controllers or controller in controllers.split(",")):
+            for path in (Path(group), *Path(group).parents):
+                yield CGROUP_ROOT / (controllers and controller) / path
+
+
+def _read_words(directory: Path, *names: str, separator: str | None = None) -> list[str]:
+    """Return the words of those files that exist."""
+    words: list[str] = []
+    for name in names:
+        with contextlib.suppress(OSError):
+            words += (directory / name).read_text().split(separator)
+    return words

@@ -1,0 +1,115 @@
+import asyncio
+import shutil
+from types import SimpleNamespace
+
+import pytest
+
+from swarmpipe.coordinator.supervisor import incarnations
+from swarmpipe.protocol.identity_messages import (
+    SEQUENCE_BITS,
+    ConfirmRunning,
+    IncarnationReply,
+    IncarnationStatement,
+    RequestIncarnation,
+)
+from swarmpipe.protocol.invite import Invite
+from swarmpipe.protocol.session_messages import JoinReply, JoinRequest
+from swarmpipe.protocol.signing import Signer
+from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.transport.anonymous import call_anonymously
+from swarmpipe.transport.endpoint import Endpoint
+from swarmpipe.worker.identity import open_identity
+from swarmpipe.worker.settings import WorkerSettings
+from tests.transport.network import Echo, Network
+
+NODE_ID = 100
+
+
+class IdentityNetwork(Network):
+    """A supervisor, and a worker whose directory "original" was copied to "copy" after its first start."""
+
+    async def start(self):
+        self.state = SimpleNamespace(nodes={}, resolved_sequences={}, step=0)
+        self.coordinator = await self.start_node(1, "coordinator")
+        self.coordinator.register(JoinRequest, self.admit_node, ["anonymous"])
+        self.restart_supervisor()
+        (self.directory / "original").mkdir()
+        self.identity, self.credentials = await self.open_directory("original")
+        shutil.copytree(self.directory / "original", self.directory / "copy")
+
+    def restart_supervisor(self):
+        self.registry = incarnations.IncarnationRegistry(self.state, self.coordinator, lambda stage_index: True)
+
+    def admit_node(self, connection, request):
+        self.state.nodes[NODE_ID] = SimpleNamespace(public_key=request.public_key, stage_index=0)
+        return JoinReply(certificate_pem=self.authority.issue(request.public_key, NODE_ID, "worker"))
+
+    async def open_directory(self, name):
+        invite = Invite([self.coordinator.contact], self.authority.fingerprint, bytes(16))
+        return await open_identity(WorkerSettings(directory=self.directory / name, invite=invite), None)
+
+    async def connect_original(self, confirm_running):
+        self.endpoints.append(endpoint := Endpoint(self.credentials))
+        endpoint.register(ConfirmRunning, confirm_running, ["coordinator"])
+        await endpoint.call(self.coordinator.contact, Echo(), Echo, 10)
+        assert self.registry.register_incarnation(NODE_ID, self.identity.incarnation) == ""
+        return endpoint.get_connection(1)
+
+
+def test_copy_is_refused_without_disturbing_the_running_original(tmp_path):
+    network = IdentityNetwork(tmp_path)
+
+    async def run_case():
+        await network.start()
+        connection = await network.connect_original(lambda *_: None)
+        with pytest.raises(UserError, match=f"node {NODE_ID} is already running"):
+            await network.open_directory("copy")
+        assert await connection.call(Echo(b"a"), Echo, 10) == Echo(b"a")
+        assert network.registry.register_incarnation(NODE_ID, network.identity.incarnation) == ""
+
+    network.run(run_case)
+
+
+def test_copy_supersedes_an_original_that_does_not_answer(tmp_path, monkeypatch):
+    monkeypatch.setattr(incarnations, "CONFIRMATION_TIMEOUT_S", 0.1)
+    network = IdentityNetwork(tmp_path)
+
+    async def run_case():
+        await network.start()
+        await network.connect_original(lambda *_: asyncio.sleep(60))
+        identity, _ = await network.open_directory("copy")
+        assert "started elsewhere" in network.registry.register_incarnation(NODE_ID, network.identity.incarnation)
+        assert network.registry.register_incarnation(NODE_ID, identity.incarnation) == ""
+
+    network.run(run_case)
+
+
+@pytest.mark.parametrize("is_failover", [False, True])
+def test_restored_directory_continues_above_every_used_sequence(tmp_path, is_failover):
+    network = IdentityNetwork(tmp_path)
+
+    async def run_case():
+        await network.start()
+        for _ in range(3):
+            latest, _ = await network.open_directory("original")
+        if is_failover:
+            network.state.resolved_sequences[NODE_ID] = (latest.incarnation << SEQUENCE_BITS) + 7
+            network.restart_supervisor()
+        restored, _ = await network.open_directory("copy")
+        assert restored.incarnation == latest.incarnation + 1 == 5
+
+    network.run(run_case)
+
+
+def test_request_with_another_key_supersedes_nothing(tmp_path):
+    network = IdentityNetwork(tmp_path)
+
+    async def run_case():
+        await network.start()
+        request = RequestIncarnation(Signer(NODE_ID, bytes(32)).sign(IncarnationStatement(9)))
+        port, fingerprint = network.coordinator.contact.port, network.authority.fingerprint
+        with pytest.raises(UnavailableError, match="invalid signature"):
+            await call_anonymously("127.0.0.1", port, fingerprint, request, IncarnationReply, 10)
+        assert network.registry.register_incarnation(NODE_ID, network.identity.incarnation) == ""
+
+    network.run(run_case)

@@ -36,7 +36,7 @@ def read_memory() -> Memory:
             (limit_bytes,) = map(int, _read_words(directory, "memory.max", "memory.limit_in_bytes"))
             words = _read_words(directory, "memory.stat")
             statistics = dict(zip(words[::2], words[1::2], strict=True))
-            used_bytes = int(statistics.get("anon") or statistics.get("total_rss", 0))  # without the page cache
+            used_bytes = int(statistics.get("anon") or statistics.get("total_rss", "0"))  # without the page cache
             total_bytes, available_bytes = min(total_bytes, limit_bytes), min(available_bytes, limit_bytes - used_bytes)
     return Memory(total_bytes, available_bytes)
 

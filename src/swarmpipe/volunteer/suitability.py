@@ -28,6 +28,8 @@ from swarmpipe.volunteer.state_files import measure_directory
 
 OFFER_TIMEOUT_S = 8.0
 BENCHMARK_DURATION_S = 0.5
+# The smallest stage with a large one's FLOP/s. The medium preset's matrices are too small to divide among threads.
+BENCHMARK_SHAPE = {"width": 2048, "feed_forward_width": 5632, "sequence_length": 1024, "blocks_per_stage": 1}
 
 
 class Finding(NamedTuple):
@@ -107,9 +109,9 @@ def check_speed(config: RunConfig, thread_count: int, device: str) -> Finding:
 
 
 def measure_operation_rate(config: RunConfig, thread_count: int, device: str) -> float:
-    """Return the FLOP/s of real hops, on the run's own middle stage if that is no larger than the medium preset's."""
-    medium_config = create_config({"model": "medium", "stage_count": 3})
-    config = config if config.width <= medium_config.width else medium_config
+    """Return the FLOP/s of real hops, on the run's own middle stage or, if that is wider, on BENCHMARK_SHAPE."""
+    if config.width > BENCHMARK_SHAPE["width"]:
+        config = create_config({"model": "20b", "stage_count": 3, **BENCHMARK_SHAPE})
     configure_process(thread_count)
     # The backward pass below recomputes the forward pass, so the operation count must include it.
     layout = create_layout(msgspec.structs.replace(config, stage_count=3, kept_activation_mib=0), 1)
@@ -123,7 +125,7 @@ def measure_operation_rate(config: RunConfig, thread_count: int, device: str) ->
         start_time = time.perf_counter()
         executor.backward(inputs, executor.forward(inputs), accumulator)
         durations_s.append(time.perf_counter() - start_time)
-    return count_hop_operations(layout) / float(np.median(durations_s))
+    return count_hop_operations(layout) / float(np.median(durations_s[1:]))  # The first touches new pages.
 
 
 def _compare_need(resource: str, needed_bytes: float, machine_bytes: float, cap_bytes: float | None) -> Finding:

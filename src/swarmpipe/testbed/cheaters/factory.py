@@ -2,7 +2,16 @@
 
 import numpy as np
 
-from swarmpipe.testbed.cheaters import aggregates, duties, passes, routing, sessions, updates, weight_gradients
+from swarmpipe.testbed.cheaters import (
+    aggregates,
+    duties,
+    mutating,
+    passes,
+    routing,
+    sessions,
+    updates,
+    weight_gradients,
+)
 from swarmpipe.testbed.cheaters.base import CheatPlan, Dishonest
 from swarmpipe.worker.process import Worker
 from swarmpipe.worker.replica import Replica
@@ -48,6 +57,8 @@ COMPONENTS: dict[str, tuple[type[Dishonest], ...]] = {
     "partial_weight_gradient": (weight_gradients.PartialWeightGradient,),
     "abandon_audit": (updates.RandomUpdate, sessions.AbandonAudit),
     "late_gradient": (routing.LateGradient,),
+    "mutate_messages": (mutating.MutateMessages,),
+    "mutate_and_forge": (updates.RandomUpdate, mutating.MutateMessages),
 }
 
 

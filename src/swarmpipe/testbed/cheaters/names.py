@@ -39,6 +39,8 @@ STRATEGIES = (
     "partial_weight_gradient",
     "abandon_audit",
     "late_gradient",
+    "mutate_messages",
+    "mutate_and_forge",
 )
 
 # These falsify the forward pass, which the last stage does not have.

@@ -2,8 +2,9 @@
 
 import random
 from dataclasses import dataclass, field
+from typing import cast
 
-from swarmpipe.testbed.cheaters.names import STRATEGIES
+from swarmpipe.testbed.cheaters.names import STRATEGIES, get_eligible_stages
 from swarmpipe.testbed.scenario import CheaterGroup, Scenario, SwarmTable
 
 # The smallest model that the production arithmetic accepts. Its passes, codecs and replays are all real.
@@ -44,12 +45,10 @@ def sample_settings(seed: int) -> SimulationSettings:
     generator = random.Random(seed)
     stage_count = generator.choice([2, 2, 3])
     replica_counts = [generator.choice([3, 3, 4]) for _ in range(stage_count)]
-    cheaters = []
-    if generator.random() < 0.5:
-        stage_index = generator.randrange(stage_count)
-        replica_counts[stage_index] += 1
-        strategy = generator.choice([name for name in STRATEGIES if name != "collude_adjacent"])
-        cheaters.append(CheaterGroup(strategy=strategy, stage=stage_index, start_s=generator.uniform(0, 8)))
+    cheaters = _sample_cheaters(generator, stage_count)
+    for group in cheaters:
+        replica_counts[cast(int, group.stage)] += 1
+    has_faults = not cheaters or generator.random() < 0.3
     run = {
         **MINIMAL_MODEL,
         "stage_count": stage_count,
@@ -63,16 +62,33 @@ def sample_settings(seed: int) -> SimulationSettings:
         "screening": generator.random() < 0.5,
         "probe_rate": 0.05,
     }
-    swarm = SwarmTable(replicas_per_stage=replica_counts, coordinator_count=generator.choice([1, 3, 3, 5]))
+    swarm = SwarmTable(
+        replicas_per_stage=replica_counts, coordinator_count=generator.choice([1, 3, 3, 5]) if has_faults else 1
+    )
     retained_entry_count = generator.choice([4, 1000])
     return SimulationSettings(
         scenario=Scenario(seed=seed, duration_s=20.0, run=run, swarm=swarm, cheaters=cheaters),
-        fault_interval_s=generator.choice([2.0, 4.0, 8.0]),
-        message_fault_rate=generator.choice([0.0, 0.005, 0.02]),
-        reset_rate=generator.choice([0.0, 0.0, 0.002]),
+        fault_interval_s=generator.choice([2.0, 4.0, 8.0]) if has_faults else None,
+        message_fault_rate=generator.choice([0.0, 0.005, 0.02]) * has_faults,
+        reset_rate=generator.choice([0.0, 0.0, 0.002]) * has_faults,
         constants={
             **get_polling_constants(0.1),
             ("swarmpipe.coordinator.replicated_log", "RETAINED_ENTRY_COUNT"): retained_entry_count,
             ("swarmpipe.runlog.replica", "SNAPSHOT_ENTRIES"): retained_entry_count,
         },
     )
+
+
+def _sample_cheaters(generator: random.Random, stage_count: int) -> list[CheaterGroup]:
+    """Return none, a scripted cheater, or mutating ones. Two of those never share a stage, where they would be 40%."""
+    scripted = [name for name in STRATEGIES if name != "collude_adjacent"]
+    strategy = generator.choices(
+        ["", generator.choice(scripted), "mutate_messages", "mutate_and_forge"], [5, 3, 10, 2]
+    )[0]
+    if not strategy:
+        return []
+    count = generator.choice([1, 1, 2]) if strategy.startswith("mutate_") else 1
+    return [
+        CheaterGroup(strategy=strategy, stage=stage_index, start_s=generator.uniform(0, 6))
+        for stage_index in generator.sample(get_eligible_stages(strategy, stage_count), count)
+    ]

@@ -127,7 +127,7 @@ class Mutator:
         for name, field_type in get_field_types(type(value)).items():
             original = getattr(value, name)
             if isinstance(value, Signed) and name == "body":
-                value = self._mutate_statement(value, f"{key}.body")
+                value = self._mutate_statement(value, f"{key}.body")  # type: ignore[assignment]
                 continue
             if (field := self._mutate_parts(original, field_type, f"{key}.{name}")) is not original:
                 value = msgspec.structs.replace(value, **{name: field})
@@ -137,7 +137,7 @@ class Mutator:
 
     def mutate_bytes(self, value: bytes, key: str) -> bytes:
         rule = self.sample_rule(key)
-        return self._apply_operator(value, types.BytesType(), "", rule.operator_position) if rule else value  # type: ignore[no-any-return]
+        return self._apply_operator(value, types.BytesType(), "", rule.operator_position) if rule else value
 
     def create_value(self, value_type: Any, name: str = "") -> Any:
         """Return a value of a msgspec type description, made of observed values where possible."""

@@ -165,6 +165,8 @@ def _create_replacements(world: World, generator: SeededRandom) -> dict[object, 
         monotonic=lambda: scheduler.now + scheduler.current.clock_offset_s,
         time=lambda: START_UNIX_TIME + scheduler.now,  # the Injector adds the machine's clock skew
         thread_time=get_thread_time,
+        clock_gettime=lambda clock_id: scheduler.now + scheduler.current.clock_offset_s,
+        CLOCK_BOOTTIME=0,
         sleep=lambda duration_s: scheduler.current.sleep(duration_s),
     )
     return {

@@ -18,9 +18,9 @@ from swarmpipe.protocol.audit_messages import AuditAssignment
 from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.contact import FIRST_WORKER_ID, Contact
 from swarmpipe.protocol.encoding import encode, pack_ids
-from swarmpipe.protocol.peer_messages import BackUpState, Backward, Contribute, FetchChunks, Forward, Publish
+from swarmpipe.protocol.peer_messages import BackUpState, Contribute, FetchChunks, Publish
 from swarmpipe.protocol.signing import Signer
-from swarmpipe.protocol.work import AggregateStatement, ContributionStatement, Grant, Receipt, Ticket, encode_tokens
+from swarmpipe.protocol.work import AggregateStatement, ContributionStatement, Grant, Receipt, encode_tokens
 from swarmpipe.runlog.entries import TileRecord
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.events import EventLog
@@ -28,8 +28,8 @@ from swarmpipe.transport.certificates import Peer
 from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.compute import ComputeThread
 from swarmpipe.worker.context import ReplicaContext
-from swarmpipe.worker.pipeline.hop_inputs import attach_gradient, read_forward
-from swarmpipe.worker.pipeline.routing import MovingAverage
+from swarmpipe.worker.pipeline.hop_inputs import attach_gradient
+from swarmpipe.worker.pipeline.statistics import MovingAverage
 from swarmpipe.worker.work_items import Hop
 
 NODE_ID = FIRST_WORKER_ID
@@ -106,17 +106,18 @@ class Peers:
         if self.layout.is_first:
             return hop
         receipt, chunks = self._sign_tensor(hop, stage_index - 1, self.path_ids[:stage_index], b"")
-        sender = Contact(receipt.signer_id, "", 0)
-        message = Forward(Ticket(hop.batch_id, step, b""), tokens, receipt, chunks, [sender])
-        return read_forward(self.context, self._get_connection(sender.node_id).peer, message)
+        hop.upstream, hop.input, hop.path = receipt, Blob(chunks), pack_ids(self.path_ids[: stage_index + 1])
+        return hop
 
     def return_gradient(self, hop):
-        hop.grant = self.signers[0].sign(Grant(hop.batch_id, hop.version, pack_ids(self.path_ids), hop.token_digest))
+        hop.grant = self.signers[0].sign(
+            Grant(hop.batch_id, hop.version, pack_ids(self.path_ids), hop.token_digest, [])
+        )
         if not self.layout.is_last:
             receipt, chunks = self._sign_tensor(
                 hop, self.layout.stage_index + 1, self.path_ids, hop.forward.output.root
             )
-            attach_gradient(self.context, hop, Backward(hop.grant, receipt, chunks, 0.0, 0.0))
+            attach_gradient(hop, hop.grant, receipt, Blob(chunks))
 
     def sample_noise(self):
         """Return an activation that differs from the previous one, since equal blobs would share memory."""

@@ -7,7 +7,7 @@ whether the slow ones become the bottleneck.
 
 ## Which successor
 
-Simulated with `python benchmarks/routing.py`, which runs the production router, window and wiring on bare queues. Cells
+Simulated with `python benchmarks/alternatives/routing.py`, which runs the production router, window and wiring on bare queues. Cells
 are the share of the slowest stage's capacity, then the median and 98th percentile of the round trip. One seed.
 
 | Policy, `queue_factor` = 4 | 4 stages x 3, even | 24 stages x 5, a fifth slow |

@@ -16,7 +16,7 @@ from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.protocol.secret import RunSecret
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.weights_tree import create_proof
-from swarmpipe.protocol.work import Ticket, UpdateHeader
+from swarmpipe.protocol.work import Grant, Ticket, UpdateHeader
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.messages import BatchLease, ReplicaStatus, StagePrepared, StageStatus
@@ -87,7 +87,8 @@ class Stage:
         self.supervisor.handle_entry(entry, records)
         self.state.batches.open_lease(0, [0])
         header = UpdateHeader(0, 1, 0, [0], pack_ids([100]), b"", b"")
-        self.supervisor.handle(100, messages.SubmitUpdate(self.signers[100].sign(header)))
+        grant = self.context.secret.sign_grant(Grant(0, 0, pack_ids([100]), b""))
+        self.supervisor.handle(100, messages.SubmitUpdate(self.signers[100].sign(header), [grant.body]))
         return record
 
     def list_conditions(self):
@@ -145,7 +146,7 @@ def test_first_heartbeat_repeats_the_pushes_that_may_have_overtaken_the_welcome(
     stage = Stage()
     assert len(stage.take_messages(messages.Wiring)) == len(NODE_IDS)
     stage.advance_time(1, [100])
-    assert stage.take_messages(messages.Wiring) == [(100, messages.Wiring([SUCCESSOR]))]
+    assert [(key, item.successors) for key, item in stage.take_messages(messages.Wiring)] == [(100, [SUCCESSOR])]
     assert [node_id for node_id, _ in stage.take_messages(messages.StageView)] == [100]
 
 
@@ -162,8 +163,9 @@ def test_new_supervisor_keeps_the_scheduled_cutoff():
 def test_update_that_names_unknown_nodes_is_rejected():
     stage = Stage()
     header = UpdateHeader(0, 1, 0, [0], pack_ids(range(100, 50_000)), b"", b"")
-    with pytest.raises(ProtocolError, match="unknown"):
-        stage.supervisor.handle(100, messages.SubmitUpdate(stage.signers[100].sign(header)))
+    grant = stage.context.secret.sign_grant(Grant(0, 0, pack_ids([100, 101]), b""))
+    with pytest.raises(ProtocolError, match="other dependencies"):
+        stage.supervisor.handle(100, messages.SubmitUpdate(stage.signers[100].sign(header), [grant.body]))
 
 
 def test_only_the_last_stage_gets_a_grant():

@@ -8,14 +8,15 @@ from swarmpipe.protocol import peer_messages, session_messages
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode, pack_ids
+from swarmpipe.protocol.hop_rules import validate_backward_receipt, validate_forward_receipt
 from swarmpipe.protocol.invite import Invite, format_invite, parse_invite
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.weights_tree import create_proof, hash_weight_tile, is_proof_valid
-from swarmpipe.protocol.work import Grant, Receipt, validate_backward_receipt, validate_forward_receipt
+from swarmpipe.protocol.work import Grant, Receipt
 from swarmpipe.runtime.errors import ProtocolError, UserError
 
 FORWARD = Receipt(7, 0, False, 3, pack_ids([100]), b"tokens", 3, b"", b"", b"", b"output")
-GRANT = Grant(7, 3, pack_ids([100, 101]), b"tokens")
+GRANT = Grant(7, 3, pack_ids([100, 101]), b"tokens", [])
 BACKWARD = Receipt(7, 1, True, 3, GRANT.path, b"tokens", 4, b"", b"output", b"", b"gradient")
 MESSAGE_TYPES = [
     value
@@ -40,16 +41,24 @@ def test_signature_binds_signer_content_and_type():
 
 def test_linked_receipts_are_accepted():
     assert validate_forward_receipt(FORWARD, 100, 1, b"tokens") is None
-    assert validate_backward_receipt(BACKWARD, 101, GRANT, FORWARD) is None
+    assert validate_backward_receipt(BACKWARD, 101, GRANT, 1) is None
 
 
 @pytest.mark.parametrize(
     "changes",
-    [{"version": 4}, {"path": pack_ids([101])}, {"batch_id": 8}, {"token_digest": b""}, {"is_backward": False}],
+    [
+        {"version": 4},
+        {"path": pack_ids([101])},
+        {"batch_id": 8},
+        {"token_digest": b""},
+        {"is_backward": False},
+        {"path": pack_ids([100, 101, 7])},
+        {"stage_index": 2},
+    ],
 )
 def test_gradient_cannot_be_relabelled(changes):
     with pytest.raises(ProtocolError):
-        validate_backward_receipt(msgspec.structs.replace(BACKWARD, **changes), 101, GRANT, FORWARD)
+        validate_backward_receipt(msgspec.structs.replace(BACKWARD, **changes), 101, GRANT, 1)
 
 
 @settings(derandomize=True, max_examples=500, deadline=None)

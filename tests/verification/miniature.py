@@ -85,7 +85,7 @@ class Miniature:
             if not trainer.layout.is_last:
                 trainer.run_forward(hop)
             hops.append(hop)
-        grant, successor = self.signers[0].sign(Grant(batch_id, 0, pack_ids(NODE_IDS), hash_bytes(tokens))), None
+        grant, successor = self.signers[0].sign(Grant(batch_id, 0, pack_ids(NODE_IDS), hash_bytes(tokens), [])), None
         for trainer, hop in zip(self.trainers[::-1], hops[::-1], strict=True):
             hop.grant, hop.path = grant, pack_ids(NODE_IDS)
             if successor:

@@ -3,7 +3,7 @@ from collections import Counter
 
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import ForwardAck
-from swarmpipe.worker.pipeline.routing import Router, Window
+from swarmpipe.worker.pipeline.routing import Router
 
 
 def create_router(successor_count):
@@ -39,24 +39,28 @@ def test_repeated_failures_lengthen_the_avoidance():
     assert successor.avoid_until - 100.0 == 2 * first_duration_s
 
 
-def test_window_settles_just_above_the_bandwidth_delay_product():
-    window, capacity, base_delay_s, service_s = Window(stage_count=4, queue_factor=2.0, max_size=512), 50.0, 1.0, 0.08
-    for _ in range(3000):
-        queue_s = max(0.0, window.size / capacity - base_delay_s)
-        window.record_completion(queue_s, service_s, int(window.size))
-    assert 50 < window.size < 65
+def test_false_load_report_attracts_a_bounded_share():
+    router, counts = create_router(6), Counter()
+    for _ in range(600):
+        successor = router.choose_successor(0.0, ())
+        node_id = successor.contact.node_id
+        counts[node_id] = successor.own_open_count = counts[node_id] + 1
+        ack = ForwardAck(True, 6 * counts[node_id], 1.0) if node_id else ForwardAck(True, 0, 1e-6)
+        router.record_ack(successor, ack, 0.0, 0.0)
+    assert counts[0] <= 2 * 100 + 2
 
 
-def test_unused_window_does_not_grow():
-    window = Window(stage_count=4, queue_factor=2.0, max_size=512)
-    initial_size = window.size
-    for _ in range(100):
-        window.record_completion(0.0, 0.1, in_flight_count=1)
-    assert window.size == initial_size
-
-
-def test_window_never_exceeds_max_size():
-    window = Window(stage_count=4, queue_factor=2.0, max_size=3)
-    assert window.size == 3
-    window.record_completion(queue_s=0.0, service_s=0.1, in_flight_count=3)
-    assert window.size == 3
+def test_successor_is_suspect_only_if_it_loses_or_delays_more_than_the_others():
+    router = create_router(4)
+    for _ in range(6):
+        for successor in router.successors.values():
+            router.record_loss(successor)
+    assert router.list_suspect_ids(1.0) == []
+    for _ in range(6):
+        router.record_loss(router.successors[0])
+        for node_id, round_trip_s in ((1, 1.0), (2, 1.2), (3, 2.5)):
+            router.record_gradient(router.successors[node_id], round_trip_s)
+    assert router.list_suspect_ids(1.0) == [0, 3]
+    for now in (1.0, 200.0):
+        router.recover_successors(now)
+    assert router.list_suspect_ids(1.0) == []

@@ -12,6 +12,7 @@ from swarmpipe.coordinator.audit.offenses import OffenseTracker
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.secret import RunSecret
+from swarmpipe.protocol.session_messages import PipelineReport
 from swarmpipe.protocol.work import UpdateHeader
 from swarmpipe.runlog.state import RunState
 
@@ -43,6 +44,7 @@ class Member:
     is_silent: bool = False  # its heartbeat is overdue: no traffic and no new round, but the session continues
     service_s: float = 0.0
     return_s: float = 0.0
+    pipeline: PipelineReport = field(default_factory=PipelineReport)
     submitted: dict[int, SubmittedUpdate] = field(default_factory=dict)  # unresolved, by sequence
     suspended_until: float = 0.0  # after a false storage proof: no traffic
     draining_until_step: int = -2

@@ -4,7 +4,6 @@ from typing import Annotated
 
 import msgspec
 
-from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import Count, Digest, Ticket
 
@@ -22,7 +21,7 @@ class Forward(Message, frozen=True):
     tokens: bytes
     receipt: Signed
     chunks: list[bytes]
-    return_contacts: Annotated[list[Contact], msgspec.Meta(min_length=1, max_length=2)]  # sender, its predecessor
+    permits: Annotated[list[Signed], msgspec.Meta(min_length=1, max_length=2)]  # of the sender, then its predecessor
 
 
 class ForwardAck(Message, frozen=True):
@@ -32,17 +31,15 @@ class ForwardAck(Message, frozen=True):
 
 
 class Backward(Message, frozen=True):
-    """A gradient. Reply: None. queue_s and service_s are sums along the path, for the first stage's window."""
+    """A gradient. Reply: None."""
 
     grant: Signed
     receipt: Signed
     chunks: list[bytes]
-    queue_s: Seconds
-    service_s: Seconds
 
 
 class Repair(Message, frozen=True):
-    """Asks a substitute for the backward pass of a hop whose worker failed. Reply: None."""
+    """Asks a substitute for the backward pass of a hop whose worker failed. Reply: ForwardAck."""
 
     forward: Forward
     backward: Backward
@@ -58,7 +55,7 @@ class Abort(Message, frozen=True):
     """Tells the predecessor that no gradient will return. One-way."""
 
     batch_id: Count
-    is_failure: bool  # False for a probe or a lost claim, which say nothing about the path
+    is_failure: bool  # False for a probe, a lost claim or a stale microbatch
 
 
 class Contribute(Message, frozen=True):

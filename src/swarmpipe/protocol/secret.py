@@ -1,9 +1,11 @@
 """Values derived from the run secret, which only coordinators and the referee hold."""
 
+import msgspec
 from blake3 import blake3
 
 from swarmpipe.protocol.encoding import encode
-from swarmpipe.protocol.signing import Signer
+from swarmpipe.protocol.signing import Signed, Signer
+from swarmpipe.protocol.work import Grant, Lease, Ticket
 
 PROBE_BATCH_COUNT = 256
 
@@ -21,6 +23,17 @@ class RunSecret:
     def sample(self, purpose: str, *values: object) -> float:
         """Return a uniform value in [0, 1)."""
         return int.from_bytes(self.derive(purpose, *values)[:6], "little") / 2**48
+
+    def sign_ticket(self, lease: Lease) -> Ticket:
+        return Ticket(lease.batch_id, lease.lease_step, self.grant_signer.sign(lease).signature)
+
+    def sign_grant(self, grant: Grant) -> Signed:
+        grant = msgspec.structs.replace(grant, substitute_stages=grant.substitute_stages or [])
+        return self.grant_signer.sign(msgspec.structs.replace(grant, tag=self.derive_grant_tag(grant)))
+
+    def derive_grant_tag(self, grant: Grant) -> bytes:
+        fields = grant.batch_id, grant.version, grant.path, grant.token_digest, grant.substitute_stages
+        return self.derive("grant", *fields)[:16]
 
     def get_probe_index(self, batch_id: int, lease_step: int, probe_rate: float) -> int | None:
         """Return the held-out batch that this lease carries in place of training data, or None."""

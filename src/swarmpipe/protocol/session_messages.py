@@ -8,10 +8,12 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Message, Seconds
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.protocol.work import Count, Digest, Ticket
+from swarmpipe.protocol.work import MAX_UPDATE_HOPS, Count, Digest, Ticket
 
 # "finishing" saves the last step, and "settling" audits what is in escrow.
 RunPhase = Literal["training", "finishing", "settling", "finished"]
+MAX_REPORTED_NEIGHBOURS = 32
+
 Label = Annotated[str, msgspec.Meta(max_length=128)]
 
 
@@ -79,6 +81,19 @@ class RegisterReply(Message, frozen=True):
     rejection: str = ""  # final: the node is flagged or revoked
 
 
+class PipelineReport(Message, frozen=True):
+    """What a replica measures of its hops. Its supervisor acts only on medians and majorities of these."""
+
+    queue_s: Seconds = 0.0  # a hop's waits at this replica
+    busy_s: Seconds = 0.0  # a hop's time on its core or its uplink, whichever is longer
+    round_trip_s: Seconds = 0.0  # first stage only, like window_size
+    open_count: Count = 0
+    window_size: Annotated[float, msgspec.Meta(ge=0, le=1e6)] = 0.0
+    # Successors that lose or delay microbatches, and the WiringPermit of each predecessor that sent an invalid message.
+    suspect_ids: Annotated[list[Count], msgspec.Meta(max_length=MAX_REPORTED_NEIGHBOURS)] = []
+    rejected_permits: Annotated[list[Signed], msgspec.Meta(max_length=MAX_REPORTED_NEIGHBOURS)] = []
+
+
 class Heartbeat(Message, frozen=True):
     """Reply: None. It fails if the sender has no session, and the sender then registers again."""
 
@@ -87,6 +102,7 @@ class Heartbeat(Message, frozen=True):
     return_s: Seconds  # first stage only: how long after a commit gradients of the previous step still arrive
     is_accepting: bool  # False while it drains, is paused or is out of disk
     losses: Annotated[list[tuple[int, float]], msgspec.Meta(max_length=4096)] = []  # (batch_id, loss); last stage only
+    pipeline: PipelineReport = PipelineReport()
 
 
 class Leave(Message, frozen=True):
@@ -95,6 +111,13 @@ class Leave(Message, frozen=True):
 
 class Wiring(Message, frozen=True):
     successors: list[Contact]
+    permit: Signed  # WiringPermit
+
+
+class FlowControl(Message, frozen=True):
+    """To a first-stage replica."""
+
+    window_size: float  # microbatches in flight
 
 
 class GetSources(Message, frozen=True):
@@ -125,23 +148,21 @@ class Claim(Message, frozen=True):
     receipt: Signed
 
 
+class ClaimRepair(Message, frozen=True):
+    """Asks to replace the failed replica of the sender's stage on a path. Reply: ClaimReply, with an amended grant."""
+
+    grant: bytes  # encoded
+    gradient_receipt: Signed
+
+
 class ClaimReply(Message, frozen=True):
     grant: Signed | None = None
     is_probe: bool = False
 
 
-class GetPublicKey(Message, frozen=True):
-    """Reply: PublicKey."""
-
-    node_id: Count
-
-
-class PublicKey(Message, frozen=True):
-    key: bytes
-
-
 class SubmitUpdate(Message, frozen=True):
     header: Signed  # UpdateHeader
+    grants: Annotated[list[bytes], msgspec.Meta(max_length=MAX_UPDATE_HOPS)]  # the encoded Grant of each batch
 
 
 class TileState(Message, frozen=True):

@@ -11,6 +11,8 @@ from swarmpipe.runtime.errors import ProtocolError
 
 MAX_STATEMENT_BYTES = 1 << 18
 
+Signature = Annotated[bytes, msgspec.Meta(min_length=64, max_length=64)]
+
 
 class Statement(msgspec.Struct, frozen=True, array_like=True, tag=True, forbid_unknown_fields=True):
     """The base class of everything that is signed."""
@@ -22,7 +24,7 @@ S = TypeVar("S", bound=Statement)
 class Signed(msgspec.Struct, frozen=True, array_like=True):
     signer_id: int
     body: Annotated[bytes, msgspec.Meta(max_length=MAX_STATEMENT_BYTES)]
-    signature: Annotated[bytes, msgspec.Meta(min_length=64, max_length=64)]
+    signature: Signature
 
     def read(self, statement_type: type[S]) -> S:
         """Decode the statement without verifying the signature."""

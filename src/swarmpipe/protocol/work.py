@@ -6,26 +6,45 @@ import msgspec
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Arithmetic
-from swarmpipe.protocol.encoding import pack_ids, unpack_ids
-from swarmpipe.protocol.signing import Signed, Statement
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.signing import Signature, Signed, Statement
 from swarmpipe.runtime.errors import ProtocolError
 
 if TYPE_CHECKING:  # importing numpy would double the start-up time of the operator's commands
     from swarmpipe.runtime.arrays import Tokens
 
 MAX_UPDATE_HOPS = 256
+PERMIT_LIFETIME_STEPS = 8
 
 Digest = Annotated[bytes, msgspec.Meta(max_length=32)]  # b"" means none
 Count = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 Path = Annotated[bytes, msgspec.Meta(max_length=4096)]  # packed node ids
 
 
-class Ticket(msgspec.Struct, frozen=True, array_like=True):
-    """The lease of one batch to one first-stage replica. Only coordinators can compute or check tag."""
+class Lease(Statement, frozen=True):
+    """The lease of one batch to one first-stage replica, signed with the run's grant key."""
 
     batch_id: Count  # epoch * batches an epoch + batch_index
     lease_step: Count
-    tag: Digest
+    holder_id: Count
+    token_digest: Digest
+
+
+class Ticket(msgspec.Struct, frozen=True, array_like=True):
+    """A signed Lease, without the fields that every receipt of its batch has."""
+
+    batch_id: Count
+    lease_step: Count
+    signature: Signature
+
+
+class WiringPermit(Statement, frozen=True):
+    """Lets a node send activations to its successors for PERMIT_LIFETIME_STEPS. Signed with the run's grant key."""
+
+    contact: Contact  # where gradients return to
+    stage_index: Count
+    successor_ids: Path
+    step: Count
 
 
 class Receipt(Statement, frozen=True):
@@ -54,8 +73,10 @@ class Grant(Statement, frozen=True):
 
     batch_id: Count
     version: Count
-    path: Path  # one node a stage
+    path: Path  # one node a stage, then the substitutes
     token_digest: Digest
+    substitute_stages: list[Count] | None = None  # in the order of path; None in stored evidence of 0.2.0
+    tag: Digest = b""  # a keyed hash, which a supervisor checks 20 times faster than the signature
 
 
 class HopRecord(msgspec.Struct, frozen=True, array_like=True):
@@ -156,35 +177,3 @@ def decode_tokens(config: RunConfig, data: bytes) -> "Tokens":
     if tokens.max() >= config.vocabulary_size:
         raise ProtocolError(f"token={tokens.max()} is outside vocabulary_size={config.vocabulary_size}")
     return tokens
-
-
-def extend_path(path: bytes, node_id: int) -> bytes:
-    """Return the path of a hop of node_id whose input had this path."""
-    return path if node_id in unpack_ids(path) else path + pack_ids([node_id])
-
-
-def validate_forward_receipt(receipt: Receipt, signer_id: int, stage_index: int, token_digest: bytes) -> None:
-    """Check the receipt that arrives with an activation at stage_index."""
-    path = unpack_ids(receipt.path)
-    if receipt.is_backward or receipt.stage_index != stage_index - 1:
-        raise ProtocolError(f"stage {stage_index} got a forward input from stage {receipt.stage_index}")
-    if len(path) != stage_index or path[-1] != signer_id:
-        raise ProtocolError(f"path={path} does not end with its signer {signer_id} at stage {receipt.stage_index}")
-    if receipt.token_digest != token_digest or receipt.version > receipt.weights_step:
-        raise ProtocolError(f"the receipt of batch {receipt.batch_id} has other tokens or an impossible version")
-
-
-def validate_backward_receipt(receipt: Receipt, signer_id: int, grant: Grant, forward: Receipt | None) -> None:
-    """Check the receipt that arrives with a gradient. forward is the last receipt that the receiver has of its path."""
-    if not receipt.is_backward or (receipt.batch_id, receipt.token_digest) != (grant.batch_id, grant.token_digest):
-        raise ProtocolError(f"the gradient of batch {receipt.batch_id} has the grant of batch {grant.batch_id}")
-    if not receipt.path.startswith(grant.path) or signer_id not in unpack_ids(receipt.path):
-        raise ProtocolError(f"the gradient of batch {receipt.batch_id} omits nodes that it was computed from")
-    if receipt.version > min(grant.version, receipt.weights_step):
-        raise ProtocolError(f"the gradient of batch {receipt.batch_id} has version={receipt.version}, which is too new")
-    if forward is not None and (
-        (forward.batch_id, forward.token_digest) != (grant.batch_id, grant.token_digest)
-        or not grant.path.startswith(forward.path)
-        or grant.version > forward.version
-    ):
-        raise ProtocolError(f"the grant of batch {grant.batch_id} belongs to another attempt")

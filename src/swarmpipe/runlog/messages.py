@@ -43,6 +43,16 @@ class ReplicaStatus(Message, frozen=True):
     condition: str  # "working", "syncing", "idle" or "suspended"
 
 
+class StageTraffic(Message, frozen=True):
+    """The typical PipelineReport of a stage's working replicas. A field is 0 until one has measured it."""
+
+    queue_s: float = 0.0
+    service_s: float = 0.0
+    round_trip_s: float = 0.0  # first stage only, like the window's fields
+    window_size: float = 0.0
+    window_usage: float = 0.0  # a fraction
+
+
 class StageStatus(Message, frozen=True):
     """Sent periodically by a supervisor to every coordinator."""
 
@@ -51,6 +61,7 @@ class StageStatus(Message, frozen=True):
     pause_reason: str
     return_s: float  # first stage only: the median of its replicas' Heartbeat.return_s
     training_loss: float  # last stage only
+    traffic: StageTraffic = StageTraffic()
     empty_step: int = -1  # the step for which the stage has prepared a record without work
 
 

@@ -3,20 +3,13 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from swarmpipe.protocol import hop_rules
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import merge_ids, unpack_ids
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.protocol.work import (
-    Grant,
-    HopRecord,
-    Receipt,
-    UpdateHeader,
-    extend_path,
-    validate_backward_receipt,
-    validate_forward_receipt,
-)
+from swarmpipe.protocol.work import Grant, HopRecord, Receipt, UpdateHeader
 from swarmpipe.runtime.errors import ProtocolError
-from swarmpipe.verification.task_context import InvalidTaskError, TaskContext
+from swarmpipe.verification.task_context import TaskContext
 
 
 @dataclass(frozen=True)
@@ -54,36 +47,38 @@ def validate_hop(context: TaskContext, node_id: int, batch_id: int, record: HopR
     upstream = None
     if record.upstream is not None:
         upstream = context.verify_statement(record.upstream, Receipt)
-        validate_forward_receipt(upstream, record.upstream.signer_id, layout.stage_index, token_digest)
+        hop_rules.validate_forward_receipt(upstream, record.upstream.signer_id, layout.stage_index, token_digest)
         require(upstream.batch_id == batch_id, f"used the activation of batch {upstream.batch_id}")
         require(backward.input_root == upstream.output_root, "recomputed from another input than it received")
         if forward is not None:
             require(forward.input_root == upstream.output_root, "used another input than it received")
             require(forward.version <= upstream.version, "relabelled the version of its input")
-            require(forward.path == extend_path(upstream.path, node_id), "altered the path of its input")
+            require(forward.path == hop_rules.extend_path(upstream.path, node_id), "altered the path of its input")
     require((grant.batch_id, grant.token_digest) == (batch_id, token_digest), "has the grant of another batch")
     require(backward.version <= grant.version, "relabelled the version of its grant")
     is_substitute = forward is None and not layout.is_last
-    require(is_substitute != (node_id in unpack_ids(grant.path)), "has a grant for another path")
-    source = upstream
+    require(is_substitute != is_forward_node(grant, layout.stage_index, node_id), "has a grant for another path")
+    if grant.substitute_stages is not None:
+        hop_rules.validate_assignment(grant, layout.stage_index, node_id)
+    source, path = upstream, grant.path
     if record.downstream is not None:
-        source = _verify_gradient_receipt(context, record.downstream, is_substitute)
-        validate_backward_receipt(source, record.downstream.signer_id, grant, forward or upstream)
-        require(source.stage_index == layout.stage_index + 1, f"used a gradient of stage {source.stage_index}")
+        source = context.verify_statement(record.downstream, Receipt)
+        hop_rules.validate_backward_receipt(source, record.downstream.signer_id, grant, layout.stage_index + 1)
         require(backward.gradient_root == source.output_root, "used another gradient than it received")
-        require(forward is None or forward.output_root == source.input_root, "sent another activation than it shows")
-    assert source is not None
+        if grant.substitute_stages is None:
+            path = source.path if node_id in unpack_ids(source.path) else hop_rules.extend_path(source.path, node_id)
+    sent = forward or upstream
+    if source is None or sent is None:
+        raise ProtocolError(f"the hop of batch {batch_id} lacks its forward receipt")
+    hop_rules.validate_attempt(grant, sent, source if forward else None)
     require(backward.version <= source.version, "relabelled the version of its gradient")
-    require(backward.path == extend_path(source.path, node_id), "altered the path of its gradient")
+    require(backward.path == path, "altered the path of its gradient")
     return LinkedHop(record.tokens, forward, backward)
 
 
-def _verify_gradient_receipt(context: TaskContext, signed: Signed, is_substitute: bool) -> Receipt:
-    """A substitute gets this receipt from a third node, so a forged signature need not be its fault."""
-    try:
-        return context.verify_statement(signed, Receipt)
-    except ProtocolError as error:
-        raise InvalidTaskError(str(error)) if is_substitute else error from None
+def is_forward_node(grant: Grant, stage_index: int, node_id: int) -> bool:
+    """Return whether node_id is on the grant's path as the node that received the activation, not as a substitute."""
+    return unpack_ids(grant.path)[stage_index : stage_index + 1] == (node_id,)
 
 
 def validate_header(header: UpdateHeader, hops: Sequence[LinkedHop]) -> None:

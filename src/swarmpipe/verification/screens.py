@@ -18,10 +18,11 @@ from swarmpipe.model.layout import StageLayout, Tile
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.protocol.audit_messages import ReceiptTask, ScreenTask
 from swarmpipe.protocol.blobs import hash_bytes
-from swarmpipe.protocol.encoding import decode, unpack_ids
+from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.work import Grant, HopRecord, Receipt, decode_tokens
 from swarmpipe.runtime.arrays import Floats, Payload, Tokens
 from swarmpipe.runtime.errors import ProtocolError
+from swarmpipe.verification.links import is_forward_node
 from swarmpipe.verification.materials import ReplayWeights, TileReader, gather_in_order
 from swarmpipe.verification.passes import (
     PassInputs,
@@ -175,7 +176,9 @@ def read_backward_receipt(layout: StageLayout, node_id: int, record: HopRecord) 
     if record.forward is not None and record.downstream is not None:
         if record.forward.read(Receipt).output_root != record.downstream.read(Receipt).input_root:
             raise ProtocolError("the hop sent another activation than it shows")
-    elif not layout.is_last and (record.grant is None or node_id in unpack_ids(record.grant.read(Grant).path)):
+    elif not layout.is_last and (
+        record.grant is None or is_forward_node(record.grant.read(Grant), layout.stage_index, node_id)
+    ):
         raise ProtocolError("the hop omits a receipt")
     return receipt
 

@@ -63,6 +63,20 @@ class ReplicaContext:
     def spill_directory(self) -> Path:
         return self.directory / "spill"
 
+    @property
+    def has_session_expired(self) -> bool:
+        return self.session.has_expired
+
+    @property
+    def supervisor_round_trip_s(self) -> float:
+        return self.session.round_trip.value
+
+    def get_upload_rate(self) -> float:
+        return self.endpoint.get_upload_rate()
+
+    def get_upload_backlog_s(self) -> float:
+        return self.endpoint.get_upload_backlog_s()
+
     def depends_on_flagged(self, path: bytes) -> bool:
         return bool(self.flagged_ids) and not self.flagged_ids.isdisjoint(unpack_ids(path))
 

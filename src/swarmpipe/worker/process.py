@@ -241,7 +241,7 @@ class Worker:
 
     def _handle_rejection(self, peer: Peer, reason: str) -> None:
         if self.replica:
-            self.replica.handle_rejection(peer.node_id, reason)
+            self.replica.pipeline.handle_rejection(peer.node_id, reason)
 
     def _create_heartbeat(self) -> Heartbeat:
         assert self.replica is not None
@@ -284,8 +284,8 @@ class Worker:
     def _count_passes(self) -> tuple[int, int]:
         forward_count, backward_count = self._earlier_counts
         if self.replica:
-            forward_count += self.replica.pipeline.forward_time.sample_count
-            backward_count += self.replica.pipeline.backward_time.sample_count
+            forward_count += self.replica.pipeline.state.statistics.forward_time.sample_count
+            backward_count += self.replica.pipeline.state.statistics.backward_time.sample_count
         return forward_count, backward_count
 
     async def _report_usage(self) -> None:

@@ -4,13 +4,12 @@ import asyncio
 import math
 import shutil
 import time
-from collections import Counter
 from collections.abc import Iterator
 
 from swarmpipe.protocol.contact import COORDINATORS
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
-from swarmpipe.protocol.session_messages import Heartbeat, StageView, SubmitUpdate
+from swarmpipe.protocol.session_messages import Heartbeat, StageView
 from swarmpipe.replication.download import select_chunks
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runtime.errors import UnavailableError
@@ -19,8 +18,7 @@ from swarmpipe.worker.audit.auditor import Auditor
 from swarmpipe.worker.averaging.averager import Averager
 from swarmpipe.worker.compute import ComputeThread, Urgency
 from swarmpipe.worker.context import Handlers, ReplicaContext
-from swarmpipe.worker.pipeline.feeder import Feeder
-from swarmpipe.worker.pipeline.hops import Pipeline
+from swarmpipe.worker.pipeline.driver import Pipeline
 from swarmpipe.worker.pipeline.trainer import Trainer
 from swarmpipe.worker.pipeline.update_schedule import get_next_close_time, get_update_period_s
 from swarmpipe.worker.saver import Saver
@@ -51,7 +49,6 @@ class Replica:
         self.is_enabled = True  # False while the volunteer pauses or drains
         self.base_step = -1  # of the local weights
         self._applied_view: StageView | None = None
-        self._rejection_counts: Counter[int] = Counter()  # by sender id
         self._cleanup_step: float = context.saved_step + 2
         self.handlers: Handlers = {
             StageView: (self.handle_view, COORDINATORS),
@@ -62,33 +59,28 @@ class Replica:
 
     @property
     def has_unsaved_work(self) -> bool:
-        return bool(self.pipeline.open_hops or self.trainer.hops or self.trainer.updates)
+        return bool(self.pipeline.state.open_hops or self.trainer.hops or self.trainer.updates)
 
     async def run(self) -> None:
         tasks = self.context.tasks
         for coroutine in (self.saver.run(), self.auditor.run(), self._follow_view(), self._close_updates()):
             tasks.spawn_service(coroutine)
-        if self.context.layout.is_first:
-            tasks.spawn_service(Feeder(self.context, self.pipeline).run())
-        await tasks.run()
+        try:
+            await tasks.run()
+        finally:
+            self.pipeline.stop()
 
     def resume_session(self, view: StageView) -> None:
         """A new supervisor knows nothing of the updates that were submitted with its predecessor."""
         self.set_view(view)
-        self.pipeline.router.clear_failures()
+        self.pipeline.state.router.clear_failures()
         if self.context.session.has_expired:
-            self.pipeline.router.set_successors([])
+            self.pipeline.state.router.set_successors([])
         for update in self.trainer.updates:
-            self.context.session.send(SubmitUpdate(update.signed_header))
+            self.context.session.send(update.create_submission())
 
     def handle_view(self, connection: Connection, view: StageView) -> None:
         self.set_view(view)
-
-    def handle_rejection(self, sender_id: int, reason: str) -> None:
-        """Only counts that are powers of two are logged, so that a peer cannot fill the disk."""
-        self._rejection_counts[sender_id] += 1
-        if (count := self._rejection_counts[sender_id]).bit_count() == 1:
-            self.context.events.emit("message_rejected", sender_id=sender_id, count=count, reason=reason[:200])
 
     def set_view(self, view: StageView) -> None:
         context = self.context
@@ -114,11 +106,14 @@ class Replica:
         return select_chunks(blob, request)
 
     def create_heartbeat(self) -> Heartbeat:
-        pipeline = self.pipeline
+        machine = self.pipeline.machine
         self.refresh_acceptance()
-        losses, pipeline.losses = pipeline.losses, []
-        return_s = pipeline.return_s and pipeline.return_s + self._get_submit_margin_s()
-        return Heartbeat(self.saver.follower.durable_step, pipeline.service_s, return_s, self._is_able(), losses)
+        report = machine.create_report(time.monotonic())
+        losses, machine.hops.losses = machine.hops.losses, []
+        return_s = machine.feeder.return_s if machine.feeder else 0.0
+        return_s = return_s and return_s + self._get_submit_margin_s()
+        step = self.saver.follower.durable_step
+        return Heartbeat(step, machine.state.service_s, return_s, self._is_able(), losses, report)
 
     def refresh_acceptance(self) -> None:
         is_accepting = (
@@ -126,9 +121,7 @@ class Replica:
             and not self.context.view.is_paused
             and len(self.trainer.updates) < self.context.config.max_unsaved_updates
         )
-        if is_accepting != self.pipeline.is_accepting:
-            self.pipeline.is_accepting = is_accepting
-            self.pipeline.changes.notify()
+        self.pipeline.set_accepting(is_accepting)
 
     def submit_update(self, update: LocalUpdate) -> None:
         header = update.header
@@ -141,11 +134,11 @@ class Replica:
             batch_ids=header.batch_ids,
             dependencies=header.dependencies,
         )
-        self.context.session.send(SubmitUpdate(update.signed_header))
+        self.context.session.send(update.create_submission())
 
     def _get_submit_margin_s(self) -> float:
         """The last update before a cutoff must wait for the current pass, be encoded and travel to the supervisor."""
-        return self.context.session.round_trip.value + 2 * self.pipeline.backward_time.value + 0.02
+        return self.context.session.round_trip.value + 2 * self.pipeline.state.statistics.backward_time.value + 0.02
 
     def _is_able(self) -> bool:
         return self.is_enabled and self.base_step >= max(self.context.view.min_version, self.context.saved_step - 1)

@@ -15,7 +15,7 @@ from swarmpipe.runtime.clock import get_boot_time
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.transport.endpoint import Endpoint
-from swarmpipe.worker.pipeline.routing import MovingAverage
+from swarmpipe.worker.pipeline.statistics import MovingAverage
 
 T = TypeVar("T")
 

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from swarmpipe.protocol.blobs import Blob
+from swarmpipe.protocol.session_messages import SubmitUpdate
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import HopRecord, Receipt, UpdateHeader
 
@@ -14,10 +15,14 @@ class LocalUpdate:
     header_blob: Blob
     tiles: Blob
     hop_records: Blob
+    grants: tuple[bytes, ...] = ()  # encoded, in the order of header.batch_ids
 
     @property
     def update_id(self) -> bytes:
         return self.header_blob.root
+
+    def create_submission(self) -> SubmitUpdate:
+        return SubmitUpdate(self.signed_header, list(self.grants))
 
 
 @dataclass(frozen=True, slots=True)

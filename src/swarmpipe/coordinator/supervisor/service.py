@@ -15,7 +15,7 @@ from swarmpipe.coordinator.leader.decisions import is_step_empty
 from swarmpipe.coordinator.leader.service import LeaderService
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.coordinator.supervisor.incarnations import IncarnationRegistry
-from swarmpipe.coordinator.supervisor.leases import LeasePool, create_ticket
+from swarmpipe.coordinator.supervisor.leases import LeasePool
 from swarmpipe.coordinator.supervisor.stage import MEMBER_MESSAGE_TYPES, Supervisor
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.model.layout import create_layout
@@ -23,7 +23,7 @@ from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, REFEREE_ID, WORKERS
 from swarmpipe.protocol.referee_messages import RefereeStarted
-from swarmpipe.protocol.work import MAX_UPDATE_HOPS, Ticket, encode_tokens
+from swarmpipe.protocol.work import MAX_UPDATE_HOPS, Lease, Ticket, encode_tokens
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runlog.messages import BatchLease, LeaseBatches, RecordAudits, StagePrepared, StageStatus
@@ -73,7 +73,6 @@ class SupervisorService:
         endpoint.register(messages.Register, self._handle_register, WORKERS)
         endpoint.register(messages.RequestLeases, self._handle_lease_request, WORKERS)
         endpoint.register(messages.GetCredit, lambda c, _: state.ledger.get_credit(c.peer.node_id), WORKERS)
-        endpoint.register(messages.GetPublicKey, self._handle_key_request, WORKERS)
         endpoint.register(messages.GetSources, self._handle_sources, ["worker", "referee", "admin"])
         endpoint.register(StageStatus, lambda c, status: self._store_status(c.peer.node_id, status), ["coordinator"])
         endpoint.register(RefereeStarted, self._handle_referee_start, ["referee"])
@@ -249,11 +248,6 @@ class SupervisorService:
         for supervisor in self.supervisors.values():
             supervisor.audits.on_referee_started()
 
-    def _handle_key_request(self, connection: Connection, message: messages.GetPublicKey) -> messages.PublicKey:
-        if (node := self._state.nodes.get(message.node_id)) is None:
-            raise ProtocolError(f"node {message.node_id} was never admitted")
-        return messages.PublicKey(node.public_key)
-
     def _handle_sources(self, connection: Connection, message: messages.GetSources) -> messages.Sources:
         """The referee serves only a paused stage: after a restore from backup, it holds the only copy."""
         state = self._state
@@ -305,5 +299,5 @@ class SupervisorService:
                 size = config.microbatch_size
                 tokens = self._dataset.read_heldout(config, "scoring", size, start=probe_index * size)
             data = encode_tokens(config, tokens)
-            batches.append((create_ticket(self._secret, batch_id, lease_step, node_id, hash_bytes(data)), data))
+            batches.append((self._secret.sign_ticket(Lease(batch_id, lease_step, node_id, hash_bytes(data))), data))
         return batches

@@ -8,15 +8,16 @@ from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.coordinator.leader.decisions import is_step_empty
 from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
 from swarmpipe.coordinator.supervisor.admission import admit_updates
-from swarmpipe.coordinator.supervisor.leases import ClaimTable
+from swarmpipe.coordinator.supervisor.flow_control import FlowController
+from swarmpipe.coordinator.supervisor.grants import GrantTable
 from swarmpipe.coordinator.supervisor.rollback import RollbackRound
 from swarmpipe.coordinator.supervisor.round import Round
 from swarmpipe.coordinator.supervisor.settlement import Settlement
-from swarmpipe.coordinator.supervisor.stage_status import describe_replicas, get_median_return_s
+from swarmpipe.coordinator.supervisor.stage_status import describe_replicas, describe_traffic, get_median_return_s
 from swarmpipe.coordinator.supervisor.stage_wiring import StageWiring
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Contact
-from swarmpipe.protocol.encoding import encode_blob, pack_ids, unpack_ids
+from swarmpipe.protocol.encoding import encode_blob, pack_ids
 from swarmpipe.protocol.work import UpdateHeader
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import StageRecord
@@ -33,7 +34,14 @@ FIRST_CUTOFF_WAIT_STEPS = 20
 RECENT_STEP_COUNT = 2
 
 ROUND_MESSAGE_TYPES = (messages.TilesAggregated, messages.TilesMissing, messages.StepStored, messages.StorageProof)
-MEMBER_MESSAGE_TYPES = (messages.Heartbeat, messages.Leave, messages.SubmitUpdate, messages.Claim, *ROUND_MESSAGE_TYPES)
+MEMBER_MESSAGE_TYPES = (
+    messages.Heartbeat,
+    messages.Leave,
+    messages.SubmitUpdate,
+    messages.Claim,
+    messages.ClaimRepair,
+    *ROUND_MESSAGE_TYPES,
+)
 
 
 class Supervisor:
@@ -50,7 +58,8 @@ class Supervisor:
     ) -> None:
         self.stage = stage
         self.audits = self.audits_class(stage)
-        self.claims = ClaimTable(stage)
+        self.claims = GrantTable(stage)
+        self.flow = FlowController(stage.config, stage.now)
         self.round: Round | None = None
         self._settlement: Settlement | None = None
         self._statuses = statuses
@@ -97,6 +106,8 @@ class Supervisor:
             raise UnavailableError(f"node {node_id} has no session with this supervisor")
         if isinstance(message, messages.Claim):
             return self.claims.handle_claim(node_id, message)
+        if isinstance(message, messages.ClaimRepair):
+            return self.claims.handle_repair(node_id, message)
         if isinstance(message, messages.Heartbeat):
             self._handle_heartbeat(member, message)
         elif isinstance(message, messages.SubmitUpdate):
@@ -160,7 +171,10 @@ class Supervisor:
         if stage.now >= self._status_time + interval_s:
             self._wiring.invalidate_if_outdated(self.audits.excluded_ids)
             self._status_time, self._is_roster_changed = stage.now, False
-            self._publish_status(self._create_status())
+            status = self._create_status()
+            self._publish_status(status)
+            if stage.layout.is_first:
+                self.flow.update_window({**self._statuses, 0: status}, stage.now)
         self._wiring.refresh(self._statuses.get(stage.stage_index + 1), self.audits.excluded_ids)
         if stage.state.has_training_ended:
             self._settlement = self._settlement or Settlement(stage, self.audits)
@@ -196,6 +210,10 @@ class Supervisor:
         member.is_confirmed = True
         member.step = min(message.step, self.stage.state.step)
         member.service_s, member.return_s = message.service_s, message.return_s
+        member.pipeline = message.pipeline
+        self._wiring.handle_report(member.node_id, message.pipeline)
+        if flow_control := self.flow.create_message(member.node_id):
+            self.stage.send(member.node_id, flow_control)
         self._is_roster_changed |= was_working != self._is_working(member)
         if member.step >= 0 and not was_synced:
             self.audits.on_member_joined(member.node_id)
@@ -209,11 +227,9 @@ class Supervisor:
         header = message.header.verify(UpdateHeader, stage.state.nodes[node_id].public_key)
         if header.sequence in member.submitted or header.sequence <= stage.state.resolved_sequences.get(node_id, -1):
             return
-        if (message.header.signer_id, header.stage_index) != (node_id, stage.stage_index):
-            raise ProtocolError(f"node {node_id} submitted an update of another node or stage")
-        dependency_ids = set(unpack_ids(header.dependencies))
-        if node_id not in dependency_ids or not dependency_ids <= stage.state.nodes.keys():
-            raise ProtocolError(f"update {header.sequence} of node {node_id} omits that node or names an unknown one")
+        if message.header.signer_id != node_id:
+            raise ProtocolError(f"node {node_id} submitted an update of node {message.header.signer_id}")
+        self.claims.check_submission(node_id, header, message.grants)
         if len(member.submitted) >= 2 * stage.config.max_unsaved_updates:
             del member.submitted[min(member.submitted)]  # an honest replica has dropped it as stale
         update = SubmittedUpdate(node_id, encode_blob(message.header).root, header)
@@ -368,4 +384,5 @@ class Supervisor:
             get_median_return_s(members),
             self._training_loss,
             empty_step=self.stage.state.next_step if self._is_record_empty() else -1,
+            traffic=describe_traffic([member for member in members if self._is_working(member)]),
         )

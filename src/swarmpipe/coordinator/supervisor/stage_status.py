@@ -1,12 +1,13 @@
 """The figures of a StageStatus, from the untrusted reports of the stage's members."""
 
 import statistics
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 
 from swarmpipe.coordinator.stage_context import Member
-from swarmpipe.runlog.messages import ReplicaStatus
+from swarmpipe.runlog.messages import ReplicaStatus, StageTraffic
 
 MIN_SERVICE_S = 1e-6
+MAX_MEDIAN_RATIO = 3.0
 
 
 def describe_replicas(members: Collection[Member], get_condition: Callable[[Member], str]) -> list[ReplicaStatus]:
@@ -25,5 +26,22 @@ def describe_replicas(members: Collection[Member], get_condition: Callable[[Memb
 
 
 def get_median_return_s(members: Collection[Member]) -> float:
-    return_times = [member.return_s for member in members if member.return_s]
-    return statistics.median(return_times) if return_times else 0.0
+    return _get_median(member.return_s for member in members)
+
+
+def describe_traffic(members: Collection[Member]) -> StageTraffic:
+    reports = [member.pipeline for member in members if member.pipeline.busy_s]
+    # The mean includes the few long queues that a median would hide, and the limit bounds the effect of a false one.
+    max_queue_s = MAX_MEDIAN_RATIO * _get_median(report.queue_s for report in reports)
+    return StageTraffic(
+        queue_s=statistics.fmean([min(report.queue_s, max_queue_s) for report in reports] or [0.0]),
+        service_s=_get_median(report.busy_s for report in reports),
+        round_trip_s=_get_median(report.round_trip_s for report in reports),
+        window_size=_get_median(report.window_size for report in reports),
+        window_usage=_get_median(report.open_count / report.window_size for report in reports if report.window_size),
+    )
+
+
+def _get_median(values: Iterable[float]) -> float:
+    """Zero means that a value is unknown."""
+    return statistics.median(list(filter(None, values)) or [0.0])

@@ -1,9 +1,13 @@
-"""The current successors of each member of a stage. wiring.py samples them."""
+"""The current successors of each member of a stage, and the permits that prove them. wiring.py samples them."""
+
+from collections.abc import Collection
 
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.coordinator.supervisor.wiring import drop_relayed_edges, sample_wiring, swap_relayed_edges
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.encoding import pack_ids, unpack_ids
+from swarmpipe.protocol.work import PERMIT_LIFETIME_STEPS, WiringPermit
 from swarmpipe.runlog.messages import StageStatus
 
 WIRING_LIFETIME_STEPS = 10  # on average, a replica has one successor resampled in this many steps
@@ -14,6 +18,7 @@ class StageWiring:
         self._stage = stage
         self._sampled_ids: dict[int, list[int]] = {}  # includes the relayed edges that self._successors omits
         self._successors: dict[int, list[Contact]] = {}
+        self._permit_steps: dict[int, int] = {}
         self._sample_time = stage.now
         self._receiver_status: StageStatus | None = None
 
@@ -24,7 +29,24 @@ class StageWiring:
 
     def resend_successors(self, node_id: int) -> None:
         if node_id in self._successors:
-            self._stage.send(node_id, messages.Wiring(self._successors[node_id]))
+            stage, contacts = self._stage, self._successors[node_id]
+            step = self._permit_steps[node_id] = max(0, stage.state.step)
+            successor_ids = pack_ids([contact.node_id for contact in contacts])
+            permit = WiringPermit(stage.members[node_id].contact, stage.stage_index, successor_ids, step)
+            stage.send(node_id, messages.Wiring(contacts, stage.secret.grant_signer.sign(permit)))
+
+    def handle_report(self, reporter_id: int, report: messages.PipelineReport) -> None:
+        """Count a member's votes against its neighbours. The witnesses are the nodes that were wired to each."""
+        stage = self._stage
+        for node_id in set(report.suspect_ids) & stage.state.nodes.keys():
+            witness_ids = [key for key, items in self._successors.items() if any(c.node_id == node_id for c in items)]
+            stage.offenses.record_report("wasted_work", node_id, reporter_id, witness_ids)
+        for signed in report.rejected_permits:
+            permit = signed.verify(WiringPermit, stage.secret.grant_signer.public_key)
+            node_id, witness_ids = permit.contact.node_id, list(unpack_ids(permit.successor_ids))
+            is_current = stage.state.step <= permit.step + PERMIT_LIFETIME_STEPS
+            if is_current and {node_id, *witness_ids} <= stage.state.nodes.keys():
+                stage.offenses.record_report("invalid_message", node_id, reporter_id, witness_ids)
 
     def refresh(self, status: StageStatus | None, excluded_ids: set[int]) -> None:
         """Resample for the next stage's status, unless that was done, and send each member its changed successors."""
@@ -34,6 +56,8 @@ class StageWiring:
         if status is None:
             return
         receivers = {replica.contact.node_id: replica for replica in status.replicas if replica.condition == "working"}
+        for node_id in self._list_barred_ids(receivers):
+            del receivers[node_id]
         lifetime_s = WIRING_LIFETIME_STEPS * stage.state.step_interval_s
         wiring = sample_wiring(
             self._sampled_ids,
@@ -53,9 +77,17 @@ class StageWiring:
         self._successors = {
             node_id: [receivers[r].contact for r in successors] for node_id, successors in wiring.items()
         }
-        self._successors |= {node_id: [] for node_id in excluded_ids & self._successors.keys()}
+        barred_ids = self._list_barred_ids([n for n, member in stage.members.items() if member.is_accepting])
+        self._successors |= {node_id: [] for node_id in (excluded_ids | barred_ids) & self._successors.keys()}
         if stage.layout.is_first:  # it has no predecessors to unwire it
             self._successors |= {n: [] for n, m in stage.members.items() if stage.state.step <= m.draining_until_step}
+        self._permit_steps = {node_id: self._permit_steps.get(node_id, 0) for node_id in self._successors}
         for node_id, contacts in self._successors.items():
-            if contacts != previous.get(node_id):
-                stage.send(node_id, messages.Wiring(contacts))
+            is_expiring = stage.state.step >= self._permit_steps[node_id] + PERMIT_LIFETIME_STEPS // 2
+            if contacts != previous.get(node_id) or is_expiring:
+                self.resend_successors(node_id)
+
+    def _list_barred_ids(self, node_ids: Collection[int]) -> set[int]:
+        """A penalty ends at a saved step, so it is waived if the stage could not train without the barred nodes."""
+        barred_ids = self._stage.offenses.list_barred_ids(self._stage.state.nodes.keys() & node_ids, "wire")
+        return barred_ids if len(barred_ids) < len(node_ids) else set()

@@ -1,20 +1,18 @@
 """Cheats on storage, audits and routing."""
 
-import asyncio
-
 import msgspec
 
 from swarmpipe.protocol.audit_messages import AuditAssignment, ScreenTask, Verdict
 from swarmpipe.protocol.blobs import Blob
-from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
+from swarmpipe.protocol.peer_messages import Abort, Chunks, FetchChunks
 from swarmpipe.protocol.session_messages import RoundResult, StorageChallenge, StorageProof
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.testbed.cheaters.base import Dishonest
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.verification.updates import WITNESS_VALUE_COUNT
 from swarmpipe.worker.audit.auditor import Auditor
-from swarmpipe.worker.pipeline.hops import Pipeline
-from swarmpipe.worker.pipeline.open_hop import OpenHop
+from swarmpipe.worker.pipeline.driver import Pipeline
+from swarmpipe.worker.pipeline.effects import Effect, RunJob, Send
 from swarmpipe.worker.replica import Replica
 from swarmpipe.worker.saver import Candidate, Saver
 from swarmpipe.worker.work_items import LocalUpdate
@@ -74,11 +72,16 @@ class FalseAccusation(Dishonest, Auditor):
 class BlackHole(Dishonest, Pipeline):
     """Acknowledges microbatches at once, which attracts more, and drops them silently."""
 
-    def start_hop(self, open_hop: OpenHop) -> asyncio.Task[bool]:
-        if not self.try_cheat(batch_id=open_hop.hop.batch_id):
-            return super().start_hop(open_hop)
-        open_hop.is_queued = False
-        return self.context.tasks.spawn(asyncio.sleep(0.05, False))
+    _dropped_id = -1
+
+    def execute_effect(self, effect: Effect) -> None:
+        if isinstance(effect, RunJob) and not effect.open_hop.hop.forward:
+            if self.try_cheat(batch_id=effect.open_hop.batch_id):
+                self._dropped_id = effect.open_hop.batch_id
+                return self.apply_effects(self.machine.complete(effect, UnavailableError("dropped"), self.state.now))
+        elif isinstance(effect, Send) and effect.message == Abort(self._dropped_id, False):
+            return None
+        super().execute_effect(effect)
 
 
 class NeverLodge(Dishonest, Replica):

@@ -67,7 +67,7 @@ class DuplicateClaim(Dishonest, Replica):
             blob, bundles = self.evidence.register(encode_blob(signed)), self.evidence._bundles
             original = bundles[update.update_id]
             bundles[blob.root] = dataclasses.replace(original, sequence=header.sequence, blobs=[blob, *original.blobs])
-            self.context.session.send(SubmitUpdate(signed))
+            self.context.session.send(SubmitUpdate(signed, list(update.grants)))
 
 
 def negate_tile(tile: Tile, payload: bytes, bits: int) -> bytes:

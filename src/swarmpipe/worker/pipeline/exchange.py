@@ -1,177 +1,222 @@
 """Sends activations to successors and gradients to predecessors, with retries and repair."""
 
-import time
-from collections.abc import Callable, Collection
+from functools import partial
 
-from swarmpipe.compression.activations import get_nominal_size
-from swarmpipe.protocol.peer_messages import Backward, CheckHop, Forward, ForwardAck, Repair
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.peer_messages import Abort, Backward, CheckHop, Forward, ForwardAck, Repair
 from swarmpipe.protocol.session_messages import Wiring
+from swarmpipe.protocol.signing import Signed
 from swarmpipe.runtime.errors import UnavailableError
-from swarmpipe.runtime.tasks import Notifier
-from swarmpipe.transport.endpoint import Connection, Priority
-from swarmpipe.transport.errors import CallTimeoutError
-from swarmpipe.worker.context import ReplicaContext
-from swarmpipe.worker.pipeline.open_hop import OpenHop
-from swarmpipe.worker.pipeline.routing import MIN_TIMEOUT_S, MovingAverage, Router, Successor
+from swarmpipe.worker.pipeline.effects import Call, Connect
+from swarmpipe.worker.pipeline.open_hop import EXCHANGE_PHASES, OpenHop, Phase
+from swarmpipe.worker.pipeline.routing import MIN_TIMEOUT_S, Successor
+from swarmpipe.worker.pipeline.state import PipelineState
+from swarmpipe.worker.pipeline.statistics import MovingAverage
 
 MAX_SEND_ATTEMPTS = 6
 CHECK_TIMEOUT_S = 1.5
-
-
-class HopLostError(UnavailableError):
-    """No gradient can return, because a node failed. Plain UnavailableError means that it is not needed."""
+ROUTING_POLL_S = 0.2  # a successor also becomes available when its avoidance ends
 
 
 class Exchange:
-    """release_slot is called once a hop has a successor. changes is notified when a successor may have become free."""
+    def __init__(self, state: PipelineState) -> None:
+        self._state = state
+        self._router = state.router
+        self._permit: Signed | None = None
+        self._routing_times: dict[OpenHop, float] = {}  # of the hops that wait for a successor, oldest first
+        self._return_latency = MovingAverage(state.initial_latency_s)
 
-    def __init__(
-        self, context: ReplicaContext, router: Router, changes: Notifier, release_slot: Callable[[OpenHop], None]
-    ) -> None:
-        self.context = context
-        self.router = router
-        self.changes = changes
-        self._release_slot = release_slot
-        self._return_latency = MovingAverage(max(0.6, context.config.step_interval_s / 20))
-        config, layout = context.config, context.layout
-        self._activation_size = MovingAverage(0 if layout.is_last else get_nominal_size(config, is_gradient=False))
-        self._gradient_size = MovingAverage(0 if layout.is_first else get_nominal_size(config, is_gradient=True))
+    def handle_wiring(self, message: Wiring) -> None:
+        added = [contact for contact in message.successors if contact.node_id not in self._router.successors]
+        self._state.effects += map(Connect, added)
+        self._router.set_successors(message.successors)
+        self._permit = message.permit
 
-    @property
-    def hop_upload_bytes(self) -> float:
-        return self._activation_size.value + self._gradient_size.value
+    def send_activation(self, open_hop: OpenHop) -> None:
+        self._extend_deadline(open_hop)
+        self._queue_for_routing(open_hop)
 
-    @property
-    def _gradient_timeout_s(self) -> float:
+    def handle_orphan(self, open_hop: OpenHop, message: Backward) -> None:
+        if not open_hop.is_repaired:
+            open_hop.orphan = message
+            self._resolve_hop(open_hop)
+
+    def handle_abort(self, sender_id: int, message: Abort) -> None:
+        open_hop = self._state.open_hops.get(message.batch_id)
+        if open_hop and open_hop.successors and open_hop.successors[-1].contact.node_id == sender_id:
+            open_hop.abort = message
+            self._resolve_hop(open_hop)
+
+    def record_gradient(self, open_hop: OpenHop, sender_id: int) -> None:
+        for successor in open_hop.successors:
+            if successor.contact.node_id == sender_id and not open_hop.is_repaired:
+                self._router.record_gradient(successor, self._state.now - open_hop.send_time)
+                return
+
+    def route_hops(self) -> None:
+        state = self._state
+        for open_hop, routing_time in list(self._routing_times.items()):
+            if open_hop.phase is Phase.ROUTING:
+                excluded_ids = state.replica.flagged_ids
+                if open_hop.is_repaired:
+                    excluded_ids = excluded_ids.union(item.contact.node_id for item in open_hop.successors)
+                is_wired = not state.replica.has_session_expired
+                if not is_wired or not (successor := self._router.choose_successor(state.now, excluded_ids)):
+                    state.request_tick(state.now + ROUTING_POLL_S)
+                    continue
+                open_hop.queue_s += state.now - routing_time
+                self._send_hop(open_hop, successor)
+            del self._routing_times[open_hop]
+
+    def expire_hops(self) -> None:
+        state, router = self._state, self._router
+        for open_hop in [open_hop for open_hop in state.open_hops.values() if open_hop.phase in EXCHANGE_PHASES]:
+            if state.now < open_hop.deadline:
+                state.request_tick(open_hop.deadline)
+            elif open_hop.phase is Phase.ROUTING:
+                state.drop_hop(open_hop, "no_substitute" if open_hop.is_repaired else "no_successor", is_lost=True)
+            elif open_hop.phase is Phase.AWAITING:
+                router.record_failure(open_hop.successors[-1], state.now)
+                router.round_trip.add(1.5 * router.round_trip.value)
+                state.drop_hop(open_hop, "gradient_timeout", is_lost=True)
+
+    def return_gradient(self, open_hop: OpenHop) -> None:
+        """Send the gradient to the predecessor or, if that fails, to the node that can find it a substitute."""
+        state, hop = self._state, open_hop.hop
+        assert hop.backward is not None and hop.backward.output is not None and hop.grant is not None
+        state.set_phase(open_hop, Phase.RETURNING)
+        state.statistics.gradient_size.add(hop.backward.output.byte_count)
+        message = Backward(hop.grant, hop.backward.signed_receipt, list(map(bytes, hop.backward.output.chunks)))
+        self._send_gradient(open_hop, message, open_hop.return_contacts)
+
+    def _send_gradient(self, open_hop: OpenHop, message: Backward, contacts: list[Contact]) -> None:
+        state, send_time = self._state, self._state.now
+
+        def handle_reply(reply: UnavailableError | None) -> None:
+            if reply is None:
+                self._return_latency.add(state.now - send_time)
+            elif len(contacts) > 1:
+                return self._send_gradient(open_hop, message, contacts[1:])
+            state.close_hop(open_hop)
+
+        timeout_s = max(MIN_TIMEOUT_S, 5 * self._return_latency.value) + state.replica.get_upload_backlog_s()
+        state.effects.append(Call(contacts[0], message, type(None), timeout_s, handle_reply))
+
+    def _extend_deadline(self, open_hop: OpenHop) -> None:
         """Giving up on a gradient that could still be fresh would turn a burst of queueing into lost work."""
-        return max(
-            self.router.gradient_timeout_s, self.context.config.max_staleness * self.context.view.step_interval_s
-        )
+        state = self._state
+        fresh_s = state.config.max_staleness * state.replica.view.step_interval_s
+        open_hop.deadline = state.now + max(self._router.gradient_timeout_s, fresh_s)
+        state.request_tick(open_hop.deadline)
 
-    def handle_wiring(self, connection: Connection, message: Wiring) -> None:
-        for contact in message.successors:
-            if contact.node_id not in self.router.successors:
-                self.context.tasks.spawn(self.context.endpoint.connect(contact))
-        self.router.set_successors(message.successors)
-        self.changes.notify()
-
-    async def exchange_activation(self, open_hop: OpenHop) -> None:
-        """Send the activation on, and wait until open_hop.gradient is set."""
-        start_time = time.monotonic()
-        message = self._create_forward(open_hop)
-        successor = await self._send_forward(open_hop, message)
-        deadline = time.monotonic() + self._gradient_timeout_s
-        is_repaired = False
-        while open_hop.gradient is None:
-            has_reply = await open_hop.changes.wait_until(
-                lambda: open_hop.gradient or open_hop.orphan or open_hop.abort, deadline - time.monotonic()
-            )
-            if not has_reply:
-                self.router.record_failure(successor, time.monotonic())
-                self.router.round_trip.add(1.5 * self.router.round_trip.value)
-                raise HopLostError("gradient_timeout")
-            orphan, abort, open_hop.orphan, open_hop.abort = open_hop.orphan, open_hop.abort, None, None
-            if orphan and not is_repaired and not await self._is_held_by(successor, open_hop) and not open_hop.gradient:
-                is_repaired = True
-                successor = await self._send_repair(open_hop, Repair(message, orphan))
-            elif abort and abort.is_failure:
-                self.router.record_loss(successor)
-                raise HopLostError("lost_downstream")
-            elif abort and (is_repaired or len(open_hop.successor_ids) == 1):  # an earlier attempt may still return
-                raise UnavailableError("dropped_downstream")
-        self.router.record_gradient(successor, time.monotonic() - start_time)
+    def _queue_for_routing(self, open_hop: OpenHop) -> None:
+        self._state.set_phase(open_hop, Phase.ROUTING)
+        self._state.request_tick(open_hop.deadline)
+        self._routing_times[open_hop] = self._state.now
 
     def _create_forward(self, open_hop: OpenHop) -> Forward:
         result = open_hop.hop.forward
-        assert result is not None and result.output is not None
+        assert result is not None and result.output is not None and self._permit is not None
+        self._state.statistics.activation_size.add(result.output.byte_count)
+        permits = [self._permit, *filter(None, [open_hop.predecessor_permit])]
         chunks = list(map(bytes, result.output.chunks))
-        self._activation_size.add(result.output.byte_count)
-        return_contacts = [self.context.contact, *open_hop.return_contacts[:1]]
-        return Forward(open_hop.ticket, open_hop.hop.tokens, result.signed_receipt, chunks, return_contacts)
+        return Forward(open_hop.ticket, open_hop.hop.tokens, result.signed_receipt, chunks, permits)
 
-    async def _wait_for_successor(self, open_hop: OpenHop, excluded_ids: Collection[int]) -> Successor:
-        start_time, session = time.monotonic(), self.context.session
-        while session.has_expired or not (successor := self.router.choose_successor(time.monotonic(), excluded_ids)):
-            if time.monotonic() - start_time > self._gradient_timeout_s:
-                raise HopLostError("no_successor")
-            await self.changes.wait(0.2)
-        open_hop.queue_s += time.monotonic() - start_time + self.context.endpoint.get_upload_backlog_s()
-        open_hop.successor_ids.append(successor.contact.node_id)
-        self.context.events.emit_verbose(
-            "routed", batch_id=open_hop.hop.batch_id, successor_id=successor.contact.node_id
-        )
-        return successor
+    def _send_hop(self, open_hop: OpenHop, successor: Successor) -> None:
+        state, backlog_s = self._state, self._state.replica.get_upload_backlog_s()
+        state.set_phase(open_hop, Phase.SENDING)
+        state.emit("routed", True, batch_id=open_hop.batch_id, successor_id=successor.contact.node_id)
+        open_hop.queue_s += backlog_s
+        open_hop.send_time, open_hop.abort = state.now, None
+        open_hop.successors.append(successor)
+        successor.own_open_count += 1
+        successor.send_times.append(state.now)
+        forward = self._create_forward(open_hop)
+        message = Repair(forward, open_hop.orphan) if open_hop.is_repaired and open_hop.orphan else forward
+        on_result = partial(self._handle_ack, open_hop, successor, state.now)
+        state.effects.append(Call(successor.contact, message, ForwardAck, successor.timeout_s + backlog_s, on_result))
 
-    async def _send_forward(self, open_hop: OpenHop, message: Forward) -> Successor:
+    def _handle_ack(
+        self, open_hop: OpenHop, successor: Successor, send_time: float, reply: ForwardAck | UnavailableError
+    ) -> None:
         """A refusal is backpressure, so only failures count as attempts."""
-        failure_count, deadline = 0, time.monotonic() + self._gradient_timeout_s
-        while failure_count < MAX_SEND_ATTEMPTS and time.monotonic() < deadline:
-            successor = await self._wait_for_successor(open_hop, self.context.flagged_ids)
-            self._release_slot(open_hop)
-            send_time = time.monotonic()
-            successor.send_times.append(send_time)
-            timeout_s = successor.timeout_s + self.context.endpoint.get_upload_backlog_s()
-            try:
-                ack = await self.context.endpoint.call(
-                    successor.contact, message, ForwardAck, timeout_s, Priority.TENSOR
-                )
-            except UnavailableError as error:
-                if isinstance(error, CallTimeoutError) and await self._is_held_by(successor, open_hop):
-                    successor.latency.add(time.monotonic() - send_time)
-                    return successor  # it is only busy, and a second copy would waste the path's work
-                self.router.record_failure(successor, time.monotonic())
-                if open_hop.gradient or open_hop.orphan:
-                    return successor
-                failure_count += 1
-                continue
-            finally:
+        state = self._state
+        if isinstance(reply, UnavailableError):
+            on_result = partial(self._handle_late_ack, open_hop, successor, send_time)
+            if open_hop.phase is Phase.SENDING:
+                state.effects.append(self._create_check(open_hop, on_result))
+            else:
                 successor.send_times.remove(send_time)
-                self.changes.notify()
-            self.router.record_ack(successor, ack, send_time, time.monotonic())
-            if ack.is_accepted:
-                return successor
-            open_hop.successor_ids.pop()
-            open_hop.queue_s += time.monotonic() - send_time
-        raise HopLostError("no_successor")
-
-    async def _is_held_by(self, successor: Successor, open_hop: OpenHop) -> bool:
-        """Return whether the gradient may still come through successor, in which case a retry would duplicate it."""
-        try:
-            await self.context.endpoint.call(
-                successor.contact, CheckHop(open_hop.hop.batch_id), type(None), CHECK_TIMEOUT_S
-            )
-        except UnavailableError:
-            return False
-        return True
-
-    async def _send_repair(self, open_hop: OpenHop, message: Repair) -> Successor:
-        for _ in range(MAX_SEND_ATTEMPTS):
-            substitute = await self._wait_for_successor(open_hop, {*self.context.flagged_ids, *open_hop.successor_ids})
-            try:
-                await self.context.endpoint.call(
-                    substitute.contact, message, type(None), substitute.timeout_s, Priority.TENSOR
-                )
-            except UnavailableError:
-                continue
-            self.context.events.emit("repaired", batch_id=open_hop.hop.batch_id)
-            return substitute
-        raise HopLostError("no_substitute")
-
-    async def return_gradient(self, open_hop: OpenHop) -> None:
-        """Send the gradient to the predecessor or, if that fails, to the node that can find it a substitute."""
-        hop, endpoint = open_hop.hop, self.context.endpoint
-        assert hop.backward is not None and hop.backward.output is not None and hop.grant is not None
-        backlog_s = endpoint.get_upload_backlog_s()
-        chunks = list(map(bytes, hop.backward.output.chunks))
-        self._gradient_size.add(hop.backward.output.byte_count)
-        queue_s, service_s = min(open_hop.queue_s + backlog_s, 1e6), min(open_hop.service_s, 1e6)
-        message = Backward(hop.grant, hop.backward.signed_receipt, chunks, queue_s, service_s)
-        for contact in open_hop.return_contacts:
-            send_time = time.monotonic()
-            timeout_s = max(MIN_TIMEOUT_S, 5 * self._return_latency.value) + backlog_s
-            try:
-                await endpoint.call(contact, message, type(None), timeout_s, Priority.TENSOR)
-            except UnavailableError:
-                continue
-            self._return_latency.add(time.monotonic() - send_time)
             return
+        successor.send_times.remove(send_time)
+        self._router.record_ack(successor, reply, send_time, state.now)
+        if open_hop.phase is not Phase.SENDING:
+            return
+        if reply.is_accepted:
+            self._await_gradient(open_hop)
+        else:
+            open_hop.successors.pop().own_open_count -= 1
+            open_hop.queue_s += state.now - send_time
+            self._queue_for_routing(open_hop)
+
+    def _handle_late_ack(
+        self, open_hop: OpenHop, successor: Successor, send_time: float, error: UnavailableError | None
+    ) -> None:
+        """A successor that holds the microbatch is only busy, and a second copy would waste the path's work."""
+        state = self._state
+        successor.send_times.remove(send_time)
+        if error is None:
+            successor.latency.add(state.now - send_time)
+        else:
+            self._router.record_failure(successor, state.now)
+            open_hop.failure_count += 1
+        if open_hop.phase is not Phase.SENDING:
+            return
+        if error is None or (open_hop.orphan and not open_hop.is_repaired):
+            self._await_gradient(open_hop)
+        elif open_hop.failure_count < MAX_SEND_ATTEMPTS:
+            self._queue_for_routing(open_hop)
+        else:
+            state.drop_hop(open_hop, "no_substitute" if open_hop.is_repaired else "no_successor", is_lost=True)
+
+    def _await_gradient(self, open_hop: OpenHop) -> None:
+        self._state.set_phase(open_hop, Phase.AWAITING)
+        self._extend_deadline(open_hop)
+        if open_hop.is_repaired:
+            self._state.emit("repaired", batch_id=open_hop.batch_id)
+        self._resolve_hop(open_hop)
+
+    def _resolve_hop(self, open_hop: OpenHop) -> None:
+        """Act on an orphan or an abort, which may have arrived before the acknowledgement."""
+        state = self._state
+        if open_hop.phase is not Phase.AWAITING:
+            return
+        if open_hop.orphan and not open_hop.is_repaired:
+            state.set_phase(open_hop, Phase.CHECKING)
+            state.effects.append(self._create_check(open_hop, partial(self._handle_orphan_check, open_hop)))
+        elif abort := open_hop.abort:
+            open_hop.abort = None
+            if not open_hop.is_repaired:
+                self._router.record_loss(open_hop.successors[-1])
+            if abort.is_failure:
+                state.drop_hop(open_hop, "lost_downstream", is_lost=True)
+            elif open_hop.is_repaired or len(open_hop.successors) == 1:  # an earlier attempt may still return
+                state.drop_hop(open_hop, "dropped_downstream")
+
+    def _handle_orphan_check(self, open_hop: OpenHop, error: UnavailableError | None) -> None:
+        if open_hop.phase is not Phase.CHECKING:
+            return
+        if error is None:
+            open_hop.orphan = None
+            self._state.set_phase(open_hop, Phase.AWAITING)
+            self._state.request_tick(open_hop.deadline)
+            self._resolve_hop(open_hop)
+        else:
+            self._router.record_loss(open_hop.successors[-1])
+            open_hop.is_repaired, open_hop.failure_count = True, 0
+            self.send_activation(open_hop)
+
+    def _create_check(self, open_hop: OpenHop, on_result: partial[None]) -> Call:
+        """Ask whether the gradient may still come through the latest successor."""
+        contact = open_hop.successors[-1].contact
+        return Call(contact, CheckHop(open_hop.batch_id), type(None), CHECK_TIMEOUT_S, on_result)

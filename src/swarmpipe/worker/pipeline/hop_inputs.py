@@ -1,71 +1,75 @@
-"""Validation of the activations and gradients that neighbours send."""
+"""Validation of the activations and gradients that neighbours send, by the rules that the verifier also applies.
+
+ProtocolError is the sender's fault. UnavailableError is for what a correct sender can cause too.
+"""
+
+import functools
 
 from swarmpipe.compression.activations import get_max_tensor_size
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
+from swarmpipe.config.run import RunConfig
+from swarmpipe.protocol import hop_rules
 from swarmpipe.protocol.blobs import Blob, hash_bytes
+from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.peer_messages import Backward, Forward
-from swarmpipe.protocol.work import (
-    Grant,
-    Receipt,
-    decode_tokens,
-    extend_path,
-    validate_backward_receipt,
-    validate_forward_receipt,
-)
-from swarmpipe.runtime.errors import ProtocolError
-from swarmpipe.transport.certificates import Peer
-from swarmpipe.worker.context import ReplicaContext
+from swarmpipe.protocol.signing import Signed
+from swarmpipe.protocol.work import PERMIT_LIFETIME_STEPS, Grant, Receipt, WiringPermit
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+from swarmpipe.worker.pipeline.state import ReplicaView
 from swarmpipe.worker.work_items import Hop
 
 
-def read_forward(context: ReplicaContext, sender: Peer, message: Forward) -> Hop:
-    receipt = message.receipt.verify(Receipt, sender.public_key)
-    if not message.receipt.signer_id == message.return_contacts[0].node_id == sender.node_id:
-        raise ProtocolError(f"node {sender.node_id} sent the activation of node {message.receipt.signer_id}")
-    token_digest = hash_bytes(message.tokens)
-    validate_forward_receipt(receipt, sender.node_id, context.stage_index, token_digest)
-    if receipt.batch_id != message.ticket.batch_id or receipt.version > message.ticket.lease_step:
-        raise ProtocolError(f"the receipt of batch {receipt.batch_id} does not match its ticket")
-    if context.depends_on_flagged(receipt.path):
-        raise ProtocolError(f"batch {receipt.batch_id} crossed a flagged node")
-    decode_tokens(context.config, message.tokens)
-    activation = _read_tensor(context, message.chunks, receipt)
-    path = extend_path(receipt.path, context.node_id)
+@functools.lru_cache(maxsize=256)
+def _verify_permit(signed: Signed, grant_public_key: bytes) -> WiringPermit:
+    return signed.verify(WiringPermit, grant_public_key)
+
+
+def read_permits(replica: ReplicaView, sender_id: int, signed_permits: list[Signed]) -> list[Contact]:
+    """Check that the sender is wired to this replica, and return the contacts to which the gradient may go."""
+    permits = [_verify_permit(signed, replica.grant_public_key) for signed in signed_permits]
+    permit, stage_index = permits[0], replica.layout.stage_index
+    if permit.contact.node_id != sender_id or replica.node_id not in unpack_ids(permit.successor_ids):
+        raise ProtocolError(f"node {sender_id} is not wired to node {replica.node_id}")
+    if permit.stage_index != stage_index - 1 or replica.saved_step > permit.step + PERMIT_LIFETIME_STEPS:
+        raise UnavailableError(f"the wiring of step {permit.step} from stage {permit.stage_index} is obsolete")
+    if [item.stage_index for item in permits] != [stage_index - 1, stage_index - 2][:stage_index]:
+        raise ProtocolError(f"node {sender_id} omitted the permit of its predecessor")
+    return [item.contact for item in permits]
+
+
+def read_forward(replica: ReplicaView, contacts: list[Contact], public_key: bytes, message: Forward) -> Hop:
+    """contacts is the result of read_permits, and public_key that of the sender."""
+    receipt, token_digest = message.receipt.verify(Receipt, public_key), hash_bytes(message.tokens)
+    hop_rules.validate_forward_receipt(receipt, message.receipt.signer_id, replica.layout.stage_index, token_digest)
+    hop_rules.verify_ticket(message.ticket, receipt, replica.grant_public_key)
+    if unpack_ids(receipt.path)[:-3:-1] != tuple(contact.node_id for contact in contacts):
+        raise ProtocolError(f"the path of batch {receipt.batch_id} does not end in its senders")
+    activation = read_tensor(replica.config, message.chunks, receipt)
+    path = hop_rules.extend_path(receipt.path, replica.node_id)
     return Hop(receipt.batch_id, message.tokens, token_digest, receipt.version, path, message.receipt, activation)
 
 
-def verify_gradient(
-    context: ReplicaContext, hop: Hop, message: Backward, public_key: bytes, is_orphan: bool = False
-) -> None:
-    """Check that message continues hop. An orphan comes from two stages on; a substitute has no forward pass."""
-    grant = message.grant.verify(Grant, context.grant_public_key)
-    receipt = message.receipt.verify(Receipt, public_key)
-    if hop.forward is not None:
-        forward = hop.forward.receipt
-        if not is_orphan and receipt.input_root != forward.output_root:
-            raise ProtocolError(f"the gradient of batch {receipt.batch_id} belongs to another activation")
-    else:
-        assert hop.upstream is not None
-        forward = hop.upstream.read(Receipt)
-        if context.node_id in unpack_ids(grant.path):
-            raise ProtocolError(f"node {context.node_id} cannot substitute on a path that it is part of")
-    validate_backward_receipt(receipt, message.receipt.signer_id, grant, forward)
-    if receipt.stage_index != context.stage_index + 1 + is_orphan:
-        raise ProtocolError(f"stage {context.stage_index} got a gradient from stage {receipt.stage_index}")
+def read_gradient(replica: ReplicaView, message: Backward, receipt: Receipt) -> tuple[Grant, Blob]:
+    """Check a gradient against its own grant. The caller verifies the receipt's signature and its stage."""
+    grant = message.grant.verify(Grant, replica.grant_public_key)
+    if grant.substitute_stages is None:
+        raise ProtocolError(f"the grant of batch {grant.batch_id} has an obsolete format")
+    hop_rules.validate_backward_receipt(receipt, message.receipt.signer_id, grant, receipt.stage_index)
+    if grant.substitute_stages and min(grant.substitute_stages) < receipt.stage_index:
+        raise ProtocolError(f"the grant of batch {grant.batch_id} was amended after its gradient")
+    return grant, read_tensor(replica.config, message.chunks, receipt)
 
 
-def attach_gradient(context: ReplicaContext, hop: Hop, message: Backward) -> None:
-    """Make a verified gradient the input of the hop's backward pass."""
-    receipt = message.receipt.read(Receipt)
-    hop.gradient = _read_tensor(context, message.chunks, receipt)
-    hop.grant, hop.downstream = message.grant, message.receipt
-    hop.version = min(hop.version, receipt.version)
-    hop.path = extend_path(receipt.path, context.node_id)
+def attach_gradient(hop: Hop, signed_grant: Signed, signed_receipt: Signed, gradient: Blob) -> None:
+    """Make a valid gradient the input of the hop's backward pass."""
+    hop.gradient, hop.grant, hop.downstream = gradient, signed_grant, signed_receipt
+    hop.version = min(hop.version, signed_receipt.read(Receipt).version)
+    hop.path = signed_grant.read(Grant).path
 
 
-def _read_tensor(context: ReplicaContext, chunks: list[bytes], receipt: Receipt) -> Blob:
-    config = context.config
+def read_tensor(config: RunConfig, chunks: list[bytes], receipt: Receipt) -> Blob:
+    """The pass that decodes the chunks rejects malformed ones before it signs anything."""
     expected_count = config.microbatch_tokens // ACTIVATION_CHUNK_ROWS
     max_size = get_max_tensor_size(config, is_gradient=receipt.is_backward)
     if len(chunks) != expected_count or sum(map(len, chunks)) > max_size:
@@ -73,7 +77,7 @@ def _read_tensor(context: ReplicaContext, chunks: list[bytes], receipt: Receipt)
             f"the tensor of batch {receipt.batch_id} has the wrong size; "
             f"expected {expected_count} chunks of at most {max_size} bytes in total"
         )
-    blob = context.evidence.register_tensor(chunks)
+    blob = Blob(chunks)
     if blob.root != receipt.output_root:
         raise ProtocolError(f"the tensor of batch {receipt.batch_id} does not match its receipt")
     return blob

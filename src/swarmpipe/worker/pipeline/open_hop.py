@@ -1,34 +1,72 @@
 """The state of a microbatch between its arrival at a replica and the return of its gradient."""
 
-import time
 from dataclasses import dataclass, field
+from enum import Enum, auto
 
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Abort, Backward
+from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import Ticket
-from swarmpipe.runtime.tasks import Notifier
-from swarmpipe.worker.compute import JobTimes
+from swarmpipe.worker.pipeline.routing import Successor
 from swarmpipe.worker.work_items import Hop
 
 
-@dataclass(eq=False)
+class Phase(Enum):
+    NEW = auto()
+    FORWARD = auto()  # its forward pass is queued or runs
+    ROUTING = auto()  # it waits for an available successor or substitute
+    SENDING = auto()  # it waits for that node's acknowledgement
+    AWAITING = auto()  # it waits for the gradient
+    CHECKING = auto()  # an orphan arrived, and the successor is asked whether it still holds the microbatch
+    CLAIMING = auto()  # the last stage or a substitute waits for its grant
+    BACKWARD = auto()
+    RETURNING = auto()  # it waits for the acknowledgement of its gradient
+    CLOSED = auto()
+
+
+EXCHANGE_PHASES = (Phase.ROUTING, Phase.SENDING, Phase.AWAITING, Phase.CHECKING)
+TRANSITIONS = {  # each phase may also end in CLOSED
+    Phase.NEW: (Phase.FORWARD, Phase.CLAIMING),
+    Phase.FORWARD: (Phase.ROUTING,),
+    Phase.ROUTING: (Phase.SENDING, Phase.BACKWARD),
+    Phase.SENDING: (Phase.ROUTING, Phase.AWAITING, Phase.BACKWARD),
+    Phase.AWAITING: (Phase.CHECKING, Phase.BACKWARD),
+    Phase.CHECKING: (Phase.AWAITING, Phase.ROUTING, Phase.BACKWARD),
+    Phase.CLAIMING: (Phase.BACKWARD,),
+    Phase.BACKWARD: (Phase.RETURNING,),
+    Phase.RETURNING: (),
+    Phase.CLOSED: (),
+}
+
+
+@dataclass(eq=False, slots=True)
 class OpenHop:
     hop: Hop
     ticket: Ticket
-    return_contacts: list[Contact]  # the predecessor, then its predecessor; empty on the first stage
-    start_time: float = field(default_factory=time.monotonic)
-    is_lost: bool = False  # a node failed, as opposed to the gradient being stale or not needed
-    is_queued: bool = True  # it occupies a slot until it is sent on
-    queue_s: float = 0.0
-    service_s: float = 0.0
+    start_time: float
+    return_contacts: list[Contact] = field(default_factory=list)  # the predecessor, then its predecessor
+    predecessor_permit: Signed | None = None
+    request: object | None = None  # the unanswered Forward or Repair
+    phase: Phase = Phase.NEW
+    deadline: float = 0.0  # of EXCHANGE_PHASES
+    queue_s: float = 0.0  # at this replica
     cpu_s: float = 0.0  # of this replica's passes
-    successor_ids: list[int] = field(default_factory=list)
-    gradient: Backward | None = None
+    send_time: float = 0.0  # of the latest attempt
+    failure_count: int = 0
+    successors: list[Successor] = field(default_factory=list)  # those that may hold it, the latest last
     orphan: Backward | None = None  # a gradient from two stages on, whose own predecessor failed
+    is_repaired: bool = False  # the orphan goes or went to a substitute
     abort: Abort | None = None
-    changes: Notifier = field(default_factory=Notifier)
 
-    def add_pass(self, times: JobTimes) -> None:
-        """Waiting for a shared core counts as queueing: more microbatches in flight would only lengthen it."""
-        self.queue_s += times.queue_s + max(0.0, times.run_s - times.cpu_s)
-        self.cpu_s += times.cpu_s
+    @property
+    def batch_id(self) -> int:
+        return self.hop.batch_id
+
+    @property
+    def is_queued(self) -> bool:
+        """Whether it occupies one of the replica's slots, which a hop that only waits for a link does not."""
+        return self.phase in (Phase.FORWARD, Phase.BACKWARD if self.hop.forward is None else Phase.ROUTING)
+
+    def set_phase(self, phase: Phase) -> None:
+        assert phase is Phase.CLOSED or phase in TRANSITIONS[self.phase], f"{self.phase} cannot become {phase}"
+        self.phase = phase

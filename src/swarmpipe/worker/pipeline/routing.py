@@ -1,14 +1,14 @@
-"""Load-aware choice among a replica's successors, and the first stage's window. No I/O, clock or global randomness."""
+"""Load-aware choice among a replica's successors. No I/O, clock or global randomness."""
 
 import math
 import random
 import statistics
-from collections import deque
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import ForwardAck
+from swarmpipe.worker.pipeline.statistics import MovingAverage
 
 MAX_OUTSTANDING_COUNT = 8
 MIN_TIMEOUT_S = 3.0
@@ -16,35 +16,12 @@ CHOICE_COUNT = 3
 MAX_AVOID_S = 60.0
 # Other predecessors act on the same report, so each unacknowledged microbatch stands for several (journal/routing.md).
 UNREPORTED_WEIGHT = 6
-
-
-class MovingAverage:
-    """An exponential moving average that starts as the plain mean of its first samples."""
-
-    def __init__(self, initial_value: float, weight: float = 0.1) -> None:
-        self.value = initial_value
-        self.sample_count = 0
-        self._weight = weight
-
-    def add(self, sample: float) -> None:
-        self.sample_count += 1
-        self.value += (sample - self.value) * max(self._weight, 1 / self.sample_count)
-
-
-class RecentQuantile:
-    """At most MAX_MEDIAN_RATIO times the median, so that the samples of one outage do not outlast it."""
-
-    SAMPLE_COUNT = 128
-    MAX_MEDIAN_RATIO = 3.0
-
-    def __init__(self, fraction: float) -> None:
-        self.samples: deque[float] = deque(maxlen=self.SAMPLE_COUNT)
-        self._fraction = fraction
-
-    @property
-    def value(self) -> float:
-        values = sorted(self.samples) or [0.0]
-        return min(values[int(self._fraction * len(values))], self.MAX_MEDIAN_RATIO * values[len(values) // 2])
+MAX_SHARE_RATIO = 2.0  # of the mean, for a successor whose observed round trip does not confirm its reports
+MIN_SUCCESS_RATE = 0.05
+SUSPECT_SUCCESS_RATIO = 0.65  # of the other successors' median: five more losses in a row than they have
+SUSPECT_DELAY_STEPS = 0.75  # beyond the other successors' median round trip
+MIN_DELAY_SAMPLE_COUNT = 3
+RECOVERY_ROUND_TRIPS = 30  # the time constant with which an avoided successor's record is forgotten
 
 
 @dataclass(eq=False)
@@ -52,9 +29,11 @@ class Successor:
     contact: Contact
     latency: MovingAverage  # from sending to the acknowledgement
     send_times: list[float] = field(default_factory=list)  # of the unacknowledged microbatches
-    open_count: int = 0
+    open_count: int = 0  # as it reported, like service_s
     service_s: float = 0.0
     report_time: float = 0.0
+    own_open_count: int = 0  # this replica's microbatches that have not returned from it
+    delay: MovingAverage = field(default_factory=lambda: MovingAverage(0.0, 0.2))  # its round trips minus the mean
     success_rate: float = 1.0  # of gradients returning
     failure_count: int = 0
     avoid_until: float = 0.0
@@ -71,13 +50,17 @@ class Successor:
 
 
 class Router:
-    """Equalizes open microbatches times service time, which is a successor's utilization plus its queue."""
+    """Equalizes open microbatches times service time, which is a successor's utilization plus its queue.
+
+    Those two are the successor's own word. Observed losses and round trips bound what a false report can attract.
+    """
 
     def __init__(self, generator: random.Random, initial_latency_s: float, initial_round_trip_s: float) -> None:
         self.successors: dict[int, Successor] = {}
         self.round_trip = MovingAverage(initial_round_trip_s)  # from sending an activation to its gradient
         self._random = generator
         self._initial_latency_s = initial_latency_s
+        self._recovery_time: float | None = None
 
     @property
     def gradient_timeout_s(self) -> float:
@@ -99,16 +82,19 @@ class Router:
         ]
         if not candidates:
             return None
+        open_count = sum(successor.own_open_count for successor in self.successors.values())
+        max_open_count = 1 + MAX_SHARE_RATIO * open_count / len(self.successors)
+        confirmed = [item for item in candidates if item.own_open_count <= max_open_count or item.delay.value < 0]
+        candidates = confirmed or candidates
         reported = [successor.service_s for successor in self.successors.values() if successor.service_s]
         typical_service_s = statistics.median(reported) if reported else 1.0
 
         def estimate_load(successor: Successor) -> float:
-            # A report is untrusted and ages, so it cannot attract or repel traffic without limit.
             service_s = max(successor.service_s or typical_service_s, typical_service_s / 4)
-            open_count = successor.open_count * math.exp((successor.report_time - now) / self.round_trip.value)
-            return (
-                (open_count + UNREPORTED_WEIGHT * len(successor.send_times) + 1) * service_s / successor.success_rate**2
-            )
+            reported_count = successor.open_count * math.exp((successor.report_time - now) / self.round_trip.value)
+            count = max(reported_count, successor.own_open_count) + UNREPORTED_WEIGHT * len(successor.send_times) + 1
+            delay_ratio = 1 + max(0.0, successor.delay.value) / self.round_trip.value
+            return count * service_s * (delay_ratio / successor.success_rate) ** 2
 
         return min(self._random.sample(candidates, min(CHOICE_COUNT, len(candidates))), key=estimate_load)
 
@@ -120,6 +106,8 @@ class Router:
             successor.avoid_until = now + max(0.3, 4 * min(ack.service_s, successor.latency.value))
 
     def record_gradient(self, successor: Successor, round_trip_s: float) -> None:
+        if self.round_trip.sample_count:
+            successor.delay.add(round_trip_s - self.round_trip.value)
         self.round_trip.add(round_trip_s)
         successor.success_rate += 0.1 * (1 - successor.success_rate)
         successor.failure_count = 0
@@ -130,8 +118,8 @@ class Router:
             successor.failure_count, successor.avoid_until = 0, 0.0
 
     def record_loss(self, successor: Successor) -> None:
-        """A microbatch was lost at or beyond successor."""
-        successor.success_rate = max(0.05, 0.9 * successor.success_rate)
+        """A microbatch was dropped at or beyond successor. The reason that it gives cannot be checked."""
+        successor.success_rate = max(MIN_SUCCESS_RATE, 0.9 * successor.success_rate)
 
     def record_failure(self, successor: Successor, now: float) -> None:
         """The successor itself failed to answer. Failures of concurrent microbatches count once."""
@@ -140,27 +128,28 @@ class Router:
             successor.failure_count += 1
             successor.avoid_until = now + min(MAX_AVOID_S, 2.0 ** min(successor.failure_count + 1, 10))
 
+    def record_rejection(self, node_id: int) -> None:
+        if successor := self.successors.get(node_id):
+            successor.success_rate = MIN_SUCCESS_RATE
 
-class Window:
-    """How many microbatches a first-stage replica keeps in flight.
+    def recover_successors(self, now: float) -> None:
+        """An avoided successor yields no samples, so its record must also improve with time."""
+        elapsed_s, self._recovery_time = now - (self._recovery_time or now), now
+        retention = math.exp(-elapsed_s / (RECOVERY_ROUND_TRIPS * self.round_trip.value))
+        for successor in self.successors.values():
+            successor.success_rate = 1 - retention * (1 - successor.success_rate)
+            successor.delay.value *= retention
 
-    Link delay must be hidden, but queues only age gradients. So the window follows the ratio of queueing time to
-    service time that the hops report, not the round trip.
-    """
-
-    MIN_GAIN = 0.2
-    MAX_FAST_GROWTH = 8  # microbatches a round trip
-    FAIRNESS = 0.3  # an additive increase, which equalizes the windows of different replicas
-
-    def __init__(self, stage_count: int, queue_factor: float, max_size: int) -> None:
-        self.size = min(max_size, stage_count + 2.0)
-        self._max_size = max_size
-        self._queue_factor = queue_factor
-
-    def record_completion(self, queue_s: float, service_s: float, in_flight_count: int) -> None:
-        error = max(-1.0, 1 - queue_s / max(self._queue_factor * service_s, 1e-6))
-        # Without queues a small window doubles each round trip. A large one would overshoot by whole queues.
-        gain = max(self.MIN_GAIN, min(error, self.MAX_FAST_GROWTH / self.size), -error / 2)
-        change = gain * error + self.FAIRNESS / self.size
-        if change < 0 or in_flight_count >= 0.75 * self.size:
-            self.size = min(self._max_size, max(1.0, self.size + change))
+    def list_suspect_ids(self, step_interval_s: float) -> list[int]:
+        """Return the successors that lose or delay far more microbatches than the others do."""
+        if len(self.successors) < 2:
+            return []
+        success_rate = statistics.median_high(successor.success_rate for successor in self.successors.values())
+        delay_s = statistics.median_low(successor.delay.value for successor in self.successors.values())
+        max_delay_s = delay_s + SUSPECT_DELAY_STEPS * step_interval_s
+        return [
+            node_id
+            for node_id, successor in self.successors.items()
+            if successor.success_rate < SUSPECT_SUCCESS_RATIO * success_rate
+            or (successor.delay.sample_count >= MIN_DELAY_SAMPLE_COUNT and successor.delay.value > max_delay_s)
+        ]

@@ -47,6 +47,7 @@ class Trainer:
 
     def run_forward(self, hop: Hop) -> None:
         weights = self._get_weights()
+        hop.input = self._register_input(hop.input)
         output = self.compute_forward(hop, self.decode_inputs(hop))
         hop.forward = self._sign_pass(hop, weights, output, is_backward=False)
 
@@ -60,6 +61,9 @@ class Trainer:
             raise UnavailableError("flagged_dependency")
         if len(self.hops) >= MAX_UPDATE_HOPS:
             raise UnavailableError("too_many_unsaved")
+        hop.gradient = self._register_input(hop.gradient)
+        if hop.forward is None:
+            hop.input = self._register_input(hop.input)
         inputs = kept.inputs if kept else self.decode_inputs(hop)
         gradient = None if self.layout.is_last else self._decode_gradient(hop)
         try:
@@ -113,7 +117,8 @@ class Trainer:
         hop_records = register(Blob([encode(hop.get_record()) for hop in hops]))
         header = self.create_header(hops, tiles, hop_records)
         signed_header = self.context.signer.sign(header)
-        update = LocalUpdate(header, signed_header, register(encode_blob(signed_header)), tiles, hop_records)
+        grants = tuple(hop.grant.body for hop in hops if hop.grant)
+        update = LocalUpdate(header, signed_header, register(encode_blob(signed_header)), tiles, hop_records, grants)
         self.context.evidence.write_update(self.layout, update, hops)
         self.hops = []
         self.accumulator.fill(0)
@@ -197,6 +202,9 @@ class Trainer:
         tiles = self.layout.tiles
         chunks = ComputedChunks(len(tiles), lambda index: self.encode_offset_tile(tiles[index], updates))
         return Blob(chunks if self.layout.is_large else list(chunks))
+
+    def _register_input(self, blob: Blob | None) -> Blob | None:
+        return blob and self.context.evidence.register_tensor(cast(list[bytes], blob.chunks))
 
     def _decode_gradient(self, hop: Hop) -> Floats:
         assert hop.gradient is not None

@@ -1,6 +1,6 @@
-"""Simulate the production Router, Window and wiring on queues without tensors, and compare routing policies.
+"""Simulate the production Router and wiring on queues without tensors, and compare routing policies.
 
-    python benchmarks/routing.py --stage-count 24 --uneven
+    python benchmarks/alternatives/routing.py --stage-count 24 --uneven
 
 A replica has a compute queue and an uplink, which sends in order of arrival; --order sets that of the passes.
 The default times are those of `small` at 40 Mbps on a CPU with bf16, and --compute-factor 4 makes it compute-bound.
@@ -17,10 +17,35 @@ from swarmpipe.coordinator.supervisor.wiring import sample_wiring
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import ForwardAck
 from swarmpipe.worker.pipeline.feeder import MAX_LOCAL_QUEUE
-from swarmpipe.worker.pipeline.routing import Router, Window
+from swarmpipe.worker.pipeline.routing import Router
 
 FORWARD_S, BACKWARD_S, SEND_S, LAB_RTT_S = 0.004, 0.011, 0.017, 0.05
 BACKWARD, FORWARD = 0, 1
+
+
+class Window:
+    """The window of 0.2.0, which a single replica on the path could steer with a false report.
+
+    Link delay must be hidden, but queues only age gradients. So the window follows the ratio of queueing time to
+    service time that the hops report, not the round trip.
+    """
+
+    MIN_GAIN = 0.2
+    MAX_FAST_GROWTH = 8  # microbatches a round trip
+    FAIRNESS = 0.3  # an additive increase, which equalizes the windows of different replicas
+
+    def __init__(self, stage_count: int, queue_factor: float, max_size: int) -> None:
+        self.size = min(max_size, stage_count + 2.0)
+        self._max_size = max_size
+        self._queue_factor = queue_factor
+
+    def record_completion(self, queue_s: float, service_s: float, in_flight_count: int) -> None:
+        error = max(-1.0, 1 - queue_s / max(self._queue_factor * service_s, 1e-6))
+        # Without queues a small window doubles each round trip. A large one would overshoot by whole queues.
+        gain = max(self.MIN_GAIN, min(error, self.MAX_FAST_GROWTH / self.size), -error / 2)
+        change = gain * error + self.FAIRNESS / self.size
+        if change < 0 or in_flight_count >= 0.75 * self.size:
+            self.size = min(self._max_size, max(1.0, self.size + change))
 
 
 def list_available(router, now):

@@ -1,0 +1,119 @@
+"""Grants: claims at the last stage's supervisor, substitutions at any stage's, and their check at submission."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.protocol import hop_rules
+from swarmpipe.protocol.encoding import decode, unpack_ids
+from swarmpipe.protocol.session_messages import Claim, ClaimRepair, ClaimReply
+from swarmpipe.protocol.signing import Signed
+from swarmpipe.protocol.work import Grant, Receipt, Ticket, UpdateHeader, is_fresh
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+
+
+class GrantTable:
+    """The first claim of a lease wins. Admission enforces at most once even if a failover loses this table."""
+
+    def __init__(self, stage: StageContext) -> None:
+        self._stage = stage
+        self._claims: dict[int, tuple[Ticket, bytes]] = {}  # batch id -> ticket and path
+        # Batch id -> the node that has submitted it or is its substitute in this stage, and the grant's version.
+        self._owners: dict[int, tuple[int, int]] = {}
+
+    def handle_claim(self, node_id: int, claim: Claim) -> ClaimReply:
+        """A path with a false node gets no grant. Its author is unknown here, but loses its predecessors' traffic."""
+        stage, ticket = self._stage, claim.ticket
+        if not stage.layout.is_last:
+            raise UnavailableError(f"node {node_id} of stage {stage.stage_index} sent a claim; only the last stage may")
+        receipt = self._verify_receipt(claim.receipt)
+        hop_rules.validate_forward_receipt(receipt, claim.receipt.signer_id, stage.stage_index, receipt.token_digest)
+        hop_rules.verify_ticket(ticket, receipt, stage.secret.grant_signer.public_key)
+        path = hop_rules.extend_path(receipt.path, node_id)
+        nodes = map(stage.state.nodes.get, unpack_ids(path))
+        if any(node is None or node.stage_index != index for index, node in enumerate(nodes)):
+            stage.emit("claim_refused", batch_id=ticket.batch_id, path=path)
+            return ClaimReply()
+        earlier = self._claims.get(ticket.batch_id)
+        if (earlier and earlier[0].lease_step >= ticket.lease_step) or not self._is_fresh(receipt.version):
+            return ClaimReply()
+        self._claims[ticket.batch_id] = ticket, path
+        if self.get_probe_index(ticket) is not None:
+            return ClaimReply(is_probe=True)
+        return ClaimReply(stage.secret.sign_grant(Grant(ticket.batch_id, receipt.version, path, receipt.token_digest)))
+
+    def handle_repair(self, node_id: int, claim: ClaimRepair) -> ClaimReply:
+        """Add node_id to a grant as this stage's substitute, if nobody else can still accumulate the batch."""
+        stage, stage_index = self._stage, self._stage.stage_index
+        grant = self._read_grant(claim.grant)
+        try:
+            gradient = self._verify_receipt(claim.gradient_receipt)
+            hop_rules.validate_backward_receipt(gradient, claim.gradient_receipt.signer_id, grant, stage_index + 1)
+        except ProtocolError as error:  # the substitute lacks the signer's key, and may have moved since it asked
+            raise UnavailableError(str(error)) from error
+        original = stage.members.get(hop_rules.get_assigned_id(grant, stage_index) or 0)
+        substitute_stages = grant.substitute_stages or []
+        if (
+            (original and not original.is_silent)
+            or grant.batch_id in self._owners
+            or stage_index in substitute_stages
+            or node_id in unpack_ids(grant.path)
+            or stage.state.find_refusal(stage_index, min(grant.version, stage.state.step), [grant.batch_id], set())
+        ):
+            return ClaimReply()
+        self._owners[grant.batch_id] = node_id, grant.version
+        path, substitute_stages = hop_rules.extend_path(grant.path, node_id), [*substitute_stages, stage_index]
+        grant = msgspec.structs.replace(grant, path=path, substitute_stages=substitute_stages)
+        return ClaimReply(stage.secret.sign_grant(grant))
+
+    def check_submission(self, node_id: int, header: UpdateHeader, encoded_grants: Sequence[bytes]) -> None:
+        """Raise ProtocolError unless the header's batches, version and dependencies follow from grants to node_id."""
+        stage = self._stage
+        if header.stage_index != stage.stage_index:
+            raise UnavailableError(f"node {node_id} has moved from stage {header.stage_index}")
+        grants = list(map(self._read_grant, encoded_grants))
+        if [grant.batch_id for grant in grants] != header.batch_ids:
+            raise ProtocolError(f"update {header.sequence} of node {node_id} lists a batch without its grant")
+        dependency_ids: set[int] = set()
+        for grant in grants:
+            hop_rules.validate_assignment(grant, stage.stage_index, node_id)
+            dependency_ids.update(unpack_ids(grant.path))
+        if header.version > min(grant.version for grant in grants):
+            raise ProtocolError(f"update {header.sequence} has version={header.version}, newer than one of its grants")
+        if list(unpack_ids(header.dependencies)) != sorted(dependency_ids):
+            raise ProtocolError(f"update {header.sequence} has other dependencies than the paths of its grants")
+        if not dependency_ids <= stage.state.nodes.keys():
+            raise UnavailableError(f"update {header.sequence} depends on a node that is not in this coordinator's log")
+        if any(self._owners.get(batch_id, (node_id,))[0] != node_id for batch_id in header.batch_ids):
+            raise UnavailableError(f"update {header.sequence} has a batch that another replica has taken over")
+        self._owners.update({grant.batch_id: (node_id, grant.version) for grant in grants})
+
+    def get_probe_index(self, ticket: Ticket) -> int | None:
+        return self._stage.secret.get_probe_index(ticket.batch_id, ticket.lease_step, self._stage.config.probe_rate)
+
+    def find_claim(self, node_id: int, batch_id: int) -> tuple[Ticket, bytes] | None:
+        claim = self._claims.get(batch_id)
+        return claim if claim and unpack_ids(claim[1])[-1] == node_id else None
+
+    def expire_claims(self) -> None:
+        self._claims = {key: claim for key, claim in self._claims.items() if self._is_fresh(claim[0].lease_step)}
+        self._owners = {key: owner for key, owner in self._owners.items() if self._is_fresh(owner[1])}
+
+    def _read_grant(self, encoded_grant: bytes) -> Grant:
+        grant = decode(encoded_grant, Grant)
+        if grant.substitute_stages is None or grant.tag != self._stage.secret.derive_grant_tag(grant):
+            raise ProtocolError(f"the grant of batch {grant.batch_id} was not issued by this run")
+        return grant
+
+    def _verify_receipt(self, signed: Signed) -> Receipt:
+        if (signer := self._stage.state.nodes.get(signed.signer_id)) is None:
+            raise UnavailableError(f"node {signed.signer_id} is not in this coordinator's log")
+        return signed.verify(Receipt, signer.public_key)
+
+    def _is_fresh(self, version: int) -> bool:
+        # This supervisor may apply a commit a moment after the first stage's supervisor does.
+        state = self._stage.state
+        return version >= state.min_version and is_fresh(
+            min(version, state.step), state.step, self._stage.config.max_staleness
+        )

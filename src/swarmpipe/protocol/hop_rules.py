@@ -1,0 +1,82 @@
+"""The validity rules of a microbatch's statements.
+
+A receiver calls them before it acts, and the verifier calls them to convict. Whatever passes them therefore leads to
+an honest hop that passes its audit. Each raises ProtocolError, which no statement of a correct node causes.
+"""
+
+from swarmpipe.protocol.encoding import encode, pack_ids, unpack_ids
+from swarmpipe.protocol.signing import Signed
+from swarmpipe.protocol.work import Grant, Lease, Receipt, Ticket
+from swarmpipe.runtime.errors import ProtocolError
+
+
+class AttemptMismatchError(ProtocolError):
+    """Valid statements belong to different attempts of a batch. The fault is that of whoever combines them."""
+
+
+def extend_path(path: bytes, node_id: int) -> bytes:
+    return path + pack_ids([node_id])
+
+
+def validate_forward_receipt(receipt: Receipt, signer_id: int, stage_index: int, token_digest: bytes) -> None:
+    """Check the receipt that arrives with an activation at stage_index."""
+    path = unpack_ids(receipt.path)
+    if receipt.is_backward or receipt.stage_index != stage_index - 1:
+        raise ProtocolError(f"stage {stage_index} got a forward input from stage {receipt.stage_index}")
+    if len(path) != stage_index or path[-1] != signer_id:
+        raise ProtocolError(f"the path of batch {receipt.batch_id} is not {stage_index} nodes ending in {signer_id}")
+    if receipt.token_digest != token_digest or receipt.version > receipt.weights_step:
+        raise ProtocolError(f"the receipt of batch {receipt.batch_id} has other tokens or an impossible version")
+
+
+def verify_ticket(ticket: Ticket, receipt: Receipt, grant_public_key: bytes) -> None:
+    """Check that the batch and the tokens of a valid forward receipt were leased to the first node of its path."""
+    if receipt.batch_id != ticket.batch_id or receipt.version > ticket.lease_step:
+        raise ProtocolError(f"the receipt of batch {receipt.batch_id} does not match its ticket")
+    lease = Lease(ticket.batch_id, ticket.lease_step, unpack_ids(receipt.path)[0], receipt.token_digest)
+    Signed(0, encode(lease), ticket.signature).verify(Lease, grant_public_key)
+
+
+def get_assigned_id(grant: Grant, stage_index: int) -> int | None:
+    """Return the node that may run the backward pass of stage_index: its substitute, if it has one."""
+    path, substitute_stages = unpack_ids(grant.path), grant.substitute_stages or []
+    stage_count = len(path) - len(substitute_stages)
+    if stage_index in substitute_stages:
+        return path[stage_count + substitute_stages.index(stage_index)]
+    return path[stage_index] if stage_index < stage_count else None
+
+
+def validate_backward_receipt(receipt: Receipt, signer_id: int, grant: Grant, stage_index: int) -> None:
+    """Check a gradient's receipt, which the replica of stage_index that grant names must have signed."""
+    if not receipt.is_backward or (receipt.batch_id, receipt.token_digest) != (grant.batch_id, grant.token_digest):
+        raise ProtocolError(f"the gradient of batch {receipt.batch_id} has the grant of batch {grant.batch_id}")
+    if receipt.stage_index != stage_index:
+        raise ProtocolError(f"the gradient of batch {receipt.batch_id} is of stage {receipt.stage_index}")
+    if receipt.version > min(grant.version, receipt.weights_step):
+        raise ProtocolError(f"the gradient of batch {receipt.batch_id} has version={receipt.version}, which is too new")
+    if grant.substitute_stages is None:  # in stored evidence of 0.2.0, whose substitutes appended themselves
+        is_valid = receipt.path.startswith(grant.path) and signer_id in unpack_ids(receipt.path)
+    else:
+        # The substitute of the stage before was added after this receipt was signed.
+        path = grant.path[:-4] if grant.substitute_stages[-1:] == [stage_index - 1] else grant.path
+        is_valid = receipt.path == path and signer_id == get_assigned_id(grant, stage_index)
+    if not is_valid:
+        raise ProtocolError(f"the gradient of batch {receipt.batch_id} has another path or signer than its grant")
+
+
+def validate_attempt(grant: Grant, forward: Receipt, gradient: Receipt | None = None) -> None:
+    """Check that grant continues a forward receipt, and that gradient was computed from that receipt's output."""
+    if (
+        (forward.batch_id, forward.token_digest) != (grant.batch_id, grant.token_digest)
+        or not grant.path.startswith(forward.path)
+        or grant.version > forward.version
+    ):
+        raise AttemptMismatchError(f"the grant of batch {grant.batch_id} belongs to another attempt")
+    if gradient is not None and gradient.input_root != forward.output_root:
+        raise AttemptMismatchError(f"the gradient of batch {grant.batch_id} belongs to another activation")
+
+
+def validate_assignment(grant: Grant, stage_index: int, node_id: int) -> None:
+    """Check that grant lets node_id accumulate its batch at stage_index."""
+    if get_assigned_id(grant, stage_index) != node_id:
+        raise AttemptMismatchError(f"the grant of batch {grant.batch_id} omits node {node_id} at stage {stage_index}")

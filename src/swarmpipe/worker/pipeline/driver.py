@@ -1,0 +1,147 @@
+"""Connects a replica's PipelineMachine to the network, the compute thread and the clock."""
+
+import asyncio
+import math
+import random
+import time
+from typing import Any
+
+from swarmpipe.protocol.contact import COORDINATORS, WORKERS
+from swarmpipe.protocol.peer_messages import Abort, Backward, CheckHop, Forward, ForwardAck, Message, Repair
+from swarmpipe.protocol.session_messages import FlowControl, Wiring
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+from swarmpipe.transport.endpoint import Connection, Priority
+from swarmpipe.worker.compute import Urgency
+from swarmpipe.worker.context import Handlers, ReplicaContext
+from swarmpipe.worker.pipeline.effects import Call, Connect, Effect, Emit, JobResult, ReleasePass, Reply, RunJob, Send
+from swarmpipe.worker.pipeline.machine import PipelineMachine
+from swarmpipe.worker.pipeline.open_hop import OpenHop
+from swarmpipe.worker.pipeline.trainer import Trainer
+
+MIN_TICK_DELAY_S = 0.001  # the event loop rounds its timers to this
+
+
+class Pipeline:
+    def __init__(self, context: ReplicaContext, trainer: Trainer) -> None:
+        self.context = context
+        self.trainer = trainer
+        self.machine = PipelineMachine(context, random.Random(), time.monotonic())
+        self.state = self.machine.state
+        self.handlers: Handlers = {
+            **dict.fromkeys((Forward, Repair), (self.handle_activation, WORKERS)),
+            **dict.fromkeys((Backward, Abort, CheckHop), (self.handle_message, WORKERS)),
+            **dict.fromkeys((Wiring, FlowControl), (self.handle_message, COORDINATORS)),
+        }
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_time = math.inf
+        self._is_stopped = False
+
+    def handle_message(self, connection: Connection, message: Message, request: object = None) -> None:
+        peer = connection.peer
+        self.apply_effects(
+            self.machine.handle_message(peer.node_id, peer.public_key, message, time.monotonic(), request)
+        )
+
+    def handle_activation(self, connection: Connection, message: Forward | Repair) -> asyncio.Future[ForwardAck]:
+        reply: asyncio.Future[ForwardAck] = asyncio.get_running_loop().create_future()
+        self.handle_message(connection, message, reply)
+        return reply
+
+    def handle_rejection(self, sender_id: int, reason: str) -> None:
+        self.apply_effects(self.machine.handle_rejection(sender_id, reason, time.monotonic()))
+
+    def set_accepting(self, is_accepting: bool) -> None:
+        if is_accepting != self.state.is_accepting:
+            self.state.is_accepting = is_accepting
+            self._tick()
+
+    def stop(self) -> None:
+        """Return the unanswered microbatches to their senders, and execute no further effect."""
+        self._is_stopped = True
+        for open_hop in self.state.open_hops.values():
+            self.execute_effect(Reply(open_hop.request, self.state.create_ack(False)))
+
+    def apply_effects(self, effects: list[Effect]) -> None:
+        if self._is_stopped:
+            return
+        for effect in effects:
+            self.execute_effect(effect)
+        if self.state.wake_time < self._timer_time:
+            if self._timer:
+                self._timer.cancel()
+            self._timer_time = self.state.wake_time
+            delay_s = max(MIN_TICK_DELAY_S, self._timer_time - time.monotonic())
+            self._timer = asyncio.get_running_loop().call_later(delay_s, self._handle_timer)
+
+    def execute_effect(self, effect: Effect) -> None:
+        context = self.context
+        match effect:
+            case Emit():
+                (context.events.emit_verbose if effect.is_verbose else context.events.emit)(
+                    effect.event, **effect.fields
+                )
+            case Call():
+                context.tasks.spawn_service(self._send_call(effect))
+            case RunJob():
+                context.tasks.spawn_service(self._run_job(effect))
+            case Reply(request=asyncio.Future() as future) if not future.done():
+                future.set_result(effect.result)
+            case Send():
+                context.endpoint.send(effect.contact, effect.message)
+            case Connect():
+                context.tasks.spawn(context.endpoint.connect(effect.contact))
+            case ReleasePass():
+                self.trainer.kept_passes.remove(effect.batch_id)
+
+    def _handle_timer(self) -> None:
+        async def tick() -> None:  # a task, so that an exception terminates the process
+            self._tick()
+
+        self._timer, self._timer_time = None, math.inf
+        self.context.tasks.spawn_service(tick())
+
+    def _tick(self) -> None:
+        self.apply_effects(self.machine.tick(time.monotonic()))
+
+    async def _send_call(self, call: Call) -> None:
+        result: Any
+        try:
+            if call.contact is None:
+                result = await self.context.session.call(call.message, call.reply_type, call.timeout_s)
+            else:
+                priority = Priority.CONTROL if isinstance(call.message, CheckHop) else Priority.TENSOR
+                result = await self.context.endpoint.call(
+                    call.contact, call.message, call.reply_type, call.timeout_s, priority
+                )
+        except UnavailableError as error:
+            result = error.with_traceback(None)
+        self.apply_effects(self.machine.complete(call, result, time.monotonic()))
+
+    async def _run_job(self, job: RunJob) -> None:
+        hop, trainer = job.open_hop.hop, self.trainer
+        function = {"forward": trainer.run_forward, "backward": trainer.run_backward, "probe": trainer.run_probe}
+        result: JobResult | Exception
+        try:
+            loss, times = await self.context.compute.run_timed(Urgency.PASS, job.kind, function[job.kind], hop)
+        except (UnavailableError, ProtocolError, FloatingPointError, OSError) as error:
+            result = error.with_traceback(None)
+        else:
+            result = JobResult(*times, loss or 0.0)
+            if job.kind == "forward" or (job.kind == "backward" and hop.forward is None):
+                self.context.evidence.retain_hop(hop)
+            self._emit_pass(job.kind, job.open_hop)
+        self.apply_effects(self.machine.complete(job, result, time.monotonic()))
+
+    def _emit_pass(self, event: str, open_hop: OpenHop) -> None:
+        result = open_hop.hop.backward or open_hop.hop.forward
+        if result and self.context.events.is_verbose:
+            receipt = result.receipt
+            self.context.events.emit(
+                event,
+                batch_id=receipt.batch_id,
+                stage_index=receipt.stage_index,
+                version=receipt.version,
+                weights_step=receipt.weights_step,
+                lease_step=open_hop.ticket.lease_step,
+                path=receipt.path,
+            )

@@ -1,0 +1,74 @@
+"""What the pipeline's state machines ask their driver to do. Each on_result runs in PipelineMachine.complete."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, Literal, NamedTuple
+
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.peer_messages import ForwardAck, Message
+from swarmpipe.worker.pipeline.open_hop import OpenHop
+
+JobKind = Literal["forward", "backward", "probe"]
+
+
+@dataclass(frozen=True, slots=True)
+class Call:
+    """on_result gets the reply or an UnavailableError. Without a contact, the request goes to the supervisor."""
+
+    contact: Contact | None
+    message: Message
+    reply_type: type
+    timeout_s: float
+    on_result: Callable[[Any], None]
+
+
+@dataclass(frozen=True, slots=True)
+class Send:
+    contact: Contact
+    message: Message
+
+
+@dataclass(frozen=True, slots=True)
+class Connect:
+    contact: Contact
+
+
+@dataclass(frozen=True, slots=True)
+class Reply:
+    """Answers the request that was passed to PipelineMachine.handle_message."""
+
+    request: object
+    result: ForwardAck
+
+
+class JobResult(NamedTuple):
+    queue_s: float
+    run_s: float
+    cpu_s: float  # less than run_s when other processes share the core
+    loss: float = 0.0  # of a probe
+
+
+@dataclass(frozen=True, slots=True)
+class RunJob:
+    """on_result gets a JobResult or the job's exception."""
+
+    kind: JobKind
+    open_hop: OpenHop
+    on_result: Callable[[JobResult | Exception], None]
+
+
+@dataclass(frozen=True, slots=True)
+class ReleasePass:
+    """Frees what the trainer keeps of a hop that was dropped."""
+
+    batch_id: int
+
+
+@dataclass(frozen=True, slots=True)
+class Emit:
+    event: str
+    fields: dict[str, object]
+    is_verbose: bool = False
+
+
+Effect = Call | Send | Connect | Reply | RunJob | ReleasePass | Emit

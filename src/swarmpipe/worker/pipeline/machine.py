@@ -1,0 +1,98 @@
+"""The pipeline of one replica as a state machine: each input returns the effects that its driver must execute."""
+
+import math
+import random
+from collections import Counter
+
+from swarmpipe.protocol.peer_messages import Abort, Backward, CheckHop, Forward, Message, Repair
+from swarmpipe.protocol.session_messages import MAX_REPORTED_NEIGHBOURS, FlowControl, PipelineReport, Wiring
+from swarmpipe.protocol.signing import Signed
+from swarmpipe.worker.pipeline.effects import Call, Effect, RunJob
+from swarmpipe.worker.pipeline.exchange import Exchange
+from swarmpipe.worker.pipeline.feeder import Feeder
+from swarmpipe.worker.pipeline.hops import HopLifeCycle
+from swarmpipe.worker.pipeline.state import PipelineState, ReplicaView
+
+
+class PipelineMachine:
+    """After each input, the driver arranges a call of tick at state.wake_time."""
+
+    def __init__(self, replica: ReplicaView, generator: random.Random, now: float) -> None:
+        self.state = state = PipelineState(replica, generator, now)
+        self.exchange = Exchange(state)
+        self.hops = HopLifeCycle(state, self.exchange, self._record_rejection)
+        self.feeder = Feeder(state, self.hops) if state.layout.is_first else None
+        state.on_close = [self.feeder.handle_closed_hop] if self.feeder else []
+        self._rejection_counts: Counter[int] = Counter()  # by sender id
+        self._rejected_permits: dict[int, Signed] = {}  # until the next report
+
+    def handle_message(
+        self, sender_id: int, public_key: bytes, message: Message, now: float, request: object = None
+    ) -> list[Effect]:
+        """A Reply effect answers Forward and Repair, and a return any other. An exception refuses the message."""
+        self.state.now = now
+        match message:
+            case Forward():
+                self.hops.handle_forward(sender_id, public_key, message, request)
+            case Repair():
+                self.hops.handle_repair(sender_id, public_key, message, request)
+            case Backward():
+                self.hops.handle_backward(sender_id, public_key, message)
+            case Abort():
+                self.exchange.handle_abort(sender_id, message)
+            case CheckHop():
+                self.hops.get_open_hop(message.batch_id)
+            case Wiring():
+                self.exchange.handle_wiring(message)
+            case FlowControl() if self.feeder:
+                self.feeder.handle_flow_control(message)
+        return self._advance()
+
+    def handle_rejection(self, sender_id: int, reason: str, now: float) -> list[Effect]:
+        """Any handler of this replica has refused a message of sender_id as invalid."""
+        self.state.now = now
+        self._record_rejection(sender_id, reason)
+        return self._advance()
+
+    def complete(self, effect: Call | RunJob, result: object, now: float) -> list[Effect]:
+        self.state.now = now
+        effect.on_result(result)  # type: ignore[arg-type]
+        return self._advance()
+
+    def tick(self, now: float) -> list[Effect]:
+        """Also due after a change of state.is_accepting or of the replica's view."""
+        self.state.now, self.state.wake_time = now, math.inf
+        self.exchange.expire_hops()
+        return self._advance()
+
+    def create_report(self, now: float) -> PipelineReport:
+        state, feeder = self.state, self.feeder
+        state.now = now
+        state.router.recover_successors(now)
+        self.hops.forget_stale_batches()
+        permits, self._rejected_permits = list(self._rejected_permits.values()), {}
+        return PipelineReport(
+            queue_s=state.statistics.queue_time.value,
+            busy_s=state.statistics.cpu_time.value and max(state.statistics.cpu_time.value, state.upload_s),
+            round_trip_s=feeder.round_trip.value if feeder else 0.0,
+            open_count=len(state.open_hops),
+            window_size=feeder.window_size if feeder else 0.0,
+            suspect_ids=state.router.list_suspect_ids(state.replica.view.step_interval_s)[:MAX_REPORTED_NEIGHBOURS],
+            rejected_permits=permits[:MAX_REPORTED_NEIGHBOURS],
+        )
+
+    def _record_rejection(self, sender_id: int, reason: str) -> None:
+        """Only counts that are powers of two are logged, so that a peer cannot fill the disk."""
+        self._rejection_counts[sender_id] += 1
+        if (count := self._rejection_counts[sender_id]).bit_count() == 1:
+            self.state.emit("message_rejected", sender_id=sender_id, count=count, reason=reason[:200])
+        self.state.router.record_rejection(sender_id)
+        if permit := self.hops.predecessor_permits.get(sender_id):
+            self._rejected_permits[sender_id] = permit
+
+    def _advance(self) -> list[Effect]:
+        self.exchange.route_hops()
+        if self.feeder:
+            self.feeder.feed_pipeline()
+        effects, self.state.effects = self.state.effects, []
+        return effects

@@ -1,0 +1,108 @@
+"""What the pipeline's state machines share. They perform no I/O and read no clock: PipelineMachine sets `now`."""
+
+import math
+import random
+from collections.abc import Callable, Collection
+from typing import Protocol
+
+from swarmpipe.config.run import RunConfig
+from swarmpipe.model.layout import StageLayout
+from swarmpipe.protocol.peer_messages import Abort, ForwardAck
+from swarmpipe.protocol.session_messages import StageView
+from swarmpipe.worker.pipeline.effects import Effect, Emit, ReleasePass, Reply, Send
+from swarmpipe.worker.pipeline.open_hop import OpenHop, Phase
+from swarmpipe.worker.pipeline.routing import Router
+from swarmpipe.worker.pipeline.statistics import HopStatistics
+
+
+class ReplicaView(Protocol):
+    """The facts about its replica that the pipeline reads and never changes."""
+
+    config: RunConfig
+    layout: StageLayout
+    grant_public_key: bytes
+    view: StageView
+    flagged_ids: frozenset[int]
+    commit_times: dict[int, float]
+
+    @property
+    def node_id(self) -> int: ...
+    @property
+    def saved_step(self) -> int: ...
+    @property
+    def has_session_expired(self) -> bool: ...
+    @property
+    def supervisor_round_trip_s(self) -> float: ...
+    def get_upload_rate(self) -> float: ...
+    def get_upload_backlog_s(self) -> float: ...
+    def will_be_fresh(self, version: int) -> bool: ...
+    def depends_on_flagged(self, path: bytes) -> bool: ...
+
+
+class PipelineState:
+    def __init__(self, replica: ReplicaView, generator: random.Random, now: float) -> None:
+        config = replica.config
+        self.replica = replica
+        self.config = config
+        self.layout = replica.layout
+        self.now = now
+        self.wake_time = math.inf  # when PipelineMachine.tick is due
+        self.effects: list[Effect] = []
+        self.open_hops: dict[int, OpenHop] = {}  # by batch id
+        self.queued_hops: set[OpenHop] = set()
+        self.is_accepting = False
+        self.statistics = HopStatistics(self.layout)
+        self.initial_latency_s = max(0.6, config.step_interval_s / 20)
+        remaining_stage_count = config.stage_count - 1 - self.layout.stage_index
+        initial_round_trip_s = max(config.step_interval_s, 0.4 * remaining_stage_count)
+        self.router = Router(generator, self.initial_latency_s, initial_round_trip_s)
+        self.on_close: Collection[Callable[[OpenHop, bool], None]] = ()  # with whether a node's failure lost the hop
+
+    @property
+    def upload_s(self) -> float:
+        return self.statistics.hop_upload_bytes / self.replica.get_upload_rate()
+
+    @property
+    def service_s(self) -> float:
+        """The time of one hop on the busier of the compute thread and the uplink; 0 before the first."""
+        compute_s = self.statistics.compute_s
+        return compute_s and max(compute_s, self.upload_s)
+
+    def emit(self, event: str, is_verbose: bool = False, **fields: object) -> None:
+        self.effects.append(Emit(event, fields, is_verbose))
+
+    def request_tick(self, due_time: float) -> None:
+        self.wake_time = min(self.wake_time, due_time)
+
+    def set_phase(self, open_hop: OpenHop, phase: Phase) -> None:
+        open_hop.set_phase(phase)
+        if open_hop.is_queued:
+            self.queued_hops.add(open_hop)
+        else:
+            self.queued_hops.discard(open_hop)
+
+    def create_ack(self, is_accepted: bool) -> ForwardAck:
+        return ForwardAck(is_accepted, len(self.open_hops), self.service_s)
+
+    def answer_request(self, open_hop: OpenHop) -> None:
+        """Acknowledge the message that brought the hop, once."""
+        if open_hop.request is not None:
+            self.effects.append(Reply(open_hop.request, self.create_ack(True)))
+            open_hop.request = None
+
+    def close_hop(self, open_hop: OpenHop, is_lost: bool = False) -> None:
+        self.set_phase(open_hop, Phase.CLOSED)
+        del self.open_hops[open_hop.batch_id]
+        self.answer_request(open_hop)
+        for successor in open_hop.successors:
+            successor.own_open_count -= 1
+        for listener in self.on_close:
+            listener(open_hop, is_lost)
+
+    def drop_hop(self, open_hop: OpenHop, reason: str, is_lost: bool = False) -> None:
+        """is_lost means that a node failed, as opposed to the gradient being stale or not needed."""
+        self.effects.append(ReleasePass(open_hop.batch_id))
+        self.emit("hop_dropped", batch_id=open_hop.batch_id, reason=reason[:80])
+        self.close_hop(open_hop, is_lost)
+        for contact in open_hop.return_contacts[:1]:
+            self.effects.append(Send(contact, Abort(open_hop.batch_id, is_lost)))

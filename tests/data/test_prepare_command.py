@@ -3,6 +3,7 @@ import bz2
 import gzip
 import json
 import lzma
+import pickle
 import tracemalloc
 
 import numpy as np
@@ -13,8 +14,11 @@ from tokenizers import Tokenizer, models, pre_tokenizers
 
 from swarmpipe.cli import data as data_command
 from swarmpipe.config.run import create_config
-from swarmpipe.data import documents, preparation
+from swarmpipe.data import documents
 from swarmpipe.data.dataset import Dataset
+from swarmpipe.data.decompression import READ_BYTES
+from swarmpipe.data.input_files import list_input_files
+from swarmpipe.data.tokenization import create_encoder
 from swarmpipe.runtime.errors import UserError
 
 DOCUMENTS = [f"café number {index} ends here" for index in range(100)]
@@ -121,10 +125,12 @@ def test_whole_files_keep_interior_blank_lines(prepare_files):
         ("a.csv", b"text\n", "a.csv: .* specify --format"),
         ("a.jsonl", b'{"text": "a"}\n\n{"text": "b\n', "a.jsonl, line 3: invalid JSON"),
         ("a.jsonl", b'{"body": "a"}', r"line 1: no field 'text' among \['body'\]"),
-        ("a.jsonl", b'{"text": null}', "line 1: field 'text' is None"),
+        ("a.jsonl", b'{"text": null}', "no documents, and 1 null texts"),
+        ("a.jsonl", b'{"text": 7}', "line 1: field 'text' is 7"),
+        ("a.jsonl.gz", b"", "a.jsonl.gz has 0 bytes"),
         ("a.jsonl", b'{"text": "\\ud800"}', "line 1: .* unpaired surrogate"),
         ("a.json", b'[{"text": "a"}]', "line 1: found a JSON list"),
-        ("a.parquet", encode_parquet(text=["a"] * 40 + [None]), "a.parquet, row 41: field 'text' is None"),
+        ("a.parquet", encode_parquet(text=[None] * 300 + [7]), "a.parquet, row 301: field 'text' is 7"),
         ("a.parquet", encode_parquet(body=["a"]), r"no field 'text' among \['body'\]"),
         ("a.parquet", CONTENTS["parquet"][:-20], "a.parquet, row 1: cannot read"),
         *(
@@ -173,24 +179,88 @@ def test_tokenizer_without_a_known_end_token_needs_the_option(prepare_files, tmp
     assert np.count_nonzero(np.frombuffer(read_shards(directory), "<u2") == 305) == 100
 
 
+def test_model_directory_supplies_its_declared_end_token(prepare_files, tmp_path):
+    save_tokenizer(tmp_path, "[SEP]")
+    (tmp_path / "tokenizer_config.json").write_text(json.dumps({"eos_token": {"content": "[SEP]"}}))
+    directory = prepare_files({"a.txt": CONTENTS["txt"]}, f"--tokenizer={tmp_path}")
+    assert Dataset.open(str(directory)).read_tokenizer().end_token_id == 305
+
+
+@pytest.mark.parametrize("is_in_model", [False, True])
+def test_text_of_a_special_token_stays_text(tmp_path, is_in_model):
+    pieces = ["<unk>", *"<>/sab", *(["</s>"] if is_in_model else [])]
+    tokenizer = Tokenizer(models.Unigram([(piece, -1.0) for piece in pieces], unk_id=0))
+    tokenizer.add_special_tokens(["<unk>", "</s>"])
+    tokenizer.save(str(tmp_path / "tokenizer.json"))
+    encoder = create_encoder(str(tmp_path))
+    for candidate in (encoder, pickle.loads(pickle.dumps(encoder))):
+        (tokens,) = candidate.encode_documents(["a</s>b?"])
+        assert list(map(tokenizer.id_to_token, tokens)) == [*"a</s>b", "<unk>", "</s>"]
+
+
+@pytest.mark.parametrize("suffix", COMPRESSORS)
+@pytest.mark.parametrize(
+    "damage",
+    [lambda stream: b"?" + stream[1:], lambda stream: stream[:40], lambda stream: stream[:4] + bytes(len(stream) - 4)],
+    ids=["header", "truncated", "zeroed"],
+)
+def test_damaged_second_stream_is_refused(prepare_files, suffix, damage):
+    stream = COMPRESSORS[suffix](CONTENTS["txt"])
+    with pytest.raises(UserError, match=f"a.txt.{suffix}, line"):
+        prepare_files({f"a.txt.{suffix}": stream + damage(stream)})
+
+
+def test_padded_xz_and_long_window_zstd_are_complete(prepare_files):
+    content, expected = CONTENTS["txt"], read_shards(prepare_files({"a.txt": CONTENTS["txt"]}))
+    padded = lzma.compress(content[:99]) + bytes(2 * READ_BYTES) + lzma.compress(content[99:]) + bytes(4)
+    assert read_shards(prepare_files({"a.txt.xz": padded})) == expected
+    # A frame with a window of 2 GiB and one raw block, as `zstd --long=31` writes to a pipe.
+    frame = bytes.fromhex("28b52ffd00a8") + (len(content) << 3 | 1).to_bytes(3, "little") + content
+    assert read_shards(prepare_files({"a.txt.zst": frame})) == expected
+
+
+def test_parquet_page_checksum_is_verified(prepare_files):
+    stream = pyarrow.BufferOutputStream()
+    options = {"compression": "none", "write_statistics": False, "write_page_checksum": True}
+    pyarrow.parquet.write_table(pyarrow.table({"text": DOCUMENTS}), stream, **options)
+    with pytest.raises(UserError, match=r"a\.parquet, row 1: .*checksum"):
+        prepare_files({"a.parquet": stream.getvalue().to_pybytes().replace(b"number 50", b"number 05")})
+
+
+def test_metadata_files_and_null_texts_are_skipped_and_counted(prepare_files, capsys):
+    files = {
+        "_part.jsonl": b'{"text": null}\n{"text": " "}\n' + CONTENTS["jsonl"],
+        "license.parquet": encode_parquet(text=[None, "last"]),
+        "empty.txt": b"",
+    }
+    directory = prepare_files(files | dict.fromkeys([".crc", "README.md", "README.txt", "_SUCCESS"], b"metadata"))
+    assert sorted(read_shards(directory).decode().splitlines()) == sorted([*DOCUMENTS, "last"])
+    output = capsys.readouterr().out
+    assert "documents        101 from 3 files\nskipped records  2 null, 1 blank\nskipped files    4: " in output
+    assert "README.txt" in output and "empty files      1: " in output
+
+
 @pytest.mark.parametrize("name", ["a.txt", "a.txt.zst", "a.parquet"])
 def test_progress_counts_documents(prepare_files, monkeypatch, capsys, name):
     monkeypatch.setattr(data_command, "PROGRESS_INTERVAL_S", 0)
     monkeypatch.setattr(data_command, "PROGRESS_INTERVAL_FRACTION", 0)
-    monkeypatch.setattr(preparation, "BATCH_DOCUMENT_COUNT", 40)
-    prepare_files({name: (CONTENTS | {"zst": compress_zstd(CONTENTS["txt"])})[name.split(".")[-1]]})
+    monkeypatch.setattr(documents, "SEGMENT_LENGTH", TEXT.index(DOCUMENTS[50]) - 1)
+    monkeypatch.setattr(documents, "PARQUET_BATCH_ROWS", 50)
+    content = (CONTENTS | {"zst": compress_zstd(CONTENTS["txt"])})[name.split(".")[-1]]
+    prepare_files({name: content}, "--jobs=1")
     lines = capsys.readouterr().err.splitlines()
-    assert [line.split(", ")[1] for line in lines] == ["40 documents", "80 documents", "100 documents"]
-    assert lines[-1].startswith("100%")
+    assert [line.split(", ")[1] for line in lines] == ["50 documents", "100 documents"]
+    assert lines[-1].startswith("100%") or name == "a.parquet"  # whose footer follows the last row
 
 
 def test_reader_memory_is_independent_of_the_file_size(tmp_path):
     path = tmp_path / "a.txt.gz"
     path.write_bytes(gzip.compress((b"x" * 9999 + b"\n") * 3000, 1))
+    (file,), options = list_input_files([path], None)[0], documents.InputOptions()
     tracemalloc.start()
     try:
-        batches = preparation.batch_documents(documents.DocumentReader([path], documents.InputOptions()))
-        assert sum(map(len, batches)) == 3000
+        segments = documents.read_segments(file, options)
+        assert sum(len(documents.parse_segment(segment, options)) for segment in segments) == 3000
         assert tracemalloc.get_traced_memory()[1] < 5e6
     finally:
         tracemalloc.stop()

@@ -1,13 +1,22 @@
 """The `data prepare` command."""
 
 import argparse
+import os
 import sys
 import time
 from datetime import timedelta
 from pathlib import Path
+from typing import TYPE_CHECKING
+
+from swarmpipe.cli.arguments import parse_count
+from swarmpipe.runtime.errors import UserError
+
+if TYPE_CHECKING:
+    from swarmpipe.data.resumption import Position
 
 PROGRESS_INTERVAL_S = 2.0
 PROGRESS_INTERVAL_FRACTION = 0.02  # of the elapsed time, so that the log of a long job stays short
+LISTED_PATH_COUNT = 10
 
 
 def add_commands(subparsers: "argparse._SubParsersAction[argparse.ArgumentParser]") -> None:
@@ -23,11 +32,17 @@ def add_commands(subparsers: "argparse._SubParsersAction[argparse.ArgumentParser
         nargs="+",
         help="a file or directory; .gz, .zst, .bz2 and .xz are read too",
     )
-    parser.add_argument("--output-directory", metavar="DIR", type=Path, required=True, help="must be absent or empty")
+    parser.add_argument(
+        "--output-directory",
+        metavar="DIR",
+        type=Path,
+        required=True,
+        help="absent or empty; an unfinished one is resumed",
+    )
     parser.add_argument(
         "--tokenizer",
         metavar="NAME",
-        help="a Hugging Face Hub name, or a path to tokenizer.json (default: UTF-8 bytes)",
+        help="a Hugging Face Hub name, a model directory or a tokenizer.json (default: UTF-8 bytes)",
     )
     parser.add_argument(
         "--end-token", metavar="TOKEN", help="terminates each document (default: the tokenizer's end-of-text token)"
@@ -49,40 +64,70 @@ def add_commands(subparsers: "argparse._SubParsersAction[argparse.ArgumentParser
         default=0.01,
         help="share of the documents in each of the two held-out splits (default: 0.01)",
     )
+    parser.add_argument("--jobs", metavar="N", type=parse_count, help="processes that tokenize (default: one a CPU)")
     parser.set_defaults(run=run_prepare)
+
+
+class ProgressLog:
+    def __init__(self, total_byte_count: int) -> None:
+        self._total_byte_count = total_byte_count
+        self._start: tuple[float, int] | None = None  # time and byte count; a resumed job does not start at 0
+        self._next_report_s = PROGRESS_INTERVAL_S
+
+    def report_progress(self, position: "Position", byte_count: int) -> None:
+        start_time, start_byte_count = self._start = self._start or (time.monotonic(), byte_count)
+        elapsed_s = time.monotonic() - start_time
+        if elapsed_s < self._next_report_s:
+            return
+        self._next_report_s = elapsed_s + max(PROGRESS_INTERVAL_S, PROGRESS_INTERVAL_FRACTION * elapsed_s)
+        remaining_s = elapsed_s * max(0, self._total_byte_count - byte_count) / max(1, byte_count - start_byte_count)
+        print(
+            f"{byte_count / self._total_byte_count:4.0%} of {self._total_byte_count / 1e6:,.0f} MB, "
+            f"{position.document_count:,} documents, {timedelta(seconds=round(remaining_s))} remaining",
+            file=sys.stderr,
+        )
 
 
 def run_prepare(arguments: argparse.Namespace) -> None:
     from swarmpipe.data.dataset import Dataset
-    from swarmpipe.data.documents import DocumentReader, InputOptions
+    from swarmpipe.data.documents import InputOptions
+    from swarmpipe.data.encoding_pool import SegmentEncoder
+    from swarmpipe.data.input_files import list_input_files
     from swarmpipe.data.manifest import HELDOUT_DIRECTORY
     from swarmpipe.data.preparation import prepare_dataset
     from swarmpipe.data.tokenization import create_encoder
+    from swarmpipe.runtime.formatting import escape_text
+    from swarmpipe.runtime.machine import count_usable_cpus
 
+    os.environ["TOKENIZERS_PARALLELISM"] = "false"  # Each process uses one CPU.
+    try:
+        "".encode(arguments.encoding)
+    except LookupError as error:
+        raise UserError(f"--encoding: {error}") from error
     options = InputOptions(format=arguments.format, text_field=arguments.text_field, encoding=arguments.encoding)
-    reader = DocumentReader(arguments.inputs, options)
-    encoder = create_encoder(arguments.tokenizer, arguments.end_token)
-    start_time, next_report_s = time.monotonic(), PROGRESS_INTERVAL_S
-
-    def report_progress(document_count: int) -> None:
-        nonlocal next_report_s
-        elapsed_s = time.monotonic() - start_time
-        if elapsed_s < next_report_s:
-            return
-        next_report_s = elapsed_s + max(PROGRESS_INTERVAL_S, PROGRESS_INTERVAL_FRACTION * elapsed_s)
-        fraction = reader.get_read_byte_count() / reader.total_byte_count
-        remaining_time = timedelta(seconds=round(elapsed_s / fraction - elapsed_s))
-        print(
-            f"{fraction:4.0%} of {reader.total_byte_count / 1e6:,.0f} MB, {document_count:,} documents, "
-            f"{remaining_time} remaining",
-            file=sys.stderr,
-        )
-
-    directory = arguments.output_directory
-    token_counts = prepare_dataset(reader, encoder, directory, arguments.heldout_fraction, report_progress)
-    for split, token_count in token_counts.items():
+    files, skipped_paths = list_input_files(arguments.inputs, options.format)
+    encoder, directory = create_encoder(arguments.tokenizer, arguments.end_token), arguments.output_directory
+    result = prepare_dataset(
+        arguments.inputs,
+        files,
+        SegmentEncoder(encoder, options, arguments.heldout_fraction),
+        directory,
+        arguments.jobs or count_usable_cpus(),
+        ProgressLog(sum(file.byte_count for file in files)).report_progress,
+    )
+    for split, token_count in result.token_counts.items():
         print(f"{split + ' tokens':<16} {token_count:,}")
     print(f"vocabulary size  {encoder.vocabulary_size:,}")
+    print(f"end token        {encoder.end_token!r}")
     print(f"digest           {Dataset.open(str(directory)).digest.hex()}")
+    print(f"documents        {result.document_count:,} from {len(files):,} files")
+    print(f"skipped records  {result.null_count:,} null, {result.blank_count:,} blank")
+    for label, paths in (
+        ("skipped files", skipped_paths),
+        ("empty files", [f.path for f in files if not f.byte_count]),
+    ):
+        if paths:
+            names = [*map(str, paths[:LISTED_PATH_COUNT]), *(["..."] if paths[LISTED_PATH_COUNT:] else [])]
+            print(f"{label:<16} {len(paths):,}: {escape_text(', '.join(names))}")
     print(f"Wrote {directory}.")
     print(f"Keep {directory / HELDOUT_DIRECTORY} private: only coordinators and the referee need it.")

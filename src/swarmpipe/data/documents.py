@@ -1,34 +1,24 @@
-"""Streams documents from text, JSON Lines and Parquet files."""
+"""Reads documents from text, JSON Lines and Parquet files.
 
-import bz2
-import gzip
+read_segments divides a file without parsing it, so that other processes can run parse_segment.
+"""
+
 import io
 import json
-import lzma
 import shutil
 import tempfile
-import zlib
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator
 from contextlib import ExitStack
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any, BinaryIO
 
-import pyarrow
-import pyarrow.parquet
-
+from swarmpipe.data.decompression import DECOMPRESSION_ERRORS, DECOMPRESSORS
+from swarmpipe.data.input_files import InputFile
 from swarmpipe.runtime.errors import UserError
 
 MAX_DOCUMENT_LENGTH = 1 << 24  # characters; bounds memory
+SEGMENT_LENGTH = 1 << 20  # characters; a tokenizer needs about 100 bytes of memory for each
 PARQUET_BATCH_ROWS = 256
-FORMATS_BY_SUFFIX = {".txt": "lines", ".jsonl": "jsonl", ".ndjson": "jsonl", ".json": "jsonl", ".parquet": "parquet"}
-DECOMPRESSORS: dict[str, Callable[[BinaryIO], Any]] = {
-    ".gz": gzip.open,
-    ".bz2": bz2.open,
-    ".xz": lzma.open,
-    ".zst": lambda file: io.BufferedReader(pyarrow.CompressedInputStream(file, "zstd")),
-}
-READ_ERRORS = (OSError, EOFError, UnicodeError, zlib.error, lzma.LZMAError, pyarrow.ArrowException)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -38,134 +28,128 @@ class InputOptions:
     encoding: str = "utf-8"
 
 
-def list_input_files(paths: Sequence[Path]) -> list[Path]:
-    """Replace each directory with its non-hidden files, recursively and sorted."""
-    files = []
-    for path in paths:
-        if path.is_dir():
-            entries = sorted(entry for entry in path.iterdir() if not entry.name.startswith("."))
-            files += list_input_files(entries)
-        elif path.is_file():
-            files.append(path)
-        else:
-            raise UserError(f"input {path} does not exist or is not a regular file")
-    return files
+@dataclass(frozen=True)
+class Segment:
+    """Consecutive records of a file."""
+
+    file: InputFile
+    first_record_number: int  # the line or row, from 1
+    content: str | list[Any]  # whole lines, or the values of a Parquet column
+    character_count: int
+    read_byte_count: int  # of the file, before decompression
 
 
-class DocumentReader:
-    """Iterates over the documents of the inputs. Documents that contain only whitespace are skipped."""
+class _RecordError(Exception):
+    """The cause of an invalid record, without its location."""
 
-    def __init__(self, paths: Sequence[Path], options: InputOptions) -> None:
-        self._options = options
+
+def read_segments(file: InputFile, options: InputOptions) -> Iterator[Segment]:
+    record_number = 1
+    read_contents = _read_parquet if file.format == "parquet" else _read_text
+    try:
+        with file.path.open("rb") as raw_stream:
+            decompress = DECOMPRESSORS.get(file.path.suffix.lower())
+            for content, character_count in read_contents(
+                file, decompress(raw_stream) if decompress else raw_stream, options
+            ):
+                yield Segment(file, record_number, content, character_count, raw_stream.tell())
+                record_number += content.count("\n") if isinstance(content, str) else len(content)
+    except _RecordError as error:
+        raise _locate_error(file, record_number, str(error)) from error
+    except (*DECOMPRESSION_ERRORS, UnicodeError) as error:
+        raise _locate_error(
+            file, record_number, f"cannot read the rest of the file as {file.format}: {error}"
+        ) from error
+
+
+def parse_segment(segment: Segment, options: InputOptions) -> list[str | None]:
+    """Return the text of each record, or None where it is null."""
+    file, content = segment.file, segment.content
+    texts: list[str | None] = []
+    record_number = segment.first_record_number
+    try:
+        for record in content.removesuffix("\n").split("\n") if isinstance(content, str) else content:
+            if file.format == "parquet":
+                texts.append(_validate_text(record, options))
+            elif file.format != "jsonl":
+                texts.append(_validate_line(record, options))
+            elif (line := _validate_line(record, options)).strip():
+                texts.append(_parse_json(line, options))
+            record_number += 1
+        if file.format == "files":
+            record_number = 1
+            _check_length(content)
+            return ["\n".join(map(str, texts)).strip("\n")]
+    except _RecordError as error:
+        raise _locate_error(file, record_number, str(error)) from error
+    return texts
+
+
+def _read_text(file: InputFile, stream: BinaryIO, options: InputOptions) -> Iterator[tuple[str, int]]:
+    # surrogateescape defers a decoding error from the buffer that contains it to its line.
+    text_stream = io.TextIOWrapper(stream, options.encoding, errors="surrogateescape")
+    while text := text_stream.read(SEGMENT_LENGTH):
+        text += (text_stream.read if file.format == "files" else text_stream.readline)(MAX_DOCUMENT_LENGTH + 1)
+        yield text, len(text)
+
+
+def _read_parquet(file: InputFile, stream: BinaryIO, options: InputOptions) -> Iterator[tuple[list[Any], int]]:
+    import pyarrow.parquet  # 0.1 s and 60 MB in each process
+
+    with ExitStack() as exit_stack:
+        if file.path.suffix.lower() in DECOMPRESSORS:  # Parquet needs random access, which a decompressor lacks.
+            temporary_file = exit_stack.enter_context(tempfile.TemporaryFile())
+            shutil.copyfileobj(stream, temporary_file)
+            stream = temporary_file
         try:
-            "".encode(options.encoding)
-            self._inputs = [(path, self._select_format(path)) for path in list_input_files(paths)]
-            self.total_byte_count = sum(path.stat().st_size for path, _ in self._inputs)
-        except (OSError, LookupError) as error:
-            raise UserError(f"cannot read the inputs: {error}") from error
-        self._finished_byte_count = 0
-        self._file: BinaryIO | None = None
-        self._location = ""
-        self._record_number = 0
-
-    def get_read_byte_count(self) -> int:
-        """Return the progress through total_byte_count, before decompression."""
-        return self._finished_byte_count + (0 if self._file is None else self._file.tell())
-
-    def __iter__(self) -> Iterator[str]:
-        readers = {
-            "lines": self._read_lines,
-            "files": self._read_whole_file,
-            "jsonl": self._read_json_lines,
-            "parquet": self._read_parquet,
-        }
-        for path, file_format in self._inputs:
-            self._location, self._record_number = f"{path}, {'row' if file_format == 'parquet' else 'line'}", 1
-            try:
-                with path.open("rb") as self._file:
-                    decompress = DECOMPRESSORS.get(path.suffix.lower())
-                    for document in readers[file_format](decompress(self._file) if decompress else self._file):
-                        if document and not document.isspace():
-                            yield document
-                self._file = None
-                self._finished_byte_count += path.stat().st_size
-            except READ_ERRORS as error:
-                raise self._create_error(f"cannot read the file as {file_format}: {error}") from error
-
-    def _select_format(self, path: Path) -> str:
-        name = Path(path.stem) if path.suffix.lower() in DECOMPRESSORS else path
-        file_format = self._options.format or FORMATS_BY_SUFFIX.get(name.suffix.lower())
-        if file_format is None:
-            raise UserError(f"{path}: the suffix is not one of {', '.join(FORMATS_BY_SUFFIX)}; specify --format")
-        return file_format
-
-    def _create_error(self, cause: str) -> UserError:
-        return UserError(f"{self._location} {self._record_number}: {cause}")
-
-    def _check_length(self, character_count: int) -> None:
-        if character_count > MAX_DOCUMENT_LENGTH:
-            raise self._create_error(f"the document exceeds {MAX_DOCUMENT_LENGTH} characters; split it")
-
-    def _read_lines(self, stream: BinaryIO) -> Iterator[str]:
-        # surrogateescape defers a decoding error from the buffer that contains it to its line.
-        text_stream = io.TextIOWrapper(stream, self._options.encoding, errors="surrogateescape")
-        while line := text_stream.readline(MAX_DOCUMENT_LENGTH + 1):
-            self._check_length(len(line))
-            if "\0" in line or not _is_valid_unicode(line):
-                raise self._create_error(
-                    f"not valid {self._options.encoding} text; specify --encoding, for example cp1252 or utf-16"
-                )
-            # A byte order mark can start any line of concatenated files.
-            yield line.removesuffix("\n").lstrip("\ufeff")
-            self._record_number += 1
-
-    def _read_whole_file(self, stream: BinaryIO) -> Iterator[str]:
-        document = io.StringIO()
-        for line in self._read_lines(stream):
-            document.write(line + "\n")
-            self._check_length(document.tell())
-        yield document.getvalue().strip("\n")
-
-    def _read_json_lines(self, stream: BinaryIO) -> Iterator[str]:
-        for line in self._read_lines(stream):
-            if not line.strip():
-                continue
-            try:
-                record = json.loads(line)
-            except (ValueError, RecursionError) as error:
-                cause = f"{error.msg} (column {error.colno})" if isinstance(error, json.JSONDecodeError) else error
-                raise self._create_error(f"invalid JSON: {cause}; expected one object on each line") from error
-            if not isinstance(record, dict):
-                raise self._create_error(f"found a JSON {type(record).__name__}; expected one object on each line")
-            self._check_field(record)
-            yield self._validate_text(record[self._options.text_field])
-
-    def _read_parquet(self, stream: BinaryIO) -> Iterator[str]:
-        with ExitStack() as exit_stack:
-            if stream is not self._file:  # Parquet needs random access, which a decompressor lacks.
-                temporary_file = exit_stack.enter_context(tempfile.TemporaryFile())
-                shutil.copyfileobj(stream, temporary_file)
-                stream = temporary_file
-            file = pyarrow.parquet.ParquetFile(stream, buffer_size=1 << 20, pre_buffer=False)
-            self._check_field(file.schema_arrow.names)
-            for batch in file.iter_batches(PARQUET_BATCH_ROWS, columns=[self._options.text_field], use_threads=False):
-                for value in batch.column(0):
-                    yield self._validate_text(value.as_py())
-                    self._record_number += 1
-
-    def _check_field(self, field_names: Collection[str]) -> None:
-        if self._options.text_field not in field_names:
-            raise self._create_error(
-                f"no field {self._options.text_field!r} among {list(field_names)[:20]}; specify --text-field"
+            reader = pyarrow.parquet.ParquetFile(
+                stream, buffer_size=1 << 20, pre_buffer=False, page_checksum_verification=True
             )
+            _check_field(reader.schema_arrow.names, options)
+            for batch in reader.iter_batches(PARQUET_BATCH_ROWS, columns=[options.text_field], use_threads=False):
+                yield batch.column(0).to_pylist(), batch.nbytes
+        except pyarrow.ArrowException as error:
+            raise OSError(error) from error
 
-    def _validate_text(self, value: object) -> str:
-        if not isinstance(value, str):
-            raise self._create_error(f"field {self._options.text_field!r} is {value!r:.60}; expected a string")
-        if not _is_valid_unicode(value):
-            raise self._create_error(f"field {self._options.text_field!r} contains an unpaired surrogate")
-        self._check_length(len(value))
-        return value
+
+def _validate_line(line: str, options: InputOptions) -> str:
+    _check_length(line)
+    if "\0" in line or not _is_valid_unicode(line):
+        raise _RecordError(f"not valid {options.encoding} text; specify --encoding, for example cp1252 or utf-16")
+    return line.lstrip("\ufeff")  # A byte order mark can start any line of concatenated files.
+
+
+def _parse_json(line: str, options: InputOptions) -> str | None:
+    try:
+        record = json.loads(line)
+    except (ValueError, RecursionError) as error:
+        cause = f"{error.msg} (column {error.colno})" if isinstance(error, json.JSONDecodeError) else error
+        raise _RecordError(f"invalid JSON: {cause}; expected one object on each line") from error
+    if not isinstance(record, dict):
+        raise _RecordError(f"found a JSON {type(record).__name__}; expected one object on each line")
+    _check_field(record, options)
+    return _validate_text(record[options.text_field], options)
+
+
+def _validate_text(value: object, options: InputOptions) -> str | None:
+    if value is None:
+        return None
+    if not isinstance(value, str):
+        raise _RecordError(f"field {options.text_field!r} is {value!r:.60}; expected a string")
+    if not _is_valid_unicode(value):
+        raise _RecordError(f"field {options.text_field!r} contains an unpaired surrogate")
+    _check_length(value)
+    return value
+
+
+def _check_field(field_names: Collection[str], options: InputOptions) -> None:
+    if options.text_field not in field_names:
+        raise _RecordError(f"no field {options.text_field!r} among {list(field_names)[:20]}; specify --text-field")
+
+
+def _check_length(text: Collection[str]) -> None:
+    if len(text) > MAX_DOCUMENT_LENGTH:
+        raise _RecordError(f"the document exceeds {MAX_DOCUMENT_LENGTH} characters; split it")
 
 
 def _is_valid_unicode(text: str) -> bool:
@@ -174,3 +158,7 @@ def _is_valid_unicode(text: str) -> bool:
     except UnicodeEncodeError:
         return False
     return True
+
+
+def _locate_error(file: InputFile, record_number: int, cause: str) -> UserError:
+    return UserError(f"{file.path}, {'row' if file.format == 'parquet' else 'line'} {record_number}: {cause}")

@@ -1,56 +1,89 @@
-"""Streams documents through an encoder into a dataset."""
+"""Streams a corpus through an encoder into a dataset. Neither --jobs nor interruptions change the result."""
 
-from collections.abc import Callable, Iterable, Iterator
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import closing
+from itertools import accumulate, islice
 from pathlib import Path
 
-from swarmpipe.data.documents import DocumentReader
-from swarmpipe.data.manifest import Split
-from swarmpipe.data.tokenization import DocumentEncoder
-from swarmpipe.data.writer import write_dataset
+from msgspec.structs import replace
+
+from swarmpipe.data.documents import Segment, read_segments
+from swarmpipe.data.encoding_pool import SegmentEncoder, encode_segments
+from swarmpipe.data.input_files import InputFile
+from swarmpipe.data.manifest import compute_digest
+from swarmpipe.data.resumption import CheckpointFile, Position
+from swarmpipe.data.writer import DatasetWriter, open_output_directory
 from swarmpipe.runtime.errors import UserError
 
-# The tokenizer spreads each batch over all cores, and needs about 100 bytes of memory for each character of it.
-BATCH_CHARACTER_COUNT = 1 << 20
-BATCH_DOCUMENT_COUNT = 1 << 14
-
-
-def batch_documents(documents: Iterable[str]) -> Iterator[list[str]]:
-    batch: list[str] = []
-    character_count = 0
-    for document in documents:
-        batch.append(document)
-        character_count += len(document)
-        if character_count >= BATCH_CHARACTER_COUNT or len(batch) == BATCH_DOCUMENT_COUNT:
-            yield batch
-            batch, character_count = [], 0
-    if batch:
-        yield batch
+CHECKPOINT_INTERVAL_S = 30.0
 
 
 def prepare_dataset(
-    reader: DocumentReader,
-    encoder: DocumentEncoder,
+    paths: Sequence[Path],
+    files: Sequence[InputFile],
+    segment_encoder: SegmentEncoder,
     output_directory: Path,
-    heldout_fraction: float,
-    report_progress: Callable[[int], None],
-) -> dict[Split, int]:
-    """Return each split's token count. report_progress receives the number of documents so far, after each batch."""
+    process_count: int,
+    report_progress: Callable[[Position, int], None],
+) -> Position:
+    """Return the final counts. files are those of paths.
+
+    report_progress receives the position and the number of input bytes read, after each segment.
+    """
+    encoder, heldout_fraction = segment_encoder.encoder, segment_encoder.heldout_fraction
     if not 0 < heldout_fraction < 0.5:
         raise UserError(f"--heldout-fraction={heldout_fraction} must be above 0 and below 0.5")
+    writer = DatasetWriter(output_directory, encoder.vocabulary_size, encoder.tokenizer_json)
+    checkpoint = CheckpointFile(output_directory, files, _describe_settings(paths, segment_encoder))
+    file_indices = {id(file): index for index, file in enumerate(files)}
+    file_offsets = list(accumulate((file.byte_count for file in files), initial=0))
 
-    def encode_documents() -> Iterator[bytes]:
-        document_count = 0
-        for batch in batch_documents(reader):
-            yield from encoder.encode_documents(batch)
-            document_count += len(batch)
-            report_progress(document_count)
-        if document_count == 0:
-            raise UserError("the inputs contain no documents")
+    def read_remaining_segments(start: Position) -> Iterator[Segment]:
+        for index, file in enumerate(files[start.file_index :]):
+            yield from islice(read_segments(file, segment_encoder.options), 0 if index else start.segment_count, None)
 
-    return write_dataset(
-        output_directory,
-        encode_documents(),
-        vocabulary_size=encoder.vocabulary_size,
-        tokenizer_json=encoder.tokenizer_json,
-        heldout_fraction=heldout_fraction,
-    )
+    with open_output_directory(output_directory, should_keep=checkpoint.path.exists):
+        position = checkpoint.restore(writer)
+        file_starts: list[Position] = []  # the latest one, if it is not saved yet
+        save_time = time.monotonic()
+        with closing(encode_segments(segment_encoder, read_remaining_segments(position), process_count)) as results:
+            for segment, result in results:
+                if (file_index := file_indices[id(segment.file)]) != position.file_index:
+                    position = replace(position, file_index=file_index, segment_count=0)
+                    file_starts = [position]
+                for split, tokens in result.tokens.items():
+                    writer.splits[split].append_tokens(tokens)
+                position = Position(
+                    file_index,
+                    position.segment_count + 1,
+                    position.document_count + result.document_count,
+                    position.null_count + result.null_count,
+                    position.blank_count + result.blank_count,
+                    writer.get_token_counts(),
+                )
+                if time.monotonic() >= save_time + CHECKPOINT_INTERVAL_S:
+                    checkpoint.save(writer, *file_starts, position)
+                    file_starts, save_time = [], time.monotonic()
+                report_progress(position, file_offsets[file_index] + segment.read_byte_count)
+        if position.document_count == 0:
+            raise UserError(f"the inputs contain no documents, and {position.null_count} null texts")
+        shards = writer.sync_shards()
+        writer.write_manifests(shards, position.document_count, heldout_fraction)
+        checkpoint.path.unlink(missing_ok=True)
+        writer.delete_other_shards(shards)
+    return position
+
+
+def _describe_settings(paths: Sequence[Path], segment_encoder: SegmentEncoder) -> dict[str, str]:
+    encoder, options = segment_encoder.encoder, segment_encoder.options
+    settings = {
+        "INPUT": [str(path.resolve()) for path in paths],
+        "--tokenizer": encoder.tokenizer_json and compute_digest(encoder.tokenizer_json.encode())[:16],
+        "--end-token": encoder.end_token,
+        "--format": options.format,
+        "--text-field": options.text_field,
+        "--encoding": options.encoding,
+        "--heldout-fraction": segment_encoder.heldout_fraction,
+    }
+    return {name: ascii(value) for name, value in settings.items()}

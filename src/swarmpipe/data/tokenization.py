@@ -1,5 +1,6 @@
 """Converts documents to the token arrays that shards store."""
 
+import json
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Protocol
@@ -16,6 +17,7 @@ END_OF_TEXT_TOKENS = ("<|endoftext|>", "<|end_of_text|>", "</s>", "<eos>")
 class DocumentEncoder(Protocol):
     vocabulary_size: int
     tokenizer_json: str | None
+    end_token: str
 
     def encode_documents(self, documents: Sequence[str]) -> list[bytes]:
         """Return for each document its tokens and a terminator, as get_token_dtype(vocabulary_size)."""
@@ -26,47 +28,82 @@ class ByteEncoder:
 
     vocabulary_size = BYTE_VOCABULARY_SIZE
     tokenizer_json: str | None = None
+    end_token = "\n"
 
     def encode_documents(self, documents: Sequence[str]) -> list[bytes]:
         return [document.encode() + b"\n" for document in documents]
 
 
 class HuggingFaceEncoder:
-    """Loads a tokenizer.json file, a directory that contains one, or a Hugging Face Hub repository."""
+    """Encodes the text of a special token as ordinary tokens, so that only the end of a document is special."""
 
-    def __init__(self, name: str, end_token: str | None) -> None:
-        self._name = name
-        path = Path(name, TOKENIZER_NAME) if Path(name).is_dir() else Path(name)
-        try:
-            is_file = path.is_file() or path.suffix == ".json"
-            self._tokenizer = Tokenizer.from_file(str(path)) if is_file else Tokenizer.from_pretrained(name)
-        except Exception as error:  # tokenizers raises the base class
-            raise UserError(f"cannot load tokenizer {name}: {error}") from error
-        # Some tokenizer files enable these, which would silently truncate or pad documents.
-        self._tokenizer.no_truncation()
-        self._tokenizer.no_padding()
-        vocabulary: dict[str, int] = self._tokenizer.get_vocab()
-        candidates = END_OF_TEXT_TOKENS if end_token is None else (end_token,)
-        end_token_ids = [vocabulary[token] for token in candidates if token in vocabulary]
-        if not end_token_ids:
-            raise UserError(f"tokenizer {name} has no token {' or '.join(candidates)}; specify --end-token")
-        self._end_token_id = end_token_ids[0]
-        self.vocabulary_size = max(vocabulary.values()) + 1
-        self.tokenizer_json: str | None = self._tokenizer.to_str()
+    def __init__(self, tokenizer_json: str, end_token: str) -> None:
+        self.tokenizer_json: str | None = tokenizer_json
+        self.end_token = end_token
+        tokenizer = self._tokenizer = Tokenizer.from_str(tokenizer_json)
+        self.vocabulary_size: int = max(tokenizer.get_vocab().values()) + 1
+        self._end_token_id = tokenizer.token_to_id(end_token)
+        if self._end_token_id in tokenizer.get_added_tokens_decoder():
+            tokenizer.add_special_tokens([end_token])
+        tokenizer.encode_special_tokens = True
+        # A model whose own vocabulary lists a special token, as Unigram models do, still matches its text.
+        model = json.loads(tokenizer_json)["model"]
+        self._spellings = {
+            token_id: token.content
+            for token_id, token in tokenizer.get_added_tokens_decoder().items()
+            if token.special and token_id != model.get("unk_id") and token.content != model.get("unk_token")
+        }
+
+    def __reduce__(self) -> tuple[type, tuple[str | None, str]]:
+        return type(self), (self.tokenizer_json, self.end_token)  # A pickled Tokenizer loses encode_special_tokens.
 
     def encode_documents(self, documents: Sequence[str]) -> list[bytes]:
+        dtype = get_token_dtype(self.vocabulary_size)
         try:
             encodings = self._tokenizer.encode_batch_fast(documents, add_special_tokens=False)
+            sequences = [self._spell_special_tokens(encoding.ids) for encoding in encodings]
         except Exception as error:  # tokenizers raises the base class
-            raise UserError(f"tokenizer {self._name} cannot encode the input: {error}") from error
-        dtype = get_token_dtype(self.vocabulary_size)
-        return [np.array([*encoding.ids, self._end_token_id], dtype).tobytes() for encoding in encodings]
+            raise UserError(f"the tokenizer cannot encode the input: {error}") from error
+        return [np.array([*token_ids, self._end_token_id], dtype).tobytes() for token_ids in sequences]
+
+    def _spell_special_tokens(self, token_ids: list[int]) -> list[int]:
+        if self._spellings.keys().isdisjoint(token_ids):
+            return token_ids
+        result: list[int] = []
+        for token_id in token_ids:
+            if spelling := self._spellings.get(token_id):
+                result += [token.id for character in spelling for token in self._tokenizer.model.tokenize(character)]
+            else:
+                result.append(token_id)
+        return result
 
 
 def create_encoder(tokenizer_name: str | None, end_token: str | None = None) -> DocumentEncoder:
-    """tokenizer_name=None selects bytes. end_token=None selects the first of END_OF_TEXT_TOKENS in the vocabulary."""
-    if tokenizer_name is not None:
-        return HuggingFaceEncoder(tokenizer_name, end_token)
-    if end_token is not None:
-        raise UserError(f"--end-token={end_token} requires --tokenizer")
-    return ByteEncoder()
+    """Load a tokenizer.json file, a model directory or a Hugging Face Hub repository. None selects bytes.
+
+    end_token=None selects the first of END_OF_TEXT_TOKENS in the vocabulary, or else a model directory's eos_token.
+    """
+    if tokenizer_name is None:
+        if end_token is not None:
+            raise UserError(f"--end-token={end_token} requires --tokenizer")
+        return ByteEncoder()
+    path = Path(tokenizer_name, TOKENIZER_NAME) if Path(tokenizer_name).is_dir() else Path(tokenizer_name)
+    try:
+        is_file = path.is_file() or path.suffix == ".json"
+        tokenizer = Tokenizer.from_file(str(path)) if is_file else Tokenizer.from_pretrained(tokenizer_name)
+        candidates = [*END_OF_TEXT_TOKENS, *_list_declared_end_tokens(path)] if end_token is None else [end_token]
+    except Exception as error:  # tokenizers raises the base class
+        raise UserError(f"cannot load tokenizer {path}: {error}") from error
+    # Some tokenizer files enable these, which would silently truncate or pad documents.
+    tokenizer.no_truncation()
+    tokenizer.no_padding()
+    for token in candidates:
+        if tokenizer.token_to_id(token) is not None:
+            return HuggingFaceEncoder(tokenizer.to_str(), token)
+    raise UserError(f"tokenizer {tokenizer_name} has no token {' or '.join(candidates)}; specify --end-token")
+
+
+def _list_declared_end_tokens(tokenizer_path: Path) -> list[str]:
+    path = tokenizer_path.parent / "tokenizer_config.json"
+    token = json.loads(path.read_bytes()).get("eos_token") if path.is_file() else None
+    return [] if token is None else [token["content"] if isinstance(token, dict) else token]

@@ -2,7 +2,7 @@
 
 import hashlib
 import shutil
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import get_args
@@ -23,8 +23,9 @@ from swarmpipe.data.manifest import (
     compute_digest,
     get_token_dtype,
 )
+from swarmpipe.data.source import DatasetSource
 from swarmpipe.runtime.errors import UserError
-from swarmpipe.storage.files import create_directory, write_durably
+from swarmpipe.storage.files import LOCK_FILE_NAME, TEMPORARY_SUFFIX, create_directory, lock_directory, write_durably
 
 
 def select_split(document: bytes, heldout_fraction: float) -> Split:
@@ -35,26 +36,97 @@ def select_split(document: bytes, heldout_fraction: float) -> Split:
     return "report" if quantile < heldout_fraction else "scoring"
 
 
-class _SplitWriter:
+class SplitWriter:
     """Buffers the tokens of one split and writes them as shards."""
 
     def __init__(self, directory: Path, token_size: int, shard_token_count: int, *, private: bool) -> None:
         self._directory, self._token_size, self._private = directory, token_size, private
-        self._shard_size = shard_token_count * token_size
+        self._shard_token_count = shard_token_count
         self._buffer = bytearray()
-        self.shards: list[Shard] = []
+        self._full_shards: list[Shard] = []
 
-    def append_tokens(self, tokens: bytes) -> None:
+    @property
+    def token_count(self) -> int:
+        return len(self._full_shards) * self._shard_token_count + len(self._buffer) // self._token_size
+
+    def append_tokens(self, tokens: bytes | bytearray) -> None:
         self._buffer += tokens
-        while len(self._buffer) >= self._shard_size:
-            self.flush_shard()
+        while len(self._buffer) >= (shard_size := self._shard_token_count * self._token_size):
+            self._full_shards.append(self._write_shard(self._buffer[:shard_size]))
+            del self._buffer[:shard_size]
 
-    def flush_shard(self) -> None:
-        if content := self._buffer[: self._shard_size]:
-            del self._buffer[: self._shard_size]
-            shard = Shard(compute_digest(content), len(content) // self._token_size)
-            write_durably(self._directory / shard.name, [memoryview(content)], private=self._private)
-            self.shards.append(shard)
+    def sync_shards(self) -> list[Shard]:
+        """Make every token durable and return the shards. Later tokens replace a partial last shard with a new one."""
+        return [*self._full_shards, *([self._write_shard(self._buffer[:])] if self._buffer else [])]
+
+    def restore_prefix(self, shards: list[Shard], token_count: int) -> None:
+        """Continue after the first token_count tokens of a result of sync_shards."""
+        full_count, tail_count = divmod(token_count, self._shard_token_count)
+        self._full_shards = shards[:full_count]
+        for shard in self._full_shards:
+            (self._directory / shard.name).stat()  # raises if it was deleted
+        if tail_count:
+            content = DatasetSource(str(self._directory), None).read_file(
+                shards[full_count].name, shards[full_count].digest
+            )
+            self._buffer = bytearray(content[: tail_count * self._token_size])
+
+    def _write_shard(self, content: bytearray) -> Shard:
+        shard = Shard(compute_digest(content), len(content) // self._token_size)
+        write_durably(self._directory / shard.name, [memoryview(content)], private=self._private)
+        return shard
+
+
+class DatasetWriter:
+    def __init__(
+        self,
+        directory: Path,
+        vocabulary_size: int,
+        tokenizer_json: str | None,
+        shard_token_count: int = MAX_SHARD_TOKEN_COUNT,
+    ) -> None:
+        self._directory, self._vocabulary_size, self._tokenizer_json = directory, vocabulary_size, tokenizer_json
+        self._heldout_directory = directory / HELDOUT_DIRECTORY
+        sizes = get_token_dtype(vocabulary_size).itemsize, shard_token_count
+        self.splits: dict[Split, SplitWriter] = {
+            "training": SplitWriter(directory, *sizes, private=False),
+            "report": SplitWriter(self._heldout_directory, *sizes, private=True),
+            "scoring": SplitWriter(self._heldout_directory, *sizes, private=True),
+        }
+
+    def get_token_counts(self) -> dict[Split, int]:
+        return {split: writer.token_count for split, writer in self.splits.items()}
+
+    def sync_shards(self) -> dict[Split, list[Shard]]:
+        return {split: writer.sync_shards() for split, writer in self.splits.items()}
+
+    def delete_other_shards(self, shards: dict[Split, list[Shard]]) -> None:
+        """Delete the shards of earlier calls to sync_shards, and those of an interrupted process."""
+        names = {shard.name for split_shards in shards.values() for shard in split_shards}
+        for directory in (self._directory, self._heldout_directory):
+            for path in [*directory.glob("*.tokens"), *directory.glob(f".*{TEMPORARY_SUFFIX}")]:
+                if path.name not in names:
+                    path.unlink()
+
+    def write_manifests(self, shards: dict[Split, list[Shard]], document_count: int, heldout_fraction: float) -> None:
+        """Complete the dataset. It does not open before this returns."""
+        for split, split_shards in shards.items():
+            if not split_shards:
+                raise UserError(
+                    f"the {split} split is empty with {document_count} documents and --heldout-fraction="
+                    f"{heldout_fraction}; add documents or change the fraction, so that each split expects about 10"
+                )
+        heldout_shards = {split: shards[split] for split in get_args(HeldoutSplit)}
+        heldout_content = msgspec.json.encode(HeldoutManifest(FORMAT_VERSION, heldout_shards))
+        write_durably(self._heldout_directory / MANIFEST_NAME, [heldout_content], private=True)
+        tokenizer_digest = None
+        if self._tokenizer_json is not None:
+            write_durably(self._directory / TOKENIZER_NAME, [self._tokenizer_json.encode()])
+            tokenizer_digest = compute_digest(self._tokenizer_json.encode())
+        manifest = Manifest(
+            FORMAT_VERSION, self._vocabulary_size, tokenizer_digest, compute_digest(heldout_content), shards["training"]
+        )
+        write_durably(self._directory / MANIFEST_NAME, [msgspec.json.encode(manifest)])
 
 
 def write_dataset(
@@ -69,61 +141,41 @@ def write_dataset(
     """Write documents, each an array of get_token_dtype(vocabulary_size), and return each split's token count.
 
     Each held-out split receives heldout_fraction of the documents. output_directory must be absent or empty.
-    The manifest is written last, so an interrupted call leaves no dataset that opens; an exception removes the shards.
     """
-    heldout_directory = output_directory / HELDOUT_DIRECTORY
-    token_size = get_token_dtype(vocabulary_size).itemsize
-    writers: dict[Split, _SplitWriter] = {
-        "training": _SplitWriter(output_directory, token_size, shard_token_count, private=False),
-        "report": _SplitWriter(heldout_directory, token_size, shard_token_count, private=True),
-        "scoring": _SplitWriter(heldout_directory, token_size, shard_token_count, private=True),
-    }
-    with _create_output_directory(output_directory):
+    writer = DatasetWriter(output_directory, vocabulary_size, tokenizer_json, shard_token_count)
+    with open_output_directory(output_directory):
         document_count = 0
         for document in documents:
             document_count += 1
-            writers[select_split(document, heldout_fraction)].append_tokens(document)
-        for split, writer in writers.items():
-            writer.flush_shard()
-            if not writer.shards:
-                raise UserError(
-                    f"the {split} split is empty with {document_count} documents and --heldout-fraction="
-                    f"{heldout_fraction}; add documents or change the fraction, so that each split expects about 10"
-                )
-        heldout_shards = {split: writers[split].shards for split in get_args(HeldoutSplit)}
-        heldout_content = msgspec.json.encode(HeldoutManifest(FORMAT_VERSION, heldout_shards))
-        write_durably(heldout_directory / MANIFEST_NAME, [heldout_content], private=True)
-        tokenizer_digest = None
-        if tokenizer_json is not None:
-            write_durably(output_directory / TOKENIZER_NAME, [tokenizer_json.encode()])
-            tokenizer_digest = compute_digest(tokenizer_json.encode())
-        manifest = Manifest(
-            FORMAT_VERSION,
-            vocabulary_size,
-            tokenizer_digest,
-            compute_digest(heldout_content),
-            writers["training"].shards,
-        )
-        write_durably(output_directory / MANIFEST_NAME, [msgspec.json.encode(manifest)])
-    return {split: sum(shard.token_count for shard in writer.shards) for split, writer in writers.items()}
+            writer.splits[select_split(document, heldout_fraction)].append_tokens(document)
+        writer.write_manifests(writer.sync_shards(), document_count, heldout_fraction)
+    return writer.get_token_counts()
 
 
 @contextmanager
-def _create_output_directory(output_directory: Path) -> Iterator[None]:
-    """Create the directories, and empty output_directory again if the body raises an exception."""
+def open_output_directory(output_directory: Path, should_keep: Callable[[], bool] = lambda: False) -> Iterator[None]:
+    """Lock a directory that is absent, empty or holds an unfinished dataset.
+
+    If the body raises an exception, the directory is emptied unless should_keep() is true.
+    """
+    heldout_directory = output_directory / HELDOUT_DIRECTORY
+    lock_path = heldout_directory / LOCK_FILE_NAME  # exists only in an unfinished dataset
     try:
         create_directory(output_directory)
-        if any(output_directory.iterdir()):
+        if any(output_directory.iterdir()) and not lock_path.exists():
             raise UserError(f"output directory {output_directory} is not empty; delete it or choose another")
-        # This mkdir fails in the second of two concurrent writers, before it can remove the first one's files.
-        (output_directory / HELDOUT_DIRECTORY).mkdir(mode=0o700)
+        heldout_directory.mkdir(mode=0o700, exist_ok=True)
+        lock = lock_directory(heldout_directory)
         try:
-            yield
+            with lock:
+                yield
         except BaseException:
-            for pattern in (MANIFEST_NAME, TOKENIZER_NAME, "*.tokens"):
-                for path in output_directory.glob(pattern):
-                    path.unlink()
-            shutil.rmtree(output_directory / HELDOUT_DIRECTORY)
+            if not should_keep():
+                for pattern in (MANIFEST_NAME, TOKENIZER_NAME, "*.tokens"):
+                    for path in output_directory.glob(pattern):
+                        path.unlink()
+                shutil.rmtree(heldout_directory)
             raise
+        lock_path.unlink()
     except OSError as error:
         raise UserError(f"cannot write dataset {output_directory}: {error}") from error

@@ -10,6 +10,7 @@ from typing import BinaryIO
 from swarmpipe.protocol.blobs import Chunk
 from swarmpipe.runtime.errors import UserError
 
+LOCK_FILE_NAME = ".lock"
 TEMPORARY_SUFFIX = ".tmp"
 WRITE_BUFFER_BYTES = 1 << 18  # a blob can have hundreds of chunks of a few kilobytes
 
@@ -72,7 +73,7 @@ def lock_directory(path: Path) -> BinaryIO:
     """Create and lock the directory. The lock is held until the returned file is closed or garbage-collected."""
     try:
         create_directory(path)
-        file = (path / ".lock").open("ab")
+        file = (path / LOCK_FILE_NAME).open("ab")
     except OSError as error:
         raise UserError(f"Cannot use directory {path}: {error.strerror}") from error
     try:

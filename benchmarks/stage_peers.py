@@ -12,7 +12,7 @@ from swarmpipe.compression.activations import encode_tensor
 from swarmpipe.compression.tiles import encode_tile
 from swarmpipe.coordinator.stage_context import Member
 from swarmpipe.coordinator.supervisor.aggregators import assign_tiles
-from swarmpipe.optimization.state import get_state_size
+from swarmpipe.optimization.state import decode_state, encode_state
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.audit_messages import AuditAssignment
 from swarmpipe.protocol.blobs import Blob, hash_bytes
@@ -150,14 +150,11 @@ class Peers:
         round_id, own_tiles = hash_bytes(encode(step)), [t for t in tiles if self._tile_owners[t.index] == 0]
         admitted = [(update.update_id, len(update.header.batch_ids)) for update in updates]
         update_ids = [update_id for update_id, _ in admitted]
-        locations = [
-            messages.TileState(tile.index, self._state_roots.get(tile.index, []), self.contacts[1])
-            for tile in own_tiles
-        ]
-        duty = messages.AggregatorDuty(locations, {c.node_id: admitted for c in self.contacts}, self.contacts)
-        averager.handle_plan(
-            None, messages.RoundPlan(round_id, step, update_ids, self._aggregators, self._tile_owners, duty, TIMEOUT_S)
-        )
+        duties = [messages.TileDuty(t.index, self._state_roots.get(t.index, b""), self.contacts[1]) for t in own_tiles]
+        duty = messages.AggregatorDuty(duties, {c.node_id: admitted for c in self.contacts}, self.contacts)
+        backup_indices = [tile.index for tile in tiles if self._tile_owners[tile.index] == 1]  # as many as it sends
+        arguments = update_ids, self._aggregators, self._tile_owners, duty, TIMEOUT_S, TIMEOUT_S, backup_indices
+        averager.handle_plan(None, messages.RoundPlan(round_id, step, *arguments))
         for tile in own_tiles:
             payload = self._encode_noise(tile, config.contribution_bits)
             for contact in self.contacts[1:]:
@@ -169,7 +166,7 @@ class Peers:
         for signed in (await self._receive(messages.TilesAggregated)).statements:
             statement = signed.read(AggregateStatement)
             digests[statement.tile_index] = statement.payload_digest
-            self._state_roots[statement.tile_index] = [(statement.state_root, self.contacts[0])]
+            self._state_roots[statement.tile_index] = statement.state_root
         for tile in tiles:
             connection = self._get_connection(self._aggregators[self._tile_owners[tile.index]].node_id)
             if tile.index not in digests:
@@ -177,9 +174,10 @@ class Peers:
                 digests[tile.index] = hash_bytes(payload)
                 await averager.handle_publication(connection, Publish(round_id, tile.index, payload))
                 await asyncio.sleep(0)
-            elif (step + tile.index) % config.state_backup_steps == 0:  # it holds as many backups as it sends
-                state = self._generator.bytes(get_state_size(tile))
-                await averager.handle_backup(connection, BackUpState(tile.index, state))
+            if tile.index in backup_indices:
+                state = decode_state(tile, None)
+                state.step_count = step * len(tiles) + tile.index  # makes its root unique
+                await averager.handle_backup(connection, BackUpState(round_id, tile.index, encode_state(state)))
         packed_digests = b"".join(digests[tile.index] for tile in tiles)
         return messages.RoundResult(round_id, step, config.learning_rate, packed_digests, [])
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import math
 import random
 import statistics
 import time
@@ -29,7 +28,7 @@ from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, WORKERS, Contact
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.secret import RunSecret
-from swarmpipe.protocol.session_messages import TilesAggregated, TilesMissing
+from swarmpipe.protocol.session_messages import StatesHeld, TilesAggregated, TilesMissing
 from swarmpipe.protocol.work import AggregateStatement, UpdateHeader
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.state import RunState
@@ -90,6 +89,7 @@ class Driver:
         self.observations = Observations(0.0)
         endpoint.register(Enrol, self.handle_enrol, WORKERS)
         endpoint.register(Alive, self.handle_alive, WORKERS)
+        endpoint.register(StatesHeld, lambda *_: None, WORKERS)
         for message_type in (TilesAggregated, TilesMissing, Collected):
             endpoint.register(message_type, self.handle_round_message, WORKERS)
 
@@ -139,7 +139,7 @@ class Driver:
             await asyncio.sleep(TICK_S)
         excluded_count = round((1 - experiment.aggregator_fraction) * len(stage.members))
         for member in stage.random.sample(list(stage.members.values()), excluded_count):
-            member.no_duty_until = math.inf
+            member.is_accepting = False
         for step in range(experiment.round_count):
             await asyncio.sleep(ROUND_GAP_S if step else 0.0)
             print(json.dumps(await self.run_round(step)), flush=True)
@@ -175,7 +175,7 @@ class Driver:
 
     def remove_aggregator(self) -> None:
         departed_ids = self.observations.departed_ids
-        candidates = [m for m in self.stage.members.values() if not m.no_duty_until and m.node_id not in departed_ids]
+        candidates = [m for m in self.stage.members.values() if m.is_accepting and m.node_id not in departed_ids]
         member = self.stage.random.choice(candidates)
         departed_ids.add(member.node_id)
         self.endpoint.send(member.contact, Depart())
@@ -185,7 +185,7 @@ class Driver:
         records = [entries.TileRecord()] * len(self.stage.layout.tiles)
         for node_id, statement in self.observations.statements:
             records[statement.tile_index] = entries.TileRecord(node_id, statement.state_root, node_id)
-        self.stage.state.stages[STAGE_INDEX].tiles = records
+        self.stage.state.stages[STAGE_INDEX].optimizer.tiles = records
 
     def summarize_round(self, current: Round) -> dict[str, object]:
         observations, layout = self.observations, self.stage.layout

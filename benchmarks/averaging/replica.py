@@ -26,13 +26,11 @@ from swarmpipe.compression.tiles import encode_tile
 from swarmpipe.model.hardware import configure_process
 from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.protocol.blobs import Blob
-from swarmpipe.protocol.contact import COORDINATORS, WORKERS, Contact
+from swarmpipe.protocol.contact import COORDINATORS, Contact
 from swarmpipe.protocol.encoding import encode_blob
-from swarmpipe.protocol.peer_messages import FetchChunks
 from swarmpipe.protocol.session_messages import RoundResult, StageView, TilesMissing
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.work import UpdateHeader
-from swarmpipe.replication.download import select_chunks
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.testbed.node.shaper import LinkSettings, ShapedLink
@@ -136,12 +134,6 @@ async def run_replica(node_id: int, coordinator: Contact, port: int, authority: 
 
     for message_type, (handler, roles) in averager.handlers.items():
         endpoint.register(message_type, handler, roles, REPLY_PRIORITIES.get(message_type, Priority.CONTROL))
-    endpoint.register(
-        FetchChunks,
-        lambda _, request: select_chunks(averager.states.blobs.get(request.root), request),
-        WORKERS,
-        REPLY_PRIORITIES[FetchChunks],
-    )
     endpoint.register(RoundResult, handle_result, COORDINATORS)
     endpoint.register(Depart, lambda *_: exit_process(FREEZE_S), COORDINATORS)
     endpoint.register(Stop, lambda *_: exit_process(0.0), COORDINATORS)

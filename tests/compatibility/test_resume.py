@@ -18,8 +18,10 @@ import pytest
 from swarmpipe.model.layout import create_layout
 from swarmpipe.operations.runs import open_archive
 from swarmpipe.optimization.state import decode_state
+from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.invite import format_invite, parse_invite
 from swarmpipe.referee.verdicts import get_evidence_path
+from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.runlog.replica import load_state
 from swarmpipe.storage.blob_directory import BlobDirectory
 from swarmpipe.testbed.launch.preparation import find_free_ports
@@ -89,10 +91,13 @@ def test_flag_evidence_replays(directory):
     assert replay.is_confirmed and replay.evidence_id == read_state(directory).flags[CHEATER_ID].evidence_id
 
 
-def test_optimizer_state_opens(directory):
+def test_optimizer_state_opens_and_is_discarded_for_its_flagged_work(directory):
     state = read_state(directory)
-    for stage_index, stage in enumerate(state.stages):
-        for tile, record in zip(create_layout(state.config, stage_index).tiles, stage.tiles, strict=True):
+    assert not any(stage.optimizer.tiles for stage in state.stages)
+    for stage_index, digest in enumerate(state.last_saved.record_digests):
+        with contextlib.closing(open_archive(str(directory))) as archive:
+            records = decode(archive.get_blob(digest), StageRecord).tiles
+        for tile, record in zip(create_layout(state.config, stage_index).tiles, records, strict=True):
             blob = find_blob(directory, stage_index, record.state_root)
             assert decode_state(tile, blob.chunks[0]).momentum.any()
 

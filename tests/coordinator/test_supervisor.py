@@ -133,8 +133,7 @@ def test_connected_holders_are_not_reported_as_offline():
     stage = Stage()
     stage.commit_first_step()
     stage.advance_time(0.25)
-    for member in stage.context.members.values():
-        member.suspended_until = stage.context.now + 60
+    stage.state.min_version = 1  # no member is synced
     stage.supervisor.round = None
     stage.advance_time(1.5)
     assert stage.statuses[0].pause_reason.startswith("the holders of step 0 are connected")

@@ -78,7 +78,7 @@ def test_draining_worker_loses_no_hop_audit_or_optimizer_state(tmp_path):
         batch_ids = {record["batch_id"] for record in swarm.find_records("backward", source=name)}
         assert batch_ids and batch_ids <= set(list_saved_batches(swarm, stage_index))
         assert (credit.open_audit_count, credit.void) == (0, 0)
-        assert state.stages[stage_index].state_reset_count == 0
+        assert state.stages[stage_index].optimizer.reset_count == 0
 
 
 def test_crashes_and_a_full_disk_void_no_honest_credit(tmp_path):

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from types import SimpleNamespace
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -20,8 +21,8 @@ from swarmpipe.protocol.session_messages import (
     ContributorLost,
     RoundPlan,
     RoundResult,
+    TileDuty,
     TilesMissing,
-    TileState,
 )
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.work import AggregateStatement, ContributionStatement
@@ -94,12 +95,13 @@ class Stage:
         self.contacts = contacts
         self.tile_owners = [tile.index % len(nodes) for tile in LAYOUT.tiles]
 
-    def start_round(self, node_count=None):
+    def start_round(self, node_count=None, grace_s=NEVER_S):
         contributors = {node.context.node_id: [(node.update.update_id, 1)] for node in self.nodes}
         for position, node in enumerate(self.nodes[:node_count]):
-            tiles = [TileState(index, [], None) for index, owner in enumerate(self.tile_owners) if owner == position]
+            tiles = [TileDuty(index, b"", None) for index, owner in enumerate(self.tile_owners) if owner == position]
             duty = AggregatorDuty(tiles, contributors, self.contacts)
-            plan = RoundPlan(ROUND_ID, 1, [node.update.update_id], self.contacts, self.tile_owners, duty, TIMEOUT_S)
+            update_ids = [node.update.update_id]
+            plan = RoundPlan(ROUND_ID, 1, update_ids, self.contacts, self.tile_owners, duty, TIMEOUT_S, grace_s)
             node.averager.handle_plan(None, plan)
 
     async def receive_result(self):
@@ -138,11 +140,6 @@ def list_contributors(statements):
     return {frozenset(unpack_ids(statement.contributor_ids)) for statement in statements}
 
 
-@pytest.fixture(autouse=True)
-def disable_grace_timeout(monkeypatch):
-    monkeypatch.setattr(aggregator, "MIN_GRACE_S", NEVER_S)
-
-
 def test_every_replica_collects_the_aggregate_of_all_contributions(tmp_path, monkeypatch):
     monkeypatch.setattr(collector, "VALIDATION_BATCH_SIZE", LAYOUT.parameter_count // 4)
 
@@ -163,14 +160,11 @@ def test_every_replica_collects_the_aggregate_of_all_contributions(tmp_path, mon
 
 
 @pytest.mark.parametrize("is_reported", [True, False])
-def test_silent_contributor_is_left_out_when_reported_or_after_the_grace_period(tmp_path, monkeypatch, is_reported):
-    if not is_reported:
-        monkeypatch.setattr(aggregator, "MIN_GRACE_S", 0.05)
-
+def test_silent_contributor_is_left_out_when_reported_or_after_the_grace_period(tmp_path, is_reported):
     async def run():
         async with open_stage(tmp_path) as stage:
             stage.nodes[0].updates = []
-            stage.start_round()
+            stage.start_round(grace_s=NEVER_S if is_reported else 0.05)
             if is_reported:
                 stage.report_loss(NODE_IDS[0])
             assert list_contributors((await stage.receive_result())[1]) == {frozenset(NODE_IDS[1:])}
@@ -180,9 +174,7 @@ def test_silent_contributor_is_left_out_when_reported_or_after_the_grace_period(
 
 @pytest.mark.parametrize("is_reported", [True, False])
 def test_tiles_of_a_departed_aggregator_spread_from_one_copy(tmp_path, monkeypatch, is_reported):
-    monkeypatch.setattr(collector, "MIN_FETCH_ATTEMPT_COUNT", 1000)
-    monkeypatch.setattr(collector, "RETRY_DELAY_S", 0.01)
-    monkeypatch.setattr(collector, "MIN_SILENCE_S", NEVER_S if is_reported else 0.05)
+    monkeypatch.setattr(collector, "RETRY_DELAY_FRACTION", 0.01 / NEVER_S)
 
     async def run():
         async with open_stage(tmp_path) as stage:
@@ -198,6 +190,8 @@ def test_tiles_of_a_departed_aggregator_spread_from_one_copy(tmp_path, monkeypat
                 state = node.averager.round
                 await state.changes.wait_until(lambda state=state, indices=indices: indices <= state.published_indices)
             await departing.endpoint.close()
+            for node in () if is_reported else others:
+                node.averager.round.plan = msgspec.structs.replace(node.averager.round.plan, grace_s=0.05)
             if is_reported:
                 stage.report_loss(NODE_IDS[0])
             expected = await collect_tiles(holder, result)
@@ -244,7 +238,7 @@ def test_tiles_above_the_public_bound_are_reported(tmp_path):
             stage.nodes[0].averager.compute_aggregate = create_huge_tile
             stage.start_round()
             result, _ = await stage.receive_result()
-            with pytest.raises(UnavailableError, match="missing or invalid"):
+            with pytest.raises(UnavailableError, match="are invalid"):
                 await collect_tiles(stage.nodes[1], result)
             expected_indices = [index for index, owner in enumerate(stage.tile_owners) if owner == 0]
             assert stage.nodes[1].reports.get_nowait() == TilesMissing(ROUND_ID, expected_indices)
@@ -265,7 +259,7 @@ def test_messages_that_contradict_the_plan_are_refused(tmp_path):
                 return Contribute(signer.sign(statement), payload)
 
             for message, reason in [
-                (contribute(tile_index=2), "not open here"),
+                (contribute(tile_index=2), "has another aggregator"),
                 (contribute(update_id=b"other"), "does not match the admission plan"),
                 (contribute(signer=stage.nodes[2].context.signer), "invalid signature"),
                 (Contribute(contribute().statement, payload[::-1]), "does not match the admission plan"),

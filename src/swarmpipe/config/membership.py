@@ -12,7 +12,7 @@ MIN_HOLDER_COUNT = 3
 
 class MembershipConfig(OptimizerConfig, frozen=True, kw_only=True):
     snapshot_steps: Count = 8
-    state_backup_steps: Count = 16
+    state_backup_steps: Count = 1
     heartbeat_timeout_s: Annotated[float, Meta(ge=3, le=3600)] = 4.0
     rebalance_after_s: Annotated[float, Meta(ge=0)] = 20.0
     start_worker_count: Index = 0  # step 0 waits for this many workers, and for three hosts in each stage

@@ -59,7 +59,6 @@ PRESETS: dict[str, dict[str, Any]] = {
         "step_interval_s": 600.0,
         "learning_rate": 4e-4,
         "local_learning_rate": 1.4e-5,
-        "state_backup_steps": 1,
         "heartbeat_timeout_s": 15.0,  # a round lasts minutes, and a session that ends leaves it
         "published_bits": 1,  # journal/real-size-averaging.md
         "snapshot_steps": 16,

@@ -11,6 +11,7 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.coordinator.audit.offenses import OffenseTracker
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.hosts import HostKey
 from swarmpipe.protocol.secret import RunSecret
 from swarmpipe.protocol.session_messages import PipelineReport
 from swarmpipe.protocol.work import UpdateHeader
@@ -35,7 +36,7 @@ class Member:
 
     contact: Contact
     host_id: str
-    account: str
+    holder_account: str  # empty if the operator vouches for the host
     incarnation: int
     heard_time: float
     step: int = -1  # the saved step that it holds
@@ -46,13 +47,16 @@ class Member:
     return_s: float = 0.0
     pipeline: PipelineReport = field(default_factory=PipelineReport)
     submitted: dict[int, SubmittedUpdate] = field(default_factory=dict)  # unresolved, by sequence
-    suspended_until: float = 0.0  # after a false storage proof: no traffic
     draining_until_step: int = -2
-    no_duty_until: float = 0.0  # after failing as an aggregator
+    state_roots: set[bytes] = field(default_factory=set)  # the optimizer states that it says it holds
 
     @property
     def node_id(self) -> int:
         return self.contact.node_id
+
+    @property
+    def host_key(self) -> HostKey:
+        return self.host_id, self.holder_account
 
 
 @dataclass(kw_only=True)

@@ -146,7 +146,7 @@ def _create_stage_row(state: RunState, stage_index: int, status: StageStatus | N
         ],
         working_count=len(capacities),
         capacity_tokens_per_s=sum(capacities) * state.config.microbatch_tokens,
-        proven_host_count=len({holder.host_id for holder in stage.holders if holder.node_id not in state.flags}),
+        proven_host_count=state.count_hosts(stage.holders),
         live_host_count=len(
             {
                 replica.host_id
@@ -154,6 +154,6 @@ def _create_stage_row(state: RunState, stage_index: int, status: StageStatus | N
                 if replica.step >= max(0, state.step - (replica.contact.node_id in holder_ids))
             }
         ),
-        state_reset_count=stage.state_reset_count,
+        state_reset_count=stage.optimizer.reset_count,
         pause_reason=status.pause_reason if status else "",
     )

@@ -12,7 +12,7 @@ from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.local import get_update_weight
 from swarmpipe.optimization.published import MAX_PUBLISHED_RMS, measure_published_rms
 from swarmpipe.optimization.schedule import get_local_rate, get_tile_rate_ratio
-from swarmpipe.optimization.state import TileState, decode_state, encode_state
+from swarmpipe.optimization.state import TileState, decode_state, encode_state, get_state_version
 from swarmpipe.runtime.arrays import Floats, Payload
 from swarmpipe.runtime.errors import ProtocolError
 
@@ -26,6 +26,8 @@ CONTRIBUTION_RMS_MARGIN = 1.5
 # encode_tile preserves the projection onto its input. Error feedback needs the least-squares scale, which is smaller.
 LEAST_SQUARES_SCALES = {1: 0.637, 2: 0.883, 4: 0.99, 8: 1.0}
 MAX_TARGET_RMS = 0.8 * MAX_PUBLISHED_RMS
+# Of an inherited moment to the current gradient. The excess of a forged state then decays within about 20 steps.
+MAX_MOMENT_RATIO = 4.0
 
 
 def aggregate_tile(
@@ -40,7 +42,8 @@ def aggregate_tile(
     total, contribution_count = sum_contributions(config, tile, contributions)
     if not contribution_count:
         return b"", encode_state(tile_state) if state is None else bytes(state)
-    tile_state.step_count += 1
+    tile_state.step_count, tile_state.version = tile_state.step_count + 1, get_state_version(config)
+    _bound_state(config, tile, tile_state, total, contributions)
     if config.outer_optimizer != "muon" and tile.kind != "embedding":  # which has no local steps to average
         direction = _compute_averaging_direction(config, tile, total / np.float32(contribution_count), tile_state)
     elif tile.kind == "block":
@@ -87,9 +90,29 @@ def orthogonalize_matrix(values: Floats) -> Floats:
     return _scale_to_rms(np.ascontiguousarray(result.T if is_tall else result), 1.0)
 
 
+def _bound_state(
+    config: RunConfig, tile: Tile, state: TileState, total: Floats, contributions: Sequence[Contribution]
+) -> None:
+    """Clip a state that another worker may have forged to what honest contributions of this size would produce."""
+    # The RMS of a sum of independent updates. A vocabulary tile may lack this step's tokens and have a zero gradient.
+    typical_rms = math.hypot(*(get_update_weight(count) for _, hop_counts in contributions for count in hop_counts))
+    max_rms = MAX_MOMENT_RATIO * max(_measure_rms(total), typical_rms)
+    state.residual = _clip_rms(state.residual, MAX_PUBLISHED_RMS)
+    if config.outer_optimizer != "muon" and tile.kind != "embedding":  # its momentum sums changes of the weights
+        max_rms *= _get_change_scale(config, tile) / len(contributions) / (1 - config.momentum)
+    elif state.gradient_rms is not None:
+        state.gradient_rms = _clip_rms(np.abs(state.gradient_rms), max_rms)
+        limit = np.float32(MAX_MOMENT_RATIO) * state.gradient_rms
+        state.momentum = np.clip(state.momentum, -limit, limit)
+    state.momentum = _clip_rms(state.momentum, max_rms)
+
+
 def _update_momentum(config: RunConfig, gradient: Floats, state: TileState) -> Floats:
-    """Advance the moving average of `gradient`, and mix it with `gradient` (quasi-hyperbolic momentum)."""
-    state.momentum += np.float32(1 - config.momentum) * (gradient - state.momentum)
+    """Advance the moving average of `gradient`, and mix it with `gradient` (quasi-hyperbolic momentum).
+
+    The average starts as the plain mean of its first gradients, so it recovers sooner from a flag.
+    """
+    state.momentum += np.float32(max(1 - config.momentum, 1 / state.step_count)) * (gradient - state.momentum)
     return state.momentum + np.float32(config.gradient_weight) * (gradient - state.momentum)
 
 
@@ -99,14 +122,17 @@ def _compute_adam_direction(config: RunConfig, gradient: Floats, state: TileStat
     numerator = _update_momentum(config, gradient, state)
     state.gradient_rms = np.sqrt(decay * np.square(state.gradient_rms) + (1 - decay) * np.square(gradient))
     bias_correction = math.sqrt(1 - decay**state.step_count)
-    direction: Floats = numerator * np.float32(bias_correction) / (np.abs(state.gradient_rms) + np.float32(1e-8))
+    direction: Floats = numerator * np.float32(bias_correction) / (state.gradient_rms + np.float32(1e-8))
     return direction
 
 
+def _get_change_scale(config: RunConfig, tile: Tile) -> float:
+    """Express a replica's weight change in units of config.learning_rate, which therefore cancels."""
+    return get_local_rate(config, tile, 1.0) / (config.learning_rate * get_tile_rate_ratio(config, tile))
+
+
 def _compute_averaging_direction(config: RunConfig, tile: Tile, mean_offset: Floats, state: TileState) -> Floats:
-    """Express the replicas' mean weight change in units of config.learning_rate, which therefore cancels."""
-    outer_rate = config.learning_rate * get_tile_rate_ratio(config, tile)
-    change: Floats = mean_offset * np.float32(get_local_rate(config, tile, 1.0) / outer_rate)
+    change: Floats = mean_offset * np.float32(_get_change_scale(config, tile))
     if config.outer_optimizer == "average":
         return change
     decay = np.float32(config.momentum)

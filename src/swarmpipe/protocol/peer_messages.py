@@ -82,6 +82,7 @@ class FetchPublished(Message, frozen=True):
 class BackUpState(Message, frozen=True):
     """The outer optimizer state of a tile, from its aggregator to the backup holder. Reply: None."""
 
+    round_id: Digest
     tile_index: Count
     state: bytes
 

@@ -165,16 +165,20 @@ class SubmitUpdate(Message, frozen=True):
     grants: Annotated[list[bytes], msgspec.Meta(max_length=MAX_UPDATE_HOPS)]  # the encoded Grant of each batch
 
 
-class TileState(Message, frozen=True):
-    """Where an aggregator finds a tile's optimizer state, best copy first, and where it backs up the next one."""
+class StatesHeld(Message, frozen=True):
+    """The roots of all optimizer states that the sender holds. Sent in each new session and after each backup."""
 
+    roots: Annotated[list[Digest], msgspec.Meta(max_length=1 << 16)]
+
+
+class TileDuty(Message, frozen=True):
     tile_index: int
-    copies: list[tuple[bytes, Contact]]
-    backup_target: Contact | None
+    parent_root: bytes  # the optimizer state to start from, which the aggregator holds; none for the zero state
+    backup_target: Contact | None  # of the next state
 
 
 class AggregatorDuty(Message, frozen=True):
-    tiles: list[TileState]
+    tiles: list[TileDuty]
     contributors: dict[int, list[tuple[bytes, int]]]  # node id -> (update id, hop count) of its admitted updates
     replicas: list[Contact]
 
@@ -189,6 +193,9 @@ class RoundPlan(Message, frozen=True):
     tile_owners: list[int]  # for each tile, an index into aggregators
     duty: AggregatorDuty | None
     timeout_s: float
+    grace_s: float  # the shortest wait for a replica that is later than the others
+    backup_indices: list[int] = []  # the tiles whose next optimizer state the receiver is to hold
+    retained_roots: list[bytes] = []  # those of its optimizer states that the log still names
 
 
 class ContributorLost(Message, frozen=True):
@@ -200,7 +207,7 @@ class ContributorLost(Message, frozen=True):
 
 class TilesAggregated(Message, frozen=True):
     round_id: Digest
-    statements: list[Signed]  # AggregateStatement
+    statements: list[Signed]  # AggregateStatement, by tile index; a tile without its parent state is left out
 
 
 class RoundResult(Message, frozen=True):
@@ -209,6 +216,7 @@ class RoundResult(Message, frozen=True):
     learning_rate: float
     digests: bytes  # of the published tiles; a tile that missed its deadline is the empty chunk
     sources: list[Contact]
+    revision: int = 0  # each later one replaces the result with one that omits unavailable tiles
 
 
 class RestoreWeights(Message, frozen=True):
@@ -225,6 +233,7 @@ class TilesMissing(Message, frozen=True):
 
     round_id: Digest
     tile_indices: list[Count]
+    revision: Count = 0
 
 
 class StepStored(Message, frozen=True):
@@ -233,12 +242,15 @@ class StepStored(Message, frozen=True):
     round_id: Digest
     weights_root: Digest
     agreements: dict[int, float] = {}
+    revision: Count = 0
+    late_ids: list[Count] = []  # aggregators whose tiles arrived long after the others, or through other replicas
 
 
 class StorageChallenge(Message, frozen=True):
     round_id: bytes
     tile_index: int
     leaf_index: int
+    revision: int = 0
 
 
 class StorageProof(Message, frozen=True):
@@ -246,6 +258,7 @@ class StorageProof(Message, frozen=True):
     tile_roots: bytes
     leaf_digests: bytes
     leaf: bytes
+    revision: Count = 0
 
 
 class GetCredit(Message, frozen=True):

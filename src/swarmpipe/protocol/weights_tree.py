@@ -22,7 +22,7 @@ def hash_weight_tile(tile: Chunk) -> bytes:
 
 def create_proof(challenge: StorageChallenge, tile_roots: bytes, tile: Chunk) -> StorageProof:
     leaf = memoryview(tile).cast("B")[challenge.leaf_index * LEAF_BYTES :][:LEAF_BYTES]
-    return StorageProof(challenge.round_id, tile_roots, hash_leaves(tile), bytes(leaf))
+    return StorageProof(challenge.round_id, tile_roots, hash_leaves(tile), bytes(leaf), challenge.revision)
 
 
 def is_proof_valid(challenge: StorageChallenge, proof: StorageProof, weights_root: bytes) -> bool:

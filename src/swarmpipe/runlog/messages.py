@@ -41,6 +41,8 @@ class ReplicaStatus(Message, frozen=True):
     step: int
     capacity: float  # hops a second
     condition: str  # "working", "syncing", "idle" or "suspended"
+    holder_account: str = ""  # empty if the operator vouches for the host
+    may_hold: bool = True  # False while a penalty bars it from being a holder
 
 
 class StageTraffic(Message, frozen=True):

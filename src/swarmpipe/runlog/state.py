@@ -9,11 +9,13 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.ledger.accounting import Ledger
 from swarmpipe.protocol.contact import FIRST_WORKER_ID
 from swarmpipe.protocol.encoding import unpack_ids
+from swarmpipe.protocol.hosts import count_independent
 from swarmpipe.protocol.session_messages import RunPhase, StepSummary
 from swarmpipe.protocol.work import is_fresh
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.batches import BatchTable
-from swarmpipe.runlog.entries import Flag, Holder, InviteRecord, NodeRecord, RefusalReason, StageRecord, TileRecord
+from swarmpipe.runlog.entries import Flag, Holder, InviteRecord, NodeRecord, RefusalReason, StageRecord
+from swarmpipe.runlog.optimizer_lineage import OptimizerLineage
 from swarmpipe.runlog.penalties import PenaltyTable
 
 MAX_COUNTED_INTERVALS = 3  # a longer gap between saves is a pause
@@ -23,9 +25,8 @@ MAX_HELDOUT_LOSS_COUNT = 512
 class StageState(msgspec.Struct):
     history: list[StepSummary] = []
     holders: list[Holder] = []
-    tiles: list[TileRecord] = []
     token_count: float = 0.0  # saved so far, weighted by delivered share
-    state_reset_count: int = 0
+    optimizer: OptimizerLineage = msgspec.field(default_factory=OptimizerLineage)
 
 
 class RunState(msgspec.Struct):
@@ -126,6 +127,20 @@ class RunState(msgspec.Struct):
             return f"the invite of node {node_id} was revoked"
         return ""
 
+    def get_holder_account(self, node_id: int) -> str:
+        """Return the account that two holders may not share, or "" if the operator vouches for the node's host."""
+        if (node := self.nodes.get(node_id)) is None or node.host_id:
+            return ""
+        invite = self.invites.get(node.invite_id)
+        return "" if invite and invite.is_trusted else node.account
+
+    def count_hosts(self, holders: Sequence[Holder]) -> int:
+        """Return the number of unflagged holders that differ in host and account."""
+        keys = [
+            (item.host_id, self.get_holder_account(item.node_id)) for item in holders if item.node_id not in self.flags
+        ]
+        return count_independent(keys, len(keys))
+
     def depends_on_flagged(self, dependencies: bytes) -> bool:
         return bool(self.flags) and not self.flags.keys().isdisjoint(unpack_ids(dependencies))
 
@@ -150,9 +165,10 @@ class RunState(msgspec.Struct):
             return "the record belongs to a cancelled rollback"
         if self.depends_on_flagged(record.dependencies):
             return "the round depends on a flagged node"
-        host_ids = {holder.host_id for holder in record.holders if holder.node_id not in self.flags}
-        if len(host_ids) < MIN_HOLDER_COUNT:
-            return f"copies are proven on {len(host_ids)} hosts; {MIN_HOLDER_COUNT} are required"
+        if fault := self.stages[record.stage_index].optimizer.find_fault(record.tiles):
+            return fault
+        if (host_count := self.count_hosts(record.holders)) < MIN_HOLDER_COUNT:
+            return f"copies are proven on {host_count} hosts; {MIN_HOLDER_COUNT} are required"
         planned_ids: set[int] = set()
         for work in record.work:
             for update in work.updates:
@@ -181,6 +197,8 @@ class RunState(msgspec.Struct):
                 for flag in entry.flags:
                     self.flags[flag.node_id] = flag
                     self.ledger.apply_flag(flag.node_id)
+                    for stage in self.stages:
+                        stage.optimizer.apply_flag(flag.node_id)
             case entries.FlagOverturned():
                 del self.flags[entry.node_id]
                 self.ledger.apply_overturn(entry.node_id)
@@ -235,8 +253,8 @@ class RunState(msgspec.Struct):
                 StepSummary(entry.step, self.next_learning_rate, record.update_root, record.weights_root)
             )
             del stage.history[: -2 * config.snapshot_steps - config.max_staleness]
-            stage.holders, stage.tiles = record.holders, record.tiles
-            stage.state_reset_count += sum(tile.is_state_reset for tile in record.tiles)
+            stage.holders = record.holders
+            stage.optimizer.apply_record(record, has_flags=bool(self.flags))
             for penalty in record.audits.penalties:
                 self.penalties.add_penalty(penalty, self.nodes[penalty.node_id].account)
             for work in record.work:

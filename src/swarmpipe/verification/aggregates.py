@@ -1,7 +1,6 @@
 """Audits of one published tile: the aggregate, and a sample of its contributions."""
 
 import math
-from collections.abc import Sequence
 
 from swarmpipe.compression.tiles import decode_tile
 from swarmpipe.config.run import RunConfig
@@ -15,6 +14,7 @@ from swarmpipe.protocol.work import AggregateInput, AggregateStatement, Contribu
 from swarmpipe.runtime.arrays import Payload
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.materials import gather_in_order
+from swarmpipe.verification.round_rules import validate_aggregate, validate_contribution
 from swarmpipe.verification.sums import check_tile_sum
 from swarmpipe.verification.task_context import InvalidTaskError, TaskContext, attribute_errors
 from swarmpipe.verification.tolerances import measure_norm, measure_relative_error
@@ -44,8 +44,7 @@ async def _check_aggregate(
 ) -> list[AggregateInput]:
     fetcher, node_id = context.fetcher, task.node_id
     contributor_ids = unpack_ids(statement.contributor_ids)
-    if len(set(contributor_ids)) != len(contributor_ids) or not task.admitted.keys() >= set(contributor_ids):
-        raise ProtocolError(f"tile {tile.index} repeats a contributor or includes one that was not admitted")
+    validate_aggregate(statement, task.admitted)
     input_download = fetcher.fetch_range(node_id, statement.inputs_root, len(contributor_ids))
     roots = [hash_bytes(statement.payload_digest), statement.state_root]
     roots += [statement.parent_state_root] if statement.parent_state_root else []
@@ -55,7 +54,10 @@ async def _check_aggregate(
     def replay_aggregate() -> tuple[list[AggregateInput], float]:
         inputs = [decode(chunk, AggregateInput) for chunk in input_chunks]
         for contributor_id, item in zip(contributor_ids, inputs, strict=True):
-            _validate_input(context, statement, contributor_id, task.admitted[contributor_id], item)
+            if item.statement.signer_id != contributor_id:
+                raise ProtocolError(f"tile {tile.index} has an input that node {contributor_id} did not contribute")
+            context.verify_statement(item.statement, ContributionStatement)
+            validate_contribution(context.config, tile, statement.round_id, task.admitted[contributor_id], item)
         contributions = [(item.payload, item.hop_counts) for item in inputs]
         expected = aggregate_tile(context.config, tile, contributions, parent_states[0] if parent_states else None)
         return inputs, _measure_aggregate_error(context.config, tile, (payload, state), expected)
@@ -63,24 +65,6 @@ async def _check_aggregate(
     inputs, error = await context.replayer.compute(replay_aggregate)
     await context.check_errors(node_id, f"tile {tile.index}", {"aggregate": error})
     return inputs
-
-
-def _validate_input(
-    context: TaskContext,
-    statement: AggregateStatement,
-    contributor_id: int,
-    admitted: Sequence[tuple[bytes, int]],
-    item: AggregateInput,
-) -> None:
-    expected = ContributionStatement(
-        statement.round_id, statement.tile_index, [update_id for update_id, _ in admitted], hash_bytes(item.payload)
-    )
-    if (
-        item.statement.signer_id != contributor_id
-        or context.verify_statement(item.statement, ContributionStatement) != expected
-        or item.hop_counts != [hop_count for _, hop_count in admitted]
-    ):
-        raise ProtocolError(f"tile {statement.tile_index} has an input that node {contributor_id} did not contribute")
 
 
 def _measure_aggregate_error(

@@ -76,6 +76,7 @@ class Replica:
         self.pipeline.state.router.clear_failures()
         if self.context.session.has_expired:
             self.pipeline.state.router.set_successors([])
+        self.averager.report_states()
         for update in self.trainer.updates:
             self.context.session.send(update.create_submission())
 
@@ -102,8 +103,7 @@ class Replica:
         return await asyncio.to_thread(self.read_stored_chunks, request)
 
     def read_stored_chunks(self, request: FetchChunks) -> Chunks:
-        blob = self.saver.checkpoints.get_blob(request.root) or self.averager.states.blobs.get(request.root)
-        return select_chunks(blob, request)
+        return select_chunks(self.saver.checkpoints.get_blob(request.root), request)
 
     def create_heartbeat(self) -> Heartbeat:
         machine = self.pipeline.machine

@@ -93,7 +93,9 @@ class Saver:
         self._store_task = self.context.tasks.spawn(self._store_step(result))
 
     async def handle_challenge(self, connection: Connection, challenge: StorageChallenge) -> None:
-        if self._candidate and self._candidate.result.round_id == challenge.round_id:
+        if (result := self._candidate and self._candidate.result) and result.round_id == challenge.round_id:
+            if result.revision != challenge.revision:
+                return
             proof = await self.context.compute.run_beside("saving", self.create_proof, self._candidate, challenge)
             self.context.session.send(proof)
         elif self.restorer.round_id == challenge.round_id:
@@ -111,8 +113,6 @@ class Saver:
         self.context.events.emit(
             "step_applied", step=summary.step, stage_index=self.context.stage_index, weights_root=summary.weights_root
         )
-        if summary.step >= self.context.saved_step:  # replaying a checkpoint must not expire the optimizer states
-            self.averager.states.advance_step()
         self.context.changes.notify()
 
     async def _get_sources(self) -> Sources:
@@ -129,14 +129,15 @@ class Saver:
         return [contact for contact in contacts if contact.node_id != self.context.node_id]
 
     async def _store_step(self, result: RoundResult) -> None:
-        context, current = self.context, self.averager.round
+        context, current, late_ids = self.context, self.averager.round, []
         try:
             if result.step == 0:
                 if context.saved_step < 0 and self.saved.step < 0:
                     await context.compute.run_beside("saving", self.checkpoints.create_initial_step, self.saved)
                 update = Blob([b""] * len(context.layout.tiles))
             elif current and current.plan.round_id == result.round_id:
-                update = await Collector(context, current, result).collect_tiles()
+                collector = Collector(context, current, result)
+                update, late_ids = await collector.collect_tiles(), collector.collection.list_late_ids()
                 await context.changes.wait_until(lambda: self.follower.durable_step >= result.step - 1)
                 await context.compute.run_beside("saving", self.persist_update, result, update)
             else:
@@ -154,7 +155,9 @@ class Saver:
                 return  # the parent may have been replaced meanwhile, and a reverted tile has another hash
             self._candidate = Candidate(result, update, tile_roots)
             context.events.emit("step_stored", step=result.step, weights_root=hash_bytes(tile_roots))
-            context.session.send(StepStored(result.round_id, hash_bytes(tile_roots), agreements))
+            context.session.send(
+                StepStored(result.round_id, hash_bytes(tile_roots), agreements, result.revision, late_ids)
+            )
 
     def _compute_tile(self, result: RoundResult, update: Blob, tile: Tile) -> Floats:
         """Return a tile of the candidate step. It is never held whole, which saves a copy of the stage."""

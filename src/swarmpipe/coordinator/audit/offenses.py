@@ -14,8 +14,8 @@ OffenseKind = Literal[
     "wasted_work",
     "missed_aggregate",
     "withheld_tiles",
-    "invalid_state",
     "missed_storage",
+    "false_root",
     "false_storage",
     "withheld_evidence",
     "missed_audit",
@@ -42,8 +42,8 @@ OFFENSE_RULES: dict[OffenseKind, OffenseRule] = {
     "wasted_work": OffenseRule(("wire",), 2),  # dropped or late microbatches, or a false notice
     "missed_aggregate": OffenseRule(("aggregate",), 10),
     "withheld_tiles": OffenseRule(("aggregate",), 32, account_level=1),
-    "invalid_state": OffenseRule(("aggregate",), 32, account_level=1),  # of the outer optimizer
     "missed_storage": OffenseRule(("hold",), 4),
+    "false_root": OffenseRule(("aggregate", "hold"), 32, account_level=2),  # faulty memory causes it too
     "false_storage": OffenseRule(ALL_DUTIES, 100, account_level=1),
     "withheld_evidence": OffenseRule(("aggregate", "hold", "audit"), 64, account_level=1),
     "missed_audit": OffenseRule(("audit",), 8),

@@ -5,7 +5,14 @@ from collections import Counter, deque
 from collections.abc import Mapping, Sequence
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
-from swarmpipe.coordinator.leader.placement import StageLoad, confirm_moves, measure_stages, place_joiner, plan_moves
+from swarmpipe.coordinator.leader.placement import (
+    StageLoad,
+    confirm_moves,
+    count_hosts,
+    measure_stages,
+    place_joiner,
+    plan_moves,
+)
 from swarmpipe.optimization.schedule import get_rate_factor
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode
@@ -210,7 +217,7 @@ class Leader:
     def _propose_start(self) -> entries.RunStarted | None:
         config = self.state.config
         rosters = [status.replicas for status in self._statuses.values()]
-        host_counts = [len({replica.host_id for replica in roster}) for roster in rosters]
+        host_counts = [count_hosts(roster) for roster in rosters]
         is_ready = len(rosters) == config.stage_count and min(host_counts) >= MIN_HOLDER_COUNT
         return entries.RunStarted() if is_ready and sum(map(len, rosters)) >= config.start_worker_count else None
 

@@ -1,14 +1,20 @@
 """Which stage a joiner gets, and which replicas move toward the slowest stage."""
 
 import statistics
-from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
+from swarmpipe.protocol.hosts import count_independent
 from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
 
 IMBALANCE_TOLERANCE = 1.06
 MAX_MOVE_COUNT = 64
+
+
+def count_hosts(replicas: Iterable[ReplicaStatus]) -> int:
+    """Return how many of replicas are independent holders, up to MIN_HOLDER_COUNT."""
+    keys = ((replica.host_id, replica.holder_account) for replica in replicas if replica.may_hold)
+    return count_independent(keys, MIN_HOLDER_COUNT)
 
 
 class StageLoad:
@@ -19,12 +25,12 @@ class StageLoad:
         self.replicas = replicas
         self.replica_capacity = replica_capacity  # of a typical replica
         self.capacity = sum(replica.capacity or replica_capacity for replica in replicas)
-        self._hosts = Counter(replica.host_id for replica in replicas)
+        self._host_count = count_hosts(replicas)
         self._arriving_count = 0
 
     @property
     def host_count(self) -> int:
-        return len(self._hosts) + self._arriving_count
+        return self._host_count + self._arriving_count
 
     @property
     def rank(self) -> tuple[int, float]:
@@ -38,7 +44,7 @@ class StageLoad:
     def remove_replica(self, replica: ReplicaStatus) -> None:
         self.replicas.remove(replica)
         self.capacity -= replica.capacity or self.replica_capacity
-        self._hosts -= Counter([replica.host_id])
+        self._host_count = count_hosts(self.replicas)
 
 
 def measure_stages(
@@ -95,7 +101,7 @@ def confirm_moves(loads: list[StageLoad], moves: Mapping[int, int]) -> dict[int,
     confirmed: dict[int, int] = {}
     for load in loads:
         staying = [r for r in load.replicas if r.contact.node_id not in moves and r.condition == "working"]
-        if len({replica.host_id for replica in staying}) >= MIN_HOLDER_COUNT:
+        if count_hosts(staying) >= MIN_HOLDER_COUNT:
             confirmed |= {
                 r.contact.node_id: moves[r.contact.node_id] for r in load.replicas if r.contact.node_id in moves
             }
@@ -103,17 +109,14 @@ def confirm_moves(loads: list[StageLoad], moves: Mapping[int, int]) -> dict[int,
 
 
 def _select_mover(donor: StageLoad, receiver: StageLoad) -> ReplicaStatus | None:
-    """Prefer a typical replica on a host that the receiver lacks."""
+    """Prefer a typical replica with a host and an account that the receiver lacks."""
     working = [replica for replica in donor.replicas if replica.condition == "working"]
-    host_ids = [replica.host_id for replica in working]
-    host_count = len(set(host_ids))
-    receiver_host_ids = {replica.host_id for replica in receiver.replicas}
-    return min(
-        (
-            r
-            for r in working
-            if host_count > MIN_HOLDER_COUNT or (host_count == MIN_HOLDER_COUNT and host_ids.count(r.host_id) > 1)
-        ),
-        key=lambda replica: (replica.host_id in receiver_host_ids, abs(replica.capacity - donor.replica_capacity)),
-        default=None,
-    )
+    host_ids = {replica.host_id for replica in receiver.replicas}
+    accounts = {replica.holder_account for replica in receiver.replicas} - {""}
+
+    def get_rank(replica: ReplicaStatus) -> tuple[bool, float]:
+        is_redundant = replica.host_id in host_ids or replica.holder_account in accounts or not replica.may_hold
+        return is_redundant, abs(replica.capacity - donor.replica_capacity)
+
+    movers = sorted(working, key=get_rank)
+    return next((r for r in movers if count_hosts(o for o in working if o is not r) >= MIN_HOLDER_COUNT), None)

@@ -1,59 +1,126 @@
-"""Assignment of tiles to aggregators."""
+"""Assignment of tiles to aggregators, and the custody of each tile's optimizer state.
 
-import random
-import statistics
-from collections.abc import Sequence
+A state is only ever pushed, as a backup, and a tile goes to a replica that reports holding its state. The supervisor
+names the parent state, so an aggregator can neither reset it nor choose an older one.
+"""
 
-from swarmpipe.coordinator.stage_context import Member
-from swarmpipe.model.layout import Tile
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Sequence
+from dataclasses import dataclass
+
+from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.coordinator.supervisor.stage_status import get_reported_median
 from swarmpipe.runlog.entries import TileRecord
 
 MAX_SLOWNESS = 1.8  # a new aggregator's service time, relative to the stage's median
 MAX_INCUMBENT_SLOWNESS = 2.5
+MIN_ALLOWED_FRACTION = 0.25  # of the replicas; below it, barred ones aggregate too, or a few uplinks would carry all
 
 
-def select_aggregators(members: Sequence[Member], incumbent_ids: set[int], now: float) -> list[Member]:
-    """Return the well-connected members. Each requirement is waived if nobody meets it."""
-    reported = [member.service_s for member in members if member.service_s]
-    typical_service_s = statistics.median(reported) if reported else 0.0
+@dataclass(frozen=True)
+class TileAssignment:
+    owner: Member
+    parent_root: bytes  # none if the state starts from zero
+    backup_target: Member | None
+
+
+def index_state_holders(members: Iterable[Member]) -> dict[bytes, list[Member]]:
+    holders: defaultdict[bytes, list[Member]] = defaultdict(list)
+    for member in members:
+        for root in member.state_roots:
+            holders[root].append(member)
+    return holders
+
+
+def list_allowed_aggregators(stage: StageContext, members: Sequence[Member]) -> list[Member]:
+    barred_ids = stage.offenses.list_barred_ids((member.node_id for member in members), "aggregate")
+    allowed = [member for member in members if member.node_id not in barred_ids]
+    barred = [member for member in members if member.node_id in barred_ids]
+    missing_count = max(1, int(MIN_ALLOWED_FRACTION * len(members))) - len(allowed)
+    return allowed + stage.random.sample(barred, max(0, missing_count))
+
+
+def select_aggregators(members: Sequence[Member], incumbent_ids: Collection[int]) -> list[Member]:
+    """Return the well-connected members. A requirement that few meet is waived, since members report their own."""
+    typical_service_s = get_reported_median([member.service_s for member in members])
 
     def is_fast(member: Member) -> bool:
         limit = MAX_INCUMBENT_SLOWNESS if member.node_id in incumbent_ids else MAX_SLOWNESS
-        return member.service_s <= limit * typical_service_s
+        return not typical_service_s or member.service_s <= limit * typical_service_s
 
     candidates = list(members)
     for requirement in (
-        lambda member: now >= member.no_duty_until,
         lambda member: member.contact.reachability != "relayed",
         lambda member: member.is_accepting,
         is_fast,
     ):
-        candidates = list(filter(requirement, candidates)) or candidates
+        selected = list(filter(requirement, candidates))
+        if len(selected) >= max(2, MIN_ALLOWED_FRACTION * len(members)):
+            candidates = selected
     return candidates
 
 
 def assign_tiles(
-    tiles: Sequence[Tile],
-    previous: Sequence[TileRecord],
-    members: Sequence[Member],
-    generator: random.Random,
-    now: float,
-) -> list[Member]:
-    """Return each tile's aggregator. A tile stays with the holder of its optimizer state unless overloaded."""
-    candidates = select_aggregators(members, {record.state_holder_id for record in previous}, now)
-    generator.shuffle(candidates)
-    by_id = {member.node_id: member for member in candidates}
-    loads = dict.fromkeys(by_id, 0)
-    fair_load = sum(tile.size for tile in tiles) / len(candidates)
-    owners: dict[int, int] = {}
-    largest_first = sorted(tiles, key=lambda tile: -tile.size)
-    for tile in largest_first:
-        holder_id = previous[tile.index].state_holder_id
-        if holder_id in loads and loads[holder_id] < fair_load:
-            owners[tile.index] = holder_id
-            loads[holder_id] += tile.size
-    for tile in largest_first:
-        if tile.index not in owners:
-            owners[tile.index] = min(loads, key=loads.__getitem__)
-            loads[owners[tile.index]] += tile.size
-    return [by_id[owners[tile.index]] for tile in tiles]
+    stage: StageContext, previous: Sequence[TileRecord], members: Sequence[Member]
+) -> list[TileAssignment]:
+    """A tile that should move stays with a holder of its state for this round, and is backed up to its next owner."""
+    allowed = list_allowed_aggregators(stage, members)
+    candidates = select_aggregators(allowed, {record.state_holder_id for record in previous})
+    stage.random.shuffle(candidates)
+    holders_by_root = index_state_holders(allowed)
+    parent_roots = [
+        next((root for root in (record.state_root, record.backup_root) if holders_by_root.get(root)), b"")
+        for record in previous
+    ]
+    holders = [
+        sorted(holders_by_root[root], key=lambda member: member.node_id != record.state_holder_id) if root else []
+        for root, record in zip(parent_roots, previous, strict=True)
+    ]
+    preferred = _balance_tiles(stage, holders, candidates)
+    # A fixed secret order, through which each tile's backups rotate, so that no replica can block them for long.
+    rotation = sorted(
+        candidates if len({member.host_id for member in candidates}) > 1 else members,
+        key=lambda member: stage.secret.sample("backup", member.node_id),
+    )
+    step, candidate_set, assignments = stage.state.step + 1, set(candidates), []
+    for index, record in enumerate(previous):
+        owner, target = preferred[index], None
+        if holders[index] and owner not in holders[index]:
+            if len(holders[index]) > 1 or step % 2:
+                target = owner
+            owner = min(holders[index], key=lambda member: member not in candidate_set)
+        is_due = (step + index) % stage.config.state_backup_steps == 0 or record.backup_holder_id not in stage.members
+        if target is None and is_due:
+            others = (rotation[(step + index + offset) % len(rotation)] for offset in range(len(rotation)))
+            target = next((member for member in others if member.host_id != owner.host_id), None)
+        assignments.append(TileAssignment(owner, parent_roots[index], target))
+    return assignments
+
+
+def create_tile_record(
+    previous: TileRecord, assignment: TileAssignment, state_root: bytes, parent_holders: Sequence[Member]
+) -> TileRecord:
+    """The record's backup is the newest earlier state that another replica has confirmed."""
+    owner_id, parent_root = assignment.owner.node_id, assignment.parent_root
+    backup = (previous.backup_root, previous.backup_holder_id) if parent_root else (b"", 0)
+    if other := next((member for member in parent_holders if member.node_id != owner_id), None):
+        backup = parent_root, other.node_id
+    is_reset = bool(previous.state_root) and not parent_root
+    return TileRecord(owner_id, state_root, owner_id, *backup, is_reset, parent_root)
+
+
+def _balance_tiles(stage: StageContext, holders: Sequence[Sequence[Member]], candidates: list[Member]) -> list[Member]:
+    """Return each tile's preferred owner: a holder of its state below the fair load, or else the least loaded."""
+    tiles = sorted(stage.layout.tiles, key=lambda tile: -tile.size)
+    loads = dict.fromkeys(candidates, 0)
+    fair_load = stage.layout.parameter_count / len(candidates)
+    owners: dict[int, Member] = {}
+    for choices in (slice(0, 1), slice(1, None), None):
+        for tile in (tile for tile in tiles if tile.index not in owners):
+            options = (
+                [m for m in holders[tile.index][choices] if loads.get(m, fair_load) < fair_load] if choices else loads
+            )
+            if options:
+                owners[tile.index] = min(options, key=loads.__getitem__)
+                loads[owners[tile.index]] += tile.size
+    return [owners[index] for index in range(len(tiles))]

@@ -1,89 +1,135 @@
 """Agreement on a step's weights root, and storage challenges to the replicas that claim to hold it."""
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.coordinator.supervisor.duty_monitor import DutyMonitor, is_corroborated
+from swarmpipe.protocol.hosts import count_independent, select_independent
 from swarmpipe.protocol.session_messages import StorageChallenge, StorageProof
 from swarmpipe.protocol.weights_tree import count_leaves, is_proof_valid
 from swarmpipe.runlog.entries import Holder
 
 CHALLENGED_HOST_COUNT = 5  # spares, so that one slow proof does not delay the save
 CHALLENGE_TIMEOUT_S = 1.5  # after it, another replica is challenged too
-SUSPENSION_STEPS = 100
+
+
+def count_hosts(members: Iterable[Member]) -> int:
+    """Return how many of members are independent holders, up to MIN_HOLDER_COUNT."""
+    return count_independent((member.host_key for member in members), MIN_HOLDER_COUNT)
 
 
 class HolderTally:
-    """The root needs a majority of the round's replicas or, after plurality_time, a majority of those that reported."""
+    """The root needs a majority of the round's replicas.
+
+    After plurality_time, a majority of those that reported suffices if it is over a third of the replicas. That
+    condition is dropped once rounds have timed out (is_retry), so that a stage of mostly full disks can still save.
+    """
 
     def __init__(
-        self, stage: StageContext, round_id: bytes, replicas: Mapping[int, Member], plurality_time: float
+        self,
+        stage: StageContext,
+        round_id: bytes,
+        revision: int,
+        replicas: Mapping[int, Member],
+        plurality_time: float,
+        is_retry: bool,
     ) -> None:
         self.weights_root = b""
+        self.is_proven = False
         self._stage = stage
         self._round_id = round_id
+        self._revision = revision
         self._replicas = replicas
         self._plurality_time = plurality_time
-        self._reported_roots: dict[int, bytes] = {}
+        self._is_retry = is_retry
+        self._reported_roots: dict[int, bytes] = {}  # b"" for a replica that lacks tiles or failed its challenge
         self._challenges: dict[int, tuple[StorageChallenge, float]] = {}
         self._proven: dict[int, Member] = {}
-
-    @property
-    def is_proven(self) -> bool:
-        return len({holder.host_id for holder in self.list_holders()}) >= MIN_HOLDER_COUNT
+        self._barred_ids = stage.offenses.list_barred_ids(replicas, "hold")
 
     def list_holders(self) -> list[Holder]:
-        """A proof lapses when its sender leaves the round, since it may never return. Flagged nodes are removed too."""
-        return [Holder(n, member.host_id) for n, member in self._proven.items() if n in self._replicas]
+        return [Holder(member.node_id, member.host_id) for member in self._list_proven()]
 
     def handle_stored(self, node_id: int, weights_root: bytes) -> None:
-        self._reported_roots.setdefault(node_id, weights_root)
+        if node_id not in self._challenges and not self._reported_roots.get(node_id):
+            self._reported_roots[node_id] = weights_root
 
     def handle_proof(self, node_id: int, proof: StorageProof) -> None:
-        if node_id not in self._challenges or node_id in self._proven:
+        if node_id not in self._challenges or node_id in self._proven or not self._reported_roots[node_id]:
             return
-        stage, member = self._stage, self._replicas[node_id]
         if is_proof_valid(self._challenges[node_id][0], proof, self.weights_root):
-            self._proven[node_id] = member
+            self._proven[node_id] = self._replicas[node_id]
         else:
-            del self._challenges[node_id]
             self._reported_roots[node_id] = b""
-            member.suspended_until = stage.now + SUSPENSION_STEPS * stage.state.step_interval_s
-            stage.emit("storage_proof_failed", member_id=node_id)
+            self._stage.offenses.record_offense("false_storage", node_id, "its storage proof is invalid")
+            self._stage.emit("storage_proof_failed", member_id=node_id)
 
     def advance(self) -> None:
-        if self.is_proven:
-            return
-        if not self.weights_root and self._reported_roots:
-            root, count = Counter(self._reported_roots.values()).most_common(1)[0]
-            is_late = self._stage.now >= self._plurality_time
-            if count >= MIN_HOLDER_COUNT and 2 * count > len(self._reported_roots if is_late else self._replicas):
-                self.weights_root = root
-        if self.weights_root:
-            self._challenge_holders()
+        self.is_proven = count_hosts(self._list_proven()) >= MIN_HOLDER_COUNT
+        if not self.is_proven:
+            self.weights_root = self.weights_root or self._find_agreed_root()
+            if self.weights_root:
+                self._challenge_holders()
+
+    def attribute_timeout(self) -> None:
+        """Penalize the replicas that kept the step from being stored, unless most of the stage was too slow."""
+        root = self.weights_root or self._get_leading_root()[0]
+        failed_ids = {node_id for node_id in self._replicas if not root or self._reported_roots.get(node_id) != root}
+        failed_ids |= self._list_overdue_ids()
+        if 2 * len(failed_ids) <= len(self._replicas):
+            for node_id in sorted(failed_ids):
+                self._stage.offenses.record_offense("missed_storage", node_id, "the round timed out without its copy")
+
+    def attribute_failures(self, monitor: DutyMonitor) -> None:
+        """The step is saved with weights_root."""
+        for node_id, root in self._reported_roots.items():
+            if root not in (b"", self.weights_root):
+                self._stage.offenses.record_offense("false_root", node_id, f"it reported weights_root={root.hex()}")
+        failed_ids = {node_id for node_id, root in self._reported_roots.items() if not root}
+        failed_ids |= self._list_overdue_ids() | (self._challenges.keys() - self._replicas.keys())
+        monitor.record_round("storing", "missed_storage", self._reported_roots, failed_ids)
+
+    def _list_proven(self) -> list[Member]:
+        """A proof lapses when its sender leaves the round, since it may never return. Flagged nodes are removed too."""
+        return [member for node_id, member in self._proven.items() if node_id in self._replicas]
+
+    def _list_overdue_ids(self) -> set[int]:
+        return {
+            node_id
+            for node_id, (_, send_time) in self._challenges.items()
+            if node_id not in self._proven and self._stage.now >= send_time + CHALLENGE_TIMEOUT_S
+        }
+
+    def _get_leading_root(self) -> tuple[bytes, int]:
+        return (Counter(filter(None, self._reported_roots.values())).most_common(1) or [(b"", 0)])[0]
+
+    def _find_agreed_root(self) -> bytes:
+        root, count = self._get_leading_root()
+        has_plurality = (
+            self._stage.now >= self._plurality_time
+            and 2 * count > len(self._reported_roots)
+            and (self._is_retry or is_corroborated(count, len(self._replicas)))
+        )
+        return root if count >= MIN_HOLDER_COUNT and (has_plurality or 2 * count > len(self._replicas)) else b""
 
     def _challenge_holders(self) -> None:
-        stage = self._stage
-        covered = [self._proven[holder.node_id] for holder in self.list_holders()] + [
-            self._replicas[node_id]
-            for node_id, (_, send_time) in self._challenges.items()
-            if node_id in self._replicas and stage.now < send_time + CHALLENGE_TIMEOUT_S
-        ]
-        host_ids, accounts = {member.host_id for member in covered}, {member.account for member in covered}
+        stage, unusable_ids = self._stage, self._list_overdue_ids()
+        allowed = (member for node_id, member in self._replicas.items() if node_id not in self._barred_ids)
+        if self._barred_ids and stage.now < self._plurality_time and count_hosts(allowed) >= MIN_HOLDER_COUNT:
+            unusable_ids |= self._barred_ids
         candidates = [
             self._replicas[node_id]
             for node_id, root in self._reported_roots.items()
-            if root == self.weights_root and node_id in self._replicas and node_id not in self._challenges
+            if root == self.weights_root and node_id in self._replicas and node_id not in unusable_ids
         ]
-        while len(host_ids) < CHALLENGED_HOST_COUNT:
-            candidates = [member for member in candidates if member.host_id not in host_ids]
-            if not candidates:
-                return
-            member = min(candidates, key=lambda member: member.account in accounts)
-            host_ids.add(member.host_id)
-            accounts.add(member.account)
-            tile = stage.random.choice(stage.layout.tiles)
-            challenge = StorageChallenge(self._round_id, tile.index, stage.random.randrange(count_leaves(tile.size)))
-            self._challenges[member.node_id] = challenge, stage.now
-            stage.send(member.node_id, challenge)
+        stage.random.shuffle(candidates)  # the fastest reports may be those of replicas that store nothing
+        candidates.sort(key=lambda member: member.node_id not in self._challenges)
+        for member in select_independent(candidates, lambda member: member.host_key, CHALLENGED_HOST_COUNT):
+            if member.node_id not in self._challenges:
+                tile = stage.random.choice(stage.layout.tiles)
+                leaf_index = stage.random.randrange(count_leaves(tile.size))
+                challenge = StorageChallenge(self._round_id, tile.index, leaf_index, self._revision)
+                self._challenges[member.node_id] = challenge, stage.now
+                stage.send(member.node_id, challenge)

@@ -5,8 +5,8 @@ from collections.abc import Sequence
 import msgspec
 
 from swarmpipe.coordinator.stage_context import Member, StageContext
-from swarmpipe.coordinator.supervisor.holders import HolderTally
 from swarmpipe.coordinator.supervisor.round import BASE_TIMEOUT_S, SLOW_LINK_RATE, Round
+from swarmpipe.protocol.hosts import select_independent
 from swarmpipe.protocol.session_messages import RestoreWeights
 from swarmpipe.runlog.entries import AuditOutcomes, StageRecord, TileRecord
 
@@ -35,11 +35,9 @@ class RollbackRound(Round):
         stage = self.stage
         assert stage.state.rollback is not None
         self._timeout_s = self._timeout_scale * (BASE_TIMEOUT_S + 4 * stage.layout.parameter_count / SLOW_LINK_RATE)
-        self._deadline = stage.now + self._timeout_s
-        self.holders = HolderTally(stage, self.round_id, self.replicas, stage.now)
-        self.holders.weights_root = stage.state.rollback.weights_roots[stage.stage_index]
+        self._open_tally(stage.now).weights_root = stage.state.rollback.weights_roots[stage.stage_index]
         members = stage.random.sample(list(self.replicas.values()), len(self.replicas))
-        one_per_host = {member.host_id: member for member in members}.values()
+        one_per_host = select_independent(members, lambda member: member.host_key, SEED_COUNT)
         self._seed_ids = {member.node_id for member in list(dict.fromkeys([*one_per_host, *members]))[:SEED_COUNT]}
         for node_id in self.replicas:
             self.resend_plan(node_id)

@@ -1,15 +1,23 @@
 """One attempt of one stage to prepare the next step: admission, averaging, then proof of storage."""
 
+import statistics
 from collections import Counter
 from collections.abc import Collection, Sequence
 
 import msgspec
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
+from swarmpipe.coordinator.audit.offenses import OffenseKind
 from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
 from swarmpipe.coordinator.supervisor.admission import admit_updates
-from swarmpipe.coordinator.supervisor.aggregators import assign_tiles
-from swarmpipe.coordinator.supervisor.holders import HolderTally
+from swarmpipe.coordinator.supervisor.aggregators import (
+    TileAssignment,
+    assign_tiles,
+    create_tile_record,
+    index_state_holders,
+)
+from swarmpipe.coordinator.supervisor.duty_monitor import BackupRequest, DutyMonitor, is_corroborated
+from swarmpipe.coordinator.supervisor.holders import HolderTally, count_hosts
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode, merge_ids, pack_ids, unpack_ids
 from swarmpipe.protocol.session_messages import (
@@ -17,22 +25,25 @@ from swarmpipe.protocol.session_messages import (
     ContributorLost,
     RoundPlan,
     RoundResult,
+    StepStored,
+    StorageProof,
+    TileDuty,
     TilesAggregated,
     TilesMissing,
-    TileState,
 )
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateStatement
 from swarmpipe.runlog.entries import AuditOutcomes, NodeWork, SavedUpdate, StageRecord, TileRecord
 from swarmpipe.runtime.errors import ProtocolError
+from swarmpipe.verification.round_rules import EMPTY_DIGEST, validate_aggregate
 
 SLOW_LINK_RATE = 1.25e6  # bytes a second; a round on links this slow still meets its timeout
 BASE_TIMEOUT_S = 5.0
-MIN_AGGREGATOR_GRACE_S = 1.5
+GRACE_S = 0.8  # for a contribution or a published tile; an aggregator, which waits for those, gets twice as long
 MAX_SOURCE_COUNT = 16
-NO_DUTY_STEPS = 10
 TIMEOUT_BACKOFF = 1.5
 MAX_TIMEOUT_SCALE = 16.0
+RETRY_TIMEOUT_SCALE = 2.0  # two rounds in a row have timed out
 
 
 class Round:
@@ -60,13 +71,16 @@ class Round:
         self._has_timed_out = False
         self._start_time = stage.now
         self._deadline = stage.now + self._timeout_s
-        self._previous_tiles = stage.state.stages[stage.stage_index].tiles or [TileRecord()] * len(layout.tiles)
-        self._owners: list[Member] = []
+        self._lineage = stage.state.stages[stage.stage_index].optimizer
+        self._previous_tiles = self._lineage.list_tiles(len(layout.tiles))
+        self._assignments: list[TileAssignment] = []
         self._plans: dict[int, RoundPlan] = {}
         self._awaited_ids: set[int] = set()
-        self._backup_ids: dict[int, int] = {}
+        self._report_times: dict[int, float] = {}  # by aggregator
         self._statements: dict[int, AggregateStatement] = {}
         self._missing_reporters: dict[int, set[int]] = {}  # by aggregator
+        self._late_ids: dict[int, set[int]] = {}  # by reporter
+        self._revision = -1
         self._update_root = b""
         if self.step == 0:
             self._announce_result()
@@ -76,7 +90,7 @@ class Round:
     @property
     def participant_ids(self) -> set[int]:
         """The nodes whose updates or aggregates the round contains, or will if they answer."""
-        reported_ids = {self._owners[index].node_id for index in self._statements}
+        reported_ids = {self._get_owner_id(index) for index in self._statements}
         return self.admitted.keys() | self._awaited_ids | reported_ids
 
     def get_next_timeout_scale(self) -> float:
@@ -89,38 +103,67 @@ class Round:
         paths = [update.header.dependencies for updates in self.admitted.values() for update in updates]
         return merge_ids([*paths, pack_ids(self.participant_ids)])
 
+    def depends_on_flagged(self) -> bool:
+        """Return whether a flag has ruled out this round's updates, aggregates or optimizer states."""
+        is_state_discarded = not self._lineage.tiles and any(tile.state_root for tile in self._previous_tiles)
+        return is_state_discarded or self.stage.state.depends_on_flagged(self.list_dependencies())
+
     def handle_aggregates(self, node_id: int, message: TilesAggregated) -> list[Signed]:
-        """Accept an aggregator's tiles, all or none. Return the accepted statements."""
+        """Accept an aggregator's statements, all or none. Return the accepted ones."""
         if node_id not in self._awaited_ids:
             return []
-        public_key = self.stage.state.nodes[node_id].public_key
-        statements = [signed.verify(AggregateStatement, public_key) for signed in message.statements]
-        expected_indices = [index for index, owner in enumerate(self._owners) if owner.node_id == node_id]
-        if [statement.tile_index for statement in statements] != expected_indices:
-            raise ProtocolError(f"node {node_id} aggregated other tiles than {expected_indices}")
-        for signed, statement in zip(message.statements, statements, strict=True):
-            contributor_ids = unpack_ids(statement.contributor_ids)
-            previous = self._previous_tiles[statement.tile_index]
-            if (
-                (signed.signer_id, statement.stage_index) != (node_id, self.stage.stage_index)
-                or statement.round_id != self.round_id
-                or len(self.admitted.keys() & contributor_ids) != len(contributor_ids)
-                or statement.parent_state_root not in (b"", previous.state_root, previous.backup_root)
-                or len(statement.payload_digest) != len(self.round_id)
-            ):
-                raise ProtocolError(f"the aggregate of tile {statement.tile_index} does not match the admission plan")
-        self._statements.update({statement.tile_index: statement for statement in statements})
+        try:
+            statements = {
+                item.tile_index: item for item in (self._read_statement(node_id, s) for s in message.statements)
+            }
+            if len(statements) < len(message.statements):
+                raise ProtocolError(f"node {node_id} reported a tile twice")
+        except ProtocolError:
+            self._stop_awaiting(node_id)
+            raise
+        member = self.replicas[node_id]
+        for index, assignment in enumerate(self._assignments):
+            if assignment.owner is member and index not in statements:
+                member.state_roots.discard(assignment.parent_root)
+                self.stage.offenses.record_offense("missed_aggregate", node_id, f"it left out tile {index}")
+        member.state_roots.update(statement.state_root for statement in statements.values())
+        self._statements.update(statements)
+        self._report_times[node_id] = self.stage.now
         self._stop_awaiting(node_id)
         return message.statements
 
     def handle_missing(self, node_id: int, message: TilesMissing) -> None:
-        """Redo the round without an aggregator once so many replicas lack its tiles that no majority can store them."""
-        for owner in {self._owners[index] for index in message.tile_indices if index in self._statements}:
-            reporters = self._missing_reporters.setdefault(owner.node_id, set())
+        """Revise the result without an aggregator's tiles once more replicas lack them than can be dishonest."""
+        if any(index >= len(self._previous_tiles) for index in message.tile_indices):
+            raise ProtocolError(f"node {node_id} reported a tile outside tile_count={len(self._previous_tiles)}")
+        if self.holders is None or self.holders.is_proven or message.revision != self._revision:
+            return
+        self.holders.handle_stored(node_id, b"")
+        failed_ids = set()
+        for owner_id in {self._get_owner_id(index) for index in message.tile_indices if index in self._statements}:
+            reporters = self._missing_reporters.setdefault(owner_id, set())
             reporters.add(node_id)
-            if self.holders and not self.holders.is_proven and 2 * len(reporters) >= len(self.replicas):
-                self._suspend_aggregator(owner)
-                self.failure = f"the tiles of aggregator {owner.node_id} are unavailable or invalid"
+            if is_corroborated(len(reporters), len(self.replicas)):
+                failed_ids.add(owner_id)
+        for owner_id in sorted(failed_ids):
+            kind: OffenseKind = "withheld_tiles" if owner_id in self.replicas else "missed_aggregate"
+            self.stage.offenses.record_offense(kind, owner_id, "its tiles are unavailable or invalid")
+            self.stage.emit("round_repaired", step=self.step, aggregator_id=owner_id)
+        if failed_ids:
+            self._statements = {
+                i: item for i, item in self._statements.items() if self._get_owner_id(i) not in failed_ids
+            }
+            self._announce_result()
+
+    def handle_storage(self, node_id: int, message: StepStored | StorageProof) -> None:
+        if self.holders is None or message.revision != self._revision:
+            return
+        if isinstance(message, StorageProof):
+            self.holders.handle_proof(node_id, message)
+        else:
+            self.holders.handle_stored(node_id, message.weights_root)
+            self._late_ids.setdefault(node_id, self._report_times.keys() & message.late_ids)
+        self.holders.advance()
 
     def resend_plan(self, node_id: int) -> None:
         """A connection that was replaced may have lost the plan. The replica ignores a duplicate."""
@@ -133,6 +176,7 @@ class Round:
         for replica_id in self.replicas:
             self.stage.send(replica_id, ContributorLost(self.round_id, node_id))
         if node_id in self._awaited_ids:
+            self.stage.offenses.record_offense("missed_aggregate", node_id, "it left during its duty")
             self._stop_awaiting(node_id)
         if self.holders:
             self.holders.advance()
@@ -145,10 +189,33 @@ class Round:
             return
         self.holders.advance()
         if not self.holders.is_proven:
-            if len({member.host_id for member in self.replicas.values()}) < MIN_HOLDER_COUNT:
+            if count_hosts(self.replicas.values()) < MIN_HOLDER_COUNT:
                 self.failure = f"fewer than {MIN_HOLDER_COUNT} hosts remain in the round"
             elif self._has_timed_out:
                 self.failure = f"fewer than {MIN_HOLDER_COUNT} hosts stored step {self.step} in time"
+                self.holders.attribute_timeout()
+
+    def attribute_failures(self, monitor: DutyMonitor) -> None:
+        """Score the replicas' duties, once this round's step is saved."""
+        if self.holders is None or not self._statements:
+            return
+        self.holders.attribute_failures(monitor)
+        contributor_ids = self.admitted.keys() & self.replicas.keys()
+        omitted_ids: dict[int, set[int]] = {}
+        backups = []
+        for index, statement in self._statements.items():
+            owner_id, target = self._get_owner_id(index), self._assignments[index].backup_target
+            omitted_ids.setdefault(owner_id, set()).update(contributor_ids - set(unpack_ids(statement.contributor_ids)))
+            if target:
+                backups.append(BackupRequest(statement.state_root, owner_id, target.node_id))
+        monitor.record_omissions(contributor_ids, omitted_ids)
+        monitor.record_backups(backups)
+        counts = Counter(node_id for node_ids in self._late_ids.values() for node_id in node_ids)
+        late_ids = {node_id for node_id, count in counts.items() if is_corroborated(count, len(self._late_ids))}
+        typical_time = statistics.median_low(self._report_times.values())
+        late_time = typical_time + self._get_aggregator_grace_s(typical_time) / 2
+        late_ids |= {node_id for node_id, report_time in self._report_times.items() if report_time > late_time}
+        monitor.record_round("aggregating in time", "missed_aggregate", self._report_times, late_ids)
 
     def create_record(self, audits: AuditOutcomes) -> StageRecord:
         assert self.holders is not None and self.holders.is_proven
@@ -172,15 +239,22 @@ class Round:
             self.holders.list_holders(),
             work,
             self.list_dependencies(),
-            [self._create_tile_record(index) for index in range(len(self._previous_tiles))],
+            self._create_tile_records(),
             audits,
         )
 
     def _send_plans(self, eligible: Sequence[Member]) -> None:
         stage = self.stage
         if self.admitted:
-            self._owners = assign_tiles(stage.layout.tiles, self._previous_tiles, eligible, stage.random, stage.now)
-        positions = {member: position for position, member in enumerate(dict.fromkeys(self._owners))}
+            self._assignments = assign_tiles(stage, self._previous_tiles, eligible)
+        duties: dict[Member, list[TileDuty]] = {}
+        backup_indices: dict[Member | None, list[int]] = {}
+        for index, item in enumerate(self._assignments):
+            target = item.backup_target.contact if item.backup_target else None
+            duties.setdefault(item.owner, []).append(TileDuty(index, item.parent_root, target))
+            backup_indices.setdefault(item.backup_target, []).append(index)
+        positions = {member: position for position, member in enumerate(duties)}
+        named_roots = {root for tile in self._previous_tiles for root in (tile.state_root, tile.backup_root)}
         self._awaited_ids = {member.node_id for member in positions}
         contributors = {
             node_id: [(update.update_id, len(update.header.batch_ids)) for update in updates]
@@ -188,69 +262,75 @@ class Round:
         }
         replica_contacts = [member.contact for member in self.replicas.values()]
         aggregators = [member.contact for member in positions]
-        tile_owners = [positions[owner] for owner in self._owners]
+        tile_owners = [positions[item.owner] for item in self._assignments]
         for node_id, member in self.replicas.items():
-            duty = None
-            if member in positions:
-                states = [self._locate_state(index) for index, owner in enumerate(self._owners) if owner is member]
-                duty = AggregatorDuty(states, contributors, replica_contacts)
-            update_ids = [update_id for update_id, _ in contributors.get(node_id, ())]
-            plan = RoundPlan(self.round_id, self.step, update_ids, aggregators, tile_owners, duty, self._timeout_s)
-            self._plans[node_id] = plan
-            stage.send(node_id, plan)
+            self._plans[node_id] = RoundPlan(
+                self.round_id,
+                self.step,
+                [update_id for update_id, _ in contributors.get(node_id, ())],
+                aggregators,
+                tile_owners,
+                AggregatorDuty(duties[member], contributors, replica_contacts) if member in duties else None,
+                self._timeout_s,
+                GRACE_S,
+                backup_indices.get(member, []),
+                sorted(member.state_roots & named_roots),
+            )
+            stage.send(node_id, self._plans[node_id])
         if not self._awaited_ids:
             self._announce_result()
 
-    def _locate_state(self, tile_index: int) -> TileState:
-        stage, previous, owner = self.stage, self._previous_tiles[tile_index], self._owners[tile_index]
-        copies = [
-            (root, stage.members[holder_id].contact)
-            for root, holder_id in (
-                (previous.state_root, previous.state_holder_id),
-                (previous.backup_root, previous.backup_holder_id),
-            )
-            if holder_id in stage.members
-        ]
-        # Tiles take turns, so that backups do not all share one round's uplink.
-        is_due = (self.step + tile_index) % stage.config.state_backup_steps == 0
-        target = None
-        if is_due and (others := [member for member in self.replicas.values() if member.host_id != owner.host_id]):
-            target = stage.random.choice(others).contact
-            self._backup_ids[tile_index] = target.node_id
-        return TileState(tile_index, copies, target)
+    def _get_owner_id(self, tile_index: int) -> int:
+        return self._assignments[tile_index].owner.node_id
+
+    def _read_statement(self, node_id: int, signed: Signed) -> AggregateStatement:
+        statement = signed.verify(AggregateStatement, self.stage.state.nodes[node_id].public_key)
+        index = statement.tile_index
+        if index >= len(self._assignments) or not signed.signer_id == node_id == self._get_owner_id(index):
+            raise ProtocolError(f"node {node_id} does not aggregate tile {index}")
+        expected = self.round_id, self.stage.stage_index, self._assignments[index].parent_root
+        if (statement.round_id, statement.stage_index, statement.parent_state_root) != expected:
+            raise ProtocolError(f"the aggregate of tile {index} has another round, stage or parent state than the plan")
+        validate_aggregate(statement, self.admitted)
+        return statement
+
+    def _get_aggregator_grace_s(self, typical_time: float) -> float:
+        return max(2 * GRACE_S, (typical_time - self._start_time) / 2)
 
     def _stop_awaiting(self, node_id: int) -> None:
         self._awaited_ids.remove(node_id)
         if not self._awaited_ids:
             self._announce_result()
-        elif 2 * len(self._statements) >= len(self._owners):
-            grace_s = max(MIN_AGGREGATOR_GRACE_S, (self.stage.now - self._start_time) / 2)
-            self._deadline = min(self._deadline, self.stage.now + grace_s)
+        elif 2 * len(self._statements) >= len(self._assignments) and len(self._report_times) > 1:
+            self._deadline = min(self._deadline, self.stage.now + self._get_aggregator_grace_s(self.stage.now))
 
-    def _suspend_aggregator(self, member: Member) -> None:
-        member.no_duty_until = self.stage.now + NO_DUTY_STEPS * self.stage.state.step_interval_s
+    def _open_tally(self, plurality_time: float) -> HolderTally:
+        self._revision += 1
+        self._deadline = self.stage.now + self._timeout_s
+        is_retry = self._timeout_scale >= RETRY_TIMEOUT_SCALE
+        self.holders = HolderTally(self.stage, self.round_id, self._revision, self.replicas, plurality_time, is_retry)
+        return self.holders
 
     def _announce_result(self) -> None:
         stage = self.stage
-        for owner in self._owners:
-            if owner.node_id in self._awaited_ids:
-                self._suspend_aggregator(owner)
+        if 2 * len(self._awaited_ids) <= len(self.replicas):  # otherwise the timeout is too short for this stage
+            for node_id in sorted(self._awaited_ids):
+                stage.offenses.record_offense("missed_aggregate", node_id, "it missed the deadline")
         self._awaited_ids = set()
         delivered_size = sum(stage.layout.tiles[index].size for index in self._statements)
-        if self._owners and 2 * delivered_size < stage.layout.parameter_count:
+        if self._assignments and 2 * delivered_size < stage.layout.parameter_count:
             self.failure = "most tiles missed their deadline"
             return
         digests = b"".join(
-            self._statements[tile.index].payload_digest if tile.index in self._statements else hash_bytes(b"")
+            self._statements[tile.index].payload_digest if tile.index in self._statements else EMPTY_DIGEST
             for tile in stage.layout.tiles
         )
         self._update_root = hash_bytes(digests) if self.step else b""
-        self._deadline = stage.now + self._timeout_s
-        self.holders = HolderTally(stage, self.round_id, self.replicas, stage.now + self._timeout_s / 2)
-        contacts = [member.contact for member in self.replicas.values()]
+        self._open_tally(stage.now + self._timeout_s / 2)
+        contacts, learning_rate = [member.contact for member in self.replicas.values()], stage.state.next_learning_rate
         for node_id in self.replicas:
             sources = stage.random.sample(contacts, min(len(contacts), MAX_SOURCE_COUNT))
-            stage.send(node_id, RoundResult(self.round_id, self.step, stage.state.next_learning_rate, digests, sources))
+            stage.send(node_id, RoundResult(self.round_id, self.step, learning_rate, digests, sources, self._revision))
 
     def _measure_shares(self) -> dict[int, float]:
         sizes: Counter[int] = Counter()
@@ -258,13 +338,14 @@ class Round:
             sizes.update(dict.fromkeys(unpack_ids(statement.contributor_ids), self.stage.layout.tiles[index].size))
         return {node_id: size / self.stage.layout.parameter_count for node_id, size in sizes.items()}
 
-    def _create_tile_record(self, index: int) -> TileRecord:
-        previous, statement = self._previous_tiles[index], self._statements.get(index)
-        if statement is None:
-            return msgspec.structs.replace(previous, aggregator_id=0, is_state_reset=False)
-        owner_id = self._owners[index].node_id
-        backup = previous.backup_root, previous.backup_holder_id
-        if index in self._backup_ids:
-            backup = statement.state_root, self._backup_ids[index]
-        is_reset = bool(previous.state_root) and not statement.parent_state_root
-        return TileRecord(owner_id, statement.state_root, owner_id, *backup, is_reset)
+    def _create_tile_records(self) -> list[TileRecord]:
+        holders = index_state_holders(self.stage.members.values())
+        records = [
+            msgspec.structs.replace(previous, aggregator_id=0, is_state_reset=False, parent_state_root=b"")
+            for previous in self._previous_tiles
+        ]
+        for index, statement in self._statements.items():
+            parent_holders = holders.get(statement.parent_state_root, []) if statement.parent_state_root else []
+            previous, assignment = self._previous_tiles[index], self._assignments[index]
+            records[index] = create_tile_record(previous, assignment, statement.state_root, parent_holders)
+        return records

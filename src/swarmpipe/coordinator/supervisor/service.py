@@ -22,6 +22,7 @@ from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, REFEREE_ID, WORKERS
+from swarmpipe.protocol.hosts import get_network
 from swarmpipe.protocol.referee_messages import RefereeStarted
 from swarmpipe.protocol.work import MAX_UPDATE_HOPS, Lease, Ticket, encode_tokens
 from swarmpipe.runlog import entries
@@ -223,7 +224,7 @@ class SupervisorService:
         if rejection := self._incarnations.register_incarnation(node.node_id, message.incarnation):
             return messages.RegisterReply(rejection=rejection)
         supervisor = self._get_supervisor(node.stage_index)
-        view = supervisor.register(contact, node.host_id or connection.remote_host, message.incarnation)
+        view = supervisor.register(contact, node.host_id or get_network(connection.remote_host), message.incarnation)
         grant_key, coordinators = self._secret.grant_signer.public_key, self._description.coordinators
         return messages.RegisterReply(
             messages.Welcome(state.config, node.stage_index, grant_key, contact, coordinators, view)

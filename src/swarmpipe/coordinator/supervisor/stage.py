@@ -8,8 +8,10 @@ from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.coordinator.leader.decisions import is_step_empty
 from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
 from swarmpipe.coordinator.supervisor.admission import admit_updates
+from swarmpipe.coordinator.supervisor.duty_monitor import DutyMonitor
 from swarmpipe.coordinator.supervisor.flow_control import FlowController
 from swarmpipe.coordinator.supervisor.grants import GrantTable
+from swarmpipe.coordinator.supervisor.holders import count_hosts
 from swarmpipe.coordinator.supervisor.rollback import RollbackRound
 from swarmpipe.coordinator.supervisor.round import Round
 from swarmpipe.coordinator.supervisor.settlement import Settlement
@@ -36,6 +38,7 @@ RECENT_STEP_COUNT = 2
 ROUND_MESSAGE_TYPES = (messages.TilesAggregated, messages.TilesMissing, messages.StepStored, messages.StorageProof)
 MEMBER_MESSAGE_TYPES = (
     messages.Heartbeat,
+    messages.StatesHeld,
     messages.Leave,
     messages.SubmitUpdate,
     messages.Claim,
@@ -62,6 +65,7 @@ class Supervisor:
         self.flow = FlowController(stage.config, stage.now)
         self.round: Round | None = None
         self._settlement: Settlement | None = None
+        self._duty_monitor = DutyMonitor(stage)
         self._statuses = statuses
         self._publish_status = publish_status
         self._record: StageRecord | None = None
@@ -85,7 +89,7 @@ class Supervisor:
         if member and (member.incarnation, member.contact, member.host_id) != (incarnation, contact, host_id):
             self.remove_member(node_id, "restarted")
         if node_id not in stage.members:
-            account = stage.state.nodes[node_id].account
+            account = stage.state.get_holder_account(node_id)
             stage.members[node_id] = Member(contact, host_id, account, incarnation, stage.now)
         stage.members[node_id].heard_time, stage.members[node_id].is_confirmed = stage.now, False
         self._is_roster_changed = True
@@ -112,6 +116,8 @@ class Supervisor:
             self._handle_heartbeat(member, message)
         elif isinstance(message, messages.SubmitUpdate):
             self._handle_submission(member, message)
+        elif isinstance(message, messages.StatesHeld):
+            member.state_roots = set(message.roots)
         elif isinstance(message, messages.Leave):
             self.remove_member(node_id, "left")
         elif self.round and message.round_id == self.round.round_id and node_id in self.round.replicas:
@@ -128,10 +134,12 @@ class Supervisor:
                     member.submitted = {
                         s: update for s, update in member.submitted.items() if s > work.resolved_sequence
                     }
+            self.audits.on_step_saved(record)
+            if self.round and self.round.round_id == record.round_id:
+                self.round.attribute_failures(self._duty_monitor)
             self.round, self._record, self._failure = None, None, ""
             self._commit_time, self._cutoff_time = stage.now, stage.now + entry.cutoff_delay_s
             self.claims.expire_claims()
-            self.audits.on_step_saved(record)
         if isinstance(entry, entries.NodesDraining):
             for node_id in stage.members.keys() & entry.node_ids:
                 stage.members[node_id].draining_until_step = entry.until_step
@@ -141,7 +149,7 @@ class Supervisor:
                 if state.get_rejection(node_id) or state.nodes[node_id].stage_index != stage.stage_index:
                     self.remove_member(node_id, "dismissed")
         is_flag = isinstance(entry, entries.NodesFlagged)
-        if is_flag and self.round and state.depends_on_flagged(self.round.list_dependencies()):
+        if is_flag and self.round and self.round.depends_on_flagged():
             self._redo_round("the round depends on a flagged node")
         if isinstance(entry, entries.RollbackRequested | entries.RollbackCancelled | entries.TrainingEnded):
             self.round, self._failure, self._cutoff_time = None, "", stage.now
@@ -208,7 +216,7 @@ class Supervisor:
         if not member.is_confirmed and self.round and not self.round.failure:
             self.round.resend_plan(member.node_id)
         member.is_confirmed = True
-        member.step = min(message.step, self.stage.state.step)
+        member.step = max(-1, min(message.step, self.stage.state.step))
         member.service_s, member.return_s = message.service_s, message.return_s
         member.pipeline = message.pipeline
         self._wiring.handle_report(member.node_id, message.pipeline)
@@ -242,20 +250,16 @@ class Supervisor:
                 self.audits.on_aggregates(current.round_id, statements)
         elif isinstance(message, messages.TilesMissing):
             current.handle_missing(node_id, message)
-        elif current.holders:
+        else:
+            current.handle_storage(node_id, message)
             if isinstance(message, messages.StepStored):
-                current.holders.handle_stored(node_id, message.weights_root)
                 self.audits.on_agreements(current.round_id, node_id, message.agreements)
-            else:
-                current.holders.handle_proof(node_id, message)
-            current.holders.advance()
         self._advance_round(current)
 
     def _list_replicas(self) -> list[Member]:
         stage = self.stage
         members = (member for member in stage.members.values() if not member.is_silent)
-        members = (member for member in members if stage.state.rollback or stage.is_synced(member))
-        return [member for member in members if stage.now >= member.suspended_until]
+        return [member for member in members if stage.state.rollback or stage.is_synced(member)]
 
     def _is_record_empty(self) -> bool:
         state = self.stage.state
@@ -270,7 +274,7 @@ class Supervisor:
         return self._get_condition(member) == "working"
 
     def _get_condition(self, member: Member) -> str:
-        if member.node_id in self.audits.excluded_ids or self.stage.now < member.suspended_until:
+        if member.node_id in self.audits.excluded_ids:
             return "suspended"
         if member.is_silent or self.stage.state.step <= member.draining_until_step:
             return "idle"
@@ -297,7 +301,7 @@ class Supervisor:
         """Return why no round can start, or ""."""
         state = self.stage.state
         replicas = self._list_replicas()
-        host_count = len({member.host_id for member in replicas})
+        host_count = count_hosts(replicas)
         # Heartbeats lag a commit, so a replica that is one step behind counts as a holder until a round has failed.
         is_overdue = self._failure and self.stage.now > self._commit_time + state.config.heartbeat_timeout_s
         is_held = any(member.step == state.step or not is_overdue for member in replicas)
@@ -310,7 +314,10 @@ class Supervisor:
                 return f"the holders of step {state.step} are connected, but none is ready for the next step"
             return f"no holder of step {state.step} is online; the run resumes when one returns"
         if host_count < MIN_HOLDER_COUNT:
-            return f"replicas are ready on {host_count} hosts, and a save needs {MIN_HOLDER_COUNT}"
+            return (
+                f"replicas are ready on {host_count} hosts, and a save needs {MIN_HOLDER_COUNT} that differ in network "
+                "and, unless their invite is trusted, in account"
+            )
         return "" if state.is_started else "step 0 waits for the other stages and for start_worker_count workers"
 
     def _start_round(self) -> None:
@@ -376,7 +383,7 @@ class Supervisor:
         previous = self._statuses.get(self.stage.stage_index)
         if pause_reason and (previous is None or previous.pause_reason != pause_reason):
             self.stage.emit("paused", reason=pause_reason)
-        replicas = describe_replicas(members, self._get_condition)
+        replicas = describe_replicas(self.stage, members, self._get_condition)
         return StageStatus(
             self.stage.stage_index,
             replicas,

@@ -3,30 +3,46 @@
 import statistics
 from collections.abc import Callable, Collection, Iterable
 
-from swarmpipe.coordinator.stage_context import Member
+from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.coordinator.supervisor.duty_monitor import is_corroborated
 from swarmpipe.runlog.messages import ReplicaStatus, StageTraffic
 
 MIN_SERVICE_S = 1e-6
 MAX_MEDIAN_RATIO = 3.0
 
 
-def describe_replicas(members: Collection[Member], get_condition: Callable[[Member], str]) -> list[ReplicaStatus]:
-    reported = [member.service_s for member in members if member.service_s]
-    typical_service_s = statistics.median(reported) if reported else 0.0
+def get_reported_median(values: Collection[float]) -> float:
+    """Return the median of one value a member, where 0 is no report; or 0 while a few members could choose it."""
+    reported = [value for value in values if value]
+    return statistics.median_low(reported) if is_corroborated(len(reported), len(values)) else 0.0
+
+
+def describe_replicas(
+    stage: StageContext, members: Collection[Member], get_condition: Callable[[Member], str]
+) -> list[ReplicaStatus]:
+    typical_service_s = get_reported_median([member.service_s for member in members if stage.is_synced(member)])
     minimum_s = max(MIN_SERVICE_S, typical_service_s / 4)
 
     def estimate_capacity(member: Member) -> float:
         """A member's own report can raise its capacity to at most four times the median."""
-        return 1 / max(member.service_s or typical_service_s, minimum_s) if reported else 0.0
+        return 1 / max(member.service_s or typical_service_s, minimum_s) if typical_service_s else 0.0
 
     return [
-        ReplicaStatus(member.contact, member.host_id, member.step, estimate_capacity(member), get_condition(member))
+        ReplicaStatus(
+            member.contact,
+            member.host_id,
+            member.step,
+            estimate_capacity(member),
+            get_condition(member),
+            member.holder_account,
+            stage.offenses.is_allowed(member.node_id, "hold"),
+        )
         for member in members
     ]
 
 
 def get_median_return_s(members: Collection[Member]) -> float:
-    return _get_median(member.return_s for member in members)
+    return get_reported_median([member.return_s for member in members if member.is_accepting])
 
 
 def describe_traffic(members: Collection[Member]) -> StageTraffic:

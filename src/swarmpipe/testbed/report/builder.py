@@ -88,7 +88,9 @@ class ReportBuilder:
             "restarted_rounds": dict(
                 Counter(generalize_reason(r["reason"]) for r in self._lab_events["round_restarted"])
             ),
-            "optimizer_state_reset_count": sum(stage.state_reset_count for stage in state.stages),
+            "optimizer_state_reset_count": sum(stage.optimizer.reset_count for stage in state.stages),
+            "optimizer_state_rollback_count": sum(stage.optimizer.rollback_count for stage in state.stages),
+            "optimizer_state_discard_count": sum(stage.optimizer.discard_count for stage in state.stages),
             "upload_bytes": activity.get_counts("sent_bytes"),
             "cheaters": list(self._iterate_cheaters()),
             "heldout_loss": [

@@ -1,17 +1,17 @@
 """Starts a replica's parts of each averaging round, and checks and routes the round's messages."""
 
 import asyncio
+import time
 from collections.abc import Callable, Sequence
 
-from swarmpipe.compression.tiles import get_tile_size
 from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.local import combine_updates
 from swarmpipe.optimization.outer import aggregate_tile
-from swarmpipe.optimization.state import get_state_size
+from swarmpipe.optimization.state import decode_state
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.contact import COORDINATORS, WORKERS
 from swarmpipe.protocol.peer_messages import BackUpState, Chunks, Contribute, FetchPublished, Publish
-from swarmpipe.protocol.session_messages import ContributorLost, RoundPlan
+from swarmpipe.protocol.session_messages import ContributorLost, RoundPlan, StatesHeld
 from swarmpipe.protocol.work import AggregateInput, ContributionStatement
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.runtime.tasks import Notifier
@@ -30,16 +30,12 @@ class Averager:
         self.context = context
         self.config = context.config
         self.tiles = context.layout.tiles
-        self.states = TileStates(
-            context.directory / "optimizer", context.endpoint, context.node_id, self.config.state_backup_steps
-        )
+        self.states = TileStates(context.directory / "optimizer")
         self.round: RoundState | None = None
         self._aggregator: Aggregator | None = None
         self._round_tasks: list[asyncio.Task[None]] = []
         self._round_changes = Notifier()
-        self._previous_published: dict[bytes, bytes] = {}
-        self._backup_step = -1
-        self._backup_indices: set[int] = set()
+        self._previous_round: RoundState | None = None
         self._get_updates = get_updates
         self.handlers: Handlers = {
             RoundPlan: (self.handle_plan, COORDINATORS),
@@ -51,19 +47,23 @@ class Averager:
         }
 
     def find_tile(self, digest: bytes) -> bytes | None:
-        published = self.round.published if self.round else {}
-        return published.get(digest, self._previous_published.get(digest))
+        rounds = (state for state in (self.round, self._previous_round) if state and digest in state.published)
+        return next((state.published[digest] for state in rounds), None)
+
+    def report_states(self) -> None:
+        self.context.session.send(StatesHeld(self.states.list_roots()))
 
     def handle_plan(self, connection: Connection, plan: RoundPlan) -> None:
         context = self.context
         if previous := self.round:
             if previous.plan.round_id == plan.round_id:
                 return
-            self._previous_published = previous.published
+            self._previous_round = previous
             if previous.plan.step == plan.step:  # the round is redone; a finished one may still be publishing
                 for task in self._round_tasks:
                     task.cancel()
-        self.round = state = RoundState(plan)
+        self.round = state = RoundState(context.layout, plan, time.monotonic())
+        self.states.apply_retention(set(plan.retained_roots))
         self._aggregator, self._round_tasks = None, []
         sender = TileSender(context.endpoint, plan.timeout_s)
         if plan.duty:
@@ -90,33 +90,33 @@ class Averager:
             raise ProtocolError(f"node {connection.peer.node_id} sent another node's contribution")
         await self._wait_for_round(statement.round_id)
         if self._aggregator is None:
-            raise UnavailableError(f"tile {statement.tile_index} is not open here")
-        self._aggregator.add_input(statement, message)
+            raise ProtocolError(f"tile {statement.tile_index} has another aggregator in the admission plan")
+        self._aggregator.add_input(statement.tile_index, message)
 
     async def handle_publication(self, connection: Connection, message: Publish) -> None:
-        state, index = await self._wait_for_round(message.round_id), message.tile_index
-        if index >= len(state.plan.tile_owners) or state.get_aggregator_id(index) != connection.peer.node_id:
-            raise ProtocolError(f"node {connection.peer.node_id} does not aggregate tile {index}")
-        tile = self.tiles[index]
-        if len(message.payload) > get_tile_size(tile.row_count, tile.column_count, self.config.published_bits):
-            raise ProtocolError(f"published tile {index} has size={len(message.payload)}")
-        state.add_published(index, message.payload)
+        state = await self._wait_for_round(message.round_id)
+        state.add_published(connection.peer.node_id, message.tile_index, message.payload, time.monotonic())
+        state.changes.notify()
 
     def handle_fetch(self, connection: Connection, message: FetchPublished) -> Chunks:
         payload = self.find_tile(message.digest)
         return Chunks([] if payload is None else [payload])
 
     async def handle_backup(self, connection: Connection, message: BackUpState) -> None:
-        plan, index = self.round.plan if self.round else None, message.tile_index
-        if plan is None or connection.peer.node_id not in (contact.node_id for contact in plan.aggregators):
-            raise UnavailableError(f"node {connection.peer.node_id} is not an aggregator")
-        if index >= len(self.tiles) or len(message.state) != get_state_size(self.tiles[index]):
-            raise ProtocolError(f"the state of tile {index} has size={len(message.state)}")
-        if self._backup_step != plan.step:
-            self._backup_step, self._backup_indices = plan.step, set()
-        if index not in self._backup_indices:  # bounds the disk that a peer can fill
-            self._backup_indices.add(index)
-            await self.states.store(Blob([message.state]), is_backup=True)
+        """Only a state that this replica could aggregate from is reported as held."""
+        state = self._previous_round
+        if state is None or state.plan.round_id != message.round_id:
+            state = await self._wait_for_round(message.round_id)
+        state.admit_backup(connection.peer.node_id, message.tile_index)
+
+        def validate_state() -> Blob:
+            decode_state(self.tiles[message.tile_index], message.state)
+            return Blob([message.state])
+
+        blob = await self.context.compute.run_beside("averaging", validate_state)
+        self.states.add(blob)
+        self.report_states()
+        await self.states.write(blob, is_durable=True)
 
     def encode_contribution(self, tile: Tile, updates: Sequence[LocalUpdate]) -> bytes:
         payloads = [update.tiles.chunks[tile.index] for update in updates]

@@ -41,7 +41,7 @@ class Contributor:
                 return await self._send_tiles(contact, assignments[contact])
             for tile in assignments[contact]:
                 message = await self._create_message(tile)
-                own_aggregator.add_input(message.statement.read(ContributionStatement), message)
+                own_aggregator.add_input(tile.index, message)
 
         # A random order spreads the first tiles of all contributors over all aggregators.
         await asyncio.gather(*map(contribute_to, random.sample(plan.aggregators, len(plan.aggregators))))

@@ -25,6 +25,7 @@ class Phase(IntEnum):
 
     CONTRIBUTE = 0
     PUBLISH = 1
+    BACK_UP = 2
 
 
 @dataclass(frozen=True, kw_only=True)

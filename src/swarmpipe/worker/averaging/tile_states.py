@@ -2,51 +2,51 @@
 
 import asyncio
 import contextlib
+from collections.abc import Collection
 from pathlib import Path
 
 from swarmpipe.protocol.blobs import Blob
-from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
-from swarmpipe.protocol.session_messages import TileState
-from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.blob_directory import BlobDirectory
-from swarmpipe.transport.endpoint import Endpoint
 
-RETAINED_STEPS = 3
+RETAINED_PLAN_COUNT = 2  # a new state is kept for this many further plans, by which time the log names it or never will
 
 
 class TileStates:
     """States are content-addressed, so a redone round starts from the parent step's state."""
 
-    def __init__(self, directory: Path, endpoint: Endpoint, node_id: int, backup_steps: int) -> None:
+    def __init__(self, directory: Path) -> None:
         self.blobs = BlobDirectory(directory)
-        self._endpoint = endpoint
-        self._node_id = node_id
-        self._backup_lifetime = 2 * backup_steps + RETAINED_STEPS
-        self._remaining_steps = dict.fromkeys(self.blobs.list_roots(), self._backup_lifetime)
+        self._plan_count = 0
+        self._expiry_counts = dict.fromkeys(filter(self.blobs.contains, self.blobs.list_roots()), RETAINED_PLAN_COUNT)
+        self._unwritten: dict[bytes, Blob] = {}
 
-    async def store(self, state: Blob, is_backup: bool) -> None:
-        """A state that cannot be written restarts from zero later; it never blocks training."""
-        self._remaining_steps[state.root] = self._backup_lifetime if is_backup else RETAINED_STEPS
+    def list_roots(self) -> list[bytes]:
+        return list(self._expiry_counts)
+
+    def add(self, state: Blob) -> None:
+        """Hold state in memory, until write moves it to the disk."""
+        self._expiry_counts[state.root] = self._plan_count + RETAINED_PLAN_COUNT
+        self._unwritten[state.root] = state
+
+    async def write(self, state: Blob, is_durable: bool) -> None:
+        """A state that cannot be written stays in memory, so a full disk never blocks training."""
         with contextlib.suppress(OSError):
-            await asyncio.to_thread(self.blobs.put, state, durable=is_backup)
+            await asyncio.to_thread(self.blobs.put, state, durable=is_durable)
+            self._unwritten.pop(state.root, None)
+            self._expiry_counts.setdefault(state.root, self._plan_count)
 
-    async def load(self, tile_state: TileState, timeout_s: float) -> Blob | None:
-        """Return the best copy that can be reached, or None."""
-        for root, holder in tile_state.copies:
-            if state := await asyncio.to_thread(self.blobs.get_verified, root):
-                self._remaining_steps[root] = max(RETAINED_STEPS, self._remaining_steps.get(root, 0))
-                return state
-            if holder.node_id != self._node_id:
-                with contextlib.suppress(UnavailableError):
-                    request = FetchChunks(root, 0, 1, needs_digests=False)
-                    reply = await self._endpoint.call(holder, request, Chunks, timeout_s / len(tile_state.copies))
-                    if len(reply.chunks) == 1 and (state := Blob(reply.chunks)).root == root:
-                        return state
-        return None
+    async def load(self, root: bytes) -> Blob | None:
+        state = self._unwritten.get(root) or await asyncio.to_thread(self.blobs.get_verified, root)
+        if state is None:
+            self._expiry_counts.pop(root, None)
+        return state
 
-    def advance_step(self) -> None:
-        for root in list(self._remaining_steps):
-            self._remaining_steps[root] -= 1
-            if self._remaining_steps[root] < 0:
-                del self._remaining_steps[root]
-                self.blobs.get_path(root).unlink(missing_ok=True)
+    def apply_retention(self, retained_roots: Collection[bytes]) -> None:
+        """Called for each plan. Deletes the states that the log no longer names, or that a flag has discarded."""
+        self._plan_count += 1
+        for root, expiry_count in list(self._expiry_counts.items()):
+            if expiry_count < self._plan_count and root not in retained_roots:
+                del self._expiry_counts[root]
+                self._unwritten.pop(root, None)
+                with contextlib.suppress(OSError):
+                    self.blobs.get_path(root).unlink()

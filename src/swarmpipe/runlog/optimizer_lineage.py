@@ -1,0 +1,48 @@
+"""Which outer optimizer states a stage's next step may use, and which nodes' work is in them."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from swarmpipe.protocol.encoding import unpack_ids
+from swarmpipe.runlog.entries import StageRecord, TileRecord
+
+
+class OptimizerLineage(msgspec.Struct):
+    """A gradient depends on every node of its path, so a flag in one stage discards the states of the others too."""
+
+    tiles: list[TileRecord] = []  # of the latest step; empty once its states are discarded
+    dependency_ids: set[int] = set()  # of every step since the states last started from zero
+    reset_count: int = 0  # tiles that had lost every copy of their state
+    rollback_count: int = 0  # tiles that had lost their latest state, and continued from an earlier one
+    discard_count: int = 0  # flags that discarded the states of all tiles
+
+    def list_tiles(self, tile_count: int) -> list[TileRecord]:
+        return self.tiles or [TileRecord()] * tile_count
+
+    def find_fault(self, tiles: Sequence[TileRecord]) -> str:
+        """Return why the next step may not have these tiles, or "". They may name only the latest step's states."""
+        for index, (tile, previous) in enumerate(zip(tiles, self.list_tiles(len(tiles)), strict=False)):
+            inherited_root = tile.parent_state_root if tile.aggregator_id else tile.state_root
+            if not {inherited_root, tile.backup_root} <= {b"", previous.state_root, previous.backup_root}:
+                return f"tile {index} uses an optimizer state that is discarded or unknown"
+        return ""
+
+    def apply_flag(self, node_id: int) -> None:
+        if node_id in self.dependency_ids:
+            self.discard_count += 1
+            self._discard_states()
+
+    def apply_record(self, record: StageRecord, has_flags: bool) -> None:
+        for tile, previous in zip(record.tiles, self.list_tiles(len(record.tiles)), strict=False):
+            self.reset_count += tile.is_state_reset
+            self.rollback_count += tile.parent_state_root not in (None, b"", previous.state_root)
+        self.tiles = record.tiles
+        self.dependency_ids.update(unpack_ids(record.dependencies))
+        # Releases before 0.3.0 kept their states after a flag.
+        is_tainted = has_flags and any(tile.aggregator_id and tile.parent_state_root is None for tile in record.tiles)
+        if is_tainted or not any(tile.state_root for tile in record.tiles):
+            self._discard_states()
+
+    def _discard_states(self) -> None:
+        self.tiles, self.dependency_ids = [], set()

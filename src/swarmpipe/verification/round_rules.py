@@ -1,0 +1,44 @@
+"""The validity of a round's statements. A receiver calls these before it acts, and a verifier calls them to flag."""
+
+from collections.abc import Collection, Sequence
+
+from swarmpipe.compression.tiles import decode_tile
+from swarmpipe.config.run import RunConfig
+from swarmpipe.model.layout import Tile
+from swarmpipe.protocol.blobs import DIGEST_SIZE, hash_bytes
+from swarmpipe.protocol.encoding import unpack_ids
+from swarmpipe.protocol.work import AggregateInput, AggregateStatement, ContributionStatement
+from swarmpipe.runtime.errors import ProtocolError
+
+EMPTY_DIGEST = hash_bytes(b"")  # of a tile that gets a zero update
+
+
+def validate_contribution(
+    config: RunConfig, tile: Tile, round_id: bytes, admitted: Sequence[tuple[bytes, int]], item: AggregateInput
+) -> None:
+    """Check an input whose signature is verified. admitted lists (update id, hop count) of its signer."""
+    update_ids = [update_id for update_id, _ in admitted]
+    expected = ContributionStatement(round_id, tile.index, update_ids, hash_bytes(item.payload))
+    if (
+        not admitted
+        or item.statement.read(ContributionStatement) != expected
+        or item.hop_counts != [hop_count for _, hop_count in admitted]
+    ):
+        raise ProtocolError(
+            f"the contribution of node {item.statement.signer_id} to tile {tile.index} "
+            "does not match the admission plan"
+        )
+    decode_tile(item.payload, tile.row_count, tile.column_count, config.contribution_bits)
+
+
+def validate_aggregate(statement: AggregateStatement, admitted_ids: Collection[int]) -> None:
+    """Check what needs none of the data that the statement commits to."""
+    contributor_ids, index = unpack_ids(statement.contributor_ids), statement.tile_index
+    if len(set(contributor_ids).intersection(admitted_ids)) != len(contributor_ids):
+        raise ProtocolError(f"tile {index} repeats a contributor or includes one that was not admitted")
+    if any(
+        len(root) != DIGEST_SIZE for root in (statement.inputs_root, statement.state_root, statement.payload_digest)
+    ):
+        raise ProtocolError(f"tile {index} has an inputs_root, state_root or payload_digest of the wrong size")
+    if (statement.payload_digest == EMPTY_DIGEST) == bool(contributor_ids):
+        raise ProtocolError(f"tile {index} has {len(contributor_ids)} contributors, which contradicts its payload")

@@ -182,6 +182,14 @@ def test_one_node_cannot_take_more_than_its_quota_of_a_step():
     assert pool.take_batches(100, 2, 1) == [64, 65]
 
 
+def test_node_gets_a_bounded_multiple_of_the_median_lease_count():
+    pool = LeasePool(node_quota=10_000)
+    pool.add_lease(BatchLease(0, list(range(5000))))
+    for node_id in (101, 102):
+        pool.take_batches(node_id, 10, 0)
+    assert sum(len(pool.take_batches(100, 64, 0)) for _ in range(50)) == 64 + 8 * 10
+
+
 def test_new_session_gets_the_plan_of_the_current_round_again():
     stage = Stage()
     stage.commit_first_step()

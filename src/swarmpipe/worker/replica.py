@@ -20,12 +20,11 @@ from swarmpipe.worker.compute import ComputeThread, Urgency
 from swarmpipe.worker.context import Handlers, ReplicaContext
 from swarmpipe.worker.pipeline.driver import Pipeline
 from swarmpipe.worker.pipeline.trainer import Trainer
-from swarmpipe.worker.pipeline.update_schedule import get_next_close_time, get_update_period_s
+from swarmpipe.worker.pipeline.update_schedule import UpdateSchedule
 from swarmpipe.worker.saver import Saver
 from swarmpipe.worker.work_items import LocalUpdate
 
 RETRY_DELAY_S = 0.5
-TIMER_RESOLUTION_S = 0.005
 
 
 class Replica:
@@ -181,17 +180,14 @@ class Replica:
             shutil.rmtree(path, ignore_errors=True)
 
     async def _close_updates(self) -> None:
-        """Close local_steps updates a step, timed so that one arrives just before each cutoff."""
         context = self.context
-        close_time = time.monotonic()
+        schedule = UpdateSchedule(context.config.local_steps, time.monotonic())
         while True:
-            update_count = len(self.trainer.updates)
-            period_s = get_update_period_s(context.view.step_interval_s, context.config.local_steps, update_count)
-            due_time = get_next_close_time(time.monotonic(), close_time, context.last_submit_time, period_s)
-            await context.changes.wait(due_time - time.monotonic())
-            if time.monotonic() < due_time - TIMER_RESOLUTION_S:
+            interval_s, update_count = context.view.step_interval_s, len(self.trainer.updates)
+            schedule.plan_update(time.monotonic(), interval_s, context.last_submit_time, update_count)
+            await context.changes.wait(schedule.due_time - time.monotonic())
+            if not schedule.take_due_update(time.monotonic()):
                 continue
-            close_time = max(time.monotonic(), due_time)
             try:
                 await self._close_update()
             except (UnavailableError, OSError):

@@ -47,10 +47,11 @@ class Exchange:
             open_hop.abort = message
             self._resolve_hop(open_hop)
 
-    def record_gradient(self, open_hop: OpenHop, sender_id: int) -> None:
+    def record_gradient(self, open_hop: OpenHop, sender_id: int, is_aged: bool) -> None:
+        """is_aged means that later stages lowered the version. That counts as a loss, since it can cause one."""
         for successor in open_hop.successors:
             if successor.contact.node_id == sender_id and not open_hop.is_repaired:
-                self._router.record_gradient(successor, self._state.now - open_hop.send_time)
+                self._router.record_gradient(successor, self._state.now - open_hop.send_time, is_aged)
                 return
 
     def route_hops(self) -> None:

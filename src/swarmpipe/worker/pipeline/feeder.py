@@ -45,7 +45,8 @@ class Feeder:
     def handle_closed_hop(self, open_hop: OpenHop, is_lost: bool) -> None:
         state = self._state
         if not is_lost and open_hop.hop.forward:
-            superseded_time = state.replica.commit_times.get(open_hop.hop.version + 1, state.now)
+            version = open_hop.hop.forward.receipt.version  # a later stage could lower the hop's to delay the cutoffs
+            superseded_time = state.replica.commit_times.get(version + 1, state.now)
             self._return_delays.samples.append(state.now - min(open_hop.start_time, superseded_time))
         if open_hop.hop.backward:
             latency_s = state.now - open_hop.start_time

@@ -69,7 +69,7 @@ class HopLifeCycle:
             return
         if distance == 2:
             return self._exchange.handle_orphan(open_hop, message)
-        self._exchange.record_gradient(open_hop, sender_id)
+        self._exchange.record_gradient(open_hop, sender_id, receipt.version < forward.receipt.version)
         hop_inputs.attach_gradient(open_hop.hop, message.grant, message.receipt, gradient)
         self._start_backward(open_hop)
 

@@ -105,12 +105,15 @@ class Router:
         else:
             successor.avoid_until = now + max(0.3, 4 * min(ack.service_s, successor.latency.value))
 
-    def record_gradient(self, successor: Successor, round_trip_s: float) -> None:
+    def record_gradient(self, successor: Successor, round_trip_s: float, is_aged: bool = False) -> None:
         if self.round_trip.sample_count:
             successor.delay.add(round_trip_s - self.round_trip.value)
         self.round_trip.add(round_trip_s)
-        successor.success_rate += 0.1 * (1 - successor.success_rate)
         successor.failure_count = 0
+        if is_aged:
+            self.record_loss(successor)
+        else:
+            successor.success_rate += 0.1 * (1 - successor.success_rate)
 
     def clear_failures(self) -> None:
         """After an outage of this node's own link, its failed sends say nothing about the successors."""

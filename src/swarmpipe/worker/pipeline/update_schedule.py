@@ -1,6 +1,7 @@
 """When a replica closes its next local update. No I/O or clock."""
 
 MAX_PERIOD_DOUBLINGS = 2
+TIMER_RESOLUTION_S = 0.005
 
 
 def get_update_period_s(step_interval_s: float, local_steps: int, unsaved_update_count: int) -> float:
@@ -18,3 +19,22 @@ def get_next_close_time(now: float, previous_close_time: float, last_submit_time
     if previous_close_time < last_submit_time <= earliest_time:
         return max(now, last_submit_time)
     return earliest_time + (last_submit_time - earliest_time) % period_s
+
+
+class UpdateSchedule:
+    """Closes local_steps updates a step, timed so that one arrives just before each cutoff."""
+
+    def __init__(self, local_steps: int, now: float) -> None:
+        self.due_time = now
+        self._local_steps = local_steps
+        self._close_time = now
+
+    def plan_update(self, now: float, step_interval_s: float, last_submit_time: float, unsaved_count: int) -> None:
+        period_s = get_update_period_s(step_interval_s, self._local_steps, unsaved_count)
+        self.due_time = get_next_close_time(now, self._close_time, last_submit_time, period_s)
+
+    def take_due_update(self, now: float) -> bool:
+        """Return whether the planned update must be closed now."""
+        if is_due := now >= self.due_time - TIMER_RESOLUTION_S:
+            self._close_time = max(now, self.due_time)
+        return is_due

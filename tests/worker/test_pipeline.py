@@ -1,0 +1,204 @@
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from swarmpipe.compression.activations import encode_tensor
+from swarmpipe.protocol.blobs import Blob
+from swarmpipe.protocol.encoding import pack_ids
+from swarmpipe.protocol.peer_messages import Backward, Forward, Repair
+from swarmpipe.protocol.work import PERMIT_LIFETIME_STEPS, Grant, Receipt
+from swarmpipe.runtime.errors import ProtocolError
+from swarmpipe.worker.pipeline.open_hop import Phase
+from tests.worker.pipeline_network import Network
+
+BATCH_IDS = list(range(6))
+
+
+def list_phases(node):
+    return [open_hop.phase for open_hop in node.machine.state.open_hops.values()]
+
+
+def resign(node, message, **changes):
+    return replace(message, receipt=node.signer.sign(replace(message.receipt.read(Receipt), **changes)))
+
+
+def replace_tensor(node, message, chunks):
+    return replace(resign(node, message, output_root=Blob(chunks).root), chunks=chunks)
+
+
+def test_each_stage_accumulates_each_batch_once(tmp_path):
+    network = Network(tmp_path, [2, 3, 2], len(BATCH_IDS))
+    network.run_until()
+    assert network.list_saved_batches() == [BATCH_IDS] * 3
+    assert not any(map(list_phases, network.nodes.values())) and not network.events["hop_dropped"]
+
+
+def test_activation_goes_to_another_successor_when_one_is_dead(tmp_path):
+    network = Network(tmp_path, [1, 2, 1], len(BATCH_IDS))
+    network.kill_node(network.nodes[200])
+    network.run_until()
+    assert network.list_saved_batches() == [BATCH_IDS] * 3
+    assert network.message_counts["CheckHop"] and not network.message_counts["Repair"]
+
+
+@pytest.mark.parametrize("is_session_lost", [True, False])
+def test_substitute_takes_over_only_from_a_replica_without_a_session(tmp_path, is_session_lost):
+    network = Network(tmp_path, [1, 1, 2, 1], 1)
+    network.run_until(lambda: list_phases(network.nodes[400]))
+    failed = next(node for node in network.stages[2] if list_phases(node))
+    failed.is_alive = False
+    if is_session_lost:
+        network.kill_node(failed)
+    network.run_until()
+    assert network.list_saved_batches() == ([[0]] * 4 if is_session_lost else [[], [], [], [0]])
+    assert network.list_rejected_ids() == [] and not list_phases(network.nodes[100])
+
+
+def test_lost_gradient_frees_the_window(tmp_path):
+    network = Network(tmp_path, [1, 1], 2, max_window_size=1)
+    last = network.nodes[200]
+    last.intercept = lambda _, message: None if isinstance(message, Backward) and network.now < 1 else message
+    network.run_until()
+    assert network.list_saved_batches() == [[1], [0, 1]]
+    assert [fields["reason"] for _, fields in network.events["hop_dropped"]] == ["gradient_timeout"]
+
+
+def test_window_bounds_the_open_microbatches(tmp_path):
+    network, counts = Network(tmp_path, [1, 1], 20, max_window_size=3), set()
+    network.run_until(lambda: counts.add(len(list_phases(network.nodes[100]))))
+    assert max(counts) == 3
+
+
+def test_stale_microbatch_is_aborted_along_its_path(tmp_path):
+    network = Network(tmp_path, [1, 1, 1], 1)
+    network.nodes[300].saved_step = network.config.max_staleness + 1
+    network.run_until(timeout_s=1.0)
+    assert [node_id for node_id, _ in network.events["hop_dropped"]] == [300, 200, 100]
+
+
+def test_replayed_microbatch_is_accumulated_once(tmp_path):
+    network, sent = Network(tmp_path, [1, 1, 1], 1), []
+    first, second = network.nodes[100], network.nodes[200]
+    first.intercept = lambda _, message: sent.append(message) or message
+    network.run_until()
+    second.receive(first, next(message for message in sent if isinstance(message, Forward)))
+    assert list_phases(second) == []
+    network.run_until()
+    assert network.list_saved_batches() == [[0]] * 3
+
+
+def test_sender_needs_a_current_permit_for_this_receiver(tmp_path):
+    network, sent = Network(tmp_path, [1, 2], 1), []
+    first, wired, unwired = network.nodes.values()
+    network.wire_node(first, [wired])
+    first.intercept = lambda _, message: sent.append(message) if isinstance(message, Forward) else message
+    network.run_until(lambda: sent)
+    wired.saved_step = PERMIT_LIFETIME_STEPS + 1
+    wired.receive(first, sent[0])
+    assert (list_phases(wired), network.list_rejected_ids()) == ([], [])
+    unwired.receive(first, sent[0])
+    assert (list_phases(unwired), network.list_rejected_ids()) == ([], [100])
+
+
+def list_field_mutations():
+    values = {
+        int: lambda value: [value + 1],
+        bool: lambda value: [not value],
+        bytes: lambda value: [b"", value[::-1], value[:-4] + pack_ids([2**31])],
+    }
+    paths = [
+        lambda path: path + pack_ids([2**31]),
+        lambda path: path.ljust(4096, b"\1"),
+        lambda path: pack_ids([2**31]) + path[4:],
+        lambda path: pack_ids([300]) + path[4:],
+        lambda path: pack_ids([400]) + path[4:],
+    ]
+    receipt = Receipt(0, 0, False, 0, b"path", b"", 0, b"", b"", b"", b"")
+    for name, example in msgspec.structs.asdict(receipt).items():
+        for index in range(len(values.get(type(example), lambda _: [])(example))):
+            yield name, lambda value, index=index: values[type(value)](value)[index]
+    yield from (("path", change) for change in paths)
+
+
+@pytest.mark.parametrize("message_type", [Forward, Backward])
+def test_no_resigned_receipt_frames_or_blames_an_honest_node(tmp_path, message_type):
+    """list_saved_batches fails if an honest update is refused by admission or convicted by the verifier."""
+    for index, (name, change) in enumerate(list_field_mutations()):
+        network = Network(tmp_path / str(index), [1, 1, 1, 1], 1)
+        cheater = network.nodes[200 if message_type is Forward else 300]
+
+        def mutate(contact, message, cheater=cheater, name=name, change=change):
+            if not isinstance(message, message_type):
+                return message
+            return resign(cheater, message, **{name: change(getattr(message.receipt.read(Receipt), name))})
+
+        cheater.intercept = mutate
+        network.run_until(timeout_s=2.0)
+        network.list_saved_batches(excluded=[cheater])
+        assert set(network.list_rejected_ids()) <= {cheater.node_id}, name
+
+
+@pytest.mark.parametrize("message_type", [Forward, Backward])
+def test_undecodable_tensor_is_attributed_and_costs_no_other_hop(tmp_path, message_type):
+    network = Network(tmp_path, [1, 1, 1], 2)
+    cheater = network.nodes[200]
+
+    def corrupt(contact, message):
+        is_corrupted = isinstance(message, message_type) and message.receipt.read(Receipt).batch_id == 1
+        return replace_tensor(cheater, message, [b"\xff" * 40] * len(message.chunks)) if is_corrupted else message
+
+    cheater.intercept = corrupt
+    network.run_until()
+    assert network.list_rejected_ids() == [200]
+    assert network.list_saved_batches([cheater]) == [[0], [], [0] if message_type is Forward else [0, 1]]
+
+
+@pytest.mark.parametrize("scale", [0.0, 1e-30, 1e-6, 1e11])
+@pytest.mark.parametrize("message_type", [Forward, Backward])
+def test_tensor_of_extreme_scale_costs_no_other_hop(tmp_path, message_type, scale):
+    network = Network(tmp_path, [1, 1, 1], 2)
+    cheater, config = network.nodes[200], network.config
+    values = np.float32(scale) * np.random.default_rng(0).standard_normal((32, config.width), np.float32)
+
+    def rescale(contact, message):
+        if not isinstance(message, message_type) or message.receipt.read(Receipt).batch_id == 0:
+            return message
+        return replace_tensor(cheater, message, encode_tensor(config, values, is_gradient=message_type is Backward))
+
+    cheater.intercept = rescale
+    network.run_until()
+    first_ids, _, last_ids = network.list_saved_batches([cheater])
+    assert 0 in first_ids and 0 in last_ids
+
+
+def test_repair_with_a_self_signed_gradient_is_rejected(tmp_path):
+    network, forwards = Network(tmp_path, [1, 2, 1], 1), []
+    cheater = network.nodes[100]
+    cheater.intercept = lambda _, message: (isinstance(message, Forward) and forwards.append(message)) or message
+    network.run_until(lambda: list_phases(cheater) == [Phase.BACKWARD])
+    hop = cheater.machine.state.open_hops[0].hop
+    gradient = resign(cheater, Backward(hop.grant, hop.downstream, list(hop.gradient.chunks)), stage_index=2)
+    substitute = network.nodes[401 - hop.downstream.signer_id]
+    substitute.receive(cheater, Repair(forwards[0], gradient))
+    assert (list_phases(substitute), network.list_rejected_ids()) == ([], [100])
+    assert substitute.machine.create_report(network.now).rejected_permits == forwards[0].permits
+
+
+def test_submission_must_follow_from_grants(tmp_path):
+    network = Network(tmp_path, [2, 1], 1)
+    network.run_until()
+    update, table = network.nodes[100].trainer.close_update()[0], network.grant_tables[0]
+    header, grant = update.header, msgspec.msgpack.decode(update.grants[0], type=Grant)
+    forged_grant = msgspec.msgpack.encode(replace(grant, batch_id=1))
+    cases = [
+        (100, replace(header, batch_ids=[0, 1]), update.grants, "without its grant"),
+        (100, replace(header, batch_ids=[0, 1]), [*update.grants, forged_grant], "not issued"),
+        (100, replace(header, version=1), update.grants, "newer than"),
+        (100, replace(header, dependencies=pack_ids([100])), update.grants, "other dependencies"),
+        (101, header, update.grants, "omits node 101"),
+    ]
+    for node_id, candidate, grants, expected in cases:
+        with pytest.raises(ProtocolError, match=expected):
+            table.check_submission(node_id, candidate, grants)
+    table.check_submission(100, header, update.grants)

@@ -29,6 +29,11 @@ SCENARIO = {
 }
 
 
+def copy_snapshot(weights):
+    snapshot = weights.get_snapshot()
+    return Blob(list(map(bytes, snapshot.chunks)), snapshot.digests)
+
+
 class SyntheticRun:
     """Two stages of five workers on four hosts, with max_staleness=2. The cheater is in stage 0."""
 
@@ -54,6 +59,7 @@ class SyntheticRun:
         self.records = {}  # by step and stage; write_files computes their digests
         self.stored_blobs = []  # (node id, stage index, blob)
         self._weights = [SavedWeights(create_layout(self.config, stage_index)) for stage_index in range(2)]
+        self._copies = {}  # of the weights, by step and stage
         self._pending_updates = {}
         self._lease_steps = {}
         self._sequence = 0
@@ -110,10 +116,13 @@ class SyntheticRun:
         self.emit(self.cheater_id, "cheated")
         self.log.append(entries.NodesFlagged([entries.Flag(node_id, "forward mismatch", b"evidence")]))
 
-    def save_step(self):
+    def save_step(self, weights_step=None):
+        """With weights_step, the new step has the weights of that one."""
         step = self.step + 1
         for stage_index, weights in enumerate(self._weights):
-            blob = self._advance_weights(weights, step)
+            blob = self._advance_weights(weights, step, weights_step)
+            self._copies[step, stage_index] = weights.read_weights(step).copy()
+            blobs = [blob] if step % self.config.snapshot_steps else [blob, copy_snapshot(weights)]
             round_id = b"round %d %d" % (step, stage_index)
             work = []
             for node_id, updates in self._pending_updates.items():
@@ -122,24 +131,37 @@ class SyntheticRun:
                     self.emit(node_id, "contributed", step=step, round_id=round_id.hex(), update_ids=update_ids)
                     work.append(entries.NodeWork(node_id, updates[-1].sequence, updates, 1.0, {}))
             for node_id in self.holder_ids[stage_index]:
-                self.stored_blobs.append((node_id, stage_index, blob))
+                self.stored_blobs += [(node_id, stage_index, item) for item in blobs]
                 for event in ("step_stored", "step_applied"):
                     self.emit(node_id, event, step=step, stage_index=stage_index, weights_root=weights.root.hex())
             holders = [entries.Holder(node_id, f"claimed-{node_id}") for node_id in self.holder_ids[stage_index]]
             self.records[step, stage_index] = entries.StageRecord(
-                stage_index, step, round_id, blob.root, weights.root, holders, work, b"", [], entries.AuditOutcomes()
+                stage_index,
+                step,
+                round_id,
+                blob.root if weights_step is None else b"",
+                weights.root,
+                holders,
+                work,
+                b"",
+                [],
+                entries.AuditOutcomes(),
             )
         self.log.append(entries.StepSaved(step, [], 0.0, 1.0, 1.0, LEARNING_RATE))
         for event in ("step_proposed", "step_saved"):
             self.emit("coordinator-0", event, step=step)
         self.step, self._pending_updates = step, {}
 
-    def _advance_weights(self, weights, step):
-        """Return what a holder stores: the snapshot of step 0, or the published update."""
-        if step == 0:
-            weights.reset(0, create_initial_weights(weights.layout))
-            snapshot = weights.get_snapshot()
-            return Blob(list(map(bytes, snapshot.chunks)), snapshot.digests)
+    def _advance_weights(self, weights, step, weights_step):
+        """Return what a holder stores: the snapshot of step 0 or of a rollback, or the published update."""
+        if step == 0 or weights_step is not None:
+            weights.reset(
+                step,
+                self._copies[weights_step, weights.layout.stage_index]
+                if step
+                else create_initial_weights(weights.layout),
+            )
+            return copy_snapshot(weights)
         shapes = [(tile.row_count, tile.column_count) for tile in weights.layout.tiles]
         tiles = [np.random.default_rng(step).standard_normal(shape, np.float32) for shape in shapes]
         update = Blob([encode_tile(values, self.config.published_bits) for values in tiles])

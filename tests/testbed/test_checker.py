@@ -69,7 +69,7 @@ def test_parallel_check_has_the_same_findings(run, monkeypatch):
 
 def test_command_rejects_a_directory_without_a_run(run, capsys):
     assert main(["check", str(run.directory)]) == 1
-    assert "is not a directory that the testbed wrote" in capsys.readouterr().err
+    assert "holds no run" in capsys.readouterr().err
     run.write_files()
     shutil.rmtree(run.directory / "lab")
     assert main(["check", str(run.directory)]) == 1

@@ -2,25 +2,57 @@
 
 import argparse
 from pathlib import Path
+from typing import TYPE_CHECKING
 
-from swarmpipe.cli.arguments import Subparsers, add_command
+from swarmpipe.cli.arguments import Subparsers, add_command, add_run_arguments, get_run_location
+
+if TYPE_CHECKING:
+    from swarmpipe.testbed.checker.findings import Findings
 
 
 def add_commands(subparsers: Subparsers) -> None:
-    parser = add_command(subparsers, "check", "check the five promises in a stopped run; exit 1 on a violation")
-    parser.add_argument("directory", metavar="DIR", type=Path, help="the output directory of `local` or `merge`")
+    parser = add_command(subparsers, "check", "check the five promises in a run; exit 1 on a violation")
+    add_run_arguments(parser)
     parser.set_defaults(run=run_check)
 
 
 def run_check(arguments: argparse.Namespace) -> int:
-    from swarmpipe.testbed.checker.check import examine_run
-    from swarmpipe.testbed.checker.findings import Promise
+    from swarmpipe.testbed.checker.findings import Promise, Rule
 
-    findings = examine_run(arguments.directory)
+    findings = _examine_location(arguments)
     print("Examined " + ", ".join(f"{count:,} {name}" for name, count in findings.coverage.items()) + ".")
     for promise in Promise:
         count = findings.counts[promise]
         print(f"{promise.value}. {promise.label}: " + (f"VIOLATED (count={count:,})" if count else "kept"))
-    for violation in findings.list_violations():
-        print(violation)
+    for rule in filter(findings.counts.__getitem__, Rule):
+        print(f"Trust boundary, {rule}: VIOLATED (count={findings.counts[rule]:,})")
+    for line in (*findings.list_violations(), *(f"warning: {warning}" for warning in findings.warnings)):
+        print(line)
     return 1 if findings.counts else 0
+
+
+def _examine_location(arguments: argparse.Namespace) -> "Findings":
+    import dataclasses
+
+    from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME
+    from swarmpipe.testbed import layout
+    from swarmpipe.testbed.checker.check import examine_run
+    from swarmpipe.testbed.checker.findings import Promise
+    from swarmpipe.testbed.checker.real_run import examine_log
+    from swarmpipe.testbed.checker.settlement import examine_settlement
+    from swarmpipe.testbed.history import read_history
+
+    directory = Path(arguments.location)
+    if is_testbed := (directory / layout.MANIFEST_FILE_NAME).exists():
+        findings = examine_run(directory)
+        location = dataclasses.replace(get_run_location(arguments), live=None)
+    else:
+        location = get_run_location(arguments)
+        findings = examine_log(location)
+        print("This is no testbed run, so only its log, ledger and evidence are examined, not the workers' disks.")
+    is_wiped = is_testbed and any((r["event"], r.get("name")) == ("wiped", "referee") for r in read_history(directory))
+    referees = (path for path in location.node_directories if path.name == "referee" and not is_wiped)
+    referee_directory = next((path for path in referees if (path / ARCHIVE_FILE_NAME).exists()), None)
+    if not findings.counts[Promise.CREDIT_AND_EXCLUSION]:  # otherwise the log may not replay
+        findings.add_findings(examine_settlement(location, referee_directory))
+    return findings

@@ -1,50 +1,72 @@
 """Reads the log from the archives of all coordinators at once, and compares them."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from itertools import count
 
 from swarmpipe.protocol.encoding import decode
-from swarmpipe.runlog.entries import Entry, StageRecord, StepSaved, decode_entry
+from swarmpipe.runlog.entries import Entry, RunCreated, StageRecord, StepSaved, decode_entry
+from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.archive import Archive
 from swarmpipe.testbed.checker.findings import Findings, Promise
-from swarmpipe.testbed.checker.truth import GroundTruth
 
 READ_LIMIT = 256
+
+Log = Iterator[tuple[Entry, list[StageRecord]]]
 
 
 def find_longest_archive(archives: Mapping[str, Archive]) -> str:
     return max(archives, key=lambda name: archives[name].count_entries())
 
 
+def require_creation(run_name: object, log_entries: Log) -> RunCreated:
+    """Consume the first entry."""
+    entry, _ = next(log_entries, (None, None))
+    if not isinstance(entry, RunCreated):
+        raise UserError(f"the log of {run_name} starts with {type(entry).__name__}; expected RunCreated")
+    return entry
+
+
 def iterate_log(
-    archives: Mapping[str, Archive], truth: GroundTruth, findings: Findings
-) -> Iterator[tuple[Entry, list[StageRecord]]]:
-    """Yield the entries of the longest archive, with the stage records that any archive has."""
-    longest_name = find_longest_archive(archives)
+    archives: Mapping[str, Archive],
+    findings: Findings,
+    primary_name: str | None = None,
+    coordinator_names: Collection[str] = (),
+    exempt_names: Collection[str] = (),
+) -> Log:
+    """Yield the entries of the primary archive, by default the longest, with the stage records that any archive has.
+
+    A majority of coordinator_names must have each record. Those in exempt_names count without it.
+    """
+    primary_name = primary_name or find_longest_archive(archives)
     for start in count(0, READ_LIMIT):
         batches = {name: archive.read_entries(start, READ_LIMIT) for name, archive in archives.items()}
-        if not batches[longest_name]:
+        if not batches[primary_name]:
             return
-        for offset, data in enumerate(batches[longest_name]):
+        for offset, data in enumerate(batches[primary_name]):
             for name, batch in batches.items():
                 if offset < len(batch) and batch[offset] != data:
                     findings.add_violation(
                         Promise.PARTITIONS,
-                        f"{name} and {longest_name} have different entries at index {start + offset}",
+                        f"{name} and {primary_name} have different entries at index {start + offset}",
                     )
             entry = decode_entry(data)
-            yield entry, _read_records(entry, archives, truth, findings) if isinstance(entry, StepSaved) else []
+            if isinstance(entry, StepSaved):
+                yield entry, _read_records(entry, archives, coordinator_names, exempt_names, findings)
+            else:
+                yield entry, []
 
 
 def _read_records(
-    entry: StepSaved, archives: Mapping[str, Archive], truth: GroundTruth, findings: Findings
+    entry: StepSaved,
+    archives: Mapping[str, Archive],
+    names: Collection[str],
+    exempt_names: Collection[str],
+    findings: Findings,
 ) -> list[StageRecord]:
-    names = truth.coordinator_names
-    exempt_names = {name for name in names if truth.wipe_times[name] or not truth.is_recorded(name)}
     records = []
     for stage_index, digest in enumerate(entry.record_digests):
         copies = {name: data for name, archive in archives.items() if (data := archive.get_blob(digest))}
-        if not copies or 2 * len(copies.keys() | exempt_names) <= len(names):
+        if not copies or 2 * len({*copies, *exempt_names}) <= len(names):
             findings.add_violation(
                 Promise.DURABILITY,
                 f"the record of stage {stage_index} in step {entry.step} is on {len(copies)} of "

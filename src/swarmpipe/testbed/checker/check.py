@@ -13,13 +13,16 @@ from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.garbage_collection import suspend_garbage_collection
 from swarmpipe.storage.archive import Archive
-from swarmpipe.testbed.checker.archives import find_longest_archive, iterate_log
+from swarmpipe.testbed.checker.archives import find_longest_archive, iterate_log, require_creation
+from swarmpipe.testbed.checker.boundary_rules import BoundaryRules
 from swarmpipe.testbed.checker.credit import CreditRules
 from swarmpipe.testbed.checker.disks import DiskRules
 from swarmpipe.testbed.checker.event_rules import EventRules
 from swarmpipe.testbed.checker.findings import Findings, Promise, merge_findings
+from swarmpipe.testbed.checker.local_weights import LocalWeightRules
 from swarmpipe.testbed.checker.log_rules import LogRules
 from swarmpipe.testbed.checker.observations import Observations
+from swarmpipe.testbed.checker.progress import ProgressRules
 from swarmpipe.testbed.checker.truth import GroundTruth
 from swarmpipe.testbed.layout import LAB_DIRECTORY_NAME, get_node_directory, load_manifest
 from swarmpipe.testbed.parallel import map_in_parallel
@@ -28,7 +31,7 @@ MIN_PARALLEL_ARCHIVE_BYTES = 16 << 20  # a smaller log is checked in less time t
 
 
 def check_run(directory: Path) -> list[str]:
-    """Return one message a violation of the five promises. The run must have stopped."""
+    """Return one message a violation. The run must have stopped."""
     return examine_run(directory).list_violations()
 
 
@@ -47,38 +50,50 @@ def start_examination(directory: Path) -> Iterator[Callable[[], Findings]]:
         yield functools.partial(merge_findings, results)
 
 
+def check_ledger(credit: CreditRules, archive: Archive, findings: Findings) -> None:
+    try:
+        credit.check_export(iterate_hops(archive), compute_node_rows(archive, WHOLE_RUN))
+    except (UserError, LookupError, ValueError) as error:  # the production code cannot replay a damaged log
+        findings.add_violation(Promise.CREDIT_AND_EXCLUSION, f"the ledger cannot be exported: {error!r}")
+
+
 def _examine_steps(directory: Path) -> Findings:
     findings, truth = Findings(), GroundTruth(directory, load_manifest(directory))
     with _open_archives(directory, truth) as archives:
-        log_entries = iterate_log(archives, truth, findings)
-        config = _require_creation(directory, next(log_entries)[0]).config
+        names = truth.coordinator_names
+        exempt_names = [name for name in names if truth.wipe_times[name] or not truth.is_recorded(name)]
+        log_entries = iterate_log(archives, findings, coordinator_names=names, exempt_names=exempt_names)
+        config, observations = require_creation(directory, log_entries).config, Observations(directory, truth)
         log = LogRules(config, truth.host_ids, findings)
-        events = EventRules(log, Observations(directory, truth), truth, findings)
-        disks = DiskRules(directory, config, truth, findings)
+        rule_sets = (
+            EventRules(log, observations, truth, findings),
+            BoundaryRules(config, observations, truth, findings),
+            ProgressRules(directory, observations, truth, findings),
+        )
+        disks, local_weights = DiskRules(directory, config, truth, findings), LocalWeightRules(config, findings)
         for entry, records in log_entries:
             truth.add_admitted_workers(entry)
-            log.check_entry(entry, records)
-            events.check_entry(entry, records)
+            for rules in (log, *rule_sets):
+                rules.check_entry(entry, records)
             if isinstance(entry, entries.StepSaved):
                 disks.add_step(entry, records, log.flagged_ids)
-    events.check_end()
-    disks.check_end()
+                local_weights.add_step(entry.step, records, log.flagged_ids)
+    for final_rules in (*rule_sets, disks):
+        final_rules.check_end()
+    for events in observations.local_events:
+        local_weights.check_worker(events)
     return findings
 
 
 def _examine_ledger(directory: Path) -> Findings:
     findings, truth = Findings(), GroundTruth(directory, load_manifest(directory))
     with _open_archives(directory, truth) as archives:
-        log_entries = iterate_log(archives, truth, Findings())  # _examine_steps reports differences between archives
-        credit = CreditRules(_require_creation(directory, next(log_entries)[0]), truth.host_ids, findings)
+        log_entries = iterate_log(archives, Findings())  # _examine_steps reports differences between archives
+        credit = CreditRules(require_creation(directory, log_entries), truth.host_ids, findings)
         for entry, records in log_entries:
             truth.add_admitted_workers(entry)
             credit.check_entry(entry, records)
-        archive = archives[find_longest_archive(archives)]
-        try:
-            credit.check_export(iterate_hops(archive), compute_node_rows(archive, WHOLE_RUN))
-        except (UserError, LookupError, ValueError) as error:  # the production code cannot replay a damaged log
-            findings.add_violation(Promise.CREDIT_AND_EXCLUSION, f"the ledger cannot be exported: {error!r}")
+        check_ledger(credit, archives[find_longest_archive(archives)], findings)
     return findings
 
 
@@ -92,9 +107,3 @@ def _open_archives(directory: Path, truth: GroundTruth) -> Iterator[Mapping[str,
         if not any(archive.count_entries() for archive in archives.values()):
             raise UserError(f"{directory} has no coordinator's archive with an entry, so there is nothing to check")
         yield archives
-
-
-def _require_creation(directory: Path, first_entry: entries.Entry) -> entries.RunCreated:
-    if not isinstance(first_entry, entries.RunCreated):
-        raise UserError(f"the log in {directory} starts with {type(first_entry).__name__}; expected RunCreated")
-    return first_entry

@@ -36,7 +36,7 @@ class EventRules:
                         self._check_work(record, work)
 
     def check_end(self) -> None:
-        """No step that a node has seen as saved may be lost, and no coordinator may resume before it."""
+        """No step that a node has seen as saved may be lost, and no node may resume before it."""
         observations = self._observations
         seen_step = max([*observations.save_times, *(step for step, _ in observations.applied_roots)], default=-1)
         is_log_complete = all(map(self._truth.is_recorded, self._truth.coordinator_names))
@@ -55,7 +55,7 @@ class EventRules:
     def _check_flag(self, flag: entries.Flag) -> None:
         truth, node_id = self._truth, flag.node_id
         self._findings.coverage["flags"] += 1
-        has_cheated = node_id in self._observations.cheated_ids or not truth.is_worker_recorded(node_id)
+        has_cheated = node_id in self._observations.cheats or not truth.is_worker_recorded(node_id)
         if not (truth.is_cheater(node_id) and has_cheated):
             self._findings.add_violation(
                 Promise.CREDIT_AND_EXCLUSION,
@@ -93,14 +93,15 @@ class EventRules:
                 )
 
     def _check_work(self, record: StageRecord, work: NodeWork) -> None:
-        observations = self._observations
-        if record.step % observations.periods["contributed"] == 0:
+        """A cheater's messages need not match the events of its production components."""
+        observations, is_cheater = self._observations, self._truth.is_cheater(work.node_id)
+        if record.step % observations.periods["contributed"] == 0 and not is_cheater:
             contributed_ids = observations.contributions.get((work.node_id, record.round_id.hex()), [])
             if sorted(contributed_ids) != sorted(update.update_id.hex() for update in work.updates):
                 self._report_mismatch(f"other updates of node {work.node_id} than those that it contributed")
         hop_period = observations.periods["backward"]
         for update in work.updates:
-            submit_time = self._check_header(work.node_id, update)
+            submit_time = None if is_cheater else self._check_header(work.node_id, update)
             for batch_id in update.batch_ids:
                 if batch_id % hop_period == 0:
                     self._check_hop(work.node_id, record.stage_index, batch_id, submit_time)
@@ -134,6 +135,8 @@ class EventRules:
         if not candidates:
             if not truth.is_cheater(node_id):
                 self._report_mismatch(f"{subject}, which that node never computed")
+            elif not (trace.has_reached_last_stage or truth.manifest.missing_machine_indices):
+                self._report_mismatch(f"{subject}, which has no grant: it never reached the last stage")
             return
         self._findings.coverage["traced hops"] += 1
         # A node that computed the batch twice does not record which result an update holds, so the best one counts.

@@ -23,6 +23,10 @@ class BatchTrace:
         for item in passes:
             self._passes[item.stage_index, item.is_backward].append(item)
 
+    @property
+    def has_reached_last_stage(self) -> bool:
+        return bool(self._passes[self._stage_count - 2, False] or self._passes[self._stage_count - 1, True])
+
     def list_gradients(self, node_id: int, stage_index: int) -> list[Pass]:
         return [item for item in self._passes[stage_index, True] if item.node_id == node_id]
 

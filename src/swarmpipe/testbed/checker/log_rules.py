@@ -1,14 +1,27 @@
 """What the promises require of each log entry, given the entries before it and each node's true host."""
 
+import ipaddress
 from collections.abc import Collection, Mapping, Sequence
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import StageRecord
-from swarmpipe.testbed.checker.findings import Findings, Promise
+from swarmpipe.testbed.checker.findings import Findings, Promise, Rule
+from swarmpipe.testbed.checker.lifecycle_rules import LifecycleRules
 
 REQUIRED_HOST_COUNT = 3
+IPV6_PREFIX_LENGTH = 64
+MIN_UNSAMPLED_PROBABILITY = 1e-12
+MIN_UNSAMPLED_COUNT = 32
+
+
+def get_network(host_id: str) -> str:
+    """One machine can use every IPv6 address of its prefix."""
+    try:
+        return str(ipaddress.IPv6Network((host_id, IPV6_PREFIX_LENGTH), strict=False))
+    except ValueError:
+        return host_id
 
 
 class LogRules:
@@ -18,16 +31,28 @@ class LogRules:
         self.config = config
         self.step = -1
         self.leader_index = -1
-        self._rollback_step = 0  # it closes every lease
         self.flagged_ids: set[int] = set()
         self.lease_steps: dict[int, int] = {}  # batch id -> the step of its latest lease
         self._host_ids = host_ids
         self._findings = findings
+        self._lifecycle = LifecycleRules(findings)
+        self._parent_step = -1
+        self._trusted_invite_ids: set[bytes] = set()
+        self._owners: dict[int, str | int] = {}  # the account, or the node id if the operator vouches for its host
+        self._unsampled_counts: dict[int, int] = {}  # of each node's latest saved updates
         self._stage_masks: dict[int, int] = {}  # batch id -> the stages that saved it
         self._unsaved_steps: dict[int, int] = {}  # lease_steps of the batches that no stage has saved
 
     def check_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
-        if isinstance(entry, entries.RolesAssigned):
+        self._lifecycle.check_entry(entry, records)
+        if isinstance(entry, entries.InviteCreated) and entry.invite.is_trusted:
+            self._trusted_invite_ids.add(entry.invite.invite_id)
+        elif isinstance(entry, entries.NodesAdmitted):
+            for node in entry.nodes:
+                self._owners[node.node_id] = (
+                    node.node_id if node.invite_id in self._trusted_invite_ids else node.account
+                )
+        elif isinstance(entry, entries.RolesAssigned):
             self.leader_index = entry.leader_index
         elif isinstance(entry, entries.NodesFlagged):
             self.flagged_ids.update(flag.node_id for flag in entry.flags)
@@ -40,8 +65,12 @@ class LogRules:
 
     def check_version(self, subject: str, version: int) -> None:
         """Verify the version of a gradient in the step that check_entry saw last."""
-        staleness = self.step - 1 - version
-        if not 0 <= staleness <= self.config.max_staleness:
+        staleness = self._parent_step - version
+        if version < self._lifecycle.rollback_step:
+            self._findings.add_violation(
+                Promise.STALENESS, f"step {self.step} contains {subject} with version={version}, from before a rollback"
+            )
+        elif not 0 <= staleness <= self.config.max_staleness:
             self._findings.add_violation(
                 Promise.STALENESS,
                 f"step {self.step} contains {subject} with version={version}: staleness={staleness} is outside "
@@ -60,7 +89,7 @@ class LogRules:
         def report(message: str) -> None:
             self._findings.add_violation(Promise.AT_MOST_ONCE, f"a lease at step {self.step} {message}")
 
-        oldest_fresh_step = max(self._rollback_step, self.step - self.config.max_staleness)
+        oldest_fresh_step = max(self.step - self.config.max_staleness, self._lifecycle.rollback_step)
         has_new_batch = False
         for batch_id in batch_ids:
             earlier_step = self.lease_steps.get(batch_id)
@@ -75,13 +104,7 @@ class LogRules:
             report(f"issues new batches and skips batch {skipped_id}, which no stage saved")
 
     def _check_step(self, step: int, records: Sequence[StageRecord]) -> None:
-        if step <= self.step:
-            self._findings.add_violation(Promise.PARTITIONS, f"step {step} is saved again after step {self.step}")
-        elif step > self.step + 1:
-            self._findings.add_violation(Promise.DURABILITY, f"step {step} follows step {self.step}")
-        self.step = step
-        if records and not any(record.update_root or record.work for record in records):
-            self._rollback_step = step
+        self._parent_step, self.step = self.step, step
         self._findings.coverage["saved steps"] += 1
         actual_keys = [(record.stage_index, record.step) for record in records]
         if actual_keys != [(stage_index, step) for stage_index in range(self.config.stage_count)]:
@@ -101,6 +124,12 @@ class LogRules:
                 f"step {self.step} of stage {record.stage_index} has the unflagged holders {holder_ids} on "
                 f"{len(host_ids)} hosts; {REQUIRED_HOST_COUNT} are required",
             )
+        elif len({self._owners.get(node_id, node_id) for node_id in holder_ids}) < REQUIRED_HOST_COUNT:
+            self._findings.add_violation(
+                Promise.DURABILITY,
+                f"step {self.step} of stage {record.stage_index} has the holders {holder_ids}, of fewer than "
+                f"{REQUIRED_HOST_COUNT} accounts",
+            )
 
     def _check_work(self, record: StageRecord) -> None:
         node_ids = {tile.aggregator_id for tile in record.tiles} | set(unpack_ids(record.dependencies))
@@ -113,6 +142,16 @@ class LogRules:
                 self._findings.coverage["saved hops"] += len(update.batch_ids)
                 lease_steps = [self._mark_saved(batch_id, record.stage_index) for batch_id in update.batch_ids]
                 self.check_version(f"a lease of {subject}", min(lease_steps, default=update.version))
+                self._check_sampling(work.node_id, update.is_sampled)
+
+    def _check_sampling(self, node_id: int, is_sampled: bool) -> None:
+        count = self._unsampled_counts[node_id] = 0 if is_sampled else self._unsampled_counts.get(node_id, 0) + 1
+        if (1 - self.config.audit_rate) ** count < MIN_UNSAMPLED_PROBABILITY and count > MIN_UNSAMPLED_COUNT:
+            self._unsampled_counts[node_id] = 0
+            self._findings.add_violation(
+                Rule.NO_SELF_ASSESSMENT,
+                f"none of {count} updates of node {node_id} was sampled at audit_rate={self.config.audit_rate}",
+            )
 
     def _mark_saved(self, batch_id: int, stage_index: int) -> int:
         """Return the step of the batch's latest lease."""
@@ -124,4 +163,4 @@ class LogRules:
             )
         self._stage_masks[batch_id] = mask | 1 << stage_index
         self._unsaved_steps.pop(batch_id, None)
-        return self.step - 1 if lease_step is None else lease_step
+        return self._parent_step if lease_step is None else lease_step

@@ -8,11 +8,14 @@ from pathlib import Path
 
 import msgspec
 
+from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.checker.truth import GroundTruth
 from swarmpipe.testbed.layout import get_node_directory
 from swarmpipe.testbed.results.bundle import SAMPLING_KEYS, get_sampling_period
+
+LOCAL_WEIGHT_EVENTS = ("started", "synced", "update_lodged", "updates_dropped")
 
 
 class Event(msgspec.Struct, gc=False):
@@ -35,6 +38,19 @@ class Event(msgspec.Struct, gc=False):
     round_id: str = ""
     update_ids: list[str] = []
     weights_root: str = ""
+    sequences: list[int] = []
+    subject_id: int = 0
+    verifier_id: int = 0
+    task: str = ""
+    outcome: str = ""
+
+
+class Cheats(msgspec.Struct, gc=False):
+    """The dishonest operations of one node."""
+
+    times: list[float] = []
+    batch_ids: set[int] = set()
+    sequences: set[int] = set()
 
 
 class Pass(msgspec.Struct, frozen=True, gc=False):
@@ -56,10 +72,13 @@ class Observations:
         self.contributions: dict[tuple[int, str], list[str]] = {}  # update ids by node id and round id
         self.stored_roots: set[tuple[int, int, str]] = set()  # node id, step, weights root
         self.applied_roots: defaultdict[tuple[int, int], dict[str, int]] = defaultdict(dict)  # step, stage: root, node
-        self.cheated_ids: set[int] = set()
+        self.cheats: dict[int, Cheats] = {}  # by node id
+        self.local_events: list[list[Event]] = []  # of each honest worker: those that LocalWeightRules follows
+        self.round_times: dict[str, float] = {}  # when each round started, by its id
+        self.withheld_times: dict[int, list[float]] = {}  # when the referee was refused a tile's evidence, by node id
         self.proposal_times: dict[tuple[str, int], float] = {}  # the first, by coordinator name and step
         self.save_times: dict[int, float] = {}  # when a coordinator first applied each step
-        self.resumptions: list[tuple[str, float, int]] = []  # coordinator name, its start time, the step it reached
+        self.resumptions: list[tuple[str, float, int]] = []  # node name, its start time, the step it reached
         # Sampling kept an event, if it happened, when the value of its key is a multiple of its period.
         stride = truth.manifest.sampling_stride
         self.periods = {event: get_sampling_period(key, stride) for event, key in SAMPLING_KEYS.items()}
@@ -67,12 +86,16 @@ class Observations:
         for name, node in truth.nodes.items():
             events = iterate_events(get_node_directory(directory, name) / EVENTS_FILE_NAME)
             if node.role == "worker":
-                self._add_worker_events(events)
+                self._add_worker_events(name, events, follows_weights=stride == 1 and not node.cheat)
             elif node.role == "coordinator":
                 self._add_coordinator_events(name, events)
 
-    def _add_worker_events(self, events: Iterator[Event]) -> None:
+    def _add_worker_events(self, name: str, events: Iterator[Event], follows_weights: bool) -> None:
+        start_time, weights_step, local_events = 0.0, -1, list[Event]()
         for event in events:
+            if event.event in LOCAL_WEIGHT_EVENTS or event.weights_step > weights_step:
+                weights_step = max(weights_step, event.weights_step)
+                local_events.append(event)
             if event.event in ("forward", "backward"):
                 if (path := self._paths.get(event.path)) is None:
                     path = self._paths[event.path] = unpack_ids(bytes.fromhex(event.path))
@@ -97,7 +120,16 @@ class Observations:
             elif event.event == "step_applied":
                 self.applied_roots[event.step, event.stage_index][event.weights_root] = event.node_id
             elif event.event == "cheated":
-                self.cheated_ids.add(event.node_id)
+                cheats = self.cheats.setdefault(event.node_id, Cheats())
+                cheats.times.append(event.time)
+                cheats.batch_ids.add(event.batch_id)
+                cheats.sequences.add(event.sequence)
+            elif event.event == "started":
+                start_time = event.time
+            elif event.event == "synced":
+                self.resumptions.append((name, start_time, event.step))
+        if follows_weights:
+            self.local_events.append(local_events)
 
     def _add_coordinator_events(self, name: str, events: Iterator[Event]) -> None:
         start_time = 0.0
@@ -106,6 +138,10 @@ class Observations:
                 start_time = event.time
             elif event.event == "caught_up":
                 self.resumptions.append((name, start_time, event.step))
+            elif event.event == "round_started":
+                self.round_times[event.round_id] = event.time
+            elif (event.task, event.outcome, event.verifier_id) == ("TileTask", "withheld", REFEREE_ID):
+                self.withheld_times.setdefault(event.subject_id, []).append(event.time)
             elif event.event == "step_proposed":
                 self.proposal_times.setdefault((name, event.step), event.time)
             elif event.event == "step_saved":

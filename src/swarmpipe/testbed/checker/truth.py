@@ -12,6 +12,7 @@ from swarmpipe.testbed.plan import create_plan
 
 # An injected fault takes effect shortly after its record, and the clocks of two test machines differ slightly.
 TIME_TOLERANCE_S = 1.5
+CONDITION_ACTIONS = ("partition", "throttle", "fill_disk")
 INTERVAL_ENDS = {"started": ("killed", "paused"), "resumed": ("paused",)}
 
 
@@ -27,6 +28,16 @@ class Interval:
         return self.start - TIME_TOLERANCE_S <= end and start <= self.end + TIME_TOLERANCE_S
 
 
+@dataclass(kw_only=True)
+class Fault(Interval):
+    name: str
+    cause: str  # "killed", which includes an exit, "paused", or the action of an event
+
+    @property
+    def is_temporary(self) -> bool:
+        return self.end < math.inf
+
+
 class GroundTruth:
     def __init__(self, directory: Path, manifest: Manifest) -> None:
         self.manifest = manifest
@@ -37,8 +48,11 @@ class GroundTruth:
         self.host_ids: dict[int, str] = {}
         self.wipe_times: defaultdict[str, list[float]] = defaultdict(list)
         self.retired_ids: set[int] = set()  # workers whose disk was wiped
-        self._latest_ids: dict[str, int] = {}
-        self._outages: defaultdict[tuple[str, str], list[Interval]] = defaultdict(list)  # by name and cause
+        self.latest_ids: dict[str, int] = {}
+        self.start_times: dict[str, float] = {}  # the latest
+        self.stop_time = 0.0
+        self.faults: list[Fault] = []
+        self._faults_by_name: defaultdict[str, list[Fault]] = defaultdict(list)
         self._partitions: defaultdict[int, dict[str, Interval]] = defaultdict(dict)  # by event index and target
         for record in read_history(directory):
             self._add_record(record)
@@ -61,15 +75,21 @@ class GroundTruth:
         return node_id in self.names and self.is_recorded(self.names[node_id])
 
     def is_cheater(self, node_id: int) -> bool:
-        return node_id in self.names and self.nodes[self.names[node_id]].cheat is not None
+        return self.get_strategy(node_id) is not None
+
+    def get_strategy(self, node_id: int) -> str | None:
+        cheat = self.nodes[self.names[node_id]].cheat if node_id in self.names else None
+        return cheat.strategy if cheat else None
+
+    def list_faults(self, name: str, start: float, end: float) -> list[Fault]:
+        return [fault for fault in self._faults_by_name[name] if fault.overlaps(start, end)]
 
     def list_reachable_coordinators(self, name: str, start: float, end: float) -> list[str]:
         """Return the coordinators that could exchange messages with this one at some time from start to end."""
 
         def is_unreachable(other: str) -> bool:
-            if any(
-                outage.covers(start, end) for cause in ("killed", "paused") for outage in self._outages[other, cause]
-            ):
+            faults = self._faults_by_name[other]
+            if any(fault.cause in ("killed", "paused") and fault.covers(start, end) for fault in faults):
                 return True
             return any(
                 inside in targets
@@ -83,18 +103,17 @@ class GroundTruth:
 
     def _add_record(self, record: Record) -> None:
         event, name, time = record["event"], record.get("name", ""), record["time"]
-        if event == "identity":
+        self._update_faults(record)
+        if event == "stopped":
+            self.stop_time = time
+        elif event == "started":
+            self.start_times[name] = time
+        elif event == "identity":
             self.add_worker(record["node_id"], name)
-            self._latest_ids[name] = record["node_id"]
+            self.latest_ids[name] = record["node_id"]
         elif event == "wiped":
             self.wipe_times[name].append(time)
-            self.retired_ids.add(self._latest_ids.get(name, 0))
-        elif event in ("killed", "paused"):
-            self._outages[name, event].append(Interval(time))
-        elif event in INTERVAL_ENDS:
-            for cause in INTERVAL_ENDS[event]:
-                for outage in self._outages[name, cause]:
-                    outage.end = min(outage.end, time)
+            self.retired_ids.add(self.latest_ids.get(name, 0))
         elif event == "event_started" and record["action"] == "partition":
             self._partitions[record["event_index"]].update({target: Interval(time) for target in record["names"]})
         elif event == "event_ended" and record["action"] == "partition":
@@ -104,3 +123,16 @@ class GroundTruth:
             for targets in self._partitions.values():
                 for interval in targets.values():
                     interval.end = min(interval.end, time)
+
+    def _update_faults(self, record: Record) -> None:
+        event, time, action = record["event"], record["time"], record.get("action")
+        for name in record.get("names", [record["name"]] if "name" in record else []):
+            cause = "killed" if event in ("exited", "leaving") else action or event
+            if event in ("killed", "exited", "leaving", "paused") or (
+                event == "event_started" and action in CONDITION_ACTIONS
+            ):
+                self.faults.append(Fault(time, name=name, cause=cause))
+                self._faults_by_name[name].append(self.faults[-1])
+            for fault in self._faults_by_name[name]:
+                if fault.cause in INTERVAL_ENDS.get(event, ()) or (event, action) == ("event_ended", fault.cause):
+                    fault.end = min(fault.end, time)

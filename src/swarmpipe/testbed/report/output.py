@@ -19,7 +19,8 @@ def write_report(directory: Path, activity: Activity) -> Record:
     """Check the promises, write the report and print its summary."""
     with start_examination(directory) as wait_for_findings:
         builder = ReportBuilder(directory, read_history(directory), activity)
-        report = builder.build_report(wait_for_findings().list_violations())
+        findings = wait_for_findings()
+        report = builder.build_report(findings.list_violations()) | {"warnings": findings.warnings}
     write_durably(directory / REPORT_FILE_NAME, [msgspec.json.format(msgspec.json.encode(report)), b"\n"])
     print_ledger(builder.state)
     print_summary(report)
@@ -55,6 +56,8 @@ def print_summary(report: Record) -> None:
     print(f"Honest nodes flagged: {report['honest_flagged_count']}.")
     for crash in report["crashes"]:
         print(f"Crash: {crash['name']} at {crash['seconds']:.0f} s; its traceback is in {crash['log']}")
+    for warning in report["warnings"]:
+        print(f"Warning: {warning}")
     print(f"Promise violations: {len(report['promise_violations'])}.")
     for violation in report["promise_violations"]:
         print(f"  {violation}")

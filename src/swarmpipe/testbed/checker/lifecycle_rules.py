@@ -1,0 +1,75 @@
+"""Which step may come next, given the operator's entries: pauses, rollbacks, restores and the end of the run."""
+
+from collections.abc import Sequence
+
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.entries import StageRecord
+from swarmpipe.testbed.checker.findings import Findings, Promise
+
+
+class LifecycleRules:
+    def __init__(self, findings: Findings) -> None:
+        self.step = -1
+        self.rollback_step = 0  # the latest saved step that has earlier weights
+        self._findings = findings
+        self._weights_hashes: dict[int, int] = {}  # of all stages, by step
+        self._next_step = 0
+        self._requested_step: int | None = None  # of a rollback that is not saved yet
+        self._remaining_counts: dict[str, int] = {}  # the training steps that may still be saved, by cause
+
+    def check_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
+        match entry:
+            case entries.StepSaved():
+                self._check_step(entry.step, records)
+            case entries.RollbackRequested():
+                self._requested_step = entry.step
+            case entries.RollbackCancelled():
+                self._requested_step = None
+            case entries.RunRestored():
+                self._next_step = max(self._next_step, entry.next_step)
+            case entries.PauseChanged(is_paused=True):
+                self._remaining_counts.setdefault("a pause", 1)  # the step in progress
+            case entries.PauseChanged():
+                self._remaining_counts.pop("a pause", None)
+                self._remaining_counts.pop("a divergence", None)
+            case entries.HeldoutMeasured() if entry.pause_reason:
+                self._remaining_counts["a divergence"] = 0
+            case entries.FinishRequested():
+                self._remaining_counts.setdefault("the request to finish", 1)
+            case entries.TrainingEnded() | entries.RunFinished():
+                self._remaining_counts["the end of training"] = 0
+
+    def _check_step(self, step: int, records: Sequence[StageRecord]) -> None:
+        if step < self._next_step:
+            self._findings.add_violation(Promise.PARTITIONS, f"step {step} is saved again after step {self.step}")
+        elif step > self._next_step:
+            self._report(f"step {step} follows step {self.step}")
+        self.step, self._next_step = step, step + 1
+        self._weights_hashes[step] = hash(tuple(record.weights_root for record in records))
+        if self._requested_step is not None:
+            self._check_rollback(self._requested_step, records)
+        elif step:
+            self._check_training_step(records)
+
+    def _check_rollback(self, requested_step: int, records: Sequence[StageRecord]) -> None:
+        self._findings.coverage["rollbacks"] += 1
+        self.rollback_step, self._requested_step = self.step, None
+        self._remaining_counts.pop("a divergence", None)
+        if self._weights_hashes[self.step] != self._weights_hashes.get(requested_step):
+            self._report(f"step {self.step} is a rollback, but lacks the weights of step {requested_step}")
+        for record in records:
+            if record.has_work or any(tile.state_root or tile.backup_root for tile in record.tiles):
+                self._report(
+                    f"the rollback in step {self.step} keeps work or optimizer state of stage {record.stage_index}"
+                )
+
+    def _check_training_step(self, records: Sequence[StageRecord]) -> None:
+        if not all(record.update_root for record in records):
+            self._report(f"step {self.step} replaces the weights without a request for a rollback")
+        for cause, count in self._remaining_counts.items():
+            if count <= 0:
+                self._report(f"step {self.step} is saved after {cause}")
+            self._remaining_counts[cause] = count - 1
+
+    def _report(self, message: str) -> None:
+        self._findings.add_violation(Promise.DURABILITY, message)

@@ -1,0 +1,60 @@
+"""What a lab relies on when it pays or excludes a volunteer: the payout periods, and the evidence of each flag."""
+
+from collections import Counter
+from collections.abc import Iterable
+from contextlib import closing
+from pathlib import Path
+
+from swarmpipe.ledger.statements import WHOLE_RUN, Period, compute_node_rows, require_state
+from swarmpipe.operations.runs import RunLocation
+from swarmpipe.referee.verdicts import get_evidence_path
+from swarmpipe.runlog.entries import Flag
+from swarmpipe.runtime.errors import UserError
+from swarmpipe.storage.archive import Archive
+from swarmpipe.testbed.checker.findings import Findings, Promise
+from swarmpipe.verification.evidence import replay_evidence
+
+
+def examine_settlement(location: RunLocation, referee_directory: Path | None) -> Findings:
+    """Replay the log for two payout periods, and the evidence of every flag if referee_directory has it."""
+    findings = Findings()
+    with closing(location.open_archive()) as archive:
+        state = require_state(archive)
+        if state.step > 0:
+            _check_periods(archive, state.step - 1, findings)
+    if referee_directory is not None:
+        _check_evidence(referee_directory, state.flags.values(), findings)
+    return findings
+
+
+def _check_periods(archive: Archive, last_step: int, findings: Findings) -> None:
+    """The periods up to and after last_step must pay exactly the final credit, and take none back."""
+    paid: Counter[int] = Counter()
+    for period in (Period(0, last_step), Period(last_step + 1)):
+        for row in compute_node_rows(archive, period):
+            paid[row.node_id] += row.payable
+            if row.payable < 0:
+                findings.add_violation(
+                    Promise.CREDIT_AND_EXCLUSION, f"the final credit of node {row.node_id} decreased"
+                )
+    for row in compute_node_rows(archive, WHOLE_RUN):
+        if paid[row.node_id] != row.final:
+            findings.add_violation(
+                Promise.CREDIT_AND_EXCLUSION,
+                f"two periods pay node {row.node_id} {paid[row.node_id]} credits, but it has final={row.final}",
+            )
+
+
+def _check_evidence(referee_directory: Path, flags: Iterable[Flag], findings: Findings) -> None:
+    """flags are the latest of each node."""
+    for flag in flags:
+        try:
+            replay = replay_evidence(get_evidence_path(referee_directory, flag.node_id))
+        except UserError as error:
+            findings.add_violation(
+                Promise.CREDIT_AND_EXCLUSION, f"the flag of node {flag.node_id} has no evidence: {error}"
+            )
+            continue
+        findings.coverage["replayed flags"] += 1
+        if not replay.is_confirmed:
+            findings.add_violation(Promise.CREDIT_AND_EXCLUSION, f"the evidence against node {flag.node_id} is refuted")

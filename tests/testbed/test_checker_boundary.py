@@ -1,0 +1,311 @@
+"""Plants faults at the trust boundary, in the lifecycle and in the progress of a run, for the checker to find."""
+
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from swarmpipe.cli.main import main
+from swarmpipe.protocol.contact import REFEREE_ID
+from swarmpipe.protocol.encoding import pack_ids
+from swarmpipe.runlog import entries
+from swarmpipe.testbed.checker.check import examine_run
+from swarmpipe.testbed.checker.findings import Promise, Rule
+from tests.testbed.synthetic_run import STEP_INTERVAL_S, SyntheticRun
+
+
+def create_run(directory, strategy="noise_activation"):
+    run = SyntheticRun(directory)
+    scenario = run.manifest.scenario
+    cheaters = [replace(scenario.cheaters[0], strategy=strategy)]
+    run.manifest = replace(run.manifest, scenario=replace(scenario, cheaters=cheaters))
+    run.train_batch(0)
+    return run
+
+
+@pytest.fixture
+def run(tmp_path):
+    return create_run(tmp_path)
+
+
+def examine(run):
+    run.write_files()
+    return examine_run(run.directory)
+
+
+def assert_clean(run):
+    findings = examine(run)
+    assert (findings.list_violations(), findings.warnings) == ([], [])
+
+
+def assert_violation(run, requirement, text):
+    violations = examine(run).list_violations()
+    assert any(line.startswith(str(requirement)) and text in line for line in violations), violations
+
+
+def assert_warning(run, text):
+    findings = examine(run)
+    assert findings.list_violations() == []
+    assert any(text in line for line in findings.warnings), findings.warnings
+
+
+def get_last_sequence(run, node_id):
+    return run.find_events(node_id, "update_lodged")[-1]["sequence"]
+
+
+def train_with_all_replicas(run, cheats=False):
+    """Save a step with one batch through each replica of stage 0."""
+    for node_id in (node_id for node_id, node in run.nodes.items() if node.stage_index == 0):
+        batch_id = 1 + max(key for entry in run.log for key in getattr(entry, "batch_ids", ()))
+        run.lease_batches(batch_id)
+        run.compute_batch(batch_id, [node_id, run.path[1]])
+        for key in (node_id, run.path[1]):
+            run.submit_update(key, batch_id, is_sampled=batch_id % 4 == 0)
+        if cheats and node_id == run.cheater_id:
+            run.emit(node_id, "cheated", batch_id=batch_id)
+    run.save_step()
+
+
+def save_rollback(run, step):
+    run.log.append(entries.RollbackRequested(step))
+    run.save_step(weights_step=step)
+
+
+# Self-assessment and pay
+
+
+def test_cheater_that_escapes_the_screens(tmp_path):
+    run = create_run(tmp_path, "false_heartbeat")
+    for _ in range(8):
+        train_with_all_replicas(run, cheats=True)
+    assert_clean(run)
+    train_with_all_replicas(run, cheats=True)
+    assert_violation(run, Rule.NO_SELF_ASSESSMENT, "escapes the screens")
+
+
+def test_node_that_is_never_sampled(run):
+    for batch_id in range(1, 34):
+        run.train_batch(batch_id)
+    assert_violation(run, Rule.NO_SELF_ASSESSMENT, "was sampled")
+
+
+def test_padded_update(tmp_path):
+    run = create_run(tmp_path, "padded_update")
+    run.lease_batches(1)
+    run.submit_update(run.cheater_id, 1)
+    run.save_step()
+    assert_violation(run, Promise.CREDIT_AND_EXCLUSION, "has no grant")
+
+
+def test_partial_weight_gradient_that_passes_its_audit(tmp_path):
+    run = create_run(tmp_path, "partial_weight_gradient")
+    run.train_batch(1, [run.cheater_id, run.path[1]], is_sampled=True)
+    audit_pass = entries.AuditPass(run.cheater_id, get_last_sequence(run, run.cheater_id), REFEREE_ID, 0)
+    run.edit_record(run.step, 0, audits=replace(run.records[run.step, 0].audits, passes=[audit_pass]))
+    assert_clean(run)
+    run.emit(run.cheater_id, "cheated", batch_id=1)
+    assert_violation(run, Rule.CHEATING_LOSES_MONEY, "passed an audit")
+
+
+@pytest.mark.parametrize("fault", [None, "fill_disk", "crash", "departure"])
+def test_honest_credit_that_expires(run, fault):
+    name = run.nodes[run.path[0]].name
+    run.save_step()
+    run.edit_record(run.step, 0, audits=replace(run.records[run.step, 0].audits, expired_ids=[run.path[0]]))
+    if fault == "departure":
+        run.history.append({"event": "killed", "time": -run.config.audit_deadline_s, "name": name})
+        assert_clean(run)
+    elif fault == "crash":
+        run.history += [{"event": "killed", "time": 5, "name": name}, {"event": "started", "time": 6, "name": name}]
+        assert_warning(run, "forfeited its pending credit")
+    else:
+        run.history += [{"event": "event_started", "time": 5, "action": fault, "names": [name]}] if fault else []
+        assert_violation(run, Rule.LAB_FAILURES_COST_NO_PAY, "forfeited its pending credit")
+
+
+def test_holders_of_one_account(run):
+    index = next(index for index, entry in enumerate(run.log) if isinstance(entry, entries.NodesAdmitted))
+    run.log[index] = entries.NodesAdmitted([replace(node, account="one") for node in run.log[index].nodes])
+    assert_violation(run, Promise.DURABILITY, "fewer than 3 accounts")
+    run.log.insert(index, entries.InviteCreated(entries.InviteRecord(b"", "one", 10, is_trusted=True)))
+    assert_clean(run)
+
+
+# Damage and unchecked state
+
+
+@pytest.mark.parametrize("strategy", ["unknown_path_node", "oversized_repair"])
+def test_damage_that_costs_nothing(tmp_path, strategy):
+    run = create_run(tmp_path, strategy)
+    for _ in range(7):
+        train_with_all_replicas(run, cheats=True)
+    assert_violation(run, Rule.NO_FREE_DAMAGE, "without a penalty")
+    penalty = entries.Penalty(run.cheater_id, "invalid_message", ("wire",), 0, run.step + 4, 0)
+    run.edit_record(run.step, 0, audits=replace(run.records[run.step, 0].audits, penalties=[penalty]))
+    assert_clean(run)
+    for _ in range(6):
+        train_with_all_replicas(run, cheats=True)
+    assert_violation(run, Rule.NO_FREE_DAMAGE, "consecutive steps")
+
+
+def test_aggregator_that_withholds_tiles_in_every_round(tmp_path):
+    run = create_run(tmp_path, "withhold_tiles")
+    train_with_all_replicas(run)
+    for _ in range(5):
+        run.emit(run.cheater_id, "cheated", step=run.step + 1)
+    assert_violation(run, Rule.NO_FREE_DAMAGE, "5 rounds of one step")
+
+
+def test_aggregator_that_continues_after_withholding_evidence(tmp_path):
+    run = create_run(tmp_path, "withhold_evidence")
+    verdict = {"task": "TileTask", "outcome": "withheld", "subject_id": run.cheater_id, "verifier_id": REFEREE_ID}
+    run.emit("coordinator-0", "audit_verdict", **verdict, time=STEP_INTERVAL_S - 1)
+    train_with_all_replicas(run)
+    run.emit("coordinator-0", "round_started", round_id=run.records[2, 0].round_id.hex(), time=STEP_INTERVAL_S + 1)
+    assert_clean(run)
+    run.edit_record(2, 0, tiles=[entries.TileRecord(aggregator_id=run.cheater_id)])
+    assert_violation(run, Rule.NO_UNCHECKED_STATE, "withheld the evidence")
+
+
+@pytest.mark.parametrize(
+    ("cause", "promise"), [("version=1", Promise.STALENESS), ("flagged source", Promise.CREDIT_AND_EXCLUSION)]
+)
+def test_local_weights_that_keep_a_refused_update(run, cause, promise):
+    node_id, dependencies = run.holder_ids[1][1], pack_ids([run.cheater_id]).hex()
+    run.emit(node_id, "update_lodged", sequence=99, version=1, dependencies=dependencies)
+    if promise is Promise.CREDIT_AND_EXCLUSION:
+        run.flag_node(run.cheater_id)
+    for _ in range(3 if promise is Promise.STALENESS else 1):
+        run.save_step()
+    run.lease_batches(1)
+    run.compute_batch(1, [run.path[0], node_id])
+    assert_violation(run, promise, cause)
+    drop = {"event": "updates_dropped", "time": 0, "node_id": node_id, "sequences": [99]}
+    run.events[run.nodes[node_id].name].insert(-1, drop)
+    assert_clean(run)
+
+
+def test_joiner_that_loads_an_earlier_step(run):
+    run.emit(run.path[0], "started")
+    run.emit(run.path[0], "synced", step=0)
+    assert_violation(run, Promise.DURABILITY, "resumed from step 0")
+
+
+# Rollbacks, restores and the end of a run
+
+
+def test_rollback_closes_all_leases(run):
+    run.lease_batches(1)
+    save_rollback(run, 0)
+    run.train_batch(1)
+    assert_clean(run)
+
+
+def test_rollback_to_other_weights(run):
+    run.log.append(entries.RollbackRequested(0))
+    run.save_step(weights_step=1)
+    assert_violation(run, Promise.DURABILITY, "lacks the weights of step 0")
+
+
+def test_rollback_that_nobody_requested(run):
+    run.save_step(weights_step=0)
+    assert_violation(run, Promise.DURABILITY, "without a request for a rollback")
+
+
+def test_rollback_that_keeps_optimizer_state(run):
+    save_rollback(run, 0)
+    run.edit_record(run.step, 0, tiles=[entries.TileRecord(state_root=b"state")])
+    assert_violation(run, Promise.DURABILITY, "keeps work or optimizer state")
+
+
+def test_work_from_before_a_rollback(run):
+    run.lease_batches(1)
+    run.compute_batch(1)
+    save_rollback(run, 0)
+    run.submit_update(run.path[0], 1, version=1)
+    run.save_step()
+    assert_violation(run, Promise.STALENESS, "from before a rollback")
+
+
+def test_rollback_that_repeats_a_batch(run):
+    save_rollback(run, 0)
+    run.lease_batches(0)
+    assert_violation(run, Promise.AT_MOST_ONCE, "reissues batch 0")
+
+
+def test_restore_that_reuses_a_step_number(run):
+    run.log.append(entries.RunRestored(next_step=10, covers_payouts=True))
+    run.train_batch(1)
+    assert_violation(run, Promise.PARTITIONS, "step 2 is saved again")
+
+
+@pytest.mark.parametrize(
+    ("entry", "allowed_count", "cause"),
+    [
+        (entries.PauseChanged(is_paused=True), 1, "a pause"),
+        (entries.HeldoutMeasured(1, 9.0, "the loss diverged"), 0, "a divergence"),
+        (entries.FinishRequested(), 1, "the request to finish"),
+        (entries.TrainingEnded(), 0, "the end of training"),
+    ],
+)
+def test_step_after_the_run_should_have_stopped(run, entry, allowed_count, cause):
+    run.log.append(entry)
+    for batch_id in range(1, 1 + allowed_count):
+        run.train_batch(batch_id)
+    assert_clean(run)
+    run.train_batch(1 + allowed_count)
+    assert_violation(run, Promise.DURABILITY, f"is saved after {cause}")
+
+
+# Progress
+
+
+def test_stall_without_a_fault(run):
+    run.history.append({"event": "stopped", "time": 60})
+    assert_warning(run, "for 50 s without a fault")
+    run.history += [
+        {"event": event, "time": time, "name": "coordinator-1"} for event, time in (("paused", 20), ("resumed", 50))
+    ]
+    assert_clean(run)
+
+
+def test_worker_that_never_works_again_and_audit_that_never_closes(run):
+    idle_name, audited_name = run.nodes[run.holder_ids[0][1]].name, run.nodes[run.path[0]].name
+    run.history += [{"event": "started", "time": 0, "name": name} for name in (idle_name, audited_name)]
+    for batch_id in range(1, 20):
+        run.train_batch(batch_id, is_sampled=batch_id == 1)
+    assert_warning(run, f"{idle_name} was running, but no step saved its work")
+    assert_warning(run, f"{audited_name} has 1 old open audits")
+
+
+def test_traceback_in_a_log(run):
+    (run.directory / "logs").mkdir()
+    (run.directory / "logs/coordinator-0.log").write_text("Traceback (most recent call last):\n")
+    assert_warning(run, "coordinator-0 logged a traceback")
+
+
+# Runs without ground truth
+
+
+def check_lab(run, capsys):
+    run.write_files()
+    status = main(["check", str(run.directory / "lab")])
+    return status, capsys.readouterr().out
+
+
+def test_log_of_a_real_run(run, capsys):
+    status, output = check_lab(run, capsys)
+    assert status == 0 and "2 saved steps, 2 saved hops, 2 ledger rows" in output
+    holders = [entries.Holder(node_id, f"2001:db8::{node_id}") for node_id in run.holder_ids[0]]
+    run.edit_record(1, 0, holders=holders)
+    run.lease_batches(0)
+    status, output = check_lab(run, capsys)
+    assert status == 1 and "on 1 hosts" in output and "reissues batch 0" in output
+
+
+def test_flag_without_evidence(run, capsys):
+    run.flag_node(run.cheater_id)
+    assert check_lab(run, capsys)[0] == 0
+    shutil.copytree(run.directory / "lab/coordinator-0", run.directory / "lab/referee")
+    status, output = check_lab(run, capsys)
+    assert status == 1 and "has no evidence" in output

@@ -13,6 +13,7 @@ from swarmpipe.replication.download import Download, Source, create_sources
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.replication.snapshot_download import SnapshotDownload
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.storage.files import delete_file
 from swarmpipe.transport.endpoint import Endpoint
 
 MAX_PREFETCH_BYTES = 64 << 20
@@ -144,7 +145,7 @@ class StageFollower:
         self.durable_step = -1
         await asyncio.to_thread(self.saved.load_snapshot, summary.step, snapshot)
         await asyncio.to_thread(self.checkpoints.put_snapshot, self.saved)
-        path.unlink()
+        delete_file(path)
 
     async def _get_update(self, summary: StepSummary) -> Blob:
         if update := await asyncio.to_thread(self.checkpoints.get_update, summary):

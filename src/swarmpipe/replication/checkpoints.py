@@ -6,7 +6,6 @@ so a candidate that was never committed is never read. A rollback's step has a s
 """
 
 import functools
-import shutil
 from collections import deque
 from collections.abc import Collection, Sequence
 from pathlib import Path
@@ -22,6 +21,7 @@ from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.blob_directory import BlobDirectory
 from swarmpipe.storage.computed_chunks import ComputedChunks
+from swarmpipe.storage.files import delete_directory
 
 SERVED_SEGMENT_COUNT = 3
 
@@ -73,7 +73,7 @@ class Checkpoints:
         oldest_step = saved.step - self._retained_steps
         unpinned_steps = set(self._segments.copy()) - set(map(self._get_segment_step, self.pinned_steps))
         for step in [step for step in unpinned_steps if step + self._interval <= oldest_step]:
-            shutil.rmtree(self._segments.pop(step).directory, ignore_errors=True)
+            delete_directory(self._segments.pop(step).directory)
 
     def put_candidate(self, step: int, snapshot: Blob) -> None:
         """Persist the weights of a rollback that is not committed yet. Unlike put_snapshot, it deletes nothing."""

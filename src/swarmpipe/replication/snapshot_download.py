@@ -9,6 +9,7 @@ from swarmpipe.protocol.blobs import Blob, get_digest
 from swarmpipe.protocol.weights_tree import hash_weight_tile
 from swarmpipe.replication.download import MAX_SOURCE_COUNT, Download, Source
 from swarmpipe.storage.computed_chunks import ComputedChunks
+from swarmpipe.storage.files import delete_file, open_shared
 from swarmpipe.transport.endpoint import Endpoint
 
 
@@ -38,7 +39,7 @@ class SnapshotDownload:
     def _find_missing_tiles(self) -> set[int]:
         self.path.parent.mkdir(parents=True, exist_ok=True)
         for other_path in set(self.path.parent.glob(f"{self.path.name.partition('-')[0]}-*")) - {self.path}:
-            other_path.unlink()
+            delete_file(other_path)
         self.path.touch()
         return {
             index
@@ -47,7 +48,7 @@ class SnapshotDownload:
         }
 
     def _read_tile(self, index: int) -> bytes:
-        with self.path.open("rb") as file:
+        with open_shared(self.path) as file:
             file.seek(4 * self._tiles[index].start)
             return file.read(4 * self._tiles[index].size)
 

@@ -2,12 +2,16 @@
 
 import asyncio
 import signal
+import sys
 from collections.abc import Callable, Coroutine
 from typing import Any
 
 from swarmpipe.runtime.event_loop import run_event_loop
 
-STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+if sys.platform == "win32":
+    STOP_SIGNALS = [signal.SIGINT, signal.SIGTERM, signal.SIGBREAK]
+else:
+    STOP_SIGNALS = [signal.SIGINT, signal.SIGTERM]
 
 
 def run_until_signal(serve: Callable[[], Coroutine[Any, Any, None]]) -> None:

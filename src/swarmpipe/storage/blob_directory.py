@@ -45,7 +45,7 @@ class BlobDirectory:
     def get(self, root: bytes) -> Blob | None:
         """Return the blob, or None if its file is missing or truncated. Chunk contents are not hashed."""
         try:
-            with self.get_path(root).open("rb") as file:
+            with files.open_shared(self.get_path(root)) as file:
                 table = _read_table(file, root)
                 if table is None:
                     return None
@@ -65,7 +65,7 @@ class BlobDirectory:
             if blob is not None and hash_chunks(blob.chunks) == blob.digests:
                 return blob
             if path.stat().st_ino == inode:  # Otherwise a concurrent put has repaired the file.
-                path.unlink()
+                files.delete_file(path)
         except FileNotFoundError:
             pass
         return None
@@ -73,7 +73,7 @@ class BlobDirectory:
     def contains(self, root: bytes) -> bool:
         """Return whether get would succeed."""
         try:
-            with self.get_path(root).open("rb") as file:
+            with files.open_shared(self.get_path(root)) as file:
                 return _read_table(file, root) is not None
         except FileNotFoundError:
             return False

@@ -1,14 +1,27 @@
 """Atomic file replacement, directory locks and format version checks."""
 
-import fcntl
+import contextlib
 import os
 import secrets
+import shutil
+import sys
 from collections.abc import Iterable
 from pathlib import Path
 from typing import BinaryIO
 
+import portalocker
+
 from swarmpipe.protocol.blobs import Chunk
 from swarmpipe.runtime.errors import UserError
+
+if sys.platform == "win32":
+    from swarmpipe.storage import windows_files as system
+else:
+    from swarmpipe.storage import posix_files as system
+
+open_shared = system.open_shared
+delete_file = system.delete_file
+sync_directory = system.sync_directory
 
 LOCK_FILE_NAME = ".lock"
 TEMPORARY_SUFFIX = ".tmp"
@@ -37,28 +50,29 @@ def write_file(path: Path, chunks: Iterable[Chunk], *, durable: bool, private: b
             file.writelines(chunks)
             file.flush()
             if durable:
-                os.fsync(descriptor)
-        os.replace(temporary_path, path)
+                system.sync_descriptor(descriptor)
+        system.replace_file(temporary_path, path)
     except BaseException:
         temporary_path.unlink(missing_ok=True)
         raise
     if durable:
-        sync_directory(path.parent)
+        system.sync_name(path)
 
 
 def sync_file(path: Path) -> None:
     """Make a file from write_atomically survive a power cut."""
-    with path.open("rb") as file:
-        os.fsync(file.fileno())
-    sync_directory(path.parent)
+    with path.open("r+b") as file:  # Windows flushes only a writable handle.
+        system.sync_descriptor(file.fileno())
+    system.sync_name(path)
 
 
-def sync_directory(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+def delete_directory(path: Path) -> None:
+    """Delete as much of a directory as is possible. Its files may be mapped."""
+    for parent, _, names in os.walk(path):
+        for name in names:
+            with contextlib.suppress(OSError):
+                delete_file(Path(parent, name))
+    shutil.rmtree(path, ignore_errors=True)
 
 
 def create_directory(path: Path) -> None:
@@ -77,10 +91,13 @@ def lock_directory(path: Path) -> BinaryIO:
     except OSError as error:
         raise UserError(f"Cannot use directory {path}: {error.strerror}") from error
     try:
-        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
+        portalocker.lock(file, portalocker.LOCK_EX | portalocker.LOCK_NB)
+    except portalocker.AlreadyLocked:
         file.close()
         raise UserError(f"Directory {path} is in use by another process; stop it or choose another directory") from None
+    except portalocker.LockException as error:
+        file.close()
+        raise UserError(f"Cannot lock directory {path}: {error}") from error
     return file
 
 

@@ -1,6 +1,7 @@
 """Chunk lists backed by a memory-mapped file."""
 
 import mmap
+import sys
 from collections.abc import Iterable, Iterator
 from itertools import accumulate, pairwise
 from typing import Any, SupportsIndex
@@ -38,6 +39,7 @@ class MappedChunks(list[memoryview]):
     def _record_access(self, chunk: memoryview) -> memoryview:
         self._accessed_byte_count += len(chunk)
         if self._accessed_byte_count > MAX_RESIDENT_BYTES:
-            self._mapping.madvise(mmap.MADV_DONTNEED)
+            if sys.platform != "win32":  # Windows has no madvise, and trims working sets by itself.
+                self._mapping.madvise(mmap.MADV_DONTNEED)
             self._accessed_byte_count = len(chunk)
         return chunk

@@ -33,7 +33,7 @@ from swarmpipe.transport.pacing import SAMPLE_INTERVAL_S
 from swarmpipe.transport.pool import ConnectionPool
 from swarmpipe.transport.scheduler import Scheduler
 from swarmpipe.transport.stream import HandshakePacer, Stream
-from swarmpipe.transport.traversal import NatTraversal
+from swarmpipe.transport.traversal import Introduction, NatTraversal
 
 __all__ = ["Connection", "Endpoint", "Priority"]
 
@@ -75,7 +75,8 @@ class Endpoint:
         self._pacer = HandshakePacer()
         self._dials: dict[Contact, DialWaiters] = {}
         self._is_closed = False
-        self._traversal = NatTraversal(self)
+        self._traversal = NatTraversal(self, credentials.peer.node_id)
+        self.register(Introduction, self._traversal.answer_introduction, ["relay"])
         self.set_upload_mbps(upload_mbps)
         self.register(GetAuthority, lambda *_: AuthorityCertificate(credentials.authority_pem), ["anonymous"])
 
@@ -235,7 +236,10 @@ class Endpoint:
     async def open_connection(
         self, target: tuple[str, int] | socket.socket, node_id: int, *, is_client: bool = True, is_relayed: bool = False
     ) -> Connection:
-        """Authenticate node_id at an address or on a connected socket, and pool the result. Has no timeout."""
+        """Authenticate node_id at an address or on a connected socket that it takes over, and pool the result.
+
+        Has no timeout.
+        """
 
         def create_connection(stream: Stream) -> Connection:
             stream.is_relayed = is_relayed

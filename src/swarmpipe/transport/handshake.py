@@ -21,7 +21,10 @@ async def open_stream(
     create_stream: Callable[[HandshakeCallback], Stream],
     create_connection: Callable[[Stream], Connection],
 ) -> Connection:
-    """Run the handshake with an address or on a duplicate of a connected socket. The caller applies the timeout."""
+    """Run the handshake with an address, or on a connected socket, which it then owns. The caller applies the timeout.
+
+    A duplicate of the socket would not do: Windows associates a socket with a completion port only once.
+    """
     loop = asyncio.get_running_loop()
     outcome: asyncio.Future[Connection | UnavailableError] = loop.create_future()
 
@@ -35,14 +38,13 @@ async def open_stream(
 
     stream = create_stream(finish_handshake)
     try:
+        if isinstance(target, tuple) and not _is_ip_address(target[0]):
+            target = await _connect_by_name(*target)
         if isinstance(target, socket.socket):
             # Cancelling this call would let both uvloop and the socket object close the same descriptor.
-            await asyncio.shield(loop.create_connection(lambda: stream, sock=target.dup()))
-        elif _is_ip_address(target[0]):  # needs no resolver thread
-            await loop.create_connection(lambda: stream, *target)
+            await asyncio.shield(loop.create_connection(lambda: stream, sock=target))
         else:
-            with await _connect_by_name(*target) as raw_socket:
-                await asyncio.shield(loop.create_connection(lambda: stream, sock=raw_socket.dup()))
+            await loop.create_connection(lambda: stream, *target)
         result = await outcome
     except BaseException as error:
         stream.close("the dial was abandoned")

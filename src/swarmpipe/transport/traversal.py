@@ -9,17 +9,14 @@ import logging
 import random
 import socket
 import time
-from collections.abc import Sequence
-from typing import TYPE_CHECKING, Annotated, Literal, NamedTuple
+from collections.abc import Coroutine, Iterator, Sequence
+from typing import Annotated, Literal, NamedTuple, Protocol
 
 import msgspec
 
 from swarmpipe.protocol.contact import Contact, Reachability
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.transport.connection import Connection
-
-if TYPE_CHECKING:
-    from swarmpipe.transport.endpoint import Endpoint
 
 logger = logging.getLogger(__name__)
 
@@ -85,18 +82,44 @@ class _Discovery(NamedTuple):
     connection: Connection  # to relay, on which it observed the address
 
 
-def _create_socket(host: str) -> socket.socket:
-    """Return a socket bound to an unused port, for a peer with the address family of host."""
+class Dialer(Protocol):
+    """The part of an Endpoint that traversal uses."""
+
+    listen_address: tuple[str, int] | None
+
+    def get_connection(self, node_id: int) -> Connection | None: ...
+
+    async def connect(self, contact: Contact, timeout_s: float = ...) -> Connection: ...
+
+    async def open_connection(
+        self, target: tuple[str, int] | socket.socket, node_id: int, *, is_client: bool = ..., is_relayed: bool = ...
+    ) -> Connection: ...
+
+    def start_task(self, coroutine: Coroutine[object, object, None]) -> asyncio.Task[None]: ...
+
+
+@contextlib.contextmanager
+def _prepare_socket(host: str) -> Iterator[socket.socket]:
+    """Yield a socket bound to an unused port, for a peer with the address family of host. An exception closes it."""
     raw_socket = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET)
-    raw_socket.setblocking(False)
-    raw_socket.bind(("", 0))
-    return raw_socket
+    try:
+        raw_socket.setblocking(False)
+        raw_socket.bind(("", 0))
+        yield raw_socket
+    except BaseException:
+        raw_socket.close()
+        raise
+
+
+async def _punch_hole(raw_socket: socket.socket, peer: Introduction) -> None:
+    """TCP simultaneous open: each side's SYN creates the NAT mapping that admits the other side's SYN."""
+    await asyncio.get_running_loop().sock_connect(raw_socket, (peer.host, peer.port))
 
 
 class NatTraversal:
-    def __init__(self, endpoint: "Endpoint") -> None:
+    def __init__(self, endpoint: Dialer, node_id: int) -> None:
         self._endpoint = endpoint
-        self._node_id = endpoint.credentials.peer.node_id
+        self._node_id = node_id
         self._reachability: Reachability = "open"
         self._discovery: _Discovery | None = None
         self._attachment: asyncio.Task[None] | None = None
@@ -104,7 +127,6 @@ class NatTraversal:
         self._relay_closed = asyncio.Event()
         self._answer_count = 0
         self._direct_retry_times: dict[int, float] = {}  # peers that only a circuit could reach, oldest first
-        endpoint.register(Introduction, self._answer_introduction, ["relay"])
 
     async def discover_contact(self, listen_port: int, relays: Sequence[Contact], advertised_host: str) -> Contact:
         """A repeated discovery takes one round trip if the address is unchanged, and survives the relays' outage."""
@@ -217,30 +239,26 @@ class NatTraversal:
         return connection
 
     async def _dial_by_punching(self, relay: Connection, node_id: int) -> Connection:
-        with _create_socket(relay.remote_host) as raw_socket:
+        with _prepare_socket(relay.remote_host) as raw_socket:
             request = RequestIntroduction(node_id, "punch", raw_socket.getsockname()[1])
-            return await self._punch_hole(raw_socket, await self._request_introduction(relay, request), is_client=True)
-
-    async def _punch_hole(self, raw_socket: socket.socket, peer: Introduction, is_client: bool) -> Connection:
-        """TCP simultaneous open: each side's SYN creates the NAT mapping that admits the other side's SYN."""
-        await asyncio.get_running_loop().sock_connect(raw_socket, (peer.host, peer.port))
-        return await self._endpoint.open_connection(raw_socket, peer.node_id, is_client=is_client)
+            await _punch_hole(raw_socket, await self._request_introduction(relay, request))
+        return await self._endpoint.open_connection(raw_socket, node_id)
 
     async def _join_circuit(self, relay: Connection, peer: Introduction, is_client: bool) -> Connection:
         loop = asyncio.get_running_loop()
         try:
-            with _create_socket(relay.remote_host) as raw_socket:
+            with _prepare_socket(relay.remote_host) as raw_socket:
                 await loop.sock_connect(raw_socket, (relay.remote_host, relay.contacts[-1].port))
                 await loop.sock_sendall(raw_socket, CIRCUIT_MAGIC + peer.token)
-                connection = await self._endpoint.open_connection(
-                    raw_socket, peer.node_id, is_client=is_client, is_relayed=True
-                )
         except OSError as error:
             raise UnavailableError(f"cannot open a circuit through {relay}: {error}") from error
+        connection = await self._endpoint.open_connection(
+            raw_socket, peer.node_id, is_client=is_client, is_relayed=True
+        )
         connection.remote_host = peer.host
         return connection
 
-    async def _answer_introduction(self, relay: Connection, peer: Introduction) -> IntroductionAnswer:
+    async def answer_introduction(self, relay: Connection, peer: Introduction) -> IntroductionAnswer:
         if not relay.contacts or self._attachment is None:
             raise ProtocolError(f"node {self._node_id} is not attached to {relay}")
         if self._answer_count >= MAX_ANSWER_COUNT:
@@ -260,9 +278,10 @@ class NatTraversal:
                     await self._endpoint.open_connection((peer.host, peer.port), peer.node_id)
                     bound_port.set_result(0)
                 elif peer.method == "punch":
-                    with _create_socket(peer.host) as raw_socket:
+                    with _prepare_socket(peer.host) as raw_socket:
                         bound_port.set_result(raw_socket.getsockname()[1])
-                        await self._punch_hole(raw_socket, peer, is_client=False)
+                        await _punch_hole(raw_socket, peer)
+                    await self._endpoint.open_connection(raw_socket, peer.node_id, is_client=False)
                 else:
                     bound_port.set_result(0)
                     await self._join_circuit(relay, peer, is_client=False)

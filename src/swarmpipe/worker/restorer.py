@@ -16,6 +16,7 @@ from swarmpipe.replication.checkpoints import Checkpoints
 from swarmpipe.replication.download import create_sources
 from swarmpipe.replication.snapshot_download import SnapshotDownload
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.storage.files import delete_file
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.worker.context import ReplicaContext
 
@@ -44,7 +45,7 @@ class Restorer:
             self._task.cancel()
             self._task = None
             for path in self._checkpoints.directory.glob("rollback-*"):
-                path.unlink(missing_ok=True)
+                delete_file(path)
 
     def create_proof(self, challenge: StorageChallenge) -> StorageProof:
         if (snapshot := self._checkpoints.get_blob(self._weights_root)) is None:
@@ -85,4 +86,4 @@ class Restorer:
         download = SnapshotDownload(context.endpoint, sources, context.layout, request.weights_root, path)
         snapshot = await download.fetch_snapshot()
         await asyncio.to_thread(self._checkpoints.put_candidate, request.step, snapshot)
-        path.unlink(missing_ok=True)
+        delete_file(path)

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.storage.blob_directory import BlobDirectory
+from swarmpipe.storage.files import delete_file
 
 RETAINED_PLAN_COUNT = 2  # a new state is kept for this many further plans, by which time the log names it or never will
 
@@ -49,4 +50,4 @@ class TileStates:
                 del self._expiry_counts[root]
                 self._unwritten.pop(root, None)
                 with contextlib.suppress(OSError):
-                    self.blobs.get_path(root).unlink()
+                    delete_file(self.blobs.get_path(root))

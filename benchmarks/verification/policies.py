@@ -52,7 +52,7 @@ def iterate_mean_scores(run: Run):
     for event in run.lab_events["path_losses"]:
         window.append(event["samples"])
         losses = defaultdict(list)
-        for path, loss, _ in (sample for samples in window for sample in samples):
+        for path, loss, *_ in (sample for samples in window for sample in samples):
             for node_id in unpack_ids(bytes.fromhex(path)):
                 losses[node_id].append(loss)
         means = np.array([statistics.fmean(values) for values in losses.values()])

@@ -27,7 +27,7 @@ class PathLosses(Message, frozen=True):
 
 
 class ScoreUpdates(Message, frozen=True):
-    """From a supervisor: (holder, tiles root) of updates to score against the held-out gradient."""
+    """From a supervisor: (holder, tiles root) of updates to compare with each other."""
 
     stage_index: int
     updates: list[tuple[Contact, bytes]]
@@ -45,7 +45,7 @@ class RefereeStarted(Message, frozen=True):
 
 
 class RiskScores(Message, frozen=True):
-    """To a supervisor: by node id, how many standard errors worse than its peers a node appears."""
+    """To a supervisor: the z-score of each node that raises an alarm. It replaces the previous message."""
 
     stage_index: int
     scores: dict[int, float]

@@ -51,7 +51,6 @@ MAX_EVALUATED_SEQUENCES = 256
 MIN_EVALUATED_SEQUENCES = 4
 EVALUATION_BUDGET = 2 * 10**12  # parameters times tokens
 EVALUATION_IDLE_RATIO = 3
-SCORING_INTERVAL_STEPS = 6
 
 
 @dataclass(frozen=True)
@@ -76,7 +75,6 @@ class Referee:
         self._cpu_seconds: defaultdict[str, float] = defaultdict(float)
         self._heldout_losses: deque[tuple[int, float]] = deque(maxlen=MAX_REPORTED_LOSS_COUNT)
         self._path_scores: dict[int, float] = {}
-        self._update_scores: dict[int, float] = {}
         self._audited_steps: dict[
             int, list[int]
         ] = {}  # by stage, from its supervisor; the ledger has only saved samples
@@ -181,7 +179,7 @@ class Referee:
     def _handle_losses(self, connection: Connection, message: PathLosses) -> None:
         self._scorer.add_losses(message.samples)
         if self.events.is_verbose:
-            samples = [(item.path.hex(), item.loss, item.probe_index) for item in message.samples]
+            samples = [(item.path.hex(), item.loss, item.probe_index, item.lease_step) for item in message.samples]
             self.events.emit("path_losses", samples=samples)
 
     async def _handle_fetch(self, connection: Connection, request: FetchChunks) -> Chunks:
@@ -267,18 +265,16 @@ class Referee:
             await asyncio.sleep(EVALUATION_IDLE_RATIO * (time.monotonic() - start_time))
 
     async def _score_steps(self) -> None:
-        step = 0
+        step, scorer = 0, self._scorer
         while self._state.config.probe_rate:
-            step = await self._wait_for_step(step + SCORING_INTERVAL_STEPS)
-            with contextlib.suppress(MissingWeightsError):
-                self._update_scores = await self._scorer.score_updates(step)
-                self._path_scores = await self._scorer.score_paths(step)
-            self.events.emit_verbose("scores", step=step, paths=self._path_scores, updates=self._update_scores)
-            risks: defaultdict[int, dict[int, float]] = defaultdict(dict)
-            for node_id in (self._path_scores.keys() | self._update_scores.keys()) & self._state.nodes.keys():
-                risk = max(self._path_scores.get(node_id, 0.0), self._update_scores.get(node_id, 0.0))
-                risks[self._state.nodes[node_id].stage_index][node_id] = risk
-            for stage_index, scores in risks.items():
+            step = await self._wait_for_step(step + 1)
+            self._path_scores, similarities = await asyncio.gather(scorer.score_paths(step), scorer.score_updates(step))
+            alarms = scorer.list_alarms(self._path_scores)
+            self.events.emit_verbose("scores", step=step, alarms=alarms, paths=self._path_scores, updates=similarities)
+            risks: list[dict[int, float]] = [{} for _ in self._stages]
+            for node_id in alarms.keys() & self._state.nodes.keys():
+                risks[self._state.nodes[node_id].stage_index][node_id] = alarms[node_id]
+            for stage_index, scores in enumerate(risks):
                 self._send_to_supervisor(stage_index, RiskScores(stage_index, scores))
             self._send_report()
 

@@ -1,44 +1,43 @@
-"""Contribution scores on the scoring split: the loss of sampled paths, and update tiles against the gradient.
+"""Scores nodes by the loss of their paths, on training data and on the scoring split, and by their update tiles.
 
 Scores only steer audits. They never convict and never set pay.
 """
 
 import asyncio
 import contextlib
+import functools
 import random
+import time
 from collections import deque
 from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
 
-from swarmpipe.compression.activations import normalize_gradient
 from swarmpipe.compression.tiles import decode_tile
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.dataset import Dataset
-from swarmpipe.model.accumulator import PartialAccumulator
 from swarmpipe.model.evaluation import compute_heldout_loss
-from swarmpipe.model.layout import Tile
-from swarmpipe.model.stage import StageExecutor, select_precision
+from swarmpipe.model.stage import select_precision
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.referee_messages import PathLoss, ScoreUpdates
-from swarmpipe.referee.regression import center_groups, estimate_deviation, regress_path_effects, score_shortfalls
+from swarmpipe.referee.path_scores import ALARM_SCORE, Integers, score_paths
 from swarmpipe.referee.stages import AccountedThread, StageCopy
+from swarmpipe.referee.update_scores import MAX_COLUMN_COUNT, find_dissimilar_ids, measure_similarities
 from swarmpipe.runtime.arrays import Floats, Tokens
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.transport.endpoint import Endpoint
-from swarmpipe.verification.materials import ChunkFetcher, UnansweredError, create_requester
+from swarmpipe.verification.materials import ChunkFetcher, MissingWeightsError, UnansweredError, create_requester
 from swarmpipe.verification.screens import list_screened_tiles
-from swarmpipe.verification.tolerances import measure_cosine
 
 WINDOW_STEPS = 16
+SHORT_WINDOW_STEPS = (2, 4)  # a node that has just started to cheat has few bad paths in the whole window
 PROBE_WINDOW_STEPS = 64
+PROBE_TIME_FRACTION = 0.25  # of the step interval, after which further probes wait for the next step
 MAX_PATH_COUNT = 50_000
 MAX_WAITING_PROBE_COUNT = 64
-MIN_PROBE_COUNT = 8
-MAX_UPDATE_SAMPLE_COUNT = 1024  # of each stage
-MIN_COMPARED_UPDATE_COUNT = 3
+UPDATE_ALARM_STEPS = 8
 FETCH_TIMEOUT_S = 5.0
 MAX_LOSS = 100.0
 
@@ -63,7 +62,7 @@ class Scorer:
         self._waiting_probes: deque[PathLoss] = deque(maxlen=MAX_WAITING_PROBE_COUNT)
         self._probe_effects: deque[tuple[PathLoss, float]] = deque(maxlen=MAX_PATH_COUNT)
         self._waiting_updates: dict[int, list[tuple[Contact, bytes]]] = {}  # by stage
-        self._shortfalls: list[deque[tuple[int, float]]] = [deque(maxlen=MAX_UPDATE_SAMPLE_COUNT) for _ in stages]
+        self._update_alarm_steps: dict[int, int] = {}  # the latest, by node id
 
     def add_losses(self, samples: Sequence[PathLoss]) -> None:
         for sample in samples:
@@ -80,27 +79,32 @@ class Scorer:
 
     async def score_paths(self, step: int) -> dict[int, float]:
         """A probe's effect is its loss minus that of the saved model on the same data."""
-        while self._waiting_probes and self._waiting_probes[0].lease_step <= step:
+        deadline = time.monotonic() + PROBE_TIME_FRACTION * self._config.step_interval_s
+        while self._waiting_probes and self._waiting_probes[0].lease_step <= step and time.monotonic() < deadline:
             probe = self._waiting_probes.popleft()
-            baseline = await self._thread.run("probe", lambda probe=probe: self._compute_baseline(probe))  # type: ignore[misc]
-            self._probe_effects.append((probe, probe.loss - baseline))
-        training = [sample for sample in self._training_losses if sample.lease_step > step - WINDOW_STEPS]
-        probes = [item for item in self._probe_effects if item[0].lease_step > step - PROBE_WINDOW_STEPS]
-        return await self._thread.run("probe", lambda: regress_samples(training, probes))
+            with contextlib.suppress(MissingWeightsError):
+                baseline = await self._thread.run("probe", lambda probe=probe: self._compute_baseline(probe))  # type: ignore[misc]
+                self._probe_effects.append((probe, probe.loss - baseline))
+        training, probes = list(self._training_losses), list(self._probe_effects)
+        return await self._thread.run("probe", lambda: score_samples(training, probes))
 
     async def score_updates(self, step: int) -> dict[int, float]:
-        """Compare the sampled updates of each stage by the cosine of one tile with the held-out gradient."""
+        """Return the similarity of one tile of each offered update to those of the other replicas of its stage."""
         waiting, self._waiting_updates = self._waiting_updates, {}
-        tiles = {index: random.choice(list_screened_tiles(self._stages[index].layout)) for index in waiting}
-        downloads = await asyncio.gather(*(self._fetch_tiles(index, tiles[index], waiting[index]) for index in waiting))
-        if any(len(values) >= MIN_COMPARED_UPDATE_COUNT for values in downloads):
-            gradients = await self._thread.run("probe", lambda: self._compute_gradient_tiles(step, tiles))
-            for stage_index, values in zip(waiting, downloads, strict=True):
-                cosines = {node_id: measure_cosine(tile, gradients[stage_index]) for node_id, tile in values.items()}
-                if len(cosines) >= MIN_COMPARED_UPDATE_COUNT:
-                    median = float(np.median(list(cosines.values())))
-                    self._shortfalls[stage_index] += [(node_id, median - value) for node_id, value in cosines.items()]
-        return {key: score for samples in self._shortfalls for key, score in score_shortfalls(samples).items()}
+        similarities: dict[int, float] = {}
+        for tiles in await asyncio.gather(*(self._fetch_tiles(index, updates) for index, updates in waiting.items())):
+            values = await self._thread.run("probe", functools.partial(measure_similarities, tiles))
+            self._update_alarm_steps.update(dict.fromkeys(find_dissimilar_ids(values), step))
+            similarities |= values
+        self._update_alarm_steps = {
+            node_id: value for node_id, value in self._update_alarm_steps.items() if value + UPDATE_ALARM_STEPS > step
+        }
+        return similarities
+
+    def list_alarms(self, path_scores: dict[int, float]) -> dict[int, float]:
+        """Return the score of each node whose paths or recent updates raise an alarm."""
+        alarms = {node_id: score for node_id, score in path_scores.items() if score >= ALARM_SCORE}
+        return dict.fromkeys(self._update_alarm_steps, ALARM_SCORE) | alarms
 
     def _read_tokens(self, probe_index: int) -> Tokens:
         size = self._config.microbatch_size
@@ -113,9 +117,8 @@ class Scorer:
             self._config, lambda index: self._stages[index].read_weights(step), tokens, select_precision()
         )
 
-    async def _fetch_tiles(
-        self, stage_index: int, tile: Tile, updates: Sequence[tuple[Contact, bytes]]
-    ) -> dict[int, Floats]:
+    async def _fetch_tiles(self, stage_index: int, updates: Sequence[tuple[Contact, bytes]]) -> dict[int, Floats]:
+        tile = random.choice(list_screened_tiles(self._stages[stage_index].layout))
         requester = create_requester(self._endpoint, [contact for contact, _ in updates], FETCH_TIMEOUT_S)
         fetcher = ChunkFetcher(requester, self._spill_directory, is_bulk=True)
         tile_count = len(self._stages[stage_index].layout.tiles)
@@ -124,52 +127,27 @@ class Scorer:
         async def fetch_tile(node_id: int, root: bytes) -> None:
             with contextlib.suppress(UnansweredError, ProtocolError):
                 payload = await fetcher.fetch_chunk(node_id, root, tile_count, tile.index)
-                values[node_id] = decode_tile(payload, tile.row_count, tile.column_count, self._config.update_bits)
+                decoded = decode_tile(payload, tile.row_count, tile.column_count, self._config.update_bits)
+                values[node_id] = decoded.reshape(tile.row_count, -1)[:, :MAX_COLUMN_COUNT].copy()
 
         await asyncio.gather(*(fetch_tile(contact.node_id, root) for contact, root in updates))
         return values
 
-    def _compute_gradient_tiles(self, step: int, tiles: dict[int, Tile]) -> dict[int, Floats]:
-        """Backpropagate one held-out microbatch, with one stage resident at a time."""
 
-        def load_stage(stage: StageCopy) -> StageExecutor:
-            executor = StageExecutor(stage.layout, select_precision())
-            executor.load_weights(stage.read_weights(step))
-            return executor
-
-        tokens = self._read_tokens(step)
-        inputs: list[Floats | Tokens] = [tokens[:, :-1]]
-        for stage in self._stages[:-1]:
-            inputs.append(load_stage(stage).forward(inputs[-1]))
-        gradient_tiles, gradient = {}, None
-        for stage in reversed(self._stages):
-            tile = tiles.get(stage.layout.stage_index)
-            accumulator = PartialAccumulator(stage.layout, [tile] if tile else [])
-            if gradient is None:
-                activation = np.asarray(inputs.pop(), np.float32)
-                gradient, _ = load_stage(stage).backward_loss(activation, tokens[:, 1:], accumulator)
-            else:
-                normalize_gradient(gradient)
-                gradient = load_stage(stage).backward(inputs.pop(), gradient, accumulator)
-            if tile:
-                gradient_tiles[stage.layout.stage_index] = accumulator.get_tile(tile).flatten()
-        return gradient_tiles
-
-
-def regress_samples(training: Sequence[PathLoss], probes: Sequence[tuple[PathLoss, float]]) -> dict[int, float]:
-    """Weigh each kind by its own noise. Training losses are plentiful, but each is on other data."""
-    samples: list[PathLoss] = []
-    effects = []
+def score_samples(training: Sequence[PathLoss], probes: Sequence[tuple[PathLoss, float]]) -> dict[int, float]:
+    """Training losses are plentiful, but each is on other data. Probes are few, and nearly free of that noise."""
+    scores: dict[int, float] = {}
     if training:
-        samples += training
-        effects.append(
-            center_groups(np.array([item.loss for item in training]), [item.lease_step for item in training])
-        )
-    if len(probes) >= MIN_PROBE_COUNT:
-        samples += [probe for probe, _ in probes]
-        effects.append(center_groups(np.array([effect for _, effect in probes]), [0] * len(probes)))
-    if not samples:
-        return {}
-    weights = [np.full(len(values), estimate_deviation(values) ** -2) for values in effects]
-    paths = np.array([unpack_ids(sample.path) for sample in samples])
-    return regress_path_effects(paths, np.concatenate(effects), np.concatenate(weights))
+        steps = np.array([sample.lease_step for sample in training])
+        first_steps = [steps.max() + 1 - count for count in (*SHORT_WINDOW_STEPS, WINDOW_STEPS)]
+        scores = score_paths(_stack_paths(training), np.array([item.loss for item in training]), steps, first_steps)
+    probes = [item for item in probes if all(scores.get(key, 0) < ALARM_SCORE for key in unpack_ids(item[0].path))]
+    if probes:
+        paths, effects = _stack_paths([probe for probe, _ in probes]), np.array([effect for _, effect in probes])
+        for node_id, score in score_paths(paths, effects, np.zeros(len(probes), np.int64), [0]).items():
+            scores[node_id] = max(score, scores.get(node_id, score))
+    return scores
+
+
+def _stack_paths(samples: Sequence[PathLoss]) -> Integers:
+    return np.array([unpack_ids(sample.path) for sample in samples])

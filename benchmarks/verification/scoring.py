@@ -1,0 +1,72 @@
+"""Detection delay with and without scores, at the same audit budget, and the scores' false alarms.
+
+The cheaters are those that screens rarely or never catch. Without scores, audit_rate is raised to spend their compute.
+"""
+
+import random
+import statistics
+from collections import defaultdict
+
+from swarm_runs import Run, assign_stage, create_parser, print_table, run_scenario
+
+STAGE_COUNT = 4
+PROBATION_S = 25
+CHEATS = (("copy_update", 1.0), ("noise_activation", 0.1), ("cached_output", 0.1), ("random_update", 0.3))
+POLICIES = {"scores": {}, "no scores": {"probe_rate": 0.0, "audit_rate": 0.03}}
+
+
+def create_scenario(settings: dict, seed: int) -> dict:
+    generator = random.Random(seed)
+    cheaters = [
+        {
+            "strategy": strategy,
+            "stage": assign_stage(strategy, index + index // len(CHEATS) + seed, STAGE_COUNT),
+            "start_s": round(PROBATION_S + 3 * index + generator.uniform(0, 2), 2),
+            "probability": probability,
+        }
+        for index, (strategy, probability) in enumerate(CHEATS * 4)
+    ]
+    return {
+        "seed": seed,
+        "duration_s": 130,
+        "run": {"model": "tiny", "stage_count": STAGE_COUNT, "rebalance_after_s": 1e6, **settings},
+        "swarm": {"replicas_per_stage": 11, "pin_cores": False},
+        "profiles": [{"fraction": 0.7, "upload_mbps": 6}, {"fraction": 0.3, "upload_mbps": 3, "slowdown": 2.0}],
+        "cheaters": cheaters,
+    }
+
+
+def describe_false_alarms(run: Run) -> str:
+    events = run.lab_events["scores"]
+    scored = [int(key) for event in events for key in event["paths"] if int(key) not in run.cheater_ids]
+    alarmed = [int(key) for event in events for key in event["alarms"] if int(key) not in run.cheater_ids]
+    return f"false alarms: {len(alarmed)} of {len(scored)} scores, {len(set(alarmed))} of {len(set(scored))} nodes"
+
+
+def main() -> None:
+    parser = create_parser(__doc__)
+    parser.add_argument("--run-count", type=int, default=3)
+    arguments = parser.parse_args()
+    groups = defaultdict(list)
+    for seed in range(arguments.seed, arguments.seed + arguments.run_count):
+        for name, settings in POLICIES.items():
+            directory = arguments.output_directory / f"{name.replace(' ', '-')}-{seed}"
+            run = run_scenario(directory, create_scenario(settings, seed))
+            fraction = run.report["audit_compute_fraction"]
+            print(f"{name}, {seed=}: {fraction=:.3f}, {describe_false_alarms(run)}, {run.describe_safety()}")
+            for cheater, outcome in zip(run.report["cheaters"], run.list_outcomes(), strict=True):
+                if outcome.operation_count:
+                    end_s = run.report["duration_s"] if cheater["flagged_s"] is None else cheater["flagged_s"]
+                    trial = outcome.delay_s is not None, end_s - cheater["first_cheat_s"], outcome.operation_count
+                    groups[outcome.strategy, name].append(trial)
+                    groups["all", name].append(trial)
+    rows = []
+    for (strategy, name), trials in sorted(groups.items()):
+        flags, delays, counts = zip(*trials, strict=True)
+        rows.append([strategy, name, f"{sum(flags)} of {len(flags)}", *map(statistics.fmean, (delays, counts))])
+    print_table(["Strategy", "Policy", "Flagged", "Mean seconds", "Mean dishonest operations"], rows)
+    print("A cheater that is not flagged counts until the end of its run.")
+
+
+if __name__ == "__main__":
+    main()

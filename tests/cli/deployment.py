@@ -95,8 +95,9 @@ class Deployment(contextlib.ExitStack):
                     self.processes[f"etcd-{name}"] = subprocess.Popen(command, stderr=log, cwd=self.lab / name)
             self.start_command(name, name.partition("-")[0], self.lab / name)
 
-    def start_worker(self, name, invite, *options, prepare=None):
+    def start_worker(self, name, invite, *options, prepare=None, is_yielding=False):
         options += ("--directory", self.directory / name, "--threads=1", "--listen-host=127.0.0.1", "--upload-mbps=3")
+        options += () if is_yielding else ("--dedicated",)
         self.start_command(name, "join", invite, *options, prepare=prepare)
 
     def start_lab_workers(self, prefix="worker"):

@@ -6,10 +6,13 @@ import re
 import signal
 from datetime import datetime
 from functools import partial
+from types import SimpleNamespace
 
+import psutil
 import pytest
 
-from swarmpipe.volunteer import runner
+from swarmpipe.runtime.machine import Memory
+from swarmpipe.volunteer import runner, yielding
 from tests.cli.commands import capture_command, get_error, run_command
 from tests.cli.deployment import Deployment
 
@@ -40,6 +43,12 @@ def install_clock(path):
     runner.VolunteerRunner = partial(
         runner.VolunteerRunner, get_local_time=lambda: datetime.fromtimestamp(path.stat().st_mtime)
     )
+
+
+def install_battery(path):
+    """Make the machine run on battery while path exists, with ample memory."""
+    psutil.sensors_battery = lambda: SimpleNamespace(power_plugged=not path.exists())
+    yielding.read_memory = lambda: Memory(1 << 40, 1 << 40)
 
 
 def check_caps_and_revocation(run):
@@ -93,7 +102,10 @@ def test_volunteer_joins_pauses_restarts_drains_and_is_paid(tmp_path, dataset):
         assert run.stop_process("ada", signal.SIGINT) == 0
         run.wait_for_steps(3)
         run_command("admin", "pause", run.lab)
-        run.start_worker("ada", invite)
+        (battery_path := tmp_path / "battery").touch()
+        run.start_worker("ada", invite, prepare=partial(install_battery, battery_path), is_yielding=True)
+        run.wait_for_progress("ada", "suspended: the machine is on battery power")
+        battery_path.unlink()
         run.wait_for_progress("ada", "paused by the operator")
         run.wait_for_status(lambda status: get_replica(status, "ada").get("step") == status["step"])
         run_command("admin", "resume", run.lab)

@@ -18,6 +18,7 @@ import pytest
 from swarmpipe.model.layout import create_layout
 from swarmpipe.operations.run_file import load_run_file
 from swarmpipe.protocol.audit_messages import UpdateTask
+from swarmpipe.protocol.identity_messages import IncarnationStatement
 from swarmpipe.referee.verdicts import get_evidence_path
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
 from swarmpipe.replication.download import select_chunks
@@ -100,8 +101,13 @@ def test_flag_evidence_replays(run):
     assert replay.is_confirmed and replay.evidence_id == run.state.flags[CHEATER_ID].evidence_id
 
 
-def test_worker_keeps_its_identity(run):
-    invite = SimpleNamespace(authority_fingerprint=AUTHORITY_FINGERPRINT)
+def test_worker_keeps_its_identity(run, monkeypatch):
+    async def grant_incarnation(host, port, fingerprint, request, reply_type, *options):
+        statement = request.statement.verify(IncarnationStatement, run.state.nodes[WORKER_ID].public_key)
+        return reply_type(statement.min_incarnation), b""
+
+    monkeypatch.setattr("swarmpipe.worker.identity.call_anonymously", grant_incarnation)
+    invite = SimpleNamespace(authority_fingerprint=AUTHORITY_FINGERPRINT, coordinators=run.lab.description.coordinators)
     identity, credentials = asyncio.run(open_identity(WorkerSettings(directory=run.worker, invite=invite), None))
     assert (identity.incarnation, credentials.peer.node_id) == (2, WORKER_ID)
     assert credentials.peer.public_key == run.state.nodes[WORKER_ID].public_key

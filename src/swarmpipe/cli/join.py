@@ -85,6 +85,9 @@ def add_machine_arguments(parser: argparse.ArgumentParser) -> None:
     caps.add_argument("--upload-mbps", metavar="MBPS", type=parse_positive_number, help="megabits a second")
     caps.add_argument("--monthly-traffic-gb", metavar="GB", type=parse_positive_number, help="upload plus download")
     caps.add_argument("--hours", metavar="HH:MM-HH:MM", help="work only in this range of local time")
+    caps.add_argument(
+        "--dedicated", action="store_true", help="keep normal priority, and work on battery and under memory pressure"
+    )
 
 
 def read_invite(text: str) -> "Invite":
@@ -101,6 +104,7 @@ def read_limits(arguments: argparse.Namespace) -> "Limits":
         disk_bytes=arguments.max_disk_gb and 1e9 * arguments.max_disk_gb,
         monthly_traffic_bytes=arguments.monthly_traffic_gb and 1e9 * arguments.monthly_traffic_gb,
         hours=None if arguments.hours is None else DailyHours.parse(arguments.hours),
+        is_dedicated=arguments.dedicated,
     )
 
 
@@ -112,6 +116,11 @@ def get_thread_count(arguments: argparse.Namespace) -> int:
 
 def run_join(arguments: argparse.Namespace) -> None:
     invite, limits = read_invite(arguments.invite), read_limits(arguments)  # before torch's import, which is slow
+
+    if not limits.is_dedicated:
+        from swarmpipe.volunteer.yielding import lower_priority
+
+        lower_priority()
 
     from swarmpipe.runtime.signals import run_until_signal
     from swarmpipe.volunteer.runner import VolunteerRunner

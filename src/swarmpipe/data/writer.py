@@ -176,6 +176,6 @@ def open_output_directory(output_directory: Path, should_keep: Callable[[], bool
                         path.unlink()
                 shutil.rmtree(heldout_directory)
             raise
-        lock_path.unlink()
+        lock_path.unlink(missing_ok=True)
     except OSError as error:
         raise UserError(f"cannot write dataset {output_directory}: {error}") from error

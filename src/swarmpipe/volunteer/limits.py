@@ -55,6 +55,7 @@ class Limits:
     disk_bytes: float | None = None
     monthly_traffic_bytes: float | None = None
     hours: DailyHours | None = None
+    is_dedicated: bool = False  # The worker does not yield to other programs, or to a battery.
 
     def find_suspension(self, local_time: datetime, month_traffic_bytes: int) -> Suspension | None:
         allowance = self.monthly_traffic_bytes

@@ -7,8 +7,6 @@ import time
 from collections.abc import Callable
 from datetime import datetime
 
-import psutil
-
 from swarmpipe.protocol.session_messages import Credit
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.files import lock_directory, write_atomically
@@ -17,6 +15,7 @@ from swarmpipe.volunteer.limits import Limits, Suspension
 from swarmpipe.volunteer.progress import ProgressDisplay, describe_activity, describe_progress
 from swarmpipe.volunteer.state_files import TrafficMeter, VolunteerFiles, measure_directory
 from swarmpipe.volunteer.suitability import check_resources, request_offer
+from swarmpipe.volunteer.yielding import MachineSample, OwnerGuard, measure_private_memory
 from swarmpipe.worker.process import Worker, WorkerProgress
 from swarmpipe.worker.settings import WorkerSettings
 
@@ -25,12 +24,6 @@ ACCOUNTING_INTERVAL_S = 5.0
 OFFER_RETRY_DELAY_S = 3.0
 # TLS records, TCP/IP headers and acknowledgements, which an internet provider also counts.
 WIRE_OVERHEAD_FACTOR = 1.08
-
-
-def _measure_private_memory() -> int:
-    """Exclude mapped files where the system reports them, since it reclaims those pages at will."""
-    memory = psutil.Process().memory_info()
-    return memory.rss - getattr(memory, "shared", 0)
 
 
 class VolunteerRunner:
@@ -47,6 +40,7 @@ class VolunteerRunner:
         self._display = ProgressDisplay()
         self._counted_bytes = 0  # of the current worker
         self._disk_bytes = 0
+        self._guard = OwnerGuard()
         self._is_run_finished = False
 
     async def run(self) -> None:
@@ -91,7 +85,7 @@ class VolunteerRunner:
         try:
             while not (await asyncio.wait([worker_task], timeout=POLL_INTERVAL_S))[0]:
                 self._count_traffic(worker)
-                self.limits.check_usage(_measure_private_memory(), self._disk_bytes)
+                self.limits.check_usage(measure_private_memory(), self._disk_bytes)
                 if is_paused != self.files.pause_request.exists():
                     worker.set_paused(is_paused := not is_paused)
                 suspension = self._find_suspension()
@@ -127,7 +121,12 @@ class VolunteerRunner:
 
     def _find_suspension(self) -> Suspension | None:
         local_time = self._get_local_time()
-        return self.limits.find_suspension(local_time, self._traffic.get_byte_count(local_time))
+        cap_suspension = self.limits.find_suspension(local_time, self._traffic.get_byte_count(local_time))
+        owner_suspension = (
+            None if self.limits.is_dedicated else self._guard.find_suspension(MachineSample.read(), time.monotonic())
+        )
+        suspensions = filter(None, (owner_suspension, cap_suspension))
+        return max(suspensions, key=lambda suspension: suspension.departure == "stop", default=None)
 
     def _count_traffic(self, worker: Worker) -> None:
         if worker.node_id:

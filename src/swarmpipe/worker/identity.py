@@ -5,6 +5,7 @@ import math
 import random
 import secrets
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 from typing import TypeVar
 
 import msgspec
@@ -39,6 +40,19 @@ class Identity(msgspec.Struct, kw_only=True):
     is_admitted: bool = False
     incarnation: int = 0  # increases with each start, so that update sequence numbers never repeat
     relays: list[Contact] = []
+    coordinators: list[Contact] = []  # of the latest invite, for the `volunteer` commands
+
+
+def read_identity(directory: Path) -> Identity:
+    path = directory / IDENTITY_FILE_NAME
+    try:
+        identity = msgspec.json.decode(path.read_bytes(), type=Identity)
+    except FileNotFoundError:
+        raise UserError(f"no worker has run in {directory}; give the --directory that `join` has") from None
+    except msgspec.DecodeError as error:
+        raise UserError(f"{path} is damaged ({error}); restore it, or use another directory") from error
+    check_format_version(path, identity.format_version, IDENTITY_FORMAT_VERSION)
+    return identity
 
 
 async def open_identity(
@@ -52,14 +66,10 @@ async def open_identity(
     is_restart = path.exists()
     identity = Identity(authority_fingerprint=invite.authority_fingerprint, seed=secrets.token_bytes(32))
     if is_restart:
-        try:
-            identity = msgspec.json.decode(path.read_bytes(), type=Identity)
-        except msgspec.DecodeError as error:
-            raise UserError(f"{path} is damaged ({error}); restore it, or use another directory") from error
-        check_format_version(path, identity.format_version, IDENTITY_FORMAT_VERSION)
+        identity = read_identity(settings.directory)
         if identity.authority_fingerprint != invite.authority_fingerprint:
             raise UserError(f"{settings.directory} belongs to another run; use another directory for this invite")
-    identity.incarnation += 1
+    identity.incarnation, identity.coordinators = identity.incarnation + 1, invite.coordinators
     route = invite, link, report_error
     try:
         if not identity.is_admitted:

@@ -7,8 +7,17 @@ from setuptools import Extension, setup
 
 SOURCE_DIRECTORY = Path("src/swarmpipe/native")
 AVX2 = ["-mavx2", "-mfma"]
-AVX512 = [*AVX2, "-mavx512f", "-mavx512bw", "-mavx512dq", "-mavx512vl"]
-INSTRUCTION_SETS = {"avx2": AVX2, "avx512": AVX512, "avx512_bf16": [*AVX512, "-mavx512bf16"]}
+AVX512 = [*AVX2, "-mavx512f", "-mavx512bw", "-mavx512dq", "-mavx512vl", "-mavx512vnni"]
+X86_INSTRUCTION_SETS = {
+    "avx2": AVX2,
+    "avx_vnni": [*AVX2, "-mavxvnni"],
+    "avx512": AVX512,
+    "avx512_bf16": [*AVX512, "-mavx512bf16"],
+}
+# Results must be bit-identical on every CPU, so the compiler may not fuse a multiplication with an addition.
+COMMON_FLAGS = ["-O3", "-g0", "-ffp-contract=off", "-fno-math-errno", "-fno-trapping-math", "-Wno-psabi"]
+if platform.system() == "Windows":  # mingw does not align the stack for AVX
+    COMMON_FLAGS.append("-Wa,-muse-unaligned-vector-move")
 
 
 def create_extension(name: str, source: str, flags: list[str]) -> Extension:
@@ -16,14 +25,20 @@ def create_extension(name: str, source: str, flags: list[str]) -> Extension:
         f"swarmpipe.native.{name}",
         [str(SOURCE_DIRECTORY / source)],
         depends=[str(path) for path in sorted(SOURCE_DIRECTORY.glob("*.h"))],
-        define_macros=[("MODULE_NAME", name)],
-        extra_compile_args=["-O3", "-g0", "-fno-math-errno", "-fno-trapping-math", *flags],
+        define_macros=[("MODULE_NAME", name), ("Py_LIMITED_API", "0x030B0000")],
+        extra_compile_args=[*COMMON_FLAGS, *flags],
         libraries=["m"],
+        py_limited_api=True,
     )
 
 
-# Quantized bytes and saved weights must be bit-identical on every CPU, so that module has no fused multiply-add.
-extensions = [create_extension("quantizers", "quantizers.c", ["-ffp-contract=off"])]
-if platform.machine() == "x86_64":
-    extensions += [create_extension(f"layers_{name}", "layers.c", flags) for name, flags in INSTRUCTION_SETS.items()]
-setup(ext_modules=extensions)
+for path in SOURCE_DIRECTORY.glob("*.cpython-*.so"):  # an in-place build of 0.2.0 would shadow the abi3 modules
+    path.unlink()
+instruction_sets = {"portable": [], **(X86_INSTRUCTION_SETS if platform.machine() in ("x86_64", "AMD64") else {})}
+setup(
+    ext_modules=[
+        create_extension("quantizers", "quantizers.c", []),
+        *(create_extension(f"layers_{name}", "layers.c", flags) for name, flags in instruction_sets.items()),
+    ],
+    options={"bdist_wheel": {"py_limited_api": "cp311"}},
+)

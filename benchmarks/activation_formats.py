@@ -196,6 +196,7 @@ def main():
     parser.add_argument("--seed", type=int, default=0)
     arguments = parser.parse_args()
     configure_process()
+    torch.set_num_threads(1)
     config = create_config({"model": arguments.model, "stage_count": arguments.stage_count, "seed": arguments.seed})
     with tempfile.TemporaryDirectory() as directory:
         prepare_stdlib_corpus(Path(directory))

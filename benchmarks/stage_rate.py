@@ -18,7 +18,7 @@ import numpy as np
 import torch
 
 from swarmpipe.config.run import create_config
-from swarmpipe.model.hardware import configure_process
+from swarmpipe.model.hardware import INSTRUCTION_SETS, configure_process
 from swarmpipe.model.layout import create_initial_weights, create_layout, get_block_indices
 from swarmpipe.model.native_operations import NativeOperations
 from swarmpipe.model.stage import StageExecutor
@@ -73,9 +73,14 @@ def create_training_step(config, stage_index, precision, keep_activations, devic
             executor.backward_loss(values, tokens, accumulator)
         else:
             inputs = tokens if layout.is_first else values
-            traces = [] if keep_activations else None
-            executor.forward(inputs, traces)
-            executor.backward(inputs, values, accumulator, traces)
+            stage_pass = executor.start_pass(config.sequence_length, keeps_traces=keep_activations)
+            stage_pass.forward(inputs)
+            if keep_activations:
+                stage_pass.backward(values)
+                for add_slice in stage_pass.list_gradient_slices(accumulator):
+                    add_slice()
+            else:
+                executor.backward(inputs, values, accumulator)
 
     train_microbatch.saved_weights = weights  # stays resident, as in a worker
     return train_microbatch
@@ -86,9 +91,9 @@ def measure_stage(arguments, model, stage, precision):
     layout = create_layout(config, STAGE_INDICES[stage])
     operations = None
     if arguments.kernels == "torch":
-        operations = TorchOperations(precision, arguments.device)
+        operations = TorchOperations(precision, arguments.device, arguments.thread_count)
     elif arguments.kernels:
-        operations = NativeOperations(arguments.kernels, arguments.thread_count)
+        operations = NativeOperations(precision, arguments.kernels, arguments.thread_count)
     train_microbatch = create_training_step(
         config, layout.stage_index, precision, arguments.keep_activations, arguments.device, operations
     )
@@ -113,18 +118,15 @@ def main():
     parser.add_argument("--model", nargs="+", default=["tiny", "small", "medium"])
     parser.add_argument("--stage", nargs="+", choices=STAGE_INDICES, default=["middle"])
     parser.add_argument("--precision", nargs="+", choices=["bf16", "fp32"], default=["bf16", "fp32"])
-    parser.add_argument("--kernels", choices=["torch", "avx2", "avx512", "avx512_bf16"], help="default: the fastest")
+    parser.add_argument("--kernels", choices=["torch", *INSTRUCTION_SETS], help="default: the fastest")
     parser.add_argument("--keep-activations", action="store_true", help="instead of recomputing them")
     parser.add_argument("--device", default="cpu")
     parser.add_argument("--vocabulary-size", type=int, default=256)
     parser.add_argument("--thread-count", type=int, default=1)
     parser.add_argument("--repeats", type=int, default=5)
-    parser.add_argument("--default-malloc", action="store_true", help="skip configure_process's malloc settings")
     arguments = parser.parse_args()
-    if arguments.default_malloc:
-        torch.set_num_threads(arguments.thread_count)
-    else:
-        configure_process(arguments.thread_count)
+    torch.set_num_threads(arguments.thread_count)
+    configure_process(arguments.thread_count)
     for model, stage, precision in itertools.product(arguments.model, arguments.stage, arguments.precision):
         case = {"model": model, "stage": stage, "precision": precision}
         print(json.dumps(case | measure_stage(arguments, model, stage, precision)), flush=True)

@@ -111,7 +111,7 @@ class Driver:
             for sequence, update_id in enumerate(message.update_ids):
                 batch_ids = stage.state.batches.select_batches(HOPS_PER_UPDATE)
                 stage.state.batches.open_lease(0, batch_ids)
-                header = UpdateHeader(STAGE_INDEX, sequence, 0, batch_ids, b"", b"", b"")
+                header = UpdateHeader(STAGE_INDEX, sequence, 0, batch_ids, b"", b"", b"", "bf16")
                 member.submitted[sequence] = SubmittedUpdate(node_id, update_id, header)
         if node_id in stage.members:
             stage.members[node_id].heard_time = time.monotonic()

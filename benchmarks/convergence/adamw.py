@@ -72,6 +72,7 @@ class AdamWTrainer:
                 groups.append(
                     {"params": [parameter], "ratio": ratio, "weight_decay": self._config.weight_decay / ratio}
                 )
+        torch.set_num_threads(1)
         return torch.optim.AdamW(groups, betas=(self._config.momentum, SECOND_MOMENT_DECAY), fused=True)
 
     def _apply_gradients(self, optimizer: torch.optim.AdamW, step: int) -> None:

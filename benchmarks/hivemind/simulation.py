@@ -102,6 +102,7 @@ def main() -> None:
     parser.add_argument("--tokens-per-s", type=float, required=True, help="measured with the same in-flight settings")
     options, settings = parse_settings(parser)
     configure_process(thread_count=1)
+    torch.set_num_threads(1)
     random.seed(settings.seed)
     loss = simulate_training(settings, Dataset.open(options.dataset), options.tokens_per_s)
     print(json.dumps({**vars(options), "heldout_loss": round(loss, 4)}))

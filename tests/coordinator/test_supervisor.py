@@ -86,7 +86,7 @@ class Stage:
         self.state.apply_entry(entry, records)
         self.supervisor.handle_entry(entry, records)
         self.state.batches.open_lease(0, [0])
-        header = UpdateHeader(0, 1, 0, [0], pack_ids([100]), b"", b"")
+        header = UpdateHeader(0, 1, 0, [0], pack_ids([100]), b"", b"", CONFIG.arithmetic)
         grant = self.context.secret.sign_grant(Grant(0, 0, pack_ids([100]), b""))
         self.supervisor.handle(100, messages.SubmitUpdate(self.signers[100].sign(header), [grant.body]))
         return record

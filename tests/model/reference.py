@@ -4,44 +4,52 @@ import numpy as np
 import torch
 from torch.nn import functional
 
-from swarmpipe.model.layout import NORM_EPSILON, ROTARY_BASE
+
+def normalize_rows(config, rows, stored_gains):
+    return rows * (rows.square().mean(-1, keepdim=True) + config.norm_epsilon).rsqrt() * (1 + stored_gains)
 
 
-def normalize_rows(rows):
-    return rows * (rows.square().mean(-1, keepdim=True) + NORM_EPSILON).rsqrt()
-
-
-def rotate_heads(heads):
+def rotate_heads(config, heads):
     half = heads.shape[-1] // 2
-    angles = torch.arange(heads.shape[-2])[:, None] * ROTARY_BASE ** (-torch.arange(half).double() / half)
+    angles = torch.arange(heads.shape[-2])[:, None] * config.rope_theta ** (-torch.arange(half).double() / half)
     rotated = torch.complex(heads[..., :half], heads[..., half:]) * torch.polar(torch.ones_like(angles), angles)
     return torch.cat([rotated.real, rotated.imag], -1)
 
 
-def apply_block(rows, matrices, head_width):
-    query, key, value, output, gate, up, down = matrices
-    queries, keys, values = (
-        (normalize_rows(rows) @ matrix.T).unflatten(-1, (-1, head_width)).transpose(1, 2)
-        for matrix in (query, key, value)
-    )
-    scores = rotate_heads(queries) @ rotate_heads(keys).mT / head_width**0.5
+def apply_block(config, rows, matrices, index):
+    def get_matrix(name):
+        return matrices.get(f"model.layers.{index}.{name}.weight", 0)
+
+    def project_heads(name):
+        heads = (normalized @ get_matrix(f"self_attn.{name}_proj").T).unflatten(-1, (-1, config.head_width))
+        if config.query_key_norm and name != "v":
+            heads = normalize_rows(config, heads, get_matrix(f"self_attn.{name}_norm"))
+        return heads.transpose(1, 2).repeat_interleave(config.width // config.head_width // heads.shape[2], 1)
+
+    normalized = normalize_rows(config, rows, get_matrix("input_layernorm"))
+    queries, keys, values = map(project_heads, "qkv")
+    scores = rotate_heads(config, queries) @ rotate_heads(config, keys).mT / config.head_width**0.5
     is_future = torch.ones(scores.shape[-2:], dtype=torch.bool).triu(1)
-    rows = rows + (scores.masked_fill(is_future, -torch.inf).softmax(-1) @ values).transpose(1, 2).flatten(2) @ output.T
-    normalized = normalize_rows(rows)
+    attended = (scores.masked_fill(is_future, -torch.inf).softmax(-1) @ values).transpose(1, 2).flatten(2)
+    rows = rows + attended @ get_matrix("self_attn.o_proj").T
+    normalized = normalize_rows(config, rows, get_matrix("post_attention_layernorm"))
+    gate, up, down = (get_matrix(f"mlp.{name}_proj") for name in ("gate", "up", "down"))
     return rows + (functional.silu(normalized @ gate.T) * (normalized @ up.T)) @ down.T
 
 
 def compute_reference(layouts, weights, tokens):
     """Return each sequence's loss, and each stage's flat gradient of the mean loss."""
+    config = layouts[0].config
     leaves = [torch.tensor(values, dtype=torch.float64, requires_grad=True) for values in weights]
-    embedding, *blocks, head = [
-        leaf[matrix.start : matrix.stop].view(matrix.row_count, matrix.column_count)
+    matrices = {
+        matrix.name: leaf[matrix.start : matrix.stop].view(matrix.row_count, matrix.column_count)
         for layout, leaf in zip(layouts, leaves, strict=True)
         for matrix in layout.matrices
-    ]
+    }
     indices = torch.from_numpy(tokens.astype(np.int64))
-    rows = embedding[indices[:, :-1]]
-    for start in range(0, len(blocks), 7):
-        rows = apply_block(rows, blocks[start : start + 7], layouts[0].config.head_width)
-    losses = functional.cross_entropy((normalize_rows(rows) @ head.T).mT, indices[:, 1:], reduction="none").mean(1)
+    rows = matrices["model.embed_tokens.weight"][indices[:, :-1]]
+    for index in range(sum("down_proj" in name for name in matrices)):
+        rows = apply_block(config, rows, matrices, index)
+    logits = normalize_rows(config, rows, matrices.get("model.norm.weight", 0)) @ matrices["lm_head.weight"].T
+    losses = functional.cross_entropy(logits.mT, indices[:, 1:], reduction="none").mean(1)
     return losses.detach().numpy(), [gradient.numpy() for gradient in torch.autograd.grad(losses.mean(), leaves)]

@@ -12,8 +12,9 @@ from swarmpipe.data.tokenization import create_encoder
 from swarmpipe.data.writer import write_dataset
 from swarmpipe.model.evaluation import compute_heldout_loss
 from swarmpipe.model.export import export_model
-from swarmpipe.model.layout import create_initial_weights, create_layout
+from swarmpipe.model.layout import create_layout
 from swarmpipe.runtime.errors import UserError
+from tests.model.stages import NEW_BLOCK, create_weights
 
 TEXT = "def größe(x) :\n\treturn x  + 1 , '<0x41> 語' . \x00\n"
 
@@ -22,7 +23,7 @@ def export_random_model(output_directory, tokenizer=None, **overrides):
     config = create_config({"model": "tiny", "stage_count": 3, **overrides})
 
     def get_weights(stage_index):
-        weights = 3 * create_initial_weights(create_layout(config, stage_index))
+        weights = create_weights(create_layout(config, stage_index))
         weights.flags.writeable = False
         return weights
 
@@ -30,7 +31,9 @@ def export_random_model(output_directory, tokenizer=None, **overrides):
     return config, get_weights
 
 
-@pytest.mark.parametrize("overrides", [{}, {"blocks_per_stage": 2, "vocabulary_size": 700}])
+@pytest.mark.parametrize(
+    "overrides", [{}, {"blocks_per_stage": 2, "vocabulary_size": 700}, NEW_BLOCK, NEW_BLOCK | {"query_key_norm": False}]
+)
 def test_transformers_loads_the_export_with_the_same_loss(tmp_path, overrides):
     config, get_weights = export_random_model(tmp_path, **overrides)
     model, loading = AutoModelForCausalLM.from_pretrained(tmp_path, output_loading_info=True)

@@ -1,7 +1,6 @@
 import numpy as np
 import pytest
 
-from swarmpipe.model import native_operations
 from swarmpipe.model.hardware import list_instruction_sets
 from swarmpipe.model.native_operations import NativeOperations
 
@@ -18,8 +17,8 @@ def create_operand(generator, row_count, column_count):
 
 @pytest.mark.parametrize("seed", range(4))
 def test_products_of_any_shape_and_order_are_exact(instruction_set, seed):
-    operations, generator = NativeOperations(instruction_set), np.random.default_rng(seed)
-    for row_count, depth, column_count in [(300, 601, 1050), *generator.integers(1, 80, (60, 3))]:
+    operations, generator = NativeOperations("bf16", instruction_set), np.random.default_rng(seed)
+    for row_count, depth, column_count in [(270, 530, 1050 if seed == 0 else 40), *generator.integers(1, 80, (60, 3))]:
         left, right = create_operand(generator, row_count, depth), create_operand(generator, depth, column_count)
         expected = left @ right
         np.testing.assert_array_equal(operations.multiply(left, right), expected)
@@ -28,20 +27,23 @@ def test_products_of_any_shape_and_order_are_exact(instruction_set, seed):
         np.testing.assert_array_equal(padded, 1 + np.pad(expected, [(1, 1), (0, 0)]))
 
 
-def test_thread_count_does_not_change_a_product(instruction_set, monkeypatch):
-    monkeypatch.setattr(native_operations, "MIN_THREAD_WORK", 1)
-    left, right = np.random.default_rng(0).standard_normal((2, 70, 70), np.float32)
-    products = [NativeOperations(instruction_set, count).multiply(left.T, right) for count in (1, 3)]
-    np.testing.assert_array_equal(*products)
+def test_bfloat16_products_of_any_magnitude_have_the_portable_bits(instruction_set):
+    generator = np.random.default_rng(0)
+    exponents = generator.integers(-75, 40, (2, 64, 1)) + generator.integers(-8, 8, (2, 64, 301))
+    left, right = np.ldexp(generator.standard_normal(exponents.shape), exponents).astype(np.float32)
+    actual, expected = (
+        NativeOperations("bf16", name).multiply(left, right.T) for name in (instruction_set, "portable")
+    )
+    assert actual.tobytes() == expected.tobytes()
 
 
 def test_kernels_reject_inconsistent_arguments(instruction_set):
-    operations, values = NativeOperations(instruction_set), np.zeros((4, 16), np.float32)
+    operations, values = NativeOperations("bf16", instruction_set), np.zeros((4, 16), np.float32)
     with pytest.raises(ValueError, match="column_count"):
         operations.multiply(values, values)
     with pytest.raises(TypeError, match="format=d"):
         operations.multiply(values.astype(np.float64), values.T)
     with pytest.raises(ValueError, match="indices"):
         operations.accumulate_rows(values, np.array([0, 1, 2, 4]), values.copy())
-    with pytest.raises(ValueError, match="has_shape"):
-        operations.store_weights(operations.create_weights(32), values)
+    with pytest.raises(ValueError, match="2 \\* count"):
+        operations.store_weights(operations.create_weights(2, 16), values)

@@ -3,42 +3,29 @@ import pytest
 import torch
 
 from swarmpipe.config.run import create_config
-from swarmpipe.model import stage as stage_module
-from swarmpipe.model import torch_operations
+from swarmpipe.model import layers, stage_pass, torch_operations
 from swarmpipe.model.evaluation import compute_heldout_loss
-from swarmpipe.model.hardware import list_instruction_sets, select_precision
-from swarmpipe.model.layout import create_initial_weights, create_layout, get_trace_size
-from swarmpipe.model.native_operations import NativeOperations
-from swarmpipe.model.stage import StageExecutor
-from swarmpipe.model.torch_operations import TorchOperations
+from swarmpipe.model.hardware import select_precision
 from swarmpipe.runtime.errors import UserError
 from tests.model.reference import compute_reference
+from tests.model.stages import NEW_BLOCK, create_stage
 
 TOLERANCES = {"fp64": 5e-7, "fp32": 5e-6, "bf16": 4e-2}  # stage boundaries and the accumulator are always float32
 BACKENDS = [
-    *((name, "bf16" if name.endswith("bf16") else "fp32") for name in list_instruction_sets()),
-    *(("cpu", precision) for precision in TOLERANCES),
+    ("cpu", "fp32"),  # test_exactness.py compares the other builds with these two
+    ("cpu", "bf16"),
+    *(("torch", precision) for precision in TOLERANCES),
     *(("cuda", precision) for precision in TOLERANCES if torch.cuda.is_available()),
 ]
 SHAPES = {
     "tiny": ({}, 5, 128),
+    "new_block": (NEW_BLOCK, 2, 70),
     "one_token": ({}, 3, 1),
     "two_blocks": ({"blocks_per_stage": 2, "vocabulary_size": 301}, 2, 77),
     "narrow_heads": ({"width": 48, "head_width": 6, "feed_forward_width": 16, "vocabulary_size": 7}, 3, 33),
     "wide_heads": ({"width": 128, "head_width": 128, "blocks_per_stage": 2, "vocabulary_size": 1100}, 1, 65),
 }
 CONFIG = create_config({"model": "tiny", "stage_count": 3})
-
-
-def create_stage(config, stage_index, backend=None, precision="fp32"):
-    operations = None
-    if backend is not None:
-        operations = TorchOperations(precision, backend) if backend in ("cpu", "cuda") else NativeOperations(backend)
-    layout = create_layout(config, stage_index)
-    executor = StageExecutor(layout, precision, operations=operations)
-    weights = 2 * create_initial_weights(layout)  # large enough for attention to be far from uniform
-    executor.load_weights(weights)
-    return executor, weights
 
 
 def create_activations(*shape):
@@ -83,7 +70,8 @@ def test_pipeline_gradients_match_a_single_process_model(shape, backend, precisi
 
 @pytest.mark.parametrize(("backend", "precision"), BACKENDS)
 def test_banded_logits_and_weight_gradients_match_the_reference(monkeypatch, backend, precision):
-    monkeypatch.setattr(stage_module, "MAX_LOGIT_COUNT", 256 * 30)
+    monkeypatch.setattr(stage_pass, "HEAD_BAND_ROWS", 30)
+    monkeypatch.setattr(layers, "MAX_SLICE_PARAMETERS", 64 * 40)
     monkeypatch.setattr(torch_operations, "_PRODUCT_BAND_SIZE", 64 * 50)
     check_pipeline(CONFIG, 2, 50, backend, precision)
 
@@ -102,7 +90,7 @@ def test_backward_adds_to_the_accumulator_and_accepts_read_only_arguments(backen
     np.testing.assert_array_equal([inputs, gradient], create_activations(2, 2, 32))
 
 
-@pytest.mark.parametrize(("backend", "precision"), BACKENDS[: len(list_instruction_sets())])
+@pytest.mark.parametrize(("backend", "precision"), BACKENDS[:2])
 def test_native_outputs_depend_only_on_the_sequence_prefix(backend, precision):
     stage, _ = create_stage(CONFIG, 1, backend, precision)
     inputs = create_activations(6, 128)
@@ -136,25 +124,6 @@ def test_load_tile_replaces_only_that_tile():
     np.testing.assert_array_equal(
         actual.forward(create_activations(1, 32)), expected.forward(create_activations(1, 32))
     )
-
-
-@pytest.mark.parametrize(("backend", "precision"), BACKENDS)
-@pytest.mark.parametrize("stage_index", [0, 1])
-def test_kept_traces_give_the_same_bits_as_recomputation(backend, precision, stage_index):
-    config = create_config({"model": "tiny", "stage_count": 3, "blocks_per_stage": 2})
-    stage, weights = create_stage(config, stage_index, backend, precision)
-    gradient = create_activations(5, 128)  # two groups
-    inputs = gradient[::-1].copy() if stage_index else np.random.default_rng(0).integers(256, size=(5, 128))
-    traces, expected, actual = [], np.zeros_like(weights), np.zeros_like(weights)
-
-    assert np.array_equal(stage.forward(inputs, traces), stage.forward(inputs))
-    if stage_index:
-        trace_size = sum(values.nbytes for group in traces for trace in group for values in trace)
-        assert trace_size * config.microbatch_size == 5 * get_trace_size(stage.layout) * (1 + (precision == "fp64"))
-    expected_input_gradient = stage.backward(inputs, gradient, expected)
-    assert np.array_equal(stage.backward(inputs, gradient, actual, traces), expected_input_gradient)
-    assert np.array_equal(actual, expected)
-    assert traces == []
 
 
 @pytest.mark.parametrize("thread_count", [1, 3])

@@ -49,7 +49,7 @@ def test_zero_accumulator_gives_a_zero_update():
 def test_non_finite_accumulator_fails_before_the_first_payload(value):
     accumulator = create_values(0, LAYOUT.parameter_count)
     accumulator[-1] = value
-    with pytest.raises(FloatingPointError, match="stage_index=0"):
+    with pytest.raises(FloatingPointError, match="not finite"):
         next(encode_local_update(LAYOUT, accumulator))
 
 

@@ -9,7 +9,6 @@ from swarmpipe.optimization.outer import aggregate_tile, equilibrate_matrix, ort
 from swarmpipe.optimization.published import (
     MAX_PUBLISHED_RMS,
     apply_published_tile,
-    revert_published_tile,
     validate_published_tile,
 )
 from swarmpipe.optimization.state import get_state_size
@@ -131,19 +130,16 @@ def test_oversized_or_truncated_published_tile_is_rejected():
         validate_published_tile(config, tile, payload[:-1])
 
 
-def test_revert_inverts_apply_and_an_empty_payload_changes_nothing():
+def test_only_an_empty_payload_changes_nothing():
     config, tile = create_tile("head", weight_decay=0.5)
     original = create_values(tile, 0).ravel()
     values = original.copy()
     validate_published_tile(config, tile, b"")
     apply_published_tile(config, tile, values, b"", 0.1)
-    revert_published_tile(config, tile, values, b"", 0.2)
     np.testing.assert_array_equal(values, original)
     payload = encode_tile(create_values(tile, 1), config.published_bits)
     apply_published_tile(config, tile, values, payload, 0.1)
     assert measure_rms(values - original) > 0.01
-    revert_published_tile(config, tile, values, payload, 0.1)
-    np.testing.assert_allclose(values, original, atol=1e-5)
 
 
 def test_plain_averaging_saves_the_mean_of_the_local_weights():

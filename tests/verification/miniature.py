@@ -36,10 +36,10 @@ TEXT = np.frombuffer(
 class Miniature:
     """strategies maps a stage index to a strategy. Cheaters are honest until is_cheating is set."""
 
-    def __init__(self, directory, strategies=(), precision="fp32", device="cpu"):
+    def __init__(self, directory, strategies=(), precision="fp32", device="cpu", **overrides):
         self.device = device
         self.directory = directory
-        self.config = create_config({"model": "tiny", "stage_count": 3, "microbatch_size": 2})
+        self.config = create_config({"model": "tiny", "stage_count": 3, "microbatch_size": 2, **overrides})
         self.signers = {node_id: Signer(node_id, bytes([node_id]) * 32) for node_id in (0, *NODE_IDS, AUDITOR_ID)}
         self.is_cheating = False
         self.trainers = [self._create_trainer(index, dict(strategies).get(index), precision) for index in range(3)]

@@ -80,7 +80,7 @@ def test_audits_convict_subtle_cheats(tmp_path):
 
 
 def test_cheats_without_a_false_signature_are_harmless(tmp_path):
-    cheaters = dict.fromkeys(["false_storage", "corrupt_snapshot", "vanish_when_audited", "under_tolerance"], 0)
+    cheaters = dict.fromkeys(["false_storage", "corrupt_snapshot", "vanish_when_audited"], 0)
     cheaters |= dict.fromkeys(["false_accusation", "duplicate_claim", "black_hole"], 1)
     events = '[[events]]\nat_s = 15\naction = "join"\nstage = 0\ncount = 2\n'
     swarm = Swarm(tmp_path, 40, cheaters, "audit_rate = 0.05\nprobation_audit_rate = 0.5", events)

@@ -38,12 +38,12 @@ def test_every_strategy_has_an_implementation():
 @pytest.mark.parametrize(
     ("worker_precision", "verifier_precision"), [("fp32", "fp32"), ("bf16", "fp32"), ("fp32", "bf16")]
 )
-def test_honest_updates_pass_audits_and_screens(tmp_path, worker_precision, verifier_precision):
-    swarm = Miniature(tmp_path, precision=worker_precision)
+def test_honest_inexact_updates_pass_audits_and_screens(tmp_path, worker_precision, verifier_precision):
+    swarm = Miniature(tmp_path, precision=worker_precision, device="torch")
     for stage_index, update in enumerate(swarm.create_updates()):
         verdict = swarm.verify_update(stage_index, update, is_referee=False, precision=verifier_precision)
         assert (verdict.outcome, verdict.hop_count) == ("passed", 2), verdict.reason
-        assert "offset" in verdict.errors
+        assert verdict.errors
         assert get_severity(verdict.errors) < REFUTATION_SEVERITY
         assert swarm.screen_update(stage_index, update).outcome == "passed"
 
@@ -69,8 +69,9 @@ def test_honest_updates_pass_audits_and_screens(tmp_path, worker_precision, veri
         ("false_loss", 2, "loss", False),
     ],
 )
-def test_cheater_is_convicted_and_its_neighbours_pass(tmp_path, strategy, stage_index, kind, is_screened):
-    swarm = Miniature(tmp_path, {stage_index: strategy}, precision="bf16")
+@pytest.mark.parametrize("device", ["cpu", "torch"])
+def test_cheater_is_convicted_and_its_neighbours_pass(tmp_path, strategy, stage_index, kind, is_screened, device):
+    swarm = Miniature(tmp_path, {stage_index: strategy}, precision="bf16", device=device)
     updates = swarm.create_updates()
     for index, update in enumerate(updates):
         verdict = swarm.verify_update(index, update)
@@ -87,11 +88,6 @@ def test_both_adjacent_colluders_are_convicted(tmp_path):
     swarm = Miniature(tmp_path, {0: "collude_adjacent", 1: "collude_adjacent"})
     outcomes = [swarm.verify_update(index, update).outcome for index, update in enumerate(swarm.create_updates())]
     assert outcomes == ["failed", "failed", "passed"]
-
-
-def test_bias_under_the_tolerance_passes(tmp_path):
-    swarm = Miniature(tmp_path, {1: "under_tolerance"})
-    assert swarm.verify_update(1, swarm.create_updates()[1]).outcome == "passed"
 
 
 def test_weights_older_than_the_receipt_names_are_convicted(swarm):

@@ -40,10 +40,24 @@ def create_resident_weights():
     return saved
 
 
+def test_resident_stage_rebuilds_earlier_steps_bit_for_bit(monkeypatch):
+    monkeypatch.undo()
+    saved = create_resident_weights()
+    expected = [saved.read_weights(0)]
+    for step in range(1, 11):
+        update = create_tiles(step, CONFIG.published_bits)
+        saved.advance(StepSummary(step, 0.01, update.root, b""), update)
+        expected.append(saved.read_weights(step))
+        assert saved.oldest_step == max(0, step - CONFIG.revertible_step_count)
+        for read_step in range(saved.oldest_step, step + 1):
+            assert np.array_equal(saved.read_weights(read_step), expected[read_step])
+
+
 def test_weights_read_from_the_snapshot_equal_resident_ones(tmp_path):
     resident, mapped, checkpoints = create_resident_weights(), SavedWeights(LAYOUT), Checkpoints(tmp_path, LAYOUT)
     checkpoints.create_initial_step(mapped)
     history = [StepSummary(0, 0.0, b"", resident.root)]
+    expected = [resident.read_weights(0)]
     for step in range(1, 11):
         update = create_tiles(step, CONFIG.published_bits)
         checkpoints.put_update(step, update)
@@ -54,8 +68,10 @@ def test_weights_read_from_the_snapshot_equal_resident_ones(tmp_path):
             checkpoints.put_snapshot(mapped)
         assert mapped._values.size == 0
         assert mapped.root == resident.root
-        for read_step in (step - 1, step):
-            assert np.array_equal(mapped.read_weights(read_step), resident.read_weights(read_step))
+        expected.append(resident.read_weights(step))
+        assert mapped.oldest_step == max(0, step - CONFIG.revertible_step_count)
+        for read_step in range(mapped.oldest_step, step + 1):
+            assert np.array_equal(mapped.read_weights(read_step), expected[read_step])
     assert np.array_equal(Checkpoints(tmp_path, LAYOUT).restore(history), resident.take_weights())
 
 

@@ -4,12 +4,12 @@ A tensor is a list of independent chunks of ACTIVATION_CHUNK_ROWS rows. variable
 fixed_rate.py the one for entropy_coding=false.
 """
 
-import math
 from collections.abc import Sequence
 
 import numpy as np
 
 from swarmpipe.compression import fixed_rate, variable_rate
+from swarmpipe.compression.norms import measure_rms
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.config.run import RunConfig
 from swarmpipe.runtime.arrays import Floats, Payload
@@ -64,8 +64,7 @@ def normalize_gradient(gradient: Floats) -> None:
     magnitude = max(gradient.max(), -gradient.min())
     if magnitude > 0:
         gradient /= magnitude  # keeps the squares within the range of float32
-        rows = _flatten_rows(gradient)
-        gradient *= math.sqrt(gradient.size / np.einsum("ij,ij->i", rows, rows).sum(dtype=np.float64))
+        gradient *= 1 / measure_rms(_flatten_rows(gradient))
 
 
 def _get_bits(config: RunConfig, is_gradient: bool) -> float:

@@ -28,7 +28,7 @@ class ModelConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     vocabulary_size: Count = 256
     tile_rows: Count
     arithmetic: Arithmetic = "inexact"
-    inexact_accounts: tuple[str, ...] = ()  # may compute on GPUs, whose work is audited with tolerances
+    inexact_accounts: tuple[str, ...] = ()  # may compute on GPUs, which are audited with tolerances; "*" is all
 
     def __post_init__(self) -> None:
         if self.width % self.head_width or self.head_width % 2:

@@ -28,7 +28,7 @@ def create_config(values: Mapping[str, Any]) -> RunConfig:
     model = values.get("model")
     if not isinstance(model, str) or model not in PRESETS:
         raise UserError(f"model={model!r} is not a preset; expected one of {', '.join(PRESETS)}")
-    preset = {"entropy_coding": True, **PRESETS[model]}
+    preset = {"entropy_coding": True, "arithmetic": "bf16", **PRESETS[model]}
     try:
         config = msgspec.convert({"activation_bits": 8, **preset, **values}, RunConfig)
         bits = get_default_bits(config.stage_count, config.entropy_coding)

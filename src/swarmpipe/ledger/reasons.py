@@ -5,6 +5,7 @@ REFUSAL_DESCRIPTIONS = {
     "duplicate_batch": "another replica had used the batch",
     "unleased_batch": "the batch's lease had expired",
     "flagged_dependency": "computed from a flagged node's output",
+    "wrong_arithmetic": "not computed in the run's arithmetic; a GPU needs the operator's permission",
     "undelivered": "under half was uploaded in time",
 }
 

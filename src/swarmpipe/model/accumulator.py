@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from swarmpipe.model.layout import StageLayout, Tile
+from swarmpipe.model.layout import Matrix, StageLayout, Tile
 from swarmpipe.runtime.arrays import Floats
 
 
@@ -28,3 +28,10 @@ class PartialAccumulator:
 
 
 Accumulator = Floats | PartialAccumulator  # Floats is flat and covers the whole stage
+
+
+def get_gradient(accumulator: Accumulator, matrix: Matrix) -> Floats | None:
+    """Return a [rows, columns] view, or None if accumulator does not cover matrix."""
+    if isinstance(accumulator, PartialAccumulator):
+        return accumulator.gradients.get(matrix)
+    return accumulator[matrix.start : matrix.stop].reshape(matrix.row_count, matrix.column_count)

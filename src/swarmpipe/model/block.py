@@ -1,93 +1,129 @@
-"""The forward and backward pass of one Llama block, without autograd."""
+"""The forward and backward pass of one Llama block over one sequence chunk, without autograd."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping
+from dataclasses import dataclass
 from typing import NamedTuple
 
-from swarmpipe.model.accumulator import Accumulator, PartialAccumulator
+from swarmpipe.config.model import ModelConfig
+from swarmpipe.model.layers import Layer, Linear, Norm, WeightGradients
 from swarmpipe.model.layout import Matrix
-from swarmpipe.model.operations import Array, Operations
-from swarmpipe.runtime.arrays import Floats
-
-MATRICES_PER_BLOCK = 7
-
-
-class Linear:
-    """One or more adjacent matrices with the same input, applied as a single matrix."""
-
-    def __init__(self, operations: Operations, parameters: Array, matrices: Sequence[Matrix]) -> None:
-        self._operations = operations
-        self._span = slice(matrices[0].start, matrices[-1].stop)
-        self.weights = parameters[self._span].reshape(-1, matrices[0].column_count)
-        first_rows = {matrix: (matrix.start - self._span.start) // matrix.column_count for matrix in matrices}
-        self._row_ranges = {matrix: slice(row, row + matrix.row_count) for matrix, row in first_rows.items()}
-
-    def list_gradients(self, accumulator: Accumulator) -> list[tuple[slice, Floats]]:
-        """Return the ranges of output rows that accumulator covers, each with its gradient."""
-        if isinstance(accumulator, PartialAccumulator):
-            gradients = accumulator.gradients
-            return [(rows, gradients[matrix]) for matrix, rows in self._row_ranges.items() if matrix in gradients]
-        return [(slice(None), accumulator[self._span].reshape(self.weights.shape))]
-
-    def forward(self, inputs: Array) -> Array:
-        return self._operations.multiply(inputs, self.weights.T)
-
-    def compute_input_gradient(self, gradient: Array) -> Array:
-        return self._operations.multiply(gradient, self.weights)
-
-    def accumulate_gradient(self, inputs: Array, gradient: Array, accumulator: Accumulator) -> None:
-        for rows, target in self.list_gradients(accumulator):
-            self._operations.accumulate_product(target, gradient.T[rows], inputs)
-
-    def backward_normalized(self, inputs: Array, gradient: Array, accumulator: Accumulator) -> Array:
-        """Backpropagate through forward(normalize(inputs))."""
-        self.accumulate_gradient(self._operations.normalize(inputs), gradient, accumulator)
-        return self._operations.differentiate_norm(inputs, self.compute_input_gradient(gradient))
+from swarmpipe.model.operations import Array, Chunk, Operations
 
 
 class Trace(NamedTuple):
-    """The intermediate values that a block's backward pass consumes."""
+    """The intermediate values of one chunk that its backward pass consumes."""
 
     inputs: Array
-    attention_projections: Array
+    unnormalized_heads: Array | None  # [rows, q | k], with query_key_norm
     attention_outputs: Array
     residual: Array
     gate_projections: Array
 
 
-class Block:
-    def __init__(self, operations: Operations, parameters: Array, matrices: Sequence[Matrix]) -> None:
-        self._operations = operations
-        self._query_key_value = Linear(operations, parameters, matrices[:3])
-        self._output = Linear(operations, parameters, matrices[3:4])
-        self._gate_up = Linear(operations, parameters, matrices[4:6])
-        self._down = Linear(operations, parameters, matrices[6:])
+@dataclass(slots=True)
+class AttentionState:
+    """What the chunks of one pass share. Both arrays are [rows of whole sequences, q | k | v]."""
 
-    def compute_trace(self, inputs: Array, rotary: Array) -> Trace:
+    heads: Array | None = None
+    head_gradient: Array | None = None
+
+
+class Block:
+    def __init__(
+        self, operations: Operations, config: ModelConfig, rotary: Array, matrices: Mapping[str, Matrix], index: int
+    ) -> None:
+        """matrices are those of the stage, by name."""
+
+        def create_linear(*names: str) -> Linear:
+            return Linear(operations, [matrices[f"model.layers.{index}.{name}_proj.weight"] for name in names])
+
+        def create_norm(name: str, width: int) -> Norm:
+            return Norm(operations, matrices.get(f"model.layers.{index}.{name}.weight"), width, config.norm_epsilon)
+
+        self._operations = operations
+        self._config = config
+        self._rotary = rotary
+        self._attention_norm = create_norm("input_layernorm", config.width)
+        self._query_key_value = create_linear("self_attn.q", "self_attn.k", "self_attn.v")
+        self._output = create_linear("self_attn.o")
+        self._feed_forward_norm = create_norm("post_attention_layernorm", config.width)
+        self._gate_up = create_linear("mlp.gate", "mlp.up")
+        self._down = create_linear("mlp.down")
+        self._rotated_columns = slice(config.width + config.key_value_width)
+        head_columns = {"q": slice(config.width), "k": slice(config.width, self._rotated_columns.stop)}
+        self._head_norms = [
+            (create_norm(f"self_attn.{name}_norm", config.head_width), columns)
+            for name, columns in head_columns.items()
+            if config.query_key_norm
+        ]
+        self.layers: list[Layer] = [self._query_key_value, self._output, self._gate_up, self._down]
+        self.layers += [self._attention_norm, self._feed_forward_norm, *(norm for norm, _ in self._head_norms)]
+
+    def compute_trace(self, inputs: Array, chunk: Chunk, state: AttentionState) -> Trace:
         """Run the forward pass up to the gate. The backward pass does not need the rest."""
-        operations = self._operations
-        projections = self._query_key_value.forward(operations.normalize(inputs))
-        attention_outputs = operations.attend(projections, rotary)
+        operations, config = self._operations, self._config
+        heads = self._query_key_value.forward(self._attention_norm.forward(inputs))
+        unnormalized = None
+        if self._head_norms:
+            unnormalized = operations.copy_array(heads[:, self._rotated_columns])
+            for norm, columns in self._head_norms:
+                norm.forward(unnormalized[:, columns], heads[:, columns])
+        operations.rotate_heads(heads[:, self._rotated_columns], self._rotary[chunk.start : chunk.stop], 1)
+        if chunk.is_whole:
+            state.heads = heads
+        else:
+            if state.heads is None:
+                state.heads = operations.create_zeros(chunk.sequence_count * chunk.token_count, heads.shape[1])
+            _view_chunk(state.heads, chunk)[:] = heads.reshape(chunk.sequence_count, -1, heads.shape[1])
+        attention_outputs = operations.attend(state.heads, chunk, config.width, config.head_width)
         residual = self._output.forward(attention_outputs)
-        residual += inputs
-        gate_projections = self._gate_up.forward(operations.normalize(residual))
-        return Trace(inputs, projections, attention_outputs, residual, gate_projections)
+        operations.add_array(residual, inputs)
+        gate_projections = self._gate_up.forward(self._feed_forward_norm.forward(residual))
+        return Trace(inputs, unnormalized, attention_outputs, residual, gate_projections)
 
     def compute_outputs(self, trace: Trace) -> Array:
         outputs = self._down.forward(self._operations.apply_gate(trace.gate_projections))
-        outputs += trace.residual
+        self._operations.add_array(outputs, trace.residual)
         return outputs
 
-    def backward(self, trace: Trace, rotary: Array, gradient: Array, accumulator: Accumulator) -> None:
-        """Add the weight gradient to accumulator, and replace gradient by the input gradient. Overwrites trace."""
-        operations = self._operations
-        hidden, gate_gradient = operations.differentiate_gate(
+    def backward(
+        self, trace: Trace, chunk: Chunk, state: AttentionState, gradient: Array, gradients: WeightGradients
+    ) -> Array:
+        """Return the input gradient. The later chunks must have been differentiated. Overwrites trace."""
+
+        def differentiate_branch(norm: Norm, linear: Linear, inputs: Array, branch_gradient: Array) -> Array:
+            gradients.record(linear, chunk, branch_gradient, norm.forward(inputs))
+            input_gradient = linear.compute_input_gradient(branch_gradient)
+            norm.backward(inputs, input_gradient, chunk, gradients)
+            self._operations.add_array(input_gradient, gradient)
+            return input_gradient
+
+        hidden, gate_gradient = self._operations.differentiate_gate(
             trace.gate_projections, self._down.compute_input_gradient(gradient)
         )
-        self._down.accumulate_gradient(hidden, gradient, accumulator)
+        gradients.record(self._down, chunk, gradient, hidden)
         del hidden
-        gradient += self._gate_up.backward_normalized(trace.residual, gate_gradient, accumulator)
-        self._output.accumulate_gradient(trace.attention_outputs, gradient, accumulator)
-        projection_gradient = operations.differentiate_attention(
-            trace.attention_projections, rotary, self._output.compute_input_gradient(gradient)
-        )
-        gradient += self._query_key_value.backward_normalized(trace.inputs, projection_gradient, accumulator)
+        gradient = differentiate_branch(self._feed_forward_norm, self._gate_up, trace.residual, gate_gradient)
+        gradients.record(self._output, chunk, gradient, trace.attention_outputs)
+        head_gradient = self._differentiate_attention(chunk, state, self._output.compute_input_gradient(gradient))
+        for norm, columns in self._head_norms:
+            assert trace.unnormalized_heads is not None
+            norm.backward(trace.unnormalized_heads[:, columns], head_gradient[:, columns], chunk, gradients)
+        return differentiate_branch(self._attention_norm, self._query_key_value, trace.inputs, head_gradient)
+
+    def _differentiate_attention(self, chunk: Chunk, state: AttentionState, gradient: Array) -> Array:
+        """Return the gradient of the chunk's heads before the rotary embedding."""
+        operations, heads = self._operations, state.heads
+        assert heads is not None
+        if state.head_gradient is None:
+            state.head_gradient = operations.create_zeros(*heads.shape)
+        operations.differentiate_attention(heads, chunk, self._config.head_width, gradient, state.head_gradient)
+        rows = _view_chunk(state.head_gradient, chunk).reshape(-1, heads.shape[1])
+        operations.rotate_heads(rows[:, self._rotated_columns], self._rotary[chunk.start : chunk.stop], -1)
+        if chunk.start == 0:
+            state.heads = state.head_gradient = None
+        return rows
+
+
+def _view_chunk(rows: Array, chunk: Chunk) -> Array:
+    return rows.reshape(chunk.sequence_count, chunk.token_count, -1)[:, chunk.start : chunk.stop]

@@ -1,4 +1,4 @@
-"""Export of saved weights as a Hugging Face Llama directory."""
+"""Export of saved weights as a Hugging Face Llama directory, or Qwen3 with query_key_norm."""
 
 import json
 import shutil
@@ -13,7 +13,7 @@ from safetensors.numpy import save_file
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.manifest import TOKENIZER_NAME, StoredTokenizer
 from swarmpipe.data.tokenizer_export import export_tokenizer
-from swarmpipe.model.layout import NORM_EPSILON, ROTARY_BASE, StageLayout, create_layout, get_block_indices
+from swarmpipe.model.layout import StageLayout, create_layout, get_block_indices
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import write_atomically
@@ -74,36 +74,37 @@ def _check_output_directory(output_directory: Path, shard_names: list[str]) -> N
 
 
 def _write_shard(layout: StageLayout, weights: Floats, path: Path) -> dict[str, int]:
-    """Write a stage's matrices and its RMSNorm gains, which are fixed at 1. Return each tensor's size in bytes."""
+    """Write a stage's matrices and RMSNorm gains. Return each tensor's size in bytes."""
     config = layout.config
-    tensors: dict[str, Floats] = {
-        matrix.name: weights[matrix.start : matrix.stop].reshape(matrix.row_count, matrix.column_count)
-        for matrix in layout.matrices
-    }
-    for block_index in get_block_indices(config, layout.stage_index):
-        for norm_name in ("input_layernorm", "post_attention_layernorm"):
-            tensors[f"model.layers.{block_index}.{norm_name}.weight"] = np.ones(config.width, np.float32)
-    if layout.is_last:
-        tensors["model.norm.weight"] = np.ones(config.width, np.float32)
+    norm_names = [
+        f"model.layers.{block_index}.{name}_layernorm.weight"
+        for block_index in get_block_indices(config, layout.stage_index)
+        for name in ("input", "post_attention")
+    ]
+    tensors = {name: np.ones(config.width, np.float32) for name in norm_names + layout.is_last * ["model.norm.weight"]}
+    for matrix in layout.matrices:
+        values = weights[matrix.start : matrix.stop]
+        tensors[matrix.name] = 1 + values if matrix.kind == "gain" else values.reshape(matrix.row_count, -1)
     save_file(tensors, path, metadata={"format": "pt"})
     return {name: tensor.nbytes for name, tensor in tensors.items()}
 
 
 def _create_model_config(config: RunConfig, end_token_id: int | None) -> dict[str, Any]:
+    architecture = "Qwen3" if config.query_key_norm else "Llama"  # they differ only in that norm
     return {
-        "architectures": ["LlamaForCausalLM"],
-        "model_type": "llama",
+        "architectures": [f"{architecture}ForCausalLM"],
+        "model_type": architecture.lower(),
         "vocab_size": config.vocabulary_size,
         "hidden_size": config.width,
         "intermediate_size": config.feed_forward_width,
         "num_hidden_layers": get_block_indices(config, config.stage_count - 1).stop,
         "num_attention_heads": config.width // config.head_width,
-        "num_key_value_heads": config.width // config.head_width,
+        "num_key_value_heads": config.key_value_width // config.head_width,
         "head_dim": config.head_width,
         "hidden_act": "silu",
         "max_position_embeddings": config.sequence_length,
-        "rms_norm_eps": NORM_EPSILON,
-        "rope_theta": ROTARY_BASE,
+        "rms_norm_eps": config.norm_epsilon,
+        "rope_theta": config.rope_theta,
         "tie_word_embeddings": False,
         "bos_token_id": None,
         "eos_token_id": end_token_id,

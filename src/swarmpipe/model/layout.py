@@ -10,10 +10,8 @@ from blake3 import blake3
 from swarmpipe.config.run import RunConfig
 from swarmpipe.runtime.arrays import Floats
 
-MatrixKind = Literal["block", "embedding", "head"]
+MatrixKind = Literal["block", "embedding", "head", "gain"]  # a gain is one row, stored minus 1
 
-NORM_EPSILON = 1e-5
-ROTARY_BASE = 10_000.0
 MAX_RESIDENT_PARAMETERS = 1 << 26
 
 
@@ -51,7 +49,7 @@ class Tile:
 
 @dataclass(frozen=True, slots=True)
 class StageLayout:
-    """Matrices in order: the embedding (first stage), q, k, v, o, gate, up, down of each block, the head (last)."""
+    """In order: the embedding; q, k, v, o, gate, up, down and the gains of each block; the head's gain; the head."""
 
     config: RunConfig
     stage_index: int
@@ -98,19 +96,39 @@ def create_layout(config: RunConfig, stage_index: int) -> StageLayout:
 
 def get_block_indices(config: RunConfig, stage_index: int) -> range:
     """Return the stage's blocks. An end stage trades blocks for its vocabulary matrix, but keeps at least one."""
-    block_columns = 4 * config.width + 3 * config.feed_forward_width
-    end_count = max(1, config.blocks_per_stage - round(config.vocabulary_size / block_columns))
-    if stage_index == 0:
-        return range(end_count)
-    start = end_count + (stage_index - 1) * config.blocks_per_stage
-    return range(start, start + (end_count if stage_index == config.stage_count - 1 else config.blocks_per_stage))
+    block_columns = 2 * (config.width + config.key_value_width) + 3 * config.feed_forward_width
+    vocabulary_blocks = config.vocabulary_size / block_columns
+    if config.block_count is None:
+        counts = [config.blocks_per_stage] * config.stage_count
+        counts[0] = counts[-1] = max(1, config.blocks_per_stage - round(vocabulary_blocks))
+    else:
+        counts = [1] * config.stage_count
+        extra_blocks = [vocabulary_blocks, *[0.0] * (config.stage_count - 2), vocabulary_blocks]
+        for _ in range(config.block_count - config.stage_count):
+            counts[min(range(config.stage_count), key=lambda index: counts[index] + extra_blocks[index])] += 1
+    return range(sum(counts[:stage_index]), sum(counts[: stage_index + 1]))
+
+
+def get_key_value_size(layout: StageLayout) -> int:
+    """Return the bytes of one microbatch's queries, keys and values, which a pass holds between forward chunks."""
+    config = layout.config
+    return _get_row_bytes(layout, config.width + 2 * config.key_value_width)
 
 
 def get_trace_size(layout: StageLayout) -> int:
     """Return the bytes of the intermediate values of one microbatch that its backward pass needs."""
     config = layout.config
-    column_count = 6 * config.width + 2 * config.feed_forward_width
-    return 4 * config.microbatch_tokens * column_count * len(get_block_indices(config, layout.stage_index))
+    column_count = 3 * config.width + 2 * config.feed_forward_width
+    column_count += config.query_key_norm * (config.width + config.key_value_width)
+    return get_key_value_size(layout) + _get_row_bytes(layout, column_count)
+
+
+def get_deferred_size(layout: StageLayout) -> int:
+    """Return the bytes that one microbatch holds from its backward pass until its weight gradient is added."""
+    config = layout.config
+    end_columns = config.width if layout.is_first else layout.is_last * (config.width + config.vocabulary_size)
+    block_bytes = get_key_value_size(layout) + _get_row_bytes(layout, 5 * config.width + 3 * config.feed_forward_width)
+    return block_bytes + 4 * config.microbatch_tokens * end_columns
 
 
 def get_kept_size_limit(layout: StageLayout) -> int:
@@ -134,7 +152,16 @@ def create_initial_weights(layout: StageLayout) -> Floats:
     return weights
 
 
+def _get_row_bytes(layout: StageLayout, column_count: int) -> int:
+    """Return the bytes of one float32 array for each block, with a row for each token of a microbatch."""
+    return (
+        4 * layout.config.microbatch_tokens * column_count * len(get_block_indices(layout.config, layout.stage_index))
+    )
+
+
 def _get_initial_rms(matrix: Matrix) -> float:
+    if matrix.kind == "gain":
+        return 0.0
     return 0.6 if matrix.kind == "embedding" else 1 / math.sqrt(3 * matrix.column_count)
 
 
@@ -146,10 +173,17 @@ def _list_shapes(config: RunConfig, stage_index: int) -> list[tuple[str, int, in
     for block_index in get_block_indices(config, stage_index):
         prefix = f"model.layers.{block_index}"
         for projection in "qkvo":
-            shapes.append((f"{prefix}.self_attn.{projection}_proj.weight", width, width, "block"))
+            row_count = config.key_value_width if projection in "kv" else width
+            shapes.append((f"{prefix}.self_attn.{projection}_proj.weight", row_count, width, "block"))
         shapes.append((f"{prefix}.mlp.gate_proj.weight", hidden_width, width, "block"))
         shapes.append((f"{prefix}.mlp.up_proj.weight", hidden_width, width, "block"))
         shapes.append((f"{prefix}.mlp.down_proj.weight", width, hidden_width, "block"))
+        if config.norm_gains:
+            shapes += [(f"{prefix}.{name}_layernorm.weight", 1, width, "gain") for name in ("input", "post_attention")]
+        if config.query_key_norm:
+            shapes += [(f"{prefix}.self_attn.{name}_norm.weight", 1, config.head_width, "gain") for name in "qk"]
     if stage_index == config.stage_count - 1:
+        if config.norm_gains:
+            shapes.append(("model.norm.weight", 1, width, "gain"))
         shapes.append(("lm_head.weight", config.vocabulary_size, width, "head"))
     return shapes

@@ -1,43 +1,68 @@
-"""Stage operations on numpy arrays, with the x86-64 kernels of native/layers.c."""
+"""Stage operations on numpy arrays, with the kernels of native/layers.c."""
 
 import importlib
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Sequence
+from types import ModuleType
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from swarmpipe.model.layout import NORM_EPSILON
-from swarmpipe.model.operations import Indices
+from swarmpipe.config.types import Arithmetic, Precision
+from swarmpipe.model.operations import Chunk, Indices
+from swarmpipe.model.threads import run_ranges
 from swarmpipe.runtime.arrays import Floats
 
 Weights = NDArray[np.float32 | np.uint16]  # uint16 holds bfloat16
 
-MIN_THREAD_WORK = 2**28  # multiply-adds, about 2 ms; a smaller share of a product does not repay starting a thread
+GAIN_SUM_ROWS = 32  # as in native/layers.c
+VALUE_WORK = 64  # the multiply-adds that take as long as one value of a kernel that memory bandwidth limits
+MIN_BAND_SIZE = 256  # each band of a product packs the other operand again
+
+
+def load_kernels(instruction_set: str) -> ModuleType:
+    return importlib.import_module(f"swarmpipe.native.layers_{instruction_set}")
 
 
 class NativeOperations:
-    """Implements Operations. The CPU must support instruction_set; "avx512_bf16" rounds operands to bfloat16.
+    """Implements Operations. Results depend on precision alone, not on instruction_set or thread_count."""
 
-    Large products are split by rows over thread_count threads, which does not change their result.
-    """
-
-    def __init__(self, instruction_set: str, thread_count: int = 1) -> None:
+    def __init__(self, precision: Precision, instruction_set: str, thread_count: int = 1) -> None:
+        self.arithmetic: Arithmetic = precision
         self._thread_count = thread_count
-        self._kernels = importlib.import_module(f"swarmpipe.native.layers_{instruction_set}")
-        self._is_bfloat16 = instruction_set == "avx512_bf16"
+        self._kernels = load_kernels(instruction_set)
+        self._is_bfloat16 = precision != "fp32"
 
-    def create_weights(self, count: int) -> Weights:
-        return np.zeros(count, np.uint16 if self._is_bfloat16 else np.float32)
+    def create_weights(self, row_count: int, column_count: int) -> Weights:
+        return np.zeros((row_count, column_count), np.uint16 if self._is_bfloat16 else np.float32)
 
     def store_weights(self, target: Weights, values: Floats) -> None:
-        self._kernels.convert_weights(values, target.view(np.uint8))
+        if self._is_bfloat16:
+            self._kernels.convert_weights(values, target.view(np.uint8))
+        else:
+            target[:] = values
 
     def import_array(self, values: NDArray[np.floating[Any]]) -> Floats:
         return np.ascontiguousarray(values, np.float32)
 
     def export_array(self, values: Floats) -> Floats:
         return values
+
+    def create_zeros(self, row_count: int, column_count: int) -> Floats:
+        return np.zeros((row_count, column_count), np.float32)
+
+    def copy_array(self, values: Floats) -> Floats:
+        copy = np.empty(values.shape, np.float32)
+        self._map_rows(np.copyto, copy, values)
+        return copy
+
+    def join_chunks(self, chunks: Sequence[Floats], sequence_count: int) -> Floats:
+        column_count = chunks[0].shape[1]
+        joined = np.concatenate([chunk.reshape(sequence_count, -1, column_count) for chunk in chunks], axis=1)
+        return joined.reshape(-1, column_count)
+
+    def add_array(self, target: Floats, values: Floats) -> None:
+        self._map_rows(lambda sums, terms: np.add(sums, terms, out=sums), target, values)
 
     def gather_rows(self, weights: Weights, indices: Indices) -> Floats:
         rows = weights[indices]
@@ -54,44 +79,74 @@ class NativeOperations:
     def accumulate_product(self, accumulator: Floats, left: Floats, right: Floats) -> None:
         self._multiply_into(accumulator, left, right, accumulate=True)
 
-    def normalize(self, inputs: Floats) -> Floats:
-        outputs = np.empty_like(inputs)
-        self._kernels.normalize(inputs, outputs, NORM_EPSILON)
+    def normalize(self, inputs: Floats, gains: Floats, epsilon: float, outputs: Floats | None = None) -> Floats:
+        outputs = np.empty(inputs.shape, np.float32) if outputs is None else outputs
+        self._map_rows(lambda source, target: self._kernels.normalize(source, gains, target, epsilon), inputs, outputs)
         return outputs
 
-    def differentiate_norm(self, inputs: Floats, gradient: Floats) -> Floats:
-        self._kernels.differentiate_norm(inputs, gradient, NORM_EPSILON)
-        return gradient
+    def differentiate_norm(
+        self, inputs: Floats, gains: Floats, epsilon: float, gradient: Floats, *, is_learned: bool
+    ) -> Floats:
+        sums = self.create_zeros(is_learned * -(-len(inputs) // GAIN_SUM_ROWS), len(gains))
 
-    def attend(self, projections: Floats, rotary: Floats) -> Floats:
-        outputs = np.empty((len(projections), projections.shape[1] // 3), np.float32)
-        self._kernels.attend(projections, rotary, outputs)
+        def differentiate_rows(start: int, stop: int) -> None:
+            band_sums = sums[start // GAIN_SUM_ROWS : -(-stop // GAIN_SUM_ROWS)]
+            self._kernels.differentiate_norm(inputs[start:stop], gains, gradient[start:stop], band_sums, epsilon)
+
+        run_ranges(differentiate_rows, len(inputs), VALUE_WORK * inputs.size, self._thread_count, GAIN_SUM_ROWS)
+        return sums
+
+    def rotate_heads(self, rows: Floats, rotary: Floats, direction: int) -> None:
+        def rotate_rows(start: int, stop: int) -> None:
+            self._kernels.rotate_heads(rows[start:stop], rotary, start, direction)
+
+        run_ranges(rotate_rows, len(rows), VALUE_WORK * rows.size, self._thread_count)
+
+    def attend(self, heads: Floats, chunk: Chunk, width: int, head_width: int) -> Floats:
+        outputs = np.empty((chunk.row_count, width), np.float32)
+        self._map_head_groups(self._kernels.attend, chunk, head_width, heads, outputs)
         return outputs
 
-    def differentiate_attention(self, projections: Floats, rotary: Floats, gradient: Floats) -> Floats:
-        self._kernels.differentiate_attention(projections, rotary, gradient)
-        return projections
+    def differentiate_attention(
+        self, heads: Floats, chunk: Chunk, head_width: int, gradient: Floats, head_gradient: Floats
+    ) -> None:
+        self._map_head_groups(self._kernels.differentiate_attention, chunk, head_width, heads, gradient, head_gradient)
 
     def apply_gate(self, projections: Floats) -> Floats:
         hidden = np.empty((len(projections), projections.shape[1] // 2), np.float32)
-        self._kernels.apply_gate(projections, hidden)
+        self._map_rows(self._kernels.apply_gate, projections, hidden)
         return hidden
 
     def differentiate_gate(self, projections: Floats, gradient: Floats) -> tuple[Floats, Floats]:
-        self._kernels.differentiate_gate(projections, gradient)
+        self._map_rows(self._kernels.differentiate_gate, projections, gradient)
         return gradient, projections
 
     def compute_cross_entropy(self, logits: Floats, targets: Indices, scale: float) -> tuple[Floats, Floats]:
         losses = np.empty(len(logits), np.float32)
-        self._kernels.compute_cross_entropy(logits, targets, losses, scale)
+        self._map_rows(lambda *arrays: self._kernels.compute_cross_entropy(*arrays, scale), logits, targets, losses)
         return losses, logits
 
+    def _map_rows(self, kernel: Callable[..., Any], *arrays: NDArray[Any]) -> None:
+        def process_rows(start: int, stop: int) -> None:
+            kernel(*(array[start:stop] for array in arrays))
+
+        run_ranges(process_rows, len(arrays[0]), VALUE_WORK * arrays[0].size, self._thread_count)
+
+    def _map_head_groups(self, kernel: Callable[..., None], chunk: Chunk, head_width: int, *arrays: Floats) -> None:
+        heads, rows = arrays[:2]
+        group_count = chunk.sequence_count * (heads.shape[1] - rows.shape[1]) // (2 * head_width)
+
+        def process_groups(start: int, stop: int) -> None:
+            kernel(*arrays, chunk.sequence_count, chunk.start, head_width, self._is_bfloat16, start, stop)
+
+        run_ranges(process_groups, group_count, 2 * rows.size * chunk.stop, self._thread_count)
+
     def _multiply_into(self, target: Floats, left: Floats, right: Weights, *, accumulate: bool) -> None:
-        band_count = min(self._thread_count, len(left), len(left) * right.size // MIN_THREAD_WORK)
-        if band_count <= 1:
-            self._kernels.multiply(left, right, target, accumulate)
-            return
-        with ThreadPoolExecutor(band_count) as pool:
-            bands = zip(np.array_split(left, band_count), np.array_split(target, band_count), strict=True)
-            for future in [pool.submit(self._kernels.multiply, rows, right, band, accumulate) for rows, band in bands]:
-                future.result()
+        is_tall = target.shape[0] >= target.shape[1]
+
+        def multiply_band(start: int, stop: int) -> None:
+            band = slice(start, stop)
+            operands = (left[band], right, target[band]) if is_tall else (left, right[:, band], target[:, band])
+            self._kernels.multiply(*operands, accumulate, self._is_bfloat16)
+
+        run_ranges(multiply_band, max(target.shape), len(left) * right.size, self._thread_count, MIN_BAND_SIZE)

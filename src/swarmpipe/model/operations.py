@@ -1,21 +1,42 @@
 """The array operations that a stage is composed of. native_operations.py and torch_operations.py implement them."""
 
-from typing import Any, Protocol, TypeAlias
+from collections.abc import Sequence
+from typing import Any, NamedTuple, Protocol, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
+from swarmpipe.config.types import Arithmetic
 from swarmpipe.runtime.arrays import Floats
 
-# A numpy array or a torch tensor. Callers use only slices, reshape, .T, += and nbytes.
+# A numpy array or a torch tensor. Callers use only shape, slices, assignment to slices, reshape, .T and nbytes.
 Array: TypeAlias = Any
 Indices = NDArray[np.int64]
 
 
-class Operations(Protocol):
-    """Activations are [rows, columns] in float32 (float64 for "fp64"). Only matrix operands are rounded to bfloat16."""
+class Chunk(NamedTuple):
+    """Tokens start to stop of sequence_count sequences of token_count tokens. Its rows are ordered by sequence."""
 
-    def create_weights(self, count: int) -> Array: ...
+    sequence_count: int
+    token_count: int
+    start: int
+    stop: int
+
+    @property
+    def row_count(self) -> int:
+        return self.sequence_count * (self.stop - self.start)
+
+    @property
+    def is_whole(self) -> bool:
+        return self.stop - self.start == self.token_count
+
+
+class Operations(Protocol):
+    """Activations are [rows, columns] in float32 (float64 for "fp64"). Only the operands of products are rounded."""
+
+    arithmetic: Arithmetic
+
+    def create_weights(self, row_count: int, column_count: int) -> Array: ...
 
     def store_weights(self, target: Array, values: Floats) -> None: ...
 
@@ -23,6 +44,16 @@ class Operations(Protocol):
         """The result may share memory with values."""
 
     def export_array(self, values: Array) -> Floats: ...
+
+    def create_zeros(self, row_count: int, column_count: int) -> Array: ...
+
+    def copy_array(self, values: Array) -> Array:
+        """Return a contiguous copy."""
+
+    def join_chunks(self, chunks: Sequence[Array], sequence_count: int) -> Array:
+        """Return the rows of whole sequences from those of their chunks."""
+
+    def add_array(self, target: Array, values: Array) -> None: ...
 
     def gather_rows(self, weights: Array, indices: Indices) -> Array: ...
 
@@ -34,19 +65,24 @@ class Operations(Protocol):
     def accumulate_product(self, accumulator: Floats, left: Array, right: Array) -> None:
         """accumulator += left @ right"""
 
-    def normalize(self, inputs: Array) -> Array: ...
+    def normalize(self, inputs: Array, gains: Array, epsilon: float, outputs: Array | None = None) -> Array:
+        """Return the RMSNorm of each segment of len(gains) columns, in outputs if given."""
 
-    def differentiate_norm(self, inputs: Array, gradient: Array) -> Array:
-        """Return the gradient of inputs. May overwrite gradient."""
+    def differentiate_norm(
+        self, inputs: Array, gains: Array, epsilon: float, gradient: Array, *, is_learned: bool
+    ) -> Array:
+        """Replace gradient by that of inputs. If is_learned, return rows whose sum is the gradient of gains."""
 
-    def attend(self, projections: Array, rotary: Array) -> Array:
-        """Return causal attention of [rows, q | k | v]. May overwrite projections with state for the backward pass.
+    def rotate_heads(self, rows: Array, rotary: Array, direction: int) -> None:
+        """Apply the rotary embedding (1) or its transpose (-1) in place. rotary is [tokens, cosines | sines]."""
 
-        rotary is [tokens of a sequence, cosines | sines].
-        """
+    def attend(self, heads: Array, chunk: Chunk, width: int, head_width: int) -> Array:
+        """Return the causal attention of the chunk's rows. heads is [all rows, q | k | v], and q has width columns."""
 
-    def differentiate_attention(self, projections: Array, rotary: Array, gradient: Array) -> Array:
-        """Return the gradient of the projections that were passed to attend. May overwrite projections."""
+    def differentiate_attention(
+        self, heads: Array, chunk: Chunk, head_width: int, gradient: Array, head_gradient: Array
+    ) -> None:
+        """In head_gradient, set the chunk's queries, and add to the keys and values up to its end."""
 
     def apply_gate(self, projections: Array) -> Array:
         """Return silu(gate) * up of [rows, gate | up]."""

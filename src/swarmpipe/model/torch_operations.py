@@ -1,5 +1,6 @@
-"""Stage operations on torch tensors: for CUDA, for float64 replays, and for CPUs without native kernels."""
+"""Stage operations on torch tensors, for CUDA and for float64. Their results are not bit-exact."""
 
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -8,9 +9,10 @@ from numpy.typing import NDArray
 from torch import Tensor
 from torch.nn import functional
 
-from swarmpipe.model.layout import NORM_EPSILON
-from swarmpipe.model.operations import Indices
+from swarmpipe.config.types import Arithmetic, Precision
+from swarmpipe.model.operations import Chunk, Indices
 from swarmpipe.runtime.arrays import Floats
+from swarmpipe.runtime.errors import UserError
 
 _OPERAND_TYPES = {"bf16": torch.bfloat16, "fp32": torch.float32, "fp64": torch.float64}
 _PRODUCT_BAND_SIZE = 2**24  # elements of a weight gradient that exist outside the accumulator at one time
@@ -19,22 +21,43 @@ _PRODUCT_BAND_SIZE = 2**24  # elements of a weight gradient that exist outside t
 class TorchOperations:
     """Implements Operations."""
 
-    def __init__(self, precision: str, device: str) -> None:
-        self._device = torch.device(device)
+    arithmetic: Arithmetic = "inexact"
+
+    def __init__(self, precision: str, device: str, thread_count: int = 1) -> None:
+        torch.set_num_threads(thread_count)
+        self._device = _get_device(device)
         self._operand_type = _OPERAND_TYPES[precision]
         self._value_type = torch.promote_types(self._operand_type, torch.float32)
 
-    def create_weights(self, count: int) -> Tensor:
-        return torch.zeros(count, dtype=self._operand_type, device=self._device)
+    @staticmethod
+    def select_precision(device: str) -> Precision:
+        """Return "bf16" where the hardware multiplies it natively; emulation is slower than "fp32"."""
+        is_native = _get_device(device).type == "cuda" and torch.cuda.get_device_capability(device)[0] >= 8
+        return "bf16" if is_native else "fp32"
+
+    def create_weights(self, row_count: int, column_count: int) -> Tensor:
+        return torch.zeros(row_count, column_count, dtype=self._operand_type, device=self._device)
 
     def store_weights(self, target: Tensor, values: Floats) -> None:
-        target.copy_(torch.tensor(values).view_as(target))
+        target.copy_(torch.tensor(values))
 
     def import_array(self, values: NDArray[np.floating[Any]]) -> Tensor:
         return torch.tensor(values, dtype=self._value_type, device=self._device)
 
     def export_array(self, values: Tensor) -> Floats:
         return values.float().cpu().numpy()
+
+    def create_zeros(self, row_count: int, column_count: int) -> Tensor:
+        return torch.zeros(row_count, column_count, dtype=self._value_type, device=self._device)
+
+    def copy_array(self, values: Tensor) -> Tensor:
+        return values.clone(memory_format=torch.contiguous_format)
+
+    def join_chunks(self, chunks: Sequence[Tensor], sequence_count: int) -> Tensor:
+        return torch.cat([chunk.reshape(sequence_count, -1, chunk.shape[1]) for chunk in chunks], 1).flatten(0, 1)
+
+    def add_array(self, target: Tensor, values: Tensor) -> None:
+        target += values
 
     def gather_rows(self, weights: Tensor, indices: Indices) -> Tensor:
         return weights[torch.from_numpy(indices)].to(self._value_type)
@@ -52,27 +75,51 @@ class TorchOperations:
             band = torch.from_numpy(accumulator[start : start + band_rows])
             band += self.multiply(left[start : start + band_rows], right).cpu()
 
-    def normalize(self, inputs: Tensor) -> Tensor:
-        return functional.rms_norm(inputs, [inputs.shape[1]], eps=NORM_EPSILON)
+    def normalize(self, inputs: Tensor, gains: Tensor, epsilon: float, outputs: Tensor | None = None) -> Tensor:
+        segments = inputs.reshape(len(inputs), -1, len(gains))
+        rows = functional.rms_norm(segments, [len(gains)], gains, epsilon).flatten(1)
+        return rows if outputs is None else outputs.copy_(rows)
 
-    def differentiate_norm(self, inputs: Tensor, gradient: Tensor) -> Tensor:
-        inverse = 1 / (inputs.square().mean(1, keepdim=True) + NORM_EPSILON)
-        return (gradient - inputs * ((inputs * gradient).mean(1, keepdim=True) * inverse)) * inverse.sqrt()
+    def differentiate_norm(
+        self, inputs: Tensor, gains: Tensor, epsilon: float, gradient: Tensor, *, is_learned: bool
+    ) -> Tensor:
+        segments, terms = (rows.reshape(len(rows), -1, len(gains)) for rows in (inputs, gradient))
+        scales = (segments.square().mean(2, keepdim=True) + epsilon).rsqrt()
+        normalized = segments * scales
+        sums = (terms * normalized).sum(1)
+        terms = terms * gains
+        gradient.copy_(((terms - normalized * (normalized * terms).mean(2, keepdim=True)) * scales).flatten(1))
+        return sums
 
-    def attend(self, projections: Tensor, rotary: Tensor) -> Tensor:
+    def rotate_heads(self, rows: Tensor, rotary: Tensor, direction: int) -> None:
         token_count, head_width = rotary.shape
-        heads = projections.view(len(projections) // token_count, token_count, 3, -1, head_width).permute(2, 0, 3, 1, 4)
-        cosine, sine = rotary.chunk(2, -1)
-        first, second = heads[:2].chunk(2, -1)
-        rotated = torch.cat([first * cosine - second * sine, second * cosine + first * sine], -1)
-        query, key, value = (part.to(self._operand_type) for part in (rotated[0], rotated[1], heads[2]))
-        outputs = functional.scaled_dot_product_attention(query, key, value, is_causal=True)
-        return outputs.transpose(1, 2).reshape(len(projections), -1).to(self._value_type)
+        cosine, sine = rotary[:, None].chunk(2, -1)
+        first, second = rows.reshape(len(rows) // token_count, token_count, -1, head_width).chunk(2, -1)
+        sine = direction * sine
+        rows.copy_(torch.cat([first * cosine - second * sine, second * cosine + first * sine], -1).view(rows.shape))
 
-    def differentiate_attention(self, projections: Tensor, rotary: Tensor, gradient: Tensor) -> Tensor:
+    def attend(self, heads: Tensor, chunk: Chunk, width: int, head_width: int) -> Tensor:
+        sequences = heads.view(chunk.sequence_count, chunk.token_count, -1, head_width)[:, : chunk.stop]
+        operands = sequences.to(self._operand_type).transpose(1, 2)
+        queries = operands[:, : width // head_width, chunk.start :]
+        keys, values = operands[:, width // head_width :].chunk(2, 1)
+        mask = None
+        if chunk.start:
+            mask = torch.ones(chunk.stop - chunk.start, chunk.stop, dtype=torch.bool, device=self._device)
+            mask = mask.tril(chunk.start)
+        outputs = functional.scaled_dot_product_attention(
+            queries, keys, values, mask, is_causal=mask is None, enable_gqa=True
+        )
+        return outputs.transpose(1, 2).reshape(-1, width).to(self._value_type)
+
+    def differentiate_attention(
+        self, heads: Tensor, chunk: Chunk, head_width: int, gradient: Tensor, head_gradient: Tensor
+    ) -> None:
         with torch.enable_grad():
-            leaf = projections.detach().requires_grad_()
-            return torch.autograd.grad(self.attend(leaf, rotary), leaf, gradient)[0]
+            leaf = heads.detach().requires_grad_()
+            head_gradient += torch.autograd.grad(
+                self.attend(leaf, chunk, gradient.shape[1], head_width), leaf, gradient
+            )[0]
 
     def apply_gate(self, projections: Tensor) -> Tensor:
         gate, up = projections.chunk(2, 1)
@@ -93,3 +140,13 @@ class TorchOperations:
         gradient = log_probabilities.exp_()
         gradient[positions] -= 1
         return self.export_array(losses), gradient.mul_(scale)
+
+
+def _get_device(device: str) -> torch.device:
+    if device in ("cpu", "torch"):
+        return torch.device("cpu")
+    device_count = torch.cuda.device_count()
+    devices = ["cpu", *(["cuda"] if device_count else []), *(f"cuda:{index}" for index in range(device_count))]
+    if device not in devices:
+        raise UserError(f"device={device!r} is not available with torch {torch.__version__}; expected one of {devices}")
+    return torch.device(device)

@@ -178,8 +178,9 @@ static const char *process_chunks(Action action, Array values, Array payload, in
     Size width = values.column_count, chunk_size = get_chunk_size(width, bits);
     REQUIRE(bits >= 3 && bits <= 8 && width > 0 && width % 16 == 0 && values.row_count % CHUNK_ROWS == 0);
     REQUIRE(has_shape(payload, 1, values.row_count / CHUNK_ROWS * chunk_size));
-    float *buffer = aligned_alloc(64, 4 * width * CODEC_ROW_COUNT);
-    REQUIRE(buffer != NULL);
+    void *allocation = malloc(64 + 4 * width * CODEC_ROW_COUNT);
+    REQUIRE(allocation != NULL);
+    float *buffer = align_allocation(allocation);
     Codec codec = create_codec(width, bits, buffer);
     bool is_valid = true;
     for (Size row = 0; row < values.row_count && is_valid; row += CHUNK_ROWS) {
@@ -188,7 +189,7 @@ static const char *process_chunks(Action action, Array values, Array payload, in
                    : action == DECODE ? decode_chunk(codec, chunk, get_row(values, row))
                                       : measure_chunk(codec, chunk, get_row(values, row), excesses + row);
     }
-    free(buffer);
+    free(allocation);
     return is_valid ? NULL : OUT_OF_RANGE;
 }
 

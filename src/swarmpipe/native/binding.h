@@ -10,7 +10,7 @@
 
 #define INLINE static inline __attribute__((always_inline))
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
-#define MAX_ARGUMENT_COUNT 8
+#define MAX_ARGUMENT_COUNT 12
 
 typedef ptrdiff_t Size;
 
@@ -37,23 +37,28 @@ INLINE bool has_shape(Array array, Size row_count, Size column_count) {
 
 INLINE Size round_up(Size value, Size multiple) { return (value + multiple - 1) / multiple * multiple; }
 
+/* Returns the first address in `allocation` that is a multiple of 64. Allocate 64 spare bytes. */
+INLINE void *align_allocation(void *allocation) { return (char *)allocation + (-(uintptr_t)allocation & 63); }
+
 /* Argument codes: f and F are contiguous float32 (read-only and writable), b and B contiguous bytes, i and I
-   contiguous int64, s strided float32 or bfloat16 (stored as uint16), and n a number. */
+   contiguous int64, r and R float32 with contiguous rows, s strided float32 or bfloat16 (as uint16), n a number. */
 static int acquire_array(PyObject *object, char code, Py_buffer *view, Array *array) {
-    int flags = code == 's' ? PyBUF_STRIDES : PyBUF_C_CONTIGUOUS;
-    if (code == 'F' || code == 'B' || code == 'I') flags |= PyBUF_WRITABLE;
+    bool is_strided = strchr("srR", code);
+    int flags = is_strided ? PyBUF_STRIDES : PyBUF_C_CONTIGUOUS;
+    if (strchr("FBIR", code)) flags |= PyBUF_WRITABLE;
     if (PyObject_GetBuffer(object, view, flags | PyBUF_FORMAT) < 0) return -1;
-    const char *formats = code == 's' ? "fH" : strchr("iI", code) ? "lq" : strchr("fF", code) ? "f" : "B";
+    const char *formats = code == 's' ? "fH" : strchr("iI", code) ? "lq" : strchr("fFrR", code) ? "f" : "B";
     const char *format = view->format + (view->format[0] == '=' || view->format[0] == '<');
-    if (view->ndim < 1 || view->ndim > 2 || !strchr(formats, format[0])) {
-        PyErr_Format(PyExc_TypeError, "buffer has format=%s and ndim=%d; expected a format in %s and ndim 1 or 2",
-                     view->format, view->ndim, formats);
+    int last = view->ndim - 1;
+    if (last < 0 || last > 1 || !strchr(formats, format[0]) || (strchr("iI", code) && view->itemsize != 8) ||
+        (strchr("rR", code) && view->strides[last] != view->itemsize)) {
+        PyErr_Format(PyExc_TypeError, "buffer has format=%s and ndim=%d; expected code %c and ndim 1 or 2",
+                     view->format, view->ndim, code);
         PyBuffer_Release(view);
         return -1;
     }
-    int last = view->ndim - 1;
     *array = (Array){view->buf, last ? view->shape[0] : 1, view->shape[last], view->shape[last], 1, view->itemsize};
-    if (code == 's') {
+    if (is_strided) {
         array->row_stride = view->strides[0] / view->itemsize;
         array->column_stride = view->strides[last] / view->itemsize;
     }

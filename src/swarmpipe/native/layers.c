@@ -1,39 +1,61 @@
 /* The kernels of a transformer stage. setup.py compiles this file once for each instruction set, as MODULE_NAME. */
 #include "attention.h"
+#include "cpu_features.h"
 
+#define GAIN_SUM_ROWS 32
+
+/* count is a multiple of SUM_LANES. */
 INLINE float compute_mean_product(const float *a, const float *b, Size count) {
-    Vector sum = {0};
-    for (Size column = 0; column < count; column += LANES) sum += VECTOR_AT(a + column) * VECTOR_AT(b + column);
-    return sum_lanes(sum) / count;
+    Vector sums[SUM_LANES / LANES] = {{0}};
+    for (Size index = 0; index < count; index += SUM_LANES)
+        UNROLL for (int part = 0; part < SUM_LANES / LANES; part++)
+            sums[part] = multiply_add(VECTOR_AT(a + index + part * LANES), VECTOR_AT(b + index + part * LANES),
+                                      sums[part]);
+    return sum_lanes(sums) / count;
 }
 
 INLINE Vector compute_sigmoid(Vector x) { return 1 / (1 + compute_exp(-x)); }
 
-/* normalize(inputs, outputs, epsilon): RMSNorm with gains of 1. */
-KERNEL(normalize, "fFn") {
-    Array inputs = arrays[0], outputs = arrays[1];
-    Size width = inputs.column_count;
-    REQUIRE(has_shape(outputs, inputs.row_count, width) && width % LANES == 0);
-    for (Size row = 0; row < inputs.row_count; row++) {
-        float *x = get_row(inputs, row), *y = get_row(outputs, row);
-        float scale = 1 / sqrtf(compute_mean_product(x, x, width) + (float)numbers[0]);
-        for (Size column = 0; column < width; column += LANES) VECTOR_AT(y + column) = VECTOR_AT(x + column) * scale;
-    }
+/* normalize(inputs, gains, outputs, epsilon): RMSNorm of each segment of len(gains) columns. */
+KERNEL(normalize, "rfRn") {
+    Array inputs = arrays[0], outputs = arrays[2];
+    Size width = arrays[1].column_count;
+    const float *gains = arrays[1].data;
+    REQUIRE(has_shape(outputs, inputs.row_count, inputs.column_count) && arrays[1].row_count == 1);
+    REQUIRE(width > 0 && width % SUM_LANES == 0 && inputs.column_count % width == 0);
+    for (Size row = 0; row < inputs.row_count; row++)
+        for (Size segment = 0; segment < inputs.column_count; segment += width) {
+            float *x = get_row(inputs, row) + segment, *y = get_row(outputs, row) + segment;
+            float scale = 1 / sqrtf(compute_mean_product(x, x, width) + (float)numbers[0]);
+            for (Size column = 0; column < width; column += LANES)
+                VECTOR_AT(y + column) = VECTOR_AT(x + column) * scale * VECTOR_AT(gains + column);
+        }
     return NULL;
 }
 
-/* differentiate_norm(inputs, gradient, epsilon): replaces the gradient of the outputs by that of the inputs. */
-KERNEL(differentiate_norm, "fFn") {
-    Array inputs = arrays[0], gradient = arrays[1];
-    Size width = inputs.column_count;
-    REQUIRE(has_shape(gradient, inputs.row_count, width) && width % LANES == 0);
-    for (Size row = 0; row < inputs.row_count; row++) {
-        float *x = get_row(inputs, row), *g = get_row(gradient, row);
-        float inverse = 1 / (compute_mean_product(x, x, width) + (float)numbers[0]), scale = sqrtf(inverse);
-        float projection = compute_mean_product(x, g, width) * inverse;
-        for (Size column = 0; column < width; column += LANES)
-            VECTOR_AT(g + column) = (VECTOR_AT(g + column) - VECTOR_AT(x + column) * projection) * scale;
-    }
+/* differentiate_norm(inputs, gains, gradient, gain_sums, epsilon): replaces the gradient of the outputs by that of
+   the inputs. Adds the gradient of the gains to one row of gain_sums for every GAIN_SUM_ROWS rows. If gain_sums has
+   no rows, the gains must be 1. */
+KERNEL(differentiate_norm, "rfRFn") {
+    Array inputs = arrays[0], gradient = arrays[2], gain_sums = arrays[3];
+    Size width = arrays[1].column_count;
+    const float *gains = arrays[1].data;
+    REQUIRE(has_shape(gradient, inputs.row_count, inputs.column_count) && arrays[1].row_count == 1);
+    REQUIRE(width > 0 && width % SUM_LANES == 0 && inputs.column_count % width == 0);
+    REQUIRE(!gain_sums.row_count || has_shape(gain_sums, (inputs.row_count - 1) / GAIN_SUM_ROWS + 1, width));
+    for (Size row = 0; row < inputs.row_count; row++)
+        for (Size segment = 0; segment < inputs.column_count; segment += width) {
+            float *x = get_row(inputs, row) + segment, *g = get_row(gradient, row) + segment;
+            float inverse = 1 / (compute_mean_product(x, x, width) + (float)numbers[0]), scale = sqrtf(inverse);
+            for (Size column = 0; gain_sums.row_count && column < width; column += LANES) {
+                Vector normalized = VECTOR_AT(x + column) * scale;
+                VECTOR_AT(get_row(gain_sums, row / GAIN_SUM_ROWS) + column) += VECTOR_AT(g + column) * normalized;
+                VECTOR_AT(g + column) *= VECTOR_AT(gains + column);
+            }
+            float projection = compute_mean_product(x, g, width) * inverse;
+            for (Size column = 0; column < width; column += LANES)
+                VECTOR_AT(g + column) = (VECTOR_AT(g + column) - VECTOR_AT(x + column) * projection) * scale;
+        }
     return NULL;
 }
 
@@ -83,17 +105,19 @@ KERNEL(compute_cross_entropy, "FiFn") {
     for (Size row = 0; row < logits.row_count; row++) {
         REQUIRE(targets[row] >= 0 && targets[row] < count);
         float *x = get_row(logits, row), target_logit = x[targets[row]], maximum = -INFINITY;
-        Vector maxima = broadcast(-INFINITY), sums = {0};
+        Vector maxima = broadcast(-INFINITY), sums[SUM_LANES / LANES] = {{0}};
         for (Size column = 0; column < count; column += LANES)
             maxima = get_maximum(maxima, load_logits(x + column, count - column));
         for (int lane = 0; lane < LANES; lane++) maximum = maxima[lane] > maximum ? maxima[lane] : maximum;
-        for (Size column = 0; column < count; column += LANES) {
-            Vector weights = compute_exp(load_logits(x + column, count - column) - maximum);
-            store_prefix(x + column, count - column, weights);
-            sums += weights;
-        }
+        for (Size start = 0; start < count; start += SUM_LANES)
+            UNROLL for (int part = 0; part < SUM_LANES / LANES; part++) {
+                Size column = start + part * LANES;
+                Vector weights = compute_exp(load_logits(x + column, count - column) - maximum);
+                store_prefix(x + column, count - column, weights);
+                sums[part] += weights;
+            }
         float sum = sum_lanes(sums), scale = numbers[0];
-        get_row(arrays[2], 0)[row] = logf(sum) + (maximum - target_logit);
+        get_row(arrays[2], 0)[row] = (float)compute_log(sum) + (maximum - target_logit);
         for (Size column = 0; column < count; column += LANES)
             store_prefix(x + column, count - column, load_prefix(x + column, count - column) * (scale / sum));
         x[targets[row]] -= scale;
@@ -114,16 +138,15 @@ KERNEL(add_rows, "Fif") {
     return NULL;
 }
 
-/* convert_weights(values, target bytes): stores float32 values in the operand precision. */
+/* convert_weights(values, target bytes): stores float32 values as bfloat16. */
 KERNEL(convert_weights, "fB") {
     Size count = arrays[0].row_count * arrays[0].column_count;
-    REQUIRE(has_shape(arrays[1], 1, 4 * count / WORD_DEPTH) && count % WORD_DEPTH == 0);
+    REQUIRE(arrays[1].row_count * arrays[1].column_count == 2 * count);
     for (Size index = 0; index < count; index += LANES * WORD_DEPTH)
-        store_prefix(get_row(arrays[1], 0) + index / WORD_DEPTH, (count - index) / WORD_DEPTH,
-                     load_words((char *)(get_row(arrays[0], 0) + index), 4, count - index));
+        store_bfloat16((uint16_t *)arrays[1].data + index, get_row(arrays[0], 0) + index, count - index);
     return NULL;
 }
 
-DEFINE_MODULE(MODULE_NAME, METHOD(multiply), METHOD(attend), METHOD(differentiate_attention), METHOD(normalize),
-              METHOD(differentiate_norm), METHOD(apply_gate), METHOD(differentiate_gate),
-              METHOD(compute_cross_entropy), METHOD(add_rows), METHOD(convert_weights))
+DEFINE_MODULE(MODULE_NAME, METHOD(multiply), METHOD(attend), METHOD(differentiate_attention), METHOD(rotate_heads),
+              METHOD(normalize), METHOD(differentiate_norm), METHOD(apply_gate), METHOD(differentiate_gate),
+              METHOD(compute_cross_entropy), METHOD(add_rows), METHOD(convert_weights), METHOD(detect_features))

@@ -1,10 +1,11 @@
 /* Matrix multiplication with float32 sums and output.
 
    Both operands are viewed as [index, depth], where depth is the reduced dimension, and are packed into panels of
-   LEFT_WIDTH or RIGHT_WIDTH indices, laid out [word][index] and padded with zeros. The order of each sum depends only
-   on the depth, so an output row does not depend on the other rows of the call. */
+   LEFT_WIDTH or RIGHT_WIDTH indices, laid out [word][index] and padded with zeros. Each output is one chain of fused
+   multiply-adds in the order of the depth, starting from the target. Its bits therefore depend neither on the block
+   sizes nor on how a caller splits the rows, the columns or the depth. */
 #pragma once
-#include "simd.h"
+#include "words.h"
 
 #define LEFT_WIDTH (LANES / 2)
 #define RIGHT_WIDTH (2 * LANES)
@@ -49,7 +50,8 @@ INLINE void store_words(Panels panels, Size width, Size index, Size word, Vector
 }
 
 /* Packs a source whose depth is contiguous. */
-INLINE void pack_transposing(Array source, Size item_size, Size width, Panels panels) {
+INLINE void pack_transposing(Array source, Format format, Size width, Panels panels) {
+    Size item_size = get_item_size(format);
     for (Size index = 0; index < round_up(source.row_count, width); index += LANES)
         for (Size word = 0; word < panels.word_count; word += LANES) {
             const char *corner = (char *)source.data + (index * source.row_stride + word * WORD_DEPTH) * item_size;
@@ -58,11 +60,11 @@ INLINE void pack_transposing(Array source, Size item_size, Size width, Panels pa
             if (depth >= LANES * WORD_DEPTH && index + LANES <= source.row_count) {
 #pragma GCC unroll 16
                 for (int row = 0; row < LANES; row++)
-                    block[row] = load_words(corner + row * source.row_stride * item_size, item_size, 2 * LANES);
+                    block[row] = load_words(corner + row * source.row_stride * item_size, format, 2 * LANES);
             } else {
 #pragma GCC unroll 16
                 for (int row = 0; row < LANES; row++)
-                    block[row] = load_words(corner + row * source.row_stride * item_size, item_size,
+                    block[row] = load_words(corner + row * source.row_stride * item_size, format,
                                             index + row < source.row_count ? depth : 0);
             }
             transpose_block(block);
@@ -72,7 +74,8 @@ INLINE void pack_transposing(Array source, Size item_size, Size width, Panels pa
 }
 
 /* Packs a source whose index is contiguous, in bands of 4 words so that each store fills its cache lines. */
-INLINE void pack_copying(Array source, Size item_size, Size width, Panels panels) {
+INLINE void pack_copying(Array source, Format format, Size width, Panels panels) {
+    Size item_size = get_item_size(format);
     Size word_count = count_words(source.column_count), stride = source.column_stride;
     for (Size band = 0; band < word_count; band += 4)
         for (Size index = 0; index < source.row_count; index += RIGHT_WIDTH)
@@ -81,27 +84,37 @@ INLINE void pack_copying(Array source, Size item_size, Size width, Panels panels
                 Size count = source.row_count - index, depth = source.column_count - word * WORD_DEPTH;
                 Vector words[2];
                 if (count >= RIGHT_WIDTH && depth >= WORD_DEPTH)
-                    load_word_row(row, item_size, stride, RIGHT_WIDTH, WORD_DEPTH, words);
+                    load_word_row(row, format, stride, RIGHT_WIDTH, WORD_DEPTH, words);
                 else
-                    load_word_row(row, item_size, stride, count, depth, words);
+                    load_word_row(row, format, stride, count, depth, words);
                 store_words(panels, width, index, word, words[0]);
                 store_words(panels, width, index + LANES, word, words[1]);
             }
 }
 
-INLINE Panels pack_panels(Array source, Size width, float *buffer) {
+INLINE Panels pack_format(Array source, Format format, Size width, float *buffer) {
     Panels panels = {buffer, round_up(count_words(source.column_count), LANES)};
-    bool is_bfloat16 = WORD_DEPTH == 2 && source.item_size == 2;
     if (source.column_stride == 1)
-        is_bfloat16 ? pack_transposing(source, 2, width, panels) : pack_transposing(source, 4, width, panels);
+        pack_transposing(source, format, width, panels);
     else
-        is_bfloat16 ? pack_copying(source, 2, width, panels) : pack_copying(source, 4, width, panels);
+        pack_copying(source, format, width, panels);
     return panels;
 }
 
+INLINE Panels pack_panels(Array source, bool is_bfloat16, Size width, float *buffer) {
+    if (source.item_size == 2) return pack_format(source, BFLOAT16, width, buffer);
+    if (is_bfloat16 || WORD_DEPTH == 2) return pack_format(source, ROUNDED_FLOAT32, width, buffer);
+    return pack_format(source, FLOAT32, width, buffer);
+}
+
 /* `buffer` holds count_packed_words(source.row_count, source.column_count) words. */
-static Panels pack_left(Array source, float *buffer) { return pack_panels(source, LEFT_WIDTH, buffer); }
-static Panels pack_right(Array source, float *buffer) { return pack_panels(source, RIGHT_WIDTH, buffer); }
+static Panels pack_left(Array source, bool is_bfloat16, float *buffer) {
+    return pack_panels(source, is_bfloat16, LEFT_WIDTH, buffer);
+}
+
+static Panels pack_right(Array source, bool is_bfloat16, float *buffer) {
+    return pack_panels(source, is_bfloat16, RIGHT_WIDTH, buffer);
+}
 
 /* Computes tile_rows x RIGHT_WIDTH sums in registers, and writes the first row_count x column_count of them. The rows
    start at index first_row of the panel at `left`, and may continue in the next, which is panel_size words further. */
@@ -111,10 +124,13 @@ INLINE void multiply_tile(const float *left, Size panel_size, int first_row, int
     Vector sums[TILE_ROWS][2];
 #pragma GCC unroll 8
     for (int row = 0; row < tile_rows; row++) {
-        sums[row][0] = sums[row][1] = broadcast(0);
-        if (word_count >= 64)
+        UNROLL for (int half = 0; half < 2; half++) {
+            Size count = accumulate && row < row_count ? column_count - half * LANES : 0;
+            sums[row][half] = count > 0 ? load_prefix(target + row * stride + half * LANES, count) : broadcast(0);
+        }
+        if (word_count >= 64) /* the next tile */
             for (int column = 0; column <= RIGHT_WIDTH; column += 16)
-                __builtin_prefetch(target + row * stride + column);
+                __builtin_prefetch(target + (row + tile_rows) * stride + column);
     }
 #pragma GCC unroll WORD_UNROLL
     for (Size word = 0; word < word_count; word++, left += LEFT_WIDTH, right += RIGHT_WIDTH) {
@@ -134,7 +150,6 @@ INLINE void multiply_tile(const float *left, Size panel_size, int first_row, int
             float *values = target + row * stride + half * LANES;
             Size count = row < row_count ? column_count - half * LANES : 0;
             Vector sum = sums[row][half];
-            if (accumulate) sum += load_prefix(values, count);
             if (count >= LANES)
                 VECTOR_AT(values) = sum;
             else if (count > 0)
@@ -165,13 +180,12 @@ INLINE Size get_block_size(Size size, Size limit) {
     return round_up((size + block_count - 1) / block_count, RIGHT_WIDTH);
 }
 
-INLINE bool is_operand(Array a) {
-    return a.row_count && a.column_count && (a.row_stride == 1 || a.column_stride == 1) &&
-           a.item_size * WORD_DEPTH >= 4;
-}
+INLINE bool is_operand(Array a) { return a.row_count && a.column_count && (a.row_stride == 1 || a.column_stride == 1); }
 
-/* multiply(left[m, k], right[k, n], target[m, n], accumulate) */
-KERNEL(multiply, "ssFn") {
+/* multiply(left[m, k], right[k, n], target[m, n], accumulate, is_bfloat16) */
+KERNEL(multiply, "ssRnn") {
+    bool is_bfloat16 = numbers[1];
+    REQUIRE(is_bfloat16 || WORD_DEPTH == 1);
     Array left = arrays[0], right = transpose_array(arrays[1]), target = arrays[2];
     REQUIRE(is_operand(left) && is_operand(right) && left.column_count == right.column_count);
     REQUIRE(has_shape(target, left.row_count, right.row_count));
@@ -179,17 +193,18 @@ KERNEL(multiply, "ssFn") {
     Size block_columns = get_block_size(target.column_count, BLOCK_COLUMNS);
     Size block_depth = get_block_size(left.column_count, BLOCK_WORDS * WORD_DEPTH);
     Size left_size = count_packed_words(block_rows, block_depth);
-    float *buffer = aligned_alloc(64, 4 * (left_size + count_packed_words(block_columns, block_depth)));
-    REQUIRE(buffer != NULL);
+    void *allocation = malloc(64 + 4 * (left_size + count_packed_words(block_columns, block_depth)));
+    REQUIRE(allocation != NULL);
+    float *buffer = align_allocation(allocation);
     for (Size column = 0; column < target.column_count; column += block_columns)
         for (Size depth = 0; depth < left.column_count; depth += block_depth) {
             Array right_block = slice_array(right, column, block_columns, depth, block_depth);
-            Panels right_panels = pack_right(right_block, buffer + left_size);
+            Panels right_panels = pack_right(right_block, is_bfloat16, buffer + left_size);
             for (Size row = 0; row < target.row_count; row += block_rows)
-                multiply_panels(pack_left(slice_array(left, row, block_rows, depth, block_depth), buffer), right_panels,
-                                right_block.column_count, slice_array(target, row, block_rows, column, block_columns),
-                                numbers[0] || depth);
+                multiply_panels(pack_left(slice_array(left, row, block_rows, depth, block_depth), is_bfloat16, buffer),
+                                right_panels, right_block.column_count,
+                                slice_array(target, row, block_rows, column, block_columns), numbers[0] || depth);
         }
-    free(buffer);
+    free(allocation);
     return NULL;
 }

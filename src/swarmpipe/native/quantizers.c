@@ -4,6 +4,15 @@
 #include "tile_codec.h"
 #include "variable_codec.h"
 
+/* sum_row_squares(values, sums) */
+KERNEL(sum_row_squares, "fF") {
+    Array values = arrays[0];
+    REQUIRE(has_shape(arrays[1], 1, values.row_count) && values.column_count % 16 == 0);
+    for (Size row = 0; row < values.row_count; row++)
+        get_row(arrays[1], 0)[row] = sum_products(get_row(values, row), get_row(values, row), values.column_count);
+    return NULL;
+}
+
 DEFINE_MODULE(MODULE_NAME, METHOD(encode_tile), METHOD(decode_tile), METHOD(encode_activations),
               METHOD(decode_activations), METHOD(measure_excess), METHOD(encode_variable), METHOD(decode_variable),
-              METHOD(measure_variable_excess))
+              METHOD(measure_variable_excess), METHOD(sum_row_squares))

@@ -1,28 +1,32 @@
-/* Vector primitives for AVX2 and AVX-512. With AVX512_BF16, matrix operands are rounded to bfloat16.
+/* Vector primitives for AVX-512, AVX2 and, through the compiler's vector extensions, any other CPU.
 
-   A "word" is the 32 bits of an operand that one multiply-add lane consumes: a float32, or two bfloat16 values that
-   are adjacent in the reduced dimension. Vectors of words use the type Vector too. */
+   Every build must return the same bits. Therefore lanes are independent, sums across lanes have SUM_LANES terms in
+   a fixed order, and the only fused operation is multiply_add. setup.py disables contraction. */
 #pragma once
-#include <immintrin.h>
 #include <math.h>
 
 #include "binding.h"
 
 #ifdef __AVX512F__
+#include <immintrin.h>
 #define LANES 16
 #define INTRINSIC(name) _mm512_##name
-#else
+#elif defined __AVX2__ && defined __FMA__
+#include <immintrin.h>
 #define LANES 8
 #define INTRINSIC(name) _mm256_##name
+#else
+#define LANES 8
 #endif
 
+#define SUM_LANES 16
+#define UNROLL _Pragma("GCC unroll 16")
+
 typedef float Vector __attribute__((vector_size(4 * LANES), aligned(4), may_alias));
-typedef int32_t Integers __attribute__((vector_size(4 * LANES)));
+typedef int32_t Integers __attribute__((vector_size(4 * LANES), aligned(4), may_alias));
+typedef uint32_t Bits __attribute__((vector_size(4 * LANES)));
 
 #define VECTOR_AT(pointer) (*(Vector *)(pointer))
-
-INLINE Vector broadcast(float value) { return INTRINSIC(set1_ps)(value); }
-INLINE Vector get_maximum(Vector a, Vector b) { return INTRINSIC(max_ps)(a, b); }
 
 INLINE Integers get_lane_indices(void) {
     Integers indices;
@@ -32,6 +36,30 @@ INLINE Integers get_lane_indices(void) {
 
 INLINE Vector select_lanes(Integers mask, Vector if_set, Vector if_clear) {
     return (Vector)((mask & (Integers)if_set) | (~mask & (Integers)if_clear));
+}
+
+#ifdef INTRINSIC
+INLINE Vector broadcast(float value) { return INTRINSIC(set1_ps)(value); }
+INLINE Vector get_maximum(Vector a, Vector b) { return INTRINSIC(max_ps)(a, b); }
+INLINE Vector get_minimum(Vector a, Vector b) { return INTRINSIC(min_ps)(a, b); }
+INLINE Vector multiply_add(Vector a, Vector b, Vector addend) { return INTRINSIC(fmadd_ps)(a, b, addend); }
+#else
+INLINE Vector broadcast(float value) { return value - (Vector){0}; }
+INLINE Vector get_maximum(Vector a, Vector b) { return select_lanes(a > b, a, b); }
+INLINE Vector get_minimum(Vector a, Vector b) { return select_lanes(a < b, a, b); }
+
+INLINE Vector multiply_add(Vector a, Vector b, Vector addend) {
+    for (int lane = 0; lane < LANES; lane++) addend[lane] = fmaf(a[lane], b[lane], addend[lane]);
+    return addend;
+}
+#endif
+
+/* Returns the sum of the SUM_LANES values in `parts`. */
+INLINE float sum_lanes(const Vector *parts) {
+    typedef float Quartet __attribute__((vector_size(16), aligned(4), may_alias));
+    const Quartet *quartets = (const Quartet *)parts;
+    Quartet sums = (quartets[0] + quartets[2]) + (quartets[1] + quartets[3]);
+    return (sums[0] + sums[2]) + (sums[1] + sums[3]);
 }
 
 #ifdef __AVX512F__
@@ -47,14 +75,12 @@ INLINE void store_prefix(float *target, Size count, Vector value) {
     _mm512_mask_storeu_ps(target, get_prefix_mask(count), value);
 }
 
-INLINE float sum_lanes(Vector value) { return _mm512_reduce_add_ps(value); }
-
 INLINE void interleave_lanes(Vector a, Vector b, Vector *low, Vector *high) {
     Integers indices = {0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23};
     *low = _mm512_permutex2var_ps(a, (__m512i)indices, b);
     *high = _mm512_permutex2var_ps(a, (__m512i)(indices + 8), b);
 }
-#else
+#elif defined INTRINSIC
 INLINE __m256i get_prefix_mask(Size count) { return (__m256i)(get_lane_indices() < (int32_t)MIN(count, LANES)); }
 
 INLINE Vector load_prefix(const float *source, Size count) {
@@ -69,12 +95,29 @@ INLINE void store_prefix(float *target, Size count, Vector value) {
         _mm256_maskstore_ps(target, get_prefix_mask(count), value);
 }
 
-INLINE float sum_lanes(Vector v) { return ((v[0] + v[1]) + (v[2] + v[3])) + ((v[4] + v[5]) + (v[6] + v[7])); }
-
 INLINE void interleave_lanes(Vector a, Vector b, Vector *low, Vector *high) {
     Vector first = _mm256_unpacklo_ps(a, b), second = _mm256_unpackhi_ps(a, b);
     *low = _mm256_permute2f128_ps(first, second, 0x20);
     *high = _mm256_permute2f128_ps(first, second, 0x31);
+}
+#else
+INLINE Vector load_prefix(const float *source, Size count) {
+    if (count >= LANES) return VECTOR_AT(source);
+    Vector value = {0};
+    if (count > 0) memcpy(&value, source, 4 * count);
+    return value;
+}
+
+INLINE void store_prefix(float *target, Size count, Vector value) {
+    if (count >= LANES)
+        VECTOR_AT(target) = value;
+    else if (count > 0)
+        memcpy(target, &value, 4 * count);
+}
+
+INLINE void interleave_lanes(Vector a, Vector b, Vector *low, Vector *high) {
+    *low = __builtin_shufflevector(a, b, 0, 8, 1, 9, 2, 10, 3, 11);
+    *high = __builtin_shufflevector(a, b, 4, 12, 5, 13, 6, 14, 7, 15);
 }
 #endif
 
@@ -93,48 +136,21 @@ INLINE void transpose_block(Vector *rows) {
 
 /* exp(x) within 2e-7. It saturates above x = 60 and is 0 below -60, which avoids subnormal products. NaN propagates. */
 INLINE Vector compute_exp(Vector x) {
-    const float rounding_bias = 0x1.8p23f;
-    Vector clamped = INTRINSIC(min_ps)(broadcast(60), x);
-    Vector biased = clamped * 1.44269504f + rounding_bias, exponent = biased - rounding_bias;
-    Vector r = clamped - exponent * 0.693359375f + exponent * 2.12194440e-4f;
-    Vector series = (((r * 8.29031e-3f + 4.189794e-2f) * r + 0.16667636f) * r + 0.4999915f) * r + 0.9999997f;
-    Vector power = (Vector)(((Integers)biased + 127) << 23);
-    return select_lanes(x < -60, broadcast(0), (series * r + 1) * power);
+    const float coefficients[] = {4.189794e-2f, 0.16667636f, 0.4999915f, 0.9999997f, 1}, rounding_bias = 0x1.8p23f;
+    Vector clamped = get_minimum(broadcast(60), x);
+    Vector biased = multiply_add(clamped, broadcast(1.44269504f), broadcast(rounding_bias));
+    Vector exponent = biased - rounding_bias, series = broadcast(8.29031e-3f);
+    Vector remainder = multiply_add(exponent, broadcast(-0.693359375f), clamped);
+    remainder = multiply_add(exponent, broadcast(2.12194440e-4f), remainder);
+    UNROLL for (int index = 0; index < 5; index++)
+        series = multiply_add(series, remainder, broadcast(coefficients[index]));
+    return select_lanes(x < -60, broadcast(0), series * (Vector)(((Bits)biased + 127) << 23));
 }
 
-#ifdef __AVX512BF16__
-#define WORD_DEPTH 2
-
-INLINE Vector multiply_add_words(Vector sum, Vector a, Vector b) {
-    return _mm512_dpbf16_ps(sum, (__m512bh)a, (__m512bh)b);
+/* log(x) within 1e-10 for x > 0. The C library's result differs between platforms. */
+static double compute_log(double x) {
+    int exponent = 0;
+    double mantissa = frexp(x, &exponent), ratio = (mantissa - 1) / (mantissa + 1), series = 0;
+    for (int order = 19; order > 0; order -= 2) series = series * ratio * ratio + 1.0 / order;
+    return 2 * ratio * series + exponent * 0.6931471805599453;
 }
-
-/* Returns 32 consecutive values as bfloat16; those from index `count` on are zero. */
-INLINE Vector load_words(const char *source, Size item_size, Size count) {
-    if (item_size == 2) return (Vector)_mm512_maskz_loadu_epi16(get_prefix_mask(count), source);
-    const float *floats = (const float *)source;
-    return (Vector)_mm512_cvtne2ps_pbh(load_prefix(floats + LANES, count - LANES), load_prefix(floats, count));
-}
-
-/* Returns the 32 words that pair source[i] with source[i + stride], or with zero if depth is 1. */
-INLINE void load_word_row(const char *source, Size item_size, Size stride, Size count, Size depth, Vector *words) {
-    __m512i first = (__m512i)load_words(source, item_size, count);
-    __m512i second = (__m512i)load_words(source + stride * item_size, item_size, depth > 1 ? count : 0);
-    Integers indices = get_lane_indices() * 0x10001 + (32 << 16);
-    words[0] = (Vector)_mm512_permutex2var_epi16(first, (__m512i)indices, second);
-    words[1] = (Vector)_mm512_permutex2var_epi16(first, (__m512i)(indices + 0x100010), second);
-}
-#else
-#define WORD_DEPTH 1
-
-INLINE Vector multiply_add_words(Vector sum, Vector a, Vector b) { return INTRINSIC(fmadd_ps)(a, b, sum); }
-
-INLINE Vector load_words(const char *source, Size item_size, Size count) {
-    return load_prefix((const float *)source, count);
-}
-
-INLINE void load_word_row(const char *source, Size item_size, Size stride, Size count, Size depth, Vector *words) {
-    words[0] = load_prefix((const float *)source, count);
-    words[1] = load_prefix((const float *)source + LANES, count - LANES);
-}
-#endif

@@ -95,10 +95,11 @@ DISPATCHED bool decode_tile_rows(const uint8_t *payload, Array target, int bits,
 /* encode_tile(values, payload, bits) */
 KERNEL(encode_tile, "fBn") {
     REQUIRE(is_tile(arrays[0], arrays[1], numbers[0]));
-    float *scratch = aligned_alloc(64, 12 * arrays[0].column_count);
-    REQUIRE(scratch != NULL);
+    void *allocation = malloc(64 + 12 * arrays[0].column_count);
+    REQUIRE(allocation != NULL);
+    float *scratch = align_allocation(allocation);
     bool is_valid = encode_tile_rows(arrays[0], arrays[1].data, numbers[0], scratch);
-    free(scratch);
+    free(allocation);
     return is_valid ? NULL : OUT_OF_RANGE;
 }
 

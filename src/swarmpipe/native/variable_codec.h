@@ -264,8 +264,9 @@ static const char *process_variable_chunks(Action action, const Array *arrays, f
         for (Size index = 0; index < chunk_count; index++)
             REQUIRE(offsets[index] <= offsets[index + 1] && offsets[index + 1] <= payload.column_count);
     }
-    float *buffer = aligned_alloc(64, 4 * width * (CODEC_ROW_COUNT + RECORD_COUNT) + round_up(2 * max_size, 64));
-    REQUIRE(buffer != NULL);
+    void *allocation = malloc(64 + 4 * width * (CODEC_ROW_COUNT + RECORD_COUNT) + round_up(2 * max_size, 64));
+    REQUIRE(allocation != NULL);
+    float *buffer = align_allocation(allocation);
     float *decoded = buffer + CODEC_ROW_COUNT * width;
     uint8_t *bytes = (uint8_t *)(decoded + RECORD_COUNT * width);
     VariableCodec variable = {create_codec(width, 0, buffer), is_gradient, step_ratio, decoded, bytes};
@@ -281,7 +282,7 @@ static const char *process_variable_chunks(Action action, const Array *arrays, f
                    : action == DECODE ? decode_variable_chunk(variable, chunk, size, rows)
                                       : measure_variable_chunk(variable, chunk, size, rows, excesses);
     }
-    free(buffer);
+    free(allocation);
     return is_valid ? NULL : OUT_OF_RANGE;
 }
 

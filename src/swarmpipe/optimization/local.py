@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
+from swarmpipe.compression.norms import measure_rms
 from swarmpipe.compression.tiles import add_tile, encode_tile
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout, Tile
@@ -25,17 +26,19 @@ def encode_local_update(layout: StageLayout, accumulator: Floats) -> Iterator[by
 
     Raises FloatingPointError before the first payload if `accumulator` is not finite.
     """
-    squared_norms = [0.0] * len(layout.matrices)
+    gradients = [accumulator[item.start : item.stop].reshape(item.row_count, -1) for item in layout.matrices]
+    scales = list(map(measure_update_scale, gradients))
     for tile in layout.tiles:
-        values = accumulator[tile.start : tile.stop]
-        squared_norms[tile.matrix_index] += float(np.einsum("i,i->", values, values))
-    if not math.isfinite(sum(squared_norms)):
-        raise FloatingPointError(f"the gradient accumulator of stage_index={layout.stage_index} is not finite")
-    for tile in layout.tiles:
-        matrix = layout.matrices[tile.matrix_index]
-        rms = math.sqrt(squared_norms[tile.matrix_index] / (matrix.stop - matrix.start))
-        values = accumulator[tile.start : tile.stop] * np.float32(1 / rms if rms else 0)
+        values = accumulator[tile.start : tile.stop] * scales[tile.matrix_index]
         yield encode_tile(values.reshape(tile.row_count, tile.column_count), layout.config.update_bits)
+
+
+def measure_update_scale(gradient: Floats) -> np.float32:
+    """Return the factor that gives one matrix unit RMS. Raises FloatingPointError if its norm is not finite."""
+    rms = measure_rms(gradient)
+    if not math.isfinite(rms):
+        raise FloatingPointError(f"the gradient of a matrix of shape={gradient.shape} is not finite")
+    return np.float32(1 / rms if rms else 0)
 
 
 def combine_updates(

@@ -56,7 +56,7 @@ def aggregate_tile(
 def sum_contributions(config: RunConfig, tile: Tile, contributions: Sequence[Contribution]) -> tuple[Floats, int]:
     """Return the sum and the number of well-formed contributions, each clipped to the bound of its hop counts."""
     # Updates have unit RMS per matrix, and the frequent tokens of a vocabulary may all lie in one tile.
-    concentration = 1.0 if tile.kind == "block" else math.sqrt(config.vocabulary_size / tile.row_count)
+    concentration = 1.0 if tile.kind in ("block", "gain") else math.sqrt(config.vocabulary_size / tile.row_count)
     total = np.zeros((tile.row_count, tile.column_count), np.float32)
     contribution_count = 0
     for payload, hop_counts in contributions:

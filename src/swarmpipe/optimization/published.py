@@ -39,20 +39,4 @@ def apply_published_tile(config: RunConfig, tile: Tile, values: Floats, payload:
     rate = learning_rate * get_tile_rate_ratio(config, tile)
     add_tile(values.reshape(tile.row_count, tile.column_count), payload, config.published_bits, -rate)
     if config.weight_decay:
-        values *= _get_decay_factor(config, learning_rate)
-
-
-def revert_published_tile(
-    config: RunConfig, tile: Tile, values: Floats, payload: Payload, learning_rate: float
-) -> None:
-    """Invert apply_published_tile, within rounding error."""
-    if not len(payload):
-        return
-    if config.weight_decay:
-        values /= _get_decay_factor(config, learning_rate)
-    rate = learning_rate * get_tile_rate_ratio(config, tile)
-    add_tile(values.reshape(tile.row_count, tile.column_count), payload, config.published_bits, rate)
-
-
-def _get_decay_factor(config: RunConfig, learning_rate: float) -> np.float32:
-    return np.float32(1 / (1 + learning_rate * config.weight_decay))
+        values *= np.float32(1 / (1 + learning_rate * config.weight_decay))

@@ -46,4 +46,4 @@ def get_tile_rate_ratio(config: RunConfig, tile: Tile) -> float:
         return config.query_key_rate_ratio
     if tile.is_residual_output:
         return config.residual_rate_ratio
-    return {"block": 1.0, "embedding": config.embedding_rate_ratio, "head": config.head_rate_ratio}[tile.kind]
+    return {"embedding": config.embedding_rate_ratio, "head": config.head_rate_ratio}.get(tile.kind, 1.0)

@@ -148,7 +148,7 @@ def is_fresh(version: int, parent_step: int, max_staleness: int) -> bool:
 
 def is_arithmetic_allowed(config: RunConfig, arithmetic: Arithmetic, account: str) -> bool:
     """Return whether a node of account may submit an update that declares this arithmetic."""
-    is_exempt = arithmetic == "inexact" and account in config.inexact_accounts
+    is_exempt = arithmetic == "inexact" and not {account, "*"}.isdisjoint(config.inexact_accounts)
     return is_exempt or config.arithmetic in (arithmetic, "inexact")
 
 

@@ -1,12 +1,11 @@
-"""The latest saved step of one stage."""
+"""The recent saved steps of one stage."""
 
 import threading
-from collections import deque
 
 import numpy as np
 
 from swarmpipe.model.layout import StageLayout, Tile
-from swarmpipe.optimization.published import apply_published_tile, revert_published_tile
+from swarmpipe.optimization.published import apply_published_tile
 from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.protocol.weights_tree import hash_weight_tile
@@ -20,19 +19,19 @@ def view_bytes(values: Floats) -> memoryview:
 
 
 class SavedWeights:
-    """One fp32 copy, advanced in place. Recent earlier steps are rebuilt by reverting updates. Thread-safe.
+    """The latest step and a few before it, bit for bit. Thread-safe.
 
-    A large stage releases the copy once its snapshot is on disk. Each read then applies the later updates to one tile.
+    An update cannot be reverted exactly, so an earlier step is rebuilt from a base: a second, lagging fp32 copy.
+    A large stage keeps no copy once its snapshot is on disk. Its bases are snapshots, for the latest step too.
     """
 
     def __init__(self, layout: StageLayout) -> None:
         self.layout = layout
         self.step = -1
-        self._values: Floats = np.empty(0, np.float32)
-        self._snapshot: Blob | None = None  # replaces _values
-        self._later_updates: list[tuple[float, Blob]] = []  # since _snapshot, with their learning rates
+        self._values: Floats = np.empty(0, np.float32)  # of the latest step; empty after attach_snapshot
+        self._bases: dict[int, Floats | Blob] = {}  # by step
+        self._updates: dict[int, tuple[float, Blob]] = {}  # by step, since the oldest base, with their learning rates
         self._tile_roots = b""
-        self._recent: deque[tuple[float, Blob]] = deque(maxlen=layout.config.revertible_step_count)
         self._lock = threading.RLock()
 
     @property
@@ -42,14 +41,14 @@ class SavedWeights:
     @property
     def oldest_step(self) -> int:
         """The oldest step that read_tile can return."""
-        return self.step - len(self._recent)
+        with self._lock:
+            return max(min(self._bases, default=self.step), self.step - self.layout.config.revertible_step_count)
 
     def reset(self, step: int = -1, values: Floats | None = None) -> None:
         """Take ownership of values as this step, or release the weights."""
         with self._lock:
             self._values = np.empty(0, np.float32) if values is None else values
-            self._snapshot, self._later_updates = None, []
-            self._recent.clear()
+            self._bases, self._updates = {}, {}
             self.step = step
             self._hash_tiles()
 
@@ -65,29 +64,37 @@ class SavedWeights:
         """Read from snapshot, the memory-mapped file of the held step, from now on."""
         with self._lock:
             if snapshot and snapshot.root == self.root:
-                self._values, self._snapshot, self._later_updates = np.empty(0, np.float32), snapshot, []
+                self._values, self._bases[self.step] = np.empty(0, np.float32), snapshot
 
     def advance(self, summary: StepSummary, update: Blob) -> None:
         with self._lock:
             assert summary.step == self.step + 1
-            if self._snapshot:
-                self._later_updates.append((summary.learning_rate, update))
-            else:
-                for tile, payload in zip(self.layout.tiles, update.chunks, strict=True):
-                    apply_published_tile(self.layout.config, tile, self._get_tile(tile), payload, summary.learning_rate)
-            self._recent.append((summary.learning_rate, update))
+            if not self._bases and not self.layout.is_large:
+                self._bases[self.step] = self._values.copy()
+            self._updates[summary.step] = (summary.learning_rate, update)
+            if self._values.size:
+                self._apply_update(self._values, summary.step)
             self.step = summary.step
+            self._advance_bases()
             self._hash_tiles()
 
     def read_tile(self, tile: Tile, step: int) -> Floats:
-        """Return a flat copy of the tile: exact for the latest step, within rounding error for earlier ones."""
+        """Return a flat copy of the tile."""
         with self._lock:
             if step < 0 or not self.oldest_step <= step <= self.step:
                 raise UnavailableError(f"step={step} is outside the held steps {self.oldest_step} to {self.step}")
-            values = self._get_tile(tile) if self._snapshot else self._get_tile(tile).copy()
-            for index in range(1, self.step - step + 1):
-                learning_rate, update = self._recent[-index]
-                revert_published_tile(self.layout.config, tile, values, update.chunks[tile.index], learning_rate)
+            if step == self.step and self._values.size:
+                return self._values[tile.start : tile.stop].copy()
+            base_step = max(base_step for base_step in self._bases if base_step <= step)
+            base = self._bases[base_step]
+            values = (
+                np.frombuffer(base.chunks[tile.index], np.float32)
+                if isinstance(base, Blob)
+                else base[tile.start : tile.stop]
+            )
+            values = values.copy()
+            for later_step in range(base_step + 1, step + 1):
+                self._apply_tile_update(tile, values, later_step)
             return values
 
     def read_weights(self, step: int) -> Floats:
@@ -99,7 +106,7 @@ class SavedWeights:
     def take_weights(self) -> Floats:
         """Return the weights without a copy, and release them."""
         with self._lock:
-            values = self.read_weights(self.step) if self._snapshot else self._values
+            values = self._values if self._values.size else self.read_weights(self.step)
             self.reset()
             return values
 
@@ -111,12 +118,26 @@ class SavedWeights:
 
     def _get_tile(self, tile: Tile) -> Floats:
         """Return a view of the resident copy, or else a new array."""
-        if self._snapshot is None:
-            return self._values[tile.start : tile.stop]
-        values = np.frombuffer(self._snapshot.chunks[tile.index], np.float32).copy()
-        for learning_rate, update in self._later_updates:
-            apply_published_tile(self.layout.config, tile, values, update.chunks[tile.index], learning_rate)
-        return values
+        return self._values[tile.start : tile.stop] if self._values.size else self.read_tile(tile, self.step)
+
+    def _apply_update(self, values: Floats, step: int) -> None:
+        for tile in self.layout.tiles:
+            self._apply_tile_update(tile, values[tile.start : tile.stop], step)
+
+    def _apply_tile_update(self, tile: Tile, values: Floats, step: int) -> None:
+        learning_rate, update = self._updates[step]
+        apply_published_tile(self.layout.config, tile, values, update.chunks[tile.index], learning_rate)
+
+    def _advance_bases(self) -> None:
+        """Release what only steps before oldest_step need."""
+        oldest_step = self.oldest_step
+        base_step = max((step for step in self._bases if step <= oldest_step), default=self.step)
+        if isinstance(base := self._bases.get(base_step), np.ndarray) and base_step < oldest_step:
+            base_step += 1
+            self._apply_update(base, base_step)
+            self._bases[base_step] = base
+        self._bases = {step: base for step, base in self._bases.items() if step >= base_step}
+        self._updates = {step: update for step, update in self._updates.items() if step > base_step}
 
     def _hash_tiles(self) -> None:
         tiles = self.layout.tiles if self.step >= 0 else ()

@@ -10,7 +10,7 @@ from swarmpipe.runtime.errors import UserError
 
 LOG_FORMAT_VERSION = 1
 
-RefusalReason = Literal["stale", "duplicate_batch", "unleased_batch", "flagged_dependency"]
+RefusalReason = Literal["stale", "duplicate_batch", "unleased_batch", "flagged_dependency", "wrong_arithmetic"]
 Duty = Literal["aggregate", "hold", "audit", "wire"]
 
 

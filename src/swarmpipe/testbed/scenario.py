@@ -32,7 +32,8 @@ EMULATED_KEYS = (
 )
 
 NonNegative = Annotated[float, Meta(ge=0, le=1e12)]
-Kernels = Literal["native", "avx512", "avx2", "torch_fp32", "torch_bf16", "cuda"]
+Kernels = Literal["native", "avx512", "avx_vnni", "avx2", "portable", "torch_fp32", "torch_bf16", "cuda"]
+INEXACT_DEVICES = {"torch_fp32": "torch", "torch_bf16": "torch", "cuda": "cuda"}  # by kernels
 Action = Literal[
     "kill",
     "leave",
@@ -179,6 +180,8 @@ class Scenario(Table, frozen=True, kw_only=True):
             "start_worker_count": sum(self.get_replica_counts()),
             "total_seconds": 0.0 if "total_steps" in self.run else self.duration_s,
         }
+        if any(profile.kernels in INEXACT_DEVICES for profile in self.profiles):
+            derived["inexact_accounts"] = ["*"]
         if self.emulation:
             emulated = self.emulation.create_config(len(self.get_replica_counts()))
             derived |= {key: getattr(emulated, key) for key in EMULATED_KEYS}

@@ -146,6 +146,7 @@ class ReplayWeights:
     key: tuple[int, bytes, float]  # the saved step, the offset's root and its rate factor
     read_tile: TileReader
     is_approximate: bool = False  # any local weights of the same step will do, which saves loading them
+    is_exact: bool = False  # their passes must have the bits of a CPU
 
 
 class Replayer(Protocol):
@@ -164,19 +165,28 @@ class ExecutorCache:
     """One executor, reloaded only when the precision or the weights change. Use it from one thread."""
 
     def __init__(self, device: str = "cpu") -> None:
+        """Exact replays run on the CPU, whatever device is."""
         self._device = device
         self._executor: StageExecutor | None = None
         self._weights_key: tuple[int, bytes, float] | None = None
 
     def load_executor(self, layout: StageLayout, weights: ReplayWeights, precision: Precision) -> StageExecutor:
-        if self._executor is None or self._executor.layout is not layout or self._executor.precision != precision:
+        if (
+            self._executor is None
+            or self._executor.layout is not layout
+            or not can_replay(self._executor, weights, precision)
+        ):
             self._executor = self._weights_key = None  # frees the previous weights before the allocation
-            self._executor = StageExecutor(layout, precision, self._device)
+            self._executor = StageExecutor(layout, precision, "cpu" if weights.is_exact else self._device)
         if self._weights_key != weights.key:
             self._weights_key = None
             load_tiles(self._executor, weights.read_tile)
             self._weights_key = weights.key
         return self._executor
+
+
+def can_replay(executor: StageExecutor, weights: ReplayWeights, precision: Precision) -> bool:
+    return precision == (executor.arithmetic if weights.is_exact else executor.precision)
 
 
 def create_tile_reader(weights: Floats) -> TileReader:
@@ -190,7 +200,10 @@ def load_tiles(executor: StageExecutor, read_tile: TileReader) -> None:
 
 @dataclass(frozen=True)
 class Materials:
-    """A verifier with is_referee compares every output row, and convicts only well beyond its own bf16 error."""
+    """precision is for screens and for inexact work; other work is replayed in the arithmetic that it declares.
+
+    Of inexact work, a verifier with is_referee compares every output row, and flags only far beyond its own bf16 error.
+    """
 
     layout: StageLayout
     fetcher: ChunkFetcher

@@ -8,20 +8,21 @@ import numpy as np
 from swarmpipe.compression.activations import decode_tensor, encode_tensor, normalize_gradient
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.config.run import RunConfig
-from swarmpipe.config.types import Precision
+from swarmpipe.config.types import Arithmetic, Precision
 from swarmpipe.model.accumulator import Accumulator, PartialAccumulator
 from swarmpipe.model.layout import StageLayout, Tile
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.optimization.local import compute_local_tile
+from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.work import Receipt, WeightsManifest, decode_tokens
 from swarmpipe.runtime.arrays import Floats, Payload, Tokens
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.materials import ReplayWeights, UnsavedStepError, WithheldError
-from swarmpipe.verification.task_context import TaskContext
+from swarmpipe.verification.task_context import MAX_ERROR, TaskContext
 from swarmpipe.verification.tolerances import Errors, measure_output_errors
 
-# An auditor compares a secret quarter of each output, which cuts the subject's audit upload by a third.
+# Of inexact work, an auditor compares a secret quarter of each output, which cuts the subject's upload by a third.
 OUTPUT_WINDOW_SHARE = 0.25
 
 
@@ -92,21 +93,15 @@ class PassReplay:
         self._context = context
         self._node_id = node_id
         self._tokens = decode_tokens(context.config, tokens)
-        chunk_count = count_activation_chunks(context.config)
-        window_size = chunk_count if context.materials.is_referee else max(1, int(chunk_count * OUTPUT_WINDOW_SHARE))
-        generator = context.create_random(f"window {receipt.batch_id} {receipt.is_backward}")
-        window_start = generator.randrange(0, chunk_count, window_size)
-        self._window = range(window_start, min(window_start + window_size, chunk_count))
-        fetch_range = context.fetcher.fetch_range
-        fetch_range(node_id, receipt.weights_id, 1)
-        self._input, self._gradient, self._output = (
-            fetch_range(node_id, root, chunk_count, indices) if root else None
-            for root, indices in (
-                (receipt.input_root, None),
-                (receipt.gradient_root, None),
-                (receipt.output_root, self._window),
-            )
+        self._chunk_count = count_activation_chunks(context.config)
+        context.fetcher.fetch_range(node_id, receipt.weights_id, 1)
+        self._input, self._gradient = (
+            context.fetcher.fetch_range(node_id, root, self._chunk_count) if root else None
+            for root in (receipt.input_root, receipt.gradient_root)
         )
+
+    async def fetch_arithmetic(self) -> Arithmetic:
+        return (await fetch_manifest(self._context, self._node_id, self.receipt)).arithmetic
 
     async def fetch_weights(self) -> ReplayWeights:
         context, config = self._context, self._context.config
@@ -123,10 +118,11 @@ class PassReplay:
             payload = None if offset is None else offset[tile.index]
             return compute_local_tile(config, tile, read_saved_tile(tile), payload, manifest.rate_factor)
 
-        return ReplayWeights((manifest.step, manifest.offset_root, manifest.rate_factor), read_tile)
+        key = (manifest.step, manifest.offset_root, manifest.rate_factor)
+        return ReplayWeights(key, read_tile, is_exact=manifest.arithmetic != "inexact")
 
     async def replay(self, precision: Precision, accumulator: Accumulator | None) -> tuple[Floats | None, float]:
-        """Return the output rows in the compared window, and the loss. A backward pass adds to accumulator."""
+        """Return the output rows and the loss. A backward pass adds to accumulator."""
         inputs = PassInputs(
             self._tokens, await self._input if self._input else None, await self._gradient if self._gradient else None
         )
@@ -134,33 +130,70 @@ class PassReplay:
             accumulator = None
         elif accumulator is None:
             accumulator = PartialAccumulator(self._context.layout, ())
-        output, loss = await self._context.replayer.execute(
+        return await self._context.replayer.execute(
             await self.fetch_weights(), precision, lambda executor: run_pass(executor, inputs, accumulator)
         )
-        rows = slice(self._window.start * ACTIVATION_CHUNK_ROWS, self._window.stop * ACTIVATION_CHUNK_ROWS)
-        return None if output is None else output[rows], loss
 
     async def check(self, accumulator: Accumulator | None = None) -> None:
         """Replay the pass and compare its output and loss with the signed ones."""
-        context, receipt, config = self._context, self.receipt, self._context.config
-        exact, exact_loss = await self.replay(context.materials.precision, accumulator)
-        if exact is None or self._output is None:
-            return
-        kind = "gradient" if receipt.is_backward else "activation"
+        await self.fetch_weights()
+        arithmetic = await self.fetch_arithmetic()
+        if arithmetic == "inexact":
+            await self._check_tolerances(accumulator)
+        else:
+            await self._check_bits(arithmetic, accumulator)
 
-        def measure_errors(chunks: Sequence[Payload], loss: float) -> Errors:
-            errors = measure_output_errors(config, kind, chunks, exact)
-            if context.layout.is_last:
-                errors["loss"] = min(abs(loss - exact_loss) / max(exact_loss, 1.0), 1e9) if np.isfinite(loss) else 1e9
-            return errors
+    async def _check_bits(self, precision: Precision, accumulator: Accumulator | None) -> None:
+        """The signed output is downloaded only to measure a mismatch."""
+        context, receipt = self._context, self.receipt
+        output, loss = await self.replay(precision, accumulator)
+        if output is None:
+            return
+        try:
+            root = await context.replayer.compute(lambda: Blob(self._encode_output(output)).root)
+        except FloatingPointError as error:  # the subject would have had the same error
+            raise ProtocolError(f"{self._describe_output()} is signed, but cannot be encoded") from error
+        if root != receipt.output_root or (context.layout.is_last and loss != receipt.loss):
+            claimed = await context.fetcher.fetch_range(self._node_id, receipt.output_root, self._chunk_count)
+            errors = await context.replayer.compute(lambda: self._measure_errors(claimed, receipt.loss, output, loss))
+            context.report_mismatch(self._node_id, self._describe_output(), errors)
+
+    async def _check_tolerances(self, accumulator: Accumulator | None) -> None:
+        context, receipt, chunk_count = self._context, self.receipt, self._chunk_count
+        window_size = chunk_count if context.materials.is_referee else max(1, int(chunk_count * OUTPUT_WINDOW_SHARE))
+        generator = context.create_random(f"window {receipt.batch_id} {receipt.is_backward}")
+        window_start = generator.randrange(0, chunk_count, window_size)
+        window = range(window_start, min(window_start + window_size, chunk_count))
+        rows = slice(window.start * ACTIVATION_CHUNK_ROWS, window.stop * ACTIVATION_CHUNK_ROWS)
+        root = receipt.output_root
+        download = context.fetcher.fetch_range(self._node_id, root, chunk_count, window) if root else None
+        output, loss = await self.replay(context.materials.precision, accumulator)
+        if output is None or download is None:
+            return
 
         async def measure_control() -> Errors:
             control, control_loss = await self.replay("bf16", None)
             assert control is not None
             return await context.replayer.compute(
-                lambda: measure_errors(encode_tensor(config, control, is_gradient=receipt.is_backward), control_loss)
+                lambda: self._measure_errors(self._encode_output(control[rows]), control_loss, output[rows], loss)
             )
 
-        claimed = await self._output
-        errors = await context.replayer.compute(lambda: measure_errors(claimed, receipt.loss))
-        await context.check_errors(self._node_id, f"the {kind} of batch {receipt.batch_id}", errors, measure_control)
+        claimed = await download
+        errors = await context.replayer.compute(lambda: self._measure_errors(claimed, receipt.loss, output[rows], loss))
+        await context.check_errors(self._node_id, self._describe_output(), errors, measure_control)
+
+    def _encode_output(self, rows: Floats) -> list[bytes]:
+        return encode_tensor(self._context.config, rows, is_gradient=self.receipt.is_backward)
+
+    def _measure_errors(self, claimed: Sequence[Payload], claimed_loss: float, rows: Floats, loss: float) -> Errors:
+        errors = measure_output_errors(self._context.config, self._get_output_kind(), claimed, rows)
+        if self._context.layout.is_last:
+            loss_error = abs(claimed_loss - loss) / max(loss, 1.0)
+            errors["loss"] = min(loss_error, MAX_ERROR) if np.isfinite(claimed_loss) else MAX_ERROR
+        return errors
+
+    def _get_output_kind(self) -> str:
+        return "gradient" if self.receipt.is_backward else "activation"
+
+    def _describe_output(self) -> str:
+        return f"the {self._get_output_kind()} of batch {self.receipt.batch_id}"

@@ -33,10 +33,8 @@ async def check_tile_sum(
 
     terms = await gather_in_order(map(fetch_term, update_ids))
 
-    def measure_error() -> float:
-        payloads, hop_counts = [payload for payload, _ in terms], [hop_count for _, hop_count in terms]
-        return measure_tile_error(
-            tile, claimed, combine_updates(context.config, tile, payloads, hop_counts, bits), bits
-        )
-
-    await context.check_errors(node_id, f"tile {tile.index}", {kind: await context.replayer.compute(measure_error)})
+    payloads, hop_counts = [payload for payload, _ in terms], [hop_count for _, hop_count in terms]
+    expected = await context.replayer.compute(lambda: combine_updates(context.config, tile, payloads, hop_counts, bits))
+    if claimed != expected:
+        error = await context.replayer.compute(lambda: measure_tile_error(tile, claimed, expected, bits))
+        context.report_mismatch(node_id, f"tile {tile.index}", {kind: error})

@@ -9,7 +9,15 @@ from swarmpipe.protocol.audit_messages import ReceiptTask
 from swarmpipe.protocol.signing import S, Signed
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.materials import Materials
-from swarmpipe.verification.tolerances import CONTROL_FACTOR, TOLERANCES, Errors
+from swarmpipe.verification.tolerances import (
+    CONTROL_FACTOR,
+    REFUTATION_SEVERITY,
+    SMALL_MISMATCH_SEVERITY,
+    TOLERANCES,
+    Errors,
+)
+
+MAX_ERROR = 1e9  # stands for an error that is not finite
 
 
 class FalseStatementError(Exception):
@@ -45,6 +53,7 @@ class TaskContext:
         self.witness = b""
         self.neighbour_tasks: list[ReceiptTask] = []
         self.latest_pass: ReceiptTask | None = None
+        self.small_mismatch: FalseStatementError | None = None  # the first
         self.seed = seed
 
     def create_random(self, purpose: str) -> random.Random:
@@ -65,6 +74,20 @@ class TaskContext:
         except ProtocolError as error:
             raise InvalidTaskError(str(error)) from error
 
+    def report_mismatch(self, node_id: int, subject: str, errors: Errors) -> None:
+        """Raise FalseStatementError for exact work that differs from its replay, unless every error is small.
+
+        A small mismatch fails the task only at its end, so that it cannot hide a large one.
+        """
+        errors = {kind: error if error < MAX_ERROR else MAX_ERROR for kind, error in errors.items()}
+        self._record_errors(errors)
+        large_kinds = [kind for kind, error in errors.items() if error > SMALL_MISMATCH_SEVERITY * TOLERANCES[kind]]
+        kind = next(iter(large_kinds or errors))
+        failure = FalseStatementError(node_id, f"{subject} has {kind} error={errors[kind]:.3g}; expected equal bits")
+        if large_kinds:
+            raise failure
+        self.small_mismatch = self.small_mismatch or failure
+
     async def check_errors(
         self,
         node_id: int,
@@ -78,11 +101,15 @@ class TaskContext:
         """
         if not all(map(math.isfinite, errors.values())):
             raise FloatingPointError(f"the replay of {subject} is not finite")
-        for kind, error in errors.items():
-            self.errors[kind] = max(error, self.errors.get(kind, 0.0))
+        self._record_errors(errors)
         exceeded_kinds = [kind for kind, error in errors.items() if error > TOLERANCES[kind]]
         control = await measure_control() if exceeded_kinds and measure_control and self.materials.is_referee else {}
         for kind in exceeded_kinds:
             limit = TOLERANCES[kind] + CONTROL_FACTOR * control.get(kind, 0.0)
-            if errors[kind] > limit:
+            # A control with an unusual error shows an input too ill-conditioned to bound another device's error.
+            if errors[kind] > limit and control.get(kind, 0.0) <= REFUTATION_SEVERITY * TOLERANCES[kind]:
                 raise FalseStatementError(node_id, f"{subject} has {kind} error={errors[kind]:.3g}, above {limit:.3g}")
+
+    def _record_errors(self, errors: Errors) -> None:
+        for kind, error in errors.items():
+            self.errors[kind] = max(error, self.errors.get(kind, 0.0))

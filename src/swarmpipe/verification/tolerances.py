@@ -9,7 +9,7 @@ from swarmpipe.compression.activations import measure_tensor_excess
 from swarmpipe.config.run import RunConfig
 from swarmpipe.runtime.arrays import Floats, Payload
 
-# Every worker is held to the bf16 tolerance, because a cheater would declare the loosest precision.
+# For inexact work, screens and aggregates. Every inexact device gets the bf16 tolerance, whatever its precision.
 TOLERANCES = {
     "activation": 0.008,
     "activation_row": 0.03,
@@ -26,6 +26,8 @@ TOLERANCES = {
     "screen_update": 0.9,
 }
 
+# Exact work that differs from its replay by less than this share of each tolerance may be due to faulty memory.
+SMALL_MISMATCH_SEVERITY = 0.2
 # The referee adds this multiple of the error of its own bf16 replay, so an ill-conditioned input cannot frame a node.
 CONTROL_FACTOR = 3.0
 # A dispute is refuted if every error that the referee measures is below this share of its tolerance.

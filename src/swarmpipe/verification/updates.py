@@ -8,6 +8,7 @@ import numpy as np
 from swarmpipe.compression.tiles import decode_tile, encode_tile
 from swarmpipe.model.accumulator import PartialAccumulator
 from swarmpipe.model.layout import Tile
+from swarmpipe.optimization.local import measure_update_scale
 from swarmpipe.protocol.audit_messages import Attestation, ReceiptTask, RecheckTask, UpdateTask
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import decode
@@ -118,25 +119,39 @@ class UpdateAudit:
         )
         validate_header(header, hops)
         context.hop_count = len(hops)
-        receipts = [(receipt, hop.tokens) for hop in hops for receipt in (hop.forward, hop.backward) if receipt]
         sampled = context.create_random("forward").choice(hops)
         self._sampled_receipts = [sampled.forward or sampled.backward, sampled.backward]
-        if not context.materials.is_referee:
-            # Each offset is a download of its own, so an auditor replays only the forward passes of a secret one.
-            weights_ids = {hop.backward.weights_id for hop in hops} | {self._sampled_receipts[0].weights_id}
-            receipts = [item for item in receipts if item[0].weights_id in weights_ids]
-        receipts.sort(key=lambda item: (item[0].weights_step, item[0].weights_id))  # loads each offset once
-        self._passes = [PassReplay(context, node_id, receipt, tokens) for receipt, tokens in receipts]
+        # Backward passes keep the order of accumulation. A forward pass precedes the first with the same weights.
+        positions = {hop.backward.weights_id: index for index, hop in reversed(list(enumerate(hops)))}
+        passes = [((index, 1, b""), hop.backward, hop.tokens) for index, hop in enumerate(hops)]
+        # Each offset is a download of its own, so an auditor replays only the forward passes of a secret one.
+        weights_ids = {*positions, self._sampled_receipts[0].weights_id}
+        for hop in hops:
+            if (receipt := hop.forward) and (context.materials.is_referee or receipt.weights_id in weights_ids):
+                passes.append(((positions.get(receipt.weights_id, -1), 0, receipt.weights_id), receipt, hop.tokens))
+        passes.sort(key=lambda item: item[0])
+        self._passes = [PassReplay(context, node_id, receipt, tokens) for _, receipt, tokens in passes]
         try:
-            await gather_in_order(replay.fetch_weights() for replay in self._passes)
+            by_step = sorted(self._passes, key=lambda replay: replay.receipt.weights_step)
+            await gather_in_order(replay.fetch_weights() for replay in by_step)
         except MissingWeightsError as error:  # the audit may be waived, so the subject must not choose the step
-            if (step := receipts[-1][0].weights_step) - header.version > get_step_span(context.config):
+            if (step := by_step[-1].receipt.weights_step) - header.version > get_step_span(context.config):
                 raise WithheldError(node_id, f"an update of version={header.version} names step={step}") from error
             raise
+        for replay in self._passes:
+            if (arithmetic := await replay.fetch_arithmetic()) != header.arithmetic:
+                raise ProtocolError(f"an update with arithmetic={header.arithmetic} has a pass in {arithmetic}")
 
     async def _check_tiles(self, header: UpdateHeader, accumulator: PartialAccumulator) -> None:
         context = self._context
-        expected = await context.replayer.compute(lambda: self._encode_tiles(accumulator))
+        try:
+            expected = await context.replayer.compute(lambda: self._encode_tiles(accumulator))
+        except FloatingPointError as error:
+            if header.arithmetic == "inexact":
+                raise
+            raise ProtocolError(f"update {header.sequence} is signed, but its gradient is not finite") from error
+        if expected == self._claimed_tiles:
+            return
 
         def measure_errors(claimed: dict[int, Payload]) -> Errors:
             tiles, bits = context.layout.tiles, context.config.update_bits
@@ -147,7 +162,10 @@ class UpdateAudit:
             return await context.replayer.compute(lambda: measure_errors(self._encode_tiles(control)))
 
         errors = await context.replayer.compute(lambda: measure_errors(self._claimed_tiles))
-        await context.check_errors(self._node_id, f"update {header.sequence}", errors, measure_control)
+        if header.arithmetic == "inexact":
+            await context.check_errors(self._node_id, f"update {header.sequence}", errors, measure_control)
+        else:
+            context.report_mismatch(self._node_id, f"update {header.sequence}", errors)
 
     async def _check_offset(self) -> None:
         context, generator = self._context, self._context.create_random("offset")
@@ -170,11 +188,8 @@ class UpdateAudit:
     def _encode_tiles(self, accumulator: PartialAccumulator) -> dict[int, Payload]:
         """Return the sampled tiles as encode_local_update would."""
         tiles = [self._context.layout.tiles[index] for index in self._tile_indices]
-        scales = {}
-        for matrix_index in {tile.matrix_index for tile in tiles}:
-            gradient = accumulator.get_matrix(matrix_index)
-            norm = measure_norm(gradient)
-            scales[matrix_index] = np.float32(math.sqrt(gradient.size) / norm if norm else 0)
+        matrix_indices = {tile.matrix_index for tile in tiles}
+        scales = {index: measure_update_scale(accumulator.get_matrix(index)) for index in matrix_indices}
         bits = self._context.config.update_bits
         return {tile.index: encode_tile(accumulator.get_tile(tile) * scales[tile.matrix_index], bits) for tile in tiles}
 

@@ -27,12 +27,15 @@ async def verify_task(task: Task, seed: bytes, materials: Materials, timeout_s: 
     """Return "failed" only for a signed statement that is provably false, or for the alarm of a screen."""
     context = TaskContext(materials, seed)
     outcome: Outcome = "passed"
-    node_id, reason = 0, ""
+    node_id, reason, is_small_mismatch = 0, "", False
     try:
         async with asyncio.timeout(timeout_s):
             await _dispatch_task(context, task)
+        if context.small_mismatch is not None:
+            raise context.small_mismatch
     except FalseStatementError as error:
         outcome, node_id, reason = "failed", error.node_id, str(error)
+        is_small_mismatch = error is context.small_mismatch
     except UnansweredError as error:
         outcome = "withheld" if isinstance(error, WithheldError) else "unanswered"
         node_id, reason = error.node_id, str(error)
@@ -56,6 +59,7 @@ async def verify_task(task: Task, seed: bytes, materials: Materials, timeout_s: 
         context.witness,
         context.neighbour_tasks,
         context.latest_pass if outcome == "failed" else None,
+        is_small_mismatch=is_small_mismatch,
     )
 
 

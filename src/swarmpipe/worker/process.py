@@ -207,7 +207,7 @@ class Worker:
             session=self.session,
             compute=self._compute,
             evidence=self._evidence,
-            precision=settings.precision or select_precision(settings.device),
+            precision=settings.precision or select_precision(settings.device, welcome.config.arithmetic),
             device=settings.device,
             view=welcome.view,
         )

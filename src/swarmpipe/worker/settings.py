@@ -17,7 +17,7 @@ class WorkerSettings:
     upload_mbps: float | None = None
     thread_count: int = 1
     device: str = "cpu"
-    precision: Precision | None = None  # None: bf16 where the device computes it natively, otherwise fp32
+    precision: Precision | None = None  # None: the run's arithmetic on a CPU, and the fastest on a GPU
     # Keeps pending credit even if the power fails within a round trip of a sample. It is off because every tensor then
     # reaches the disk, about twice the upload. Turn it on where power cuts are frequent; journal/credit-loss.md.
     syncs_evidence: bool = False

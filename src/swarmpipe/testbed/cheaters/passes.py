@@ -41,7 +41,7 @@ class ScaledActivation(FalseForward):
 
 
 class UnderTolerance(ScaledActivation):
-    """Stays within the tolerance, so it is never flagged. It saves no compute."""
+    """Stays within the tolerance of inexact devices, so only exact replay detects it. It saves no compute."""
 
     scale = 1 + TOLERANCES["activation"] / 2
 

@@ -7,8 +7,11 @@ from collections.abc import Callable
 from typing import Any, TypeVar
 
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
+from swarmpipe.model.accumulator import Accumulator
+from swarmpipe.model.layers import GradientSlice
 from swarmpipe.model.layout import StageLayout, Tile
-from swarmpipe.model.stage import StageExecutor, Traces
+from swarmpipe.model.stage import StageExecutor
+from swarmpipe.model.stage_pass import StagePass
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.testbed.emulation.costs import StageCosts, compute_stage_costs
 from swarmpipe.testbed.scenario import Scenario
@@ -59,29 +62,33 @@ def _meter_operations(scenario: Scenario, meter: CostMeter) -> None:
         """get_cost_s takes the stage's costs, followed by the arguments of the method."""
         method = getattr(owner, method_name)
 
-        def call_method(self: StageExecutor | Trainer, *arguments: Any, **keywords: Any) -> Any:
+        def call_method(self: StageExecutor | StagePass | Trainer, *arguments: Any, **keywords: Any) -> Any:
             meter.total_s += get_cost_s(get_costs(self.layout.stage_index), self, *arguments, **keywords)
             return method(self, *arguments, **keywords)
 
         setattr(owner, method_name, call_method)
 
-    def get_pass_s(costs: StageCosts, layout: StageLayout, inputs: Floats) -> float:
+    def get_pass_s(costs: StageCosts, layout: StageLayout, row_count: int) -> float:
         """A screen covers one chunk of rows in a model of any size."""
         if meter.kind == "screen":
             return costs.pass_s * ACTIVATION_CHUNK_ROWS / costs.layout.config.microbatch_tokens
-        return costs.pass_s * int(inputs.shape[0] * inputs.shape[1]) / layout.config.microbatch_tokens
+        return costs.pass_s * row_count / layout.config.microbatch_tokens
 
-    def charge_passes(method_name: str, pass_count: int) -> None:
-        charge(
-            StageExecutor,
-            method_name,
-            lambda costs, executor, inputs, *_: pass_count * get_pass_s(costs, executor.layout, inputs),
-        )
+    def get_forward_s(costs: StageCosts, stage_pass: StagePass, inputs: Floats, *_: object) -> float:
+        return get_pass_s(costs, stage_pass.layout, inputs.shape[0] * inputs.shape[1])
 
-    def get_backward_s(
-        costs: StageCosts, executor: StageExecutor, inputs: Floats, _: Floats, __: object, traces: Traces | None = None
-    ) -> float:
-        return (3 if traces is None else 2) * get_pass_s(costs, executor.layout, inputs)
+    def get_backward_s(costs: StageCosts, stage_pass: StagePass, _: Floats | None) -> float:
+        pass_count = 1 if stage_pass.is_deferred else 2
+        return pass_count * get_pass_s(costs, stage_pass.layout, stage_pass.count_backward_rows())
+
+    def list_metered_slices(stage_pass: StagePass, accumulator: Accumulator) -> list[GradientSlice]:
+        slices = list_slices(stage_pass, accumulator)
+
+        def run_slice(add_slice: GradientSlice) -> None:
+            meter.total_s += get_costs(stage_pass.layout.stage_index).pass_s / len(slices)
+            add_slice()
+
+        return [functools.partial(run_slice, add_slice) for add_slice in slices]
 
     def get_load_s(costs: StageCosts, executor: StageExecutor, tile: Tile, values: Floats) -> float:
         return costs.load_s * tile.size / executor.layout.parameter_count
@@ -89,10 +96,11 @@ def _meter_operations(scenario: Scenario, meter: CostMeter) -> None:
     def get_step_s(costs: StageCosts, trainer: Trainer, step: int, *_: object) -> float:
         return costs.step_s if trainer.weights and trainer.weights.step != step else 0.0
 
-    charge_passes("forward", 1)
-    charge_passes("compute_loss", 1)
-    charge_passes("backward_loss", 3)
-    charge(StageExecutor, "backward", get_backward_s)
+    for method_name in ("forward", "recompute", "forward_loss"):
+        charge(StagePass, method_name, get_forward_s)
+    charge(StagePass, "backward", get_backward_s)
+    list_slices = StagePass.list_gradient_slices
+    StagePass.list_gradient_slices = list_metered_slices  # type: ignore[method-assign, assignment]
     charge(StageExecutor, "load_tile", get_load_s)
     charge(Trainer, "encode_update", lambda costs, _: costs.encode_s)
     charge(Trainer, "rebase", get_step_s)

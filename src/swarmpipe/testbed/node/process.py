@@ -24,6 +24,7 @@ from swarmpipe.testbed.node.injection import Injector
 from swarmpipe.testbed.node.run_view_service import RunViewService
 from swarmpipe.testbed.node.shaper import LinkSettings, ShapedLink
 from swarmpipe.testbed.plan import Plan
+from swarmpipe.testbed.scenario import INEXACT_DEVICES
 from swarmpipe.worker.compute import ComputeThread
 from swarmpipe.worker.process import Worker
 from swarmpipe.worker.replica import Replica
@@ -80,7 +81,7 @@ async def run_node(directory: Path, plan: Plan, launch: NodeLaunch) -> None:
                 account=node.name,
                 host_id=node.host_id,
                 stage_index=node.stage_index,
-                device="cuda" if node.kernels == "cuda" else "cpu",
+                device=INEXACT_DEVICES.get(node.kernels, "cpu"),
                 precision=restrict_kernels(node.kernels),
                 is_verbose=True,
             )
@@ -115,12 +116,12 @@ def create_worker_class(plan: Plan, name: str, injector: Injector) -> type[Worke
 
 
 def restrict_kernels(kernels: str) -> Precision | None:
-    """Emulate another CPU in this process, so that replicas round differently. Return the precision to request."""
-    if kernels in ("native", "cuda"):
-        return None
-    instruction_sets = [name for name in hardware.list_instruction_sets() if name == kernels]
-    hardware.list_instruction_sets = lambda: instruction_sets
-    return "bf16" if kernels == "torch_bf16" else "fp32"
+    """Emulate another CPU in this process. Return the precision to request."""
+    if kernels in hardware.INSTRUCTION_SETS:
+        allowed = hardware.INSTRUCTION_SETS[hardware.INSTRUCTION_SETS.index(kernels) :]
+        instruction_sets = [name for name in hardware.list_instruction_sets() if name in allowed]
+        hardware.list_instruction_sets = lambda: instruction_sets  # type: ignore[assignment]
+    return "bf16" if kernels == "torch_bf16" else None
 
 
 def create_slow_thread_class(slowdown: float) -> type[ComputeThread]:

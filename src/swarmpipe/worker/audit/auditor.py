@@ -29,6 +29,7 @@ from swarmpipe.verification.materials import (
     MissingWeightsError,
     ReplayWeights,
     TileReader,
+    can_replay,
     create_requester,
     create_tile_reader,
     load_tiles,
@@ -78,9 +79,10 @@ class WorkerReplayer:
         def run_job() -> T:
             if weights.is_approximate and trainer.weights is not None and trainer.weights.step == weights.key[0]:
                 return function(trainer.executor)
-            if layout.is_large:
+            if layout.is_large and can_replay(trainer.executor, weights, precision):
                 return self._borrow_executor(weights, function)
-            return function(self._cache.load_executor(layout, weights, precision))
+            cache = ExecutorCache() if layout.is_large else self._cache  # a large stage retains no second executor
+            return function(cache.load_executor(layout, weights, precision))
 
         return await self.compute(run_job)
 

@@ -3,7 +3,8 @@
 from dataclasses import dataclass
 
 from swarmpipe.model.layout import StageLayout, get_kept_size_limit, get_trace_size
-from swarmpipe.model.stage import StageExecutor, Traces
+from swarmpipe.model.stage import StageExecutor
+from swarmpipe.model.stage_pass import StagePass
 from swarmpipe.runtime.arrays import Floats, Tokens
 from swarmpipe.worker.work_items import LocalWeights
 
@@ -15,7 +16,7 @@ class KeptPass:
     executor: StageExecutor
     weights: LocalWeights
     inputs: Floats | Tokens
-    traces: Traces
+    stage_pass: StagePass
 
 
 class KeptPasses:

@@ -7,7 +7,7 @@ import numpy as np
 
 from swarmpipe.compression.activations import decode_tensor, encode_tensor, normalize_gradient
 from swarmpipe.model.layout import Tile
-from swarmpipe.model.stage import StageExecutor, Traces
+from swarmpipe.model.stage import StageExecutor
 from swarmpipe.optimization.local import combine_updates, compute_local_tile, encode_local_update
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.encoding import encode, encode_blob, merge_ids
@@ -81,9 +81,9 @@ class Trainer:
     def compute_forward(self, hop: Hop, inputs: Floats | Tokens) -> Floats:
         if not self.kept_passes.has_capacity(self.executor):
             return self.executor.forward(inputs)
-        traces: Traces = []
-        output = self.executor.forward(inputs, traces)
-        self.kept_passes.add(hop.batch_id, KeptPass(self.executor, self._get_weights(), inputs, traces))
+        stage_pass = self.executor.start_pass(inputs.shape[1], keeps_traces=True)
+        output = stage_pass.forward(inputs)
+        self.kept_passes.add(hop.batch_id, KeptPass(self.executor, self._get_weights(), inputs, stage_pass))
         return output
 
     def compute_backward(
@@ -94,7 +94,10 @@ class Trainer:
             return self.executor.backward_loss(cast(Floats, inputs), self.decode_targets(hop), self.accumulator)
         if kept := self.kept_passes.get(hop.batch_id):
             self.kept_passes.remove(hop.batch_id)
-            return kept.executor.backward(inputs, gradient, self.accumulator, kept.traces), 0.0
+            input_gradient = kept.stage_pass.backward(gradient)
+            for add_slice in kept.stage_pass.list_gradient_slices(self.accumulator):
+                add_slice()
+            return input_gradient, 0.0
         return self.executor.backward(inputs, gradient, self.accumulator), 0.0
 
     def encode_update(self) -> Iterator[bytes]:
@@ -134,6 +137,7 @@ class Trainer:
             merge_ids([hop.path for hop in hops]),
             tiles.root,
             hop_records.root,
+            self.executor.arithmetic,
         )
 
     def rebase(self, step: int, resolved_sequence: int) -> None:
@@ -170,9 +174,8 @@ class Trainer:
         offset = register(self._create_offset(updates)) if updates else None
         rate_factor = self.context.view.rate_factor
         self.load_executor(step, offset, rate_factor)
-        manifest = WeightsManifest(
-            step, [update.update_id for update in updates], offset.root if offset else b"", rate_factor
-        )
+        update_ids, offset_root = [update.update_id for update in updates], offset.root if offset else b""
+        manifest = WeightsManifest(step, update_ids, offset_root, rate_factor, self.executor.arithmetic)
         self.weights = LocalWeights(step, register(encode_blob(manifest)), offset, rate_factor, updates)
 
     def encode_offset_tile(self, tile: Tile, updates: Sequence[LocalUpdate]) -> bytes:

@@ -1,0 +1,44 @@
+"""Executors with test weights."""
+
+import numpy as np
+
+from swarmpipe.model.hardware import list_instruction_sets
+from swarmpipe.model.layout import create_initial_weights, create_layout
+from swarmpipe.model.native_operations import NativeOperations
+from swarmpipe.model.stage import StageExecutor
+
+NEW_BLOCK = {
+    "width": 96,
+    "head_width": 16,
+    "key_value_head_count": 2,
+    "query_key_norm": True,
+    "norm_gains": True,
+    "rope_theta": 500_000.0,
+    "norm_epsilon": 1e-6,
+    "block_count": 5,
+}
+
+
+def list_builds(precision):
+    return [name for name in list_instruction_sets() if (precision, name) != ("fp32", "avx512_bf16")]
+
+
+def create_weights(layout):
+    """Return weights that are large enough for attention to be far from uniform, and gains that are far from 1."""
+    weights = 2 * create_initial_weights(layout)
+    for matrix in layout.matrices:
+        if matrix.kind == "gain":
+            weights[matrix.start : matrix.stop] = np.random.default_rng(matrix.start).random(matrix.column_count) - 0.5
+    return weights
+
+
+def create_stage(config, stage_index, backend="cpu", precision="fp32", thread_count=1):
+    """backend is a device or an instruction set."""
+    layout = create_layout(config, stage_index)
+    if backend in list_instruction_sets():
+        executor = StageExecutor(layout, precision, operations=NativeOperations(precision, backend, thread_count))
+    else:
+        executor = StageExecutor(layout, precision, backend)
+    weights = create_weights(layout)
+    executor.load_weights(weights)
+    return executor, weights

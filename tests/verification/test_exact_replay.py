@@ -1,0 +1,91 @@
+"""Audits of work that declares an exact arithmetic."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from swarmpipe.config.run import create_config
+from swarmpipe.model import hardware
+from swarmpipe.protocol.work import is_arithmetic_allowed
+from swarmpipe.worker.pipeline import kept_passes
+from tests.verification.miniature import NODE_IDS, Miniature
+from tests.verification.test_verifier import verify_forged_header
+
+NEW_BLOCK = {"key_value_head_count": 1, "query_key_norm": True, "norm_gains": True}
+
+
+@pytest.mark.parametrize("precision", ["fp32", "bf16"])
+def test_portable_auditor_finds_no_differing_bit(tmp_path, monkeypatch, precision):
+    swarm = Miniature(tmp_path, precision=precision, sequence_length=32, **NEW_BLOCK)
+    updates = swarm.create_updates()
+    monkeypatch.setattr(hardware, "list_instruction_sets", lambda: ["portable"])
+    for stage_index, update in enumerate(updates):
+        verdict = swarm.verify_update(stage_index, update, is_referee=False)
+        assert (verdict.outcome, verdict.errors) == ("passed", {}), verdict.reason
+        assert swarm.screen_update(stage_index, update).outcome == "passed"
+
+
+@pytest.mark.parametrize("strategy", ["under_tolerance", "partial_weight_gradient"])
+def test_cheat_within_the_tolerances_fails(tmp_path, strategy):
+    swarm = Miniature(tmp_path, {1: strategy}, precision="bf16")
+    verdict = swarm.verify_update(1, swarm.create_updates()[1], is_referee=False)
+    assert (verdict.outcome, verdict.node_id) == ("failed", NODE_IDS[1])
+    assert strategy == "under_tolerance" or not verdict.is_small_mismatch
+
+
+@pytest.mark.parametrize(("relative_error", "is_small"), [(1e-4, True), (0.5, False)])
+def test_size_of_an_accumulator_error_is_reported(tmp_path, relative_error, is_small):
+    swarm = Miniature(tmp_path)
+    swarm.run_microbatch()
+    accumulator = swarm.trainers[1].accumulator
+    accumulator *= 1 + relative_error * np.random.default_rng(0).standard_normal(len(accumulator), np.float32)
+    verdict = swarm.verify_update(1, swarm.close_updates()[1])
+    assert (verdict.outcome, verdict.is_small_mismatch) == ("failed", is_small), verdict.reason
+
+
+def test_small_mismatch_does_not_hide_a_large_one(tmp_path):
+    swarm = Miniature(tmp_path, {1: "under_tolerance"})
+    swarm.is_cheating, swarm.trainers[1].scale = True, 1.0001
+    swarm.run_microbatch()
+    assert swarm.verify_update(1, swarm.close_updates()[1]).is_small_mismatch
+    swarm.run_microbatch()
+    swarm.trainers[1].accumulator *= -1
+    verdict = swarm.verify_update(1, swarm.close_updates()[1])
+    assert (verdict.outcome, verdict.is_small_mismatch) == ("failed", False)
+
+
+def test_hops_with_alternating_weights_are_replayed_in_the_order_of_the_header(tmp_path, monkeypatch):
+    monkeypatch.setattr(kept_passes, "get_kept_size_limit", lambda layout: 0)
+    swarm = Miniature(tmp_path)
+    swarm.create_updates()
+    trainer = swarm.trainers[1]
+    all_updates = trainer.updates
+    for update_count in (3, 1, 2, 3, 1):
+        trainer.updates = all_updates[:update_count]
+        trainer.load_local_weights()
+        swarm.run_microbatch()
+    verdict = swarm.verify_update(1, swarm.close_updates()[1])
+    assert (verdict.outcome, verdict.errors, verdict.hop_count) == ("passed", {}, 5), verdict.reason
+
+
+def test_exact_header_cannot_cover_inexact_passes(tmp_path):
+    swarm = Miniature(tmp_path, device="torch")
+    header = msgspec.structs.replace(swarm.create_updates()[1].header, arithmetic="fp32")
+    verdict = verify_forged_header(swarm, header)
+    assert verdict.outcome == "failed" and "has a pass in inexact" in verdict.reason
+
+
+@pytest.mark.parametrize(
+    ("overrides", "expected_names"),
+    [
+        ({}, ["bf16"]),
+        ({"inexact_accounts": ["other"]}, ["bf16"]),
+        ({"inexact_accounts": ["account"]}, ["bf16", "inexact"]),
+        ({"inexact_accounts": ["*"], "arithmetic": "fp32"}, ["fp32", "inexact"]),
+        ({"arithmetic": "inexact"}, ["fp32", "bf16", "inexact"]),
+    ],
+)
+def test_only_allowed_accounts_may_submit_inexact_updates(overrides, expected_names):
+    config = create_config({"model": "tiny", "stage_count": 2, **overrides})
+    names = [name for name in ("fp32", "bf16", "inexact") if is_arithmetic_allowed(config, name, "account")]
+    assert names == expected_names

@@ -78,6 +78,7 @@ class Coordinator:
         self.live_indices: list[int] = []
         self.on_start: list[Callable[[Coordinator], Coroutine[Any, Any, None]]] = []
         self.log_error = ""  # why this coordinator cannot follow the log, and therefore does not serve
+        self.log_read_time = time.monotonic()  # of the latest linearizable read
         self._link = link
 
     @property
@@ -178,13 +179,13 @@ class Coordinator:
 
     async def _follow_log(self, supervisors: SupervisorService) -> None:
         """Serve only while linearizable reads succeed, so that no answer comes from a stale state."""
-        read_time = time.monotonic()
+        self.log_read_time = time.monotonic()
         while True:
             try:
                 await self.log.catch_up()
-                read_time, self.log_error = time.monotonic(), ""
+                self.log_read_time, self.log_error = time.monotonic(), ""
             except UnavailableError as error:
-                if time.monotonic() - read_time > QUORUM_TIMEOUT_S:
+                if time.monotonic() - self.log_read_time > QUORUM_TIMEOUT_S:
                     self._set_log_error(str(error))
             supervisors.set_serving(not self.log_error)
             await asyncio.sleep(ANNOUNCE_INTERVAL_S)

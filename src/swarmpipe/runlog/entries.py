@@ -176,6 +176,8 @@ class StepSaved(BaseEntry, frozen=True, rename={"cutoff_delay_s": "cut_delay_s"}
     step_interval_s: float
     cutoff_delay_s: float  # from this entry to the next cutoff
     next_learning_rate: float
+    worker_count: int = 0  # connected; for the dashboard, like round_trip_s
+    round_trip_s: float = 0.0  # of a microbatch
 
 
 class NodesFlagged(BaseEntry, frozen=True):

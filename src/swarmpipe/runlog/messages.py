@@ -65,6 +65,7 @@ class StageStatus(Message, frozen=True):
     training_loss: float  # last stage only
     traffic: StageTraffic = StageTraffic()
     empty_step: int = -1  # the step for which the stage has prepared a record without work
+    prepared_step: int = -1  # the step for which it has prepared any record
 
 
 class StagePrepared(Message, frozen=True):

@@ -17,6 +17,7 @@ from swarmpipe.runlog.batches import BatchTable
 from swarmpipe.runlog.entries import Flag, Holder, InviteRecord, NodeRecord, RefusalReason, StageRecord
 from swarmpipe.runlog.optimizer_lineage import OptimizerLineage
 from swarmpipe.runlog.penalties import PenaltyTable
+from swarmpipe.runlog.progress import LossPoint, Progress, StepPoint, append_point
 
 MAX_COUNTED_INTERVALS = 3  # a longer gap between saves is a pause
 MAX_HELDOUT_LOSS_COUNT = 512
@@ -35,6 +36,7 @@ class RunState(msgspec.Struct):
     dataset_digest: bytes
     stages: list[StageState]
     base_learning_rate: float
+    progress: Progress
     entry_count: int = 1
     leader_index: int = -1
     supervisor_indices: list[int] = []
@@ -67,7 +69,8 @@ class RunState(msgspec.Struct):
     @classmethod
     def create(cls, entry: entries.RunCreated) -> "RunState":
         stages = [StageState() for _ in range(entry.config.stage_count)]
-        return cls(entry.config, entry.batches_per_epoch, entry.dataset_digest, stages, entry.config.learning_rate)
+        config = entry.config
+        return cls(config, entry.batches_per_epoch, entry.dataset_digest, stages, config.learning_rate, Progress())
 
     @property
     def step(self) -> int:
@@ -215,6 +218,7 @@ class RunState(msgspec.Struct):
             case entries.HeldoutMeasured():
                 self.heldout_losses.append((entry.step, entry.loss))
                 del self.heldout_losses[:-MAX_HELDOUT_LOSS_COUNT]
+                append_point(self.progress.losses, LossPoint(entry.step, entry.loss))
                 self.divergence = self.divergence or entry.pause_reason
             case entries.RollbackRequested():
                 self.rollback = entry
@@ -268,5 +272,7 @@ class RunState(msgspec.Struct):
             elapsed_s = entry.unix_time - self.last_saved.unix_time
             self.training_s += min(max(0.0, elapsed_s), MAX_COUNTED_INTERVALS * entry.step_interval_s)
         self.last_saved = entry
+        point = StepPoint(entry.step, entry.unix_time, self.token_count, entry.worker_count, entry.round_trip_s)
+        append_point(self.progress.steps, point)
         self.batches.close_leases(max(self.min_version, entry.step - config.max_staleness), config.stage_count)
         self.ledger.apply_step(config, entry.step, records)

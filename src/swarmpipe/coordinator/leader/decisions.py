@@ -188,7 +188,10 @@ class Leader:
             config, state.next_step + 1 - state.skipped_step_count, state.training_s + interval_s
         )
         digests = list(map(hash_bytes, blobs))
-        return entries.StepSaved(state.next_step, digests, unix_time, interval_s, cutoff_delay_s, learning_rate), blobs
+        worker_count = sum(len(status.replicas) for status in self._statuses.values())
+        round_trip_s = self._statuses[0].traffic.round_trip_s if 0 in self._statuses else 0.0
+        schedule = unix_time, interval_s, cutoff_delay_s, learning_rate
+        return entries.StepSaved(state.next_step, digests, *schedule, worker_count, round_trip_s), blobs
 
     def _schedule_cutoff(self, now: float) -> tuple[float, float]:
         """Return the smoothed step interval, and the delay from a commit at now to the next cutoff.

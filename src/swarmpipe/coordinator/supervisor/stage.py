@@ -391,5 +391,6 @@ class Supervisor:
             get_median_return_s(members),
             self._training_loss,
             empty_step=self.stage.state.next_step if self._is_record_empty() else -1,
+            prepared_step=self._record.step if self._record else -1,
             traffic=describe_traffic([member for member in members if self._is_working(member)]),
         )

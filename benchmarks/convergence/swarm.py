@@ -84,6 +84,7 @@ class SwarmEmulator:
             if self._get_rank(stage_index, replica_index) == mailbox.rank
         }
         self._states: dict[tuple[int, int], bytes] = {}
+        self._flag_generator = np.random.default_rng(7)
         self._kept_inputs: dict[tuple[int, int], Any] = {}
         self._losses: list[float] = []
         self._drifts: list[float] = []
@@ -180,6 +181,8 @@ class SwarmEmulator:
             self._drifts.append(self._replicas[self._config.stage_count - 1, 0].measure_drift(self._saved_step))
 
     def _publish_tiles(self, step: int) -> None:
+        if self._flag_generator.random() < 1 - np.exp(-self._experiment.flags_per_step):
+            self._states.clear()
         for layout in self._layouts:
             for tile in layout.tiles:
                 key = (layout.stage_index, tile.index)

@@ -11,7 +11,7 @@ from swarmpipe.optimization.published import (
     apply_published_tile,
     validate_published_tile,
 )
-from swarmpipe.optimization.state import get_state_size
+from swarmpipe.optimization.state import decode_state, encode_state, get_state_size
 from swarmpipe.runtime.errors import ProtocolError
 
 
@@ -152,3 +152,23 @@ def test_plain_averaging_saves_the_mean_of_the_local_weights():
         config, tile, values, aggregate_tile(config, tile, contributions, None)[0], config.learning_rate
     )
     assert measure_rms(values - expected) < 0.02 * measure_rms(expected)
+
+
+@pytest.mark.parametrize("kind", ["block", "embedding", "head"])
+@pytest.mark.parametrize("outer_optimizer", ["muon", "nesterov"])
+@pytest.mark.parametrize("field_name", ["momentum", "residual", "gradient_rms"])
+def test_forged_state_fades(kind, outer_optimizer, field_name):
+    config, tile = create_tile(kind, outer_optimizer=outer_optimizer, published_bits=4)
+    contributions = [create_contribution(config, tile, 0)]
+    _, state = aggregate_tile(config, tile, contributions, None)
+    forged = decode_state(tile, state)
+    if getattr(forged, field_name) is not None:
+        setattr(forged, field_name, np.float32(1e9) * np.abs(create_values(tile, 1)))
+    forged.step_count, honest = 1000, decode_state(tile, state)
+    honest.step_count = 1000
+    results = []
+    for state in map(encode_state, (honest, forged)):
+        for _ in range(60 if outer_optimizer == "nesterov" else 40):
+            payload, state = aggregate_tile(config, tile, contributions, state)
+        results.append(decode_published(config, tile, payload))
+    assert measure_rms(results[1] - results[0]) < 0.35 * measure_rms(results[0])

@@ -12,7 +12,7 @@ from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.local import get_update_weight
 from swarmpipe.optimization.published import MAX_PUBLISHED_RMS, measure_published_rms
 from swarmpipe.optimization.schedule import get_local_rate, get_tile_rate_ratio
-from swarmpipe.optimization.state import TileState, decode_state, encode_state, get_state_version
+from swarmpipe.optimization.state import TileState, decode_state, encode_state
 from swarmpipe.runtime.arrays import Floats, Payload
 from swarmpipe.runtime.errors import ProtocolError
 
@@ -42,7 +42,7 @@ def aggregate_tile(
     total, contribution_count = sum_contributions(config, tile, contributions)
     if not contribution_count:
         return b"", encode_state(tile_state) if state is None else bytes(state)
-    tile_state.step_count, tile_state.version = tile_state.step_count + 1, get_state_version(config)
+    tile_state.step_count += 1
     _bound_state(config, tile, tile_state, total, contributions)
     if config.outer_optimizer != "muon" and tile.kind != "embedding":  # which has no local steps to average
         direction = _compute_averaging_direction(config, tile, total / np.float32(contribution_count), tile_state)

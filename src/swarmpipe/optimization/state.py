@@ -6,17 +6,14 @@ from dataclasses import dataclass
 import numpy as np
 
 from swarmpipe.compression.tiles import decode_tile, encode_tile, get_tile_size
-from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import Tile
 from swarmpipe.runtime.arrays import Floats, Payload
 from swarmpipe.runtime.errors import ProtocolError
 
+STATE_VERSION = 1
 HEADER = struct.Struct("<HHI")  # version, reserved, step_count
-PRECISE_VERSION = 1
-COMPACT_VERSION = 2
-MOMENTUM_BITS = {PRECISE_VERSION: 8, COMPACT_VERSION: 4}
+MOMENTUM_BITS = 8
 RESIDUAL_BITS = 4
-MAX_COMPACT_MOMENTUM = 0.9  # a longer average accumulates the quantization noise of more steps
 # Keeps squares and their sums finite in fp32. The outer optimizer applies much tighter bounds before it uses a state.
 MAX_STATE_MAGNITUDE = 1e12
 
@@ -29,25 +26,18 @@ class TileState:
     momentum: Floats
     residual: Floats
     gradient_rms: Floats | None
-    version: int = COMPACT_VERSION  # of its serialization
 
 
-def get_state_version(config: RunConfig) -> int:
-    return COMPACT_VERSION if config.momentum <= MAX_COMPACT_MOMENTUM else PRECISE_VERSION
-
-
-def get_state_size(tile: Tile, version: int = COMPACT_VERSION) -> int:
-    """Return the serialized size. A compact state has 1 byte a parameter, or 3 in the embedding and head."""
-    size = sum(
-        get_tile_size(tile.row_count, tile.column_count, bits) for bits in (MOMENTUM_BITS[version], RESIDUAL_BITS)
-    )
+def get_state_size(tile: Tile) -> int:
+    """Return the serialized size: 1.5 bytes a parameter for block tiles, 3.5 for the embedding and the head."""
+    size = sum(get_tile_size(tile.row_count, tile.column_count, bits) for bits in (MOMENTUM_BITS, RESIDUAL_BITS))
     return HEADER.size + size + (0 if tile.kind == "block" else 2 * tile.size)
 
 
 def encode_state(state: TileState) -> bytes:
     parts = [
-        HEADER.pack(state.version, 0, min(state.step_count, 2**32 - 1)),
-        encode_tile(state.momentum, MOMENTUM_BITS[state.version]),
+        HEADER.pack(STATE_VERSION, 0, min(state.step_count, 2**32 - 1)),
+        encode_tile(state.momentum, MOMENTUM_BITS),
         encode_tile(state.residual, RESIDUAL_BITS),
     ]
     if state.gradient_rms is not None:
@@ -66,21 +56,19 @@ def decode_state(tile: Tile, payload: Payload | None) -> TileState:
             residual=np.zeros(shape, np.float32),
             gradient_rms=None if tile.kind == "block" else np.zeros(shape, np.float32),
         )
-    version, _, step_count = HEADER.unpack_from(payload) if len(payload) >= HEADER.size else (COMPACT_VERSION, 0, 0)
-    if version not in MOMENTUM_BITS:
-        raise ProtocolError(f"state of tile {tile.index} has version={version}; expected one of {list(MOMENTUM_BITS)}")
-    if len(payload) != (expected_size := get_state_size(tile, version)):
-        raise ProtocolError(f"state of tile {tile.index} has {len(payload)} bytes; expected {expected_size}")
-    momentum_bits = MOMENTUM_BITS[version]
+    if len(payload) != get_state_size(tile):
+        raise ProtocolError(f"state of tile {tile.index} has {len(payload)} bytes; expected {get_state_size(tile)}")
+    version, _, step_count = HEADER.unpack_from(payload)
+    if version != STATE_VERSION:
+        raise ProtocolError(f"state of tile {tile.index} has version={version}; expected {STATE_VERSION}")
     view = memoryview(payload)
-    momentum_stop = HEADER.size + get_tile_size(*shape, momentum_bits)
+    momentum_stop = HEADER.size + get_tile_size(*shape, MOMENTUM_BITS)
     residual_stop = momentum_stop + get_tile_size(*shape, RESIDUAL_BITS)
     state = TileState(
         step_count=step_count,
-        momentum=decode_tile(view[HEADER.size : momentum_stop], *shape, momentum_bits),
+        momentum=decode_tile(view[HEADER.size : momentum_stop], *shape, MOMENTUM_BITS),
         residual=decode_tile(view[momentum_stop:residual_stop], *shape, RESIDUAL_BITS),
         gradient_rms=None,
-        version=version,
     )
     if tile.kind != "block":
         bfloat16_bits = np.frombuffer(view[residual_stop:], "<u2").astype(np.uint32)

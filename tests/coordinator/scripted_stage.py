@@ -1,0 +1,173 @@
+"""A production supervisor whose members are scripts: they sign statements, but compute and transfer nothing."""
+
+import random
+from collections import deque
+
+import msgspec
+
+from swarmpipe.config.run import create_config
+from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
+from swarmpipe.coordinator.supervisor.stage import Supervisor
+from swarmpipe.model.layout import create_initial_weights, create_layout
+from swarmpipe.protocol import session_messages as messages
+from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.encoding import encode, pack_ids
+from swarmpipe.protocol.secret import RunSecret
+from swarmpipe.protocol.signing import Signer
+from swarmpipe.protocol.weights_tree import create_proof
+from swarmpipe.protocol.work import AggregateStatement, UpdateHeader
+from swarmpipe.replication.saved_weights import SavedWeights
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.messages import StagePrepared
+from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.errors import ProtocolError
+
+CONFIG = create_config({"model": "tiny", "stage_count": 2, "screening": False, "audit_rate": 0, "tile_rows": 32})
+LAYOUT = create_layout(CONFIG, 1)
+UPSTREAM_ID = 99  # of the other stage; every update depends on it
+TICK_S = 0.05
+WEIGHTS = SavedWeights(LAYOUT)
+WEIGHTS.reset(0, create_initial_weights(LAYOUT))
+
+
+class ScriptedMember:
+    """A correct member. Tests replace its methods."""
+
+    def __init__(self, stage, node_id):
+        self.stage, self.node_id = stage, node_id
+        self.signer = Signer(node_id, hash_bytes(encode(node_id)))
+        self.roots = set()
+        self.incarnation = 0
+        self.is_accepting = True
+
+    def send(self, message):
+        if self.node_id in self.stage.context.members:
+            try:
+                self.stage.supervisor.handle(self.node_id, message)
+            except ProtocolError as error:
+                self.stage.refusals.append((self.node_id, str(error)))
+
+    def register(self):
+        self.incarnation += 1
+        self.stage.supervisor.register(Contact(self.node_id, "", 1), self.get_host_id(), self.incarnation)
+        self.send(messages.StatesHeld(list(self.roots)))
+
+    def get_host_id(self):
+        return f"host-{self.node_id}"
+
+    def create_heartbeat(self):
+        return messages.Heartbeat(self.stage.state.step, 0.1, 0.0, self.is_accepting)
+
+    def select_contributors(self, duty):
+        return [node_id for node_id in duty.contributors if self.stage.members[node_id].contributes_to(self.node_id)]
+
+    def contributes_to(self, aggregator_id):
+        return True
+
+    def create_statement(self, plan, tile):
+        assert not tile.parent_root or tile.parent_root in self.roots
+        root = hash_bytes(encode((plan.round_id, tile.tile_index)))
+        contributor_ids = pack_ids(self.select_contributors(plan.duty))
+        return AggregateStatement(
+            plan.round_id, 1, tile.tile_index, contributor_ids, root, tile.parent_root, root, root
+        )
+
+    def handle_plan(self, plan):
+        if plan.duty:
+            statements = [self.create_statement(plan, tile) for tile in plan.duty.tiles]
+            self.send(messages.TilesAggregated(plan.round_id, list(map(self.signer.sign, statements))))
+            for tile, statement in zip(plan.duty.tiles, statements, strict=True):
+                self.roots.add(statement.state_root)
+                self.send_backup(self.stage.members[tile.backup_target.node_id], statement.state_root)
+
+    def send_backup(self, target, root):
+        target.hold_backup(root)
+
+    def hold_backup(self, root):
+        self.roots.add(root)
+        self.send(messages.StatesHeld(list(self.roots)))
+
+    def handle_result(self, result):
+        self.send(messages.StepStored(result.round_id, WEIGHTS.root, {}, result.revision))
+
+    def handle_challenge(self, challenge):
+        snapshot = WEIGHTS.get_snapshot()
+        self.send(create_proof(challenge, snapshot.digests, snapshot.chunks[challenge.tile_index]))
+
+
+class ScriptedStage:
+    def __init__(self, member_count=8, get_account=str):
+        self.state = RunState.create(entries.RunCreated(entries.LOG_FORMAT_VERSION, CONFIG, 10**6, b""))
+        self.members = {node_id: ScriptedMember(self, node_id) for node_id in range(100, 100 + member_count)}
+        nodes = [
+            entries.NodeRecord(n, m.signer.public_key, get_account(n), b"", "", 1) for n, m in self.members.items()
+        ]
+        nodes.append(entries.NodeRecord(UPSTREAM_ID, bytes(32), "upstream", b"", "", 0))
+        for entry in (entries.NodesAdmitted(nodes), entries.RolesAssigned(0, [0, 0]), entries.RunStarted()):
+            self.state.apply_entry(entry)
+        self.events, self.refusals, self.statuses = [], [], {}
+        self.record = None
+        self._outbox = deque()
+        self.context = StageContext(
+            state=self.state,
+            layout=LAYOUT,
+            secret=RunSecret(bytes(32)),
+            random=random.Random(0),
+            send=lambda node_id, message: self._outbox.append((node_id, message)),
+            emit=lambda event, **fields: self.events.append({"event": event, **fields}),
+            now=100.0,
+        )
+        self.supervisor = Supervisor(self.context, self.statuses, lambda status: self.statuses.update({1: status}))
+        for member in self.members.values():
+            member.register()
+
+    def list_events(self, name):
+        return [event for event in self.events if event["event"] == name]
+
+    def list_offenses(self):
+        return {(event["offender_id"], event["kind"]) for event in self.list_events("offense_recorded")}
+
+    def apply_entry(self, entry, records=()):
+        self.state.apply_entry(entry, records)
+        self.supervisor.handle_entry(entry, records)
+
+    def prepare_record(self, timeout_s=60.0):
+        """Return the next prepared record, or None after timeout_s."""
+        self.record, deadline = None, self.context.now + timeout_s
+        while self.record is None and self.context.now < deadline:
+            self.context.now += TICK_S
+            for node_id, member in self.members.items():
+                member.send(member.create_heartbeat())
+                self._submit_update(node_id)
+            self.supervisor.tick()
+            while self._outbox:
+                self._deliver_message(*self._outbox.popleft())
+        return self.record
+
+    def save_steps(self, step_count=1):
+        """Return the saved records. The other stage saves an empty one."""
+        records = []
+        for _ in range(step_count):
+            records.append(record := self.prepare_record())
+            assert self.state.find_record_fault(record) == ""
+            other = entries.StageRecord(0, record.step, b"", b"", b"", [], [], b"", [], entries.AuditOutcomes())
+            self.apply_entry(entries.StepSaved(record.step, [], 0.0, 1.0, TICK_S, 0.01), [other, record])
+        return records
+
+    def _submit_update(self, node_id):
+        member, step = self.context.members.get(node_id), self.state.step
+        if member and not member.submitted and step >= 0:
+            self.state.batches.open_lease(step, batch_ids := self.state.batches.select_batches(1))
+            header = UpdateHeader(1, step, step, batch_ids, pack_ids([UPSTREAM_ID, node_id]), b"", b"")
+            member.submitted[step] = SubmittedUpdate(node_id, hash_bytes(encode(header)), header)
+
+    def _deliver_message(self, node_id, message: msgspec.Struct):
+        if isinstance(message, StagePrepared):
+            self.record = message.record
+        elif isinstance(message, messages.RoundPlan):
+            self.members[node_id].handle_plan(message)
+        elif isinstance(message, messages.RoundResult):
+            self.members[node_id].handle_result(message)
+        elif isinstance(message, messages.StorageChallenge):
+            self.members[node_id].handle_challenge(message)

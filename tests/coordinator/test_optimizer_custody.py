@@ -1,0 +1,98 @@
+from collections import Counter
+
+import msgspec
+import pytest
+
+from swarmpipe.runlog import entries
+from tests.coordinator.scripted_stage import UPSTREAM_ID, ScriptedStage
+
+
+@pytest.fixture
+def stage():
+    stage = ScriptedStage()
+    stage.save_steps(4)
+    return stage
+
+
+def get_lineage(stage):
+    return stage.state.stages[1].optimizer
+
+
+def save_continuous_step(stage):
+    """Save a step, and assert that every tile continued from its latest state."""
+    expected_roots = [tile.state_root for tile in get_lineage(stage).tiles]
+    (record,) = stage.save_steps()
+    assert all(expected_roots) and [tile.parent_state_root for tile in record.tiles] == expected_roots
+    return record
+
+
+def flag_node(stage, node_id):
+    stage.apply_entry(entries.NodesFlagged([entries.Flag(node_id, "forward", b"")]))
+
+
+def test_states_survive_the_crash_of_one_replica_a_step(stage):
+    for node_id in range(100, 105):
+        stage.supervisor.remove_member(node_id, "disconnected")
+        save_continuous_step(stage)
+    assert stage.list_offenses() == set()
+
+
+def test_tiles_move_to_a_joiner_and_away_from_a_draining_replica_with_their_states(stage):
+    stage.supervisor.remove_member(100, "disconnected")
+    stage.members[100].roots.clear()
+    stage.members[101].is_accepting = False
+    stage.save_steps()
+    stage.members[100].register()
+    for _ in range(3):
+        record = save_continuous_step(stage)
+    loads = Counter(tile.aggregator_id for tile in record.tiles)
+    assert loads.keys() == stage.members.keys() - {101}
+    assert max(loads.values()) <= 2 * len(record.tiles) / len(loads)
+
+
+def test_loss_of_the_latest_state_is_counted_as_a_rollback_and_of_all_copies_as_a_reset(stage):
+    first, second = get_lineage(stage).tiles[:2]
+    for member in stage.members.values():
+        member.roots -= {first.state_root, second.state_root, second.backup_root}
+        member.register()
+    (record,) = stage.save_steps()
+    assert [tile.parent_state_root for tile in record.tiles[:2]] == [first.backup_root, b""]
+    assert (get_lineage(stage).rollback_count, get_lineage(stage).reset_count) == (1, 1)
+
+
+def test_aggregator_cannot_reset_a_state(stage):
+    member, previous = stage.members[100], get_lineage(stage).tiles
+    create_statement = member.create_statement
+    member.create_statement = lambda *args: msgspec.structs.replace(create_statement(*args), parent_state_root=b"")
+    (record,) = stage.save_steps()
+    assert [node_id for node_id, _ in stage.refusals] == [100]
+    skipped = [(tile, old) for tile, old in zip(record.tiles, previous, strict=True) if not tile.aggregator_id]
+    assert skipped and all(tile.state_root == old.state_root for tile, old in skipped)
+
+
+@pytest.mark.parametrize("method_name", ["send_backup", "hold_backup"])
+def test_replica_that_blocks_backups_alone_is_penalized(stage, method_name):
+    setattr(stage.members[100], method_name, lambda *_: None)
+    stage.save_steps(8)
+    assert stage.list_offenses() == {(100, "missed_aggregate")}
+    assert get_lineage(stage).reset_count == 0
+
+
+@pytest.mark.parametrize("node_id", [100, UPSTREAM_ID])
+def test_flag_discards_every_state_that_depends_on_its_node(stage, node_id):
+    tainted_roots = {root for member in stage.members.values() for root in member.roots}
+    prepared = stage.prepare_record()
+    flag_node(stage, node_id)
+    stage.apply_entry(entries.FlagOverturned(node_id))
+    assert "discarded" in stage.state.find_record_fault(prepared)
+    for record in stage.save_steps(2):
+        roots = {root for tile in record.tiles for root in (tile.parent_state_root, tile.backup_root, tile.state_root)}
+        assert roots.isdisjoint(tainted_roots)
+    assert (get_lineage(stage).discard_count, get_lineage(stage).reset_count) == (1, 0)
+    save_continuous_step(stage)
+
+
+def test_flag_of_a_node_without_saved_work_keeps_the_states(stage):
+    stage.apply_entry(entries.NodesAdmitted([entries.NodeRecord(200, bytes(32), "newcomer", b"", "", 0)]))
+    flag_node(stage, 200)
+    save_continuous_step(stage)

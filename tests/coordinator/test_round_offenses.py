@@ -1,0 +1,170 @@
+import msgspec
+import pytest
+
+from swarmpipe.coordinator.supervisor.stage_status import get_reported_median
+from swarmpipe.protocol import session_messages as messages
+from swarmpipe.protocol.blobs import get_digest
+from swarmpipe.protocol.hosts import count_independent, get_network
+from swarmpipe.runlog import entries
+from swarmpipe.verification.round_rules import EMPTY_DIGEST
+from tests.coordinator.scripted_stage import LAYOUT, ScriptedStage
+
+CHEATER_ID = 100
+
+
+@pytest.fixture
+def stage():
+    stage = ScriptedStage()
+    stage.save_steps(3)
+    return stage
+
+
+def list_aggregator_ids(record):
+    return {tile.aggregator_id for tile in record.tiles}
+
+
+def withhold_tiles(stage, aggregator_id, receivers):
+    def patch_member(member, handle_result):
+        def report_missing(result):
+            plan = stage.supervisor.round._plans[member.node_id]
+            owner_ids = [plan.aggregators[position].node_id for position in plan.tile_owners]
+            indices = [
+                index
+                for index, owner_id in enumerate(owner_ids)
+                if owner_id == aggregator_id and get_digest(result.digests, index) != EMPTY_DIGEST
+            ]
+            if indices:
+                return member.send(messages.TilesMissing(result.round_id, indices, result.revision))
+            return handle_result(result)
+
+        member.handle_result = report_missing
+
+    for member in receivers:
+        patch_member(member, member.handle_result)
+
+
+def test_withheld_tiles_are_dropped_without_a_restart_and_the_penalty_outlasts_the_session(stage):
+    withhold_tiles(stage, CHEATER_ID, list(stage.members.values())[1:])
+    assert 0 in list_aggregator_ids(stage.save_steps()[0])
+    for _ in range(5):
+        stage.members[CHEATER_ID].register()
+        assert list_aggregator_ids(stage.save_steps()[0]).isdisjoint({0, CHEATER_ID})
+    assert stage.list_offenses() == {(CHEATER_ID, "withheld_tiles")}
+    assert not stage.list_events("round_restarted") and stage.state.stages[1].optimizer.reset_count == 0
+
+
+def test_false_reports_of_missing_tiles_cost_only_their_senders(stage):
+    withhold_tiles(stage, 102, [stage.members[100], stage.members[101]])
+    assert all(102 in list_aggregator_ids(record) for record in stage.save_steps(4))
+    assert stage.list_offenses() == {(100, "missed_storage"), (101, "missed_storage")}
+
+
+def test_silent_aggregator_delays_one_step(stage):
+    stage.members[CHEATER_ID].handle_plan = lambda plan: None
+    start_time = stage.context.now
+    stage.save_steps(5)
+    assert stage.context.now - start_time < 2.5
+    assert stage.list_offenses() == {(CHEATER_ID, "missed_aggregate")}
+
+
+def test_aggregator_whose_tiles_are_always_late_loses_its_duty(stage):
+    for member in stage.members.values():
+        send, late_ids = member.send, [CHEATER_ID, 101] if member.node_id == CHEATER_ID else [CHEATER_ID]
+        member.send = lambda message, send=send, late_ids=late_ids: send(
+            msgspec.structs.replace(message, late_ids=late_ids) if isinstance(message, messages.StepStored) else message
+        )
+    assert CHEATER_ID not in list_aggregator_ids(stage.save_steps(4)[-1])
+    assert stage.list_offenses() == {(CHEATER_ID, "missed_aggregate")}
+
+
+@pytest.mark.parametrize("kept_count", [1, 5, 7])
+def test_aggregator_that_drops_contributions_loses_its_duty(stage, kept_count):
+    member = stage.members[CHEATER_ID]
+    member.select_contributors = lambda duty: sorted(
+        duty.contributors, key=lambda node_id: (node_id + stage.state.step) % 8 if node_id != CHEATER_ID else -1
+    )[:kept_count]
+    assert CHEATER_ID not in list_aggregator_ids(stage.save_steps(4)[-1])
+    assert stage.list_offenses() == {(CHEATER_ID, "missed_aggregate")}
+
+
+def test_contributor_that_withholds_its_contributions_loses_its_wiring(stage):
+    stage.members[CHEATER_ID].contributes_to = lambda aggregator_id: aggregator_id == CHEATER_ID
+    stage.save_steps(3)
+    assert stage.list_offenses() == {(CHEATER_ID, "wasted_work")}
+
+
+def test_false_root_is_outvoted_and_penalized(stage):
+    member = stage.members[CHEATER_ID]
+    member.handle_result = lambda result: member.send(messages.StepStored(result.round_id, bytes(32)))
+    assert stage.save_steps()[0].weights_root != bytes(32)
+    assert stage.list_offenses() == {(CHEATER_ID, "false_root")}
+
+
+def test_three_colluders_cannot_choose_the_root_while_the_others_are_slow():
+    stage = ScriptedStage(member_count=60)
+    stage.save_steps()
+    for member in list(stage.members.values())[3:]:
+        member.handle_result = lambda result: None
+    assert stage.prepare_record(timeout_s=8) is None
+
+
+def test_false_storage_is_never_a_holder():
+    stage = ScriptedStage(member_count=4)
+    member = stage.members[CHEATER_ID]
+    member.handle_challenge = lambda challenge: member.send(messages.StorageProof(challenge.round_id, b"", b"", b""))
+    assert all(holder.node_id != CHEATER_ID for record in stage.save_steps(3) for holder in record.holders)
+    assert stage.list_offenses() == {(CHEATER_ID, "false_storage")}
+
+
+def test_replica_that_blocks_a_save_is_not_counted_as_a_host():
+    stage = ScriptedStage(member_count=3)
+    stage.save_steps()
+    stage.members[CHEATER_ID].handle_result = lambda result: None
+    assert stage.prepare_record(timeout_s=8) is None
+    assert [replica.may_hold for replica in stage.statuses[1].replicas] == [False, True, True]
+
+
+def test_report_of_an_unknown_tile_is_refused(stage):
+    stage.prepare_record()
+    stage.members[CHEATER_ID].send(messages.TilesMissing(stage.record.round_id, [len(LAYOUT.tiles)]))
+    assert "outside tile_count" in stage.refusals[0][1]
+
+
+def test_few_heartbeats_cannot_choose_a_median():
+    assert get_reported_median([1e6, 0, 0, 0]) == get_reported_median([1e6, 1e6, *[0] * 38]) == 0
+    assert get_reported_median([1e6, 2.0, 0]) == get_reported_median([1e-9, 2.0, 2.0, 1e6]) == 2.0
+
+
+def test_two_accounts_cannot_save_a_step():
+    stage = ScriptedStage(get_account=lambda node_id: str(node_id % 2))
+    assert stage.prepare_record(timeout_s=3) is None
+    assert "ready on 2 hosts" in stage.statuses[1].pause_reason
+
+
+def test_holders_have_three_accounts_even_if_one_account_has_most_hosts():
+    stage = ScriptedStage(member_count=20, get_account=lambda node_id: str(max(node_id, 117)))
+    (record,) = stage.save_steps()
+    assert {118, 119} < {holder.node_id for holder in record.holders}
+    holders = [entries.Holder(node_id, f"host-{node_id}") for node_id in (100, 101, 119)]
+    assert "on 2 hosts" in stage.state.find_record_fault(
+        msgspec.structs.replace(stage.prepare_record(), holders=holders)
+    )
+
+
+@pytest.mark.parametrize(
+    ("keys", "expected_count"),
+    [
+        ([("a", "x"), ("b", "x"), ("c", "x")], 1),
+        ([("a", "x"), ("a", "y"), ("a", "")], 1),
+        ([("a", ""), ("b", ""), ("c", "")], 3),
+        ([("a", "x"), ("a", "y"), ("b", "x"), ("c", "z")], 3),
+        ([("a", "x"), ("a", "y"), ("a", "z"), ("b", "x"), ("c", "x")], 2),
+    ],
+)
+def test_independent_hosts_differ_in_network_and_account(keys, expected_count):
+    assert count_independent(keys, 3) == expected_count
+
+
+def test_addresses_of_one_machine_are_one_network():
+    assert get_network("2001:db8:0:1::1") == get_network("2001:db8:0:1:ffff::2") != get_network("2001:db8:0:2::1")
+    assert get_network("::ffff:192.0.2.1") == get_network("2002:c000:201:7::1") == get_network("192.0.2.1")

@@ -167,6 +167,35 @@ def test_aggregator_that_continues_after_withholding_evidence(tmp_path):
     assert_violation(run, Rule.NO_UNCHECKED_STATE, "withheld the evidence")
 
 
+@pytest.mark.parametrize("parent", [b"", b"before", b"after", b"unknown"])
+def test_momentum_that_outlives_a_flag(run, parent):
+    """Stage 1 holds the cheater's work only as a dependency of its gradients."""
+
+    def edit_state(*roots, **fields):
+        state_root, backup_root, parent_root = roots
+        tile = entries.TileRecord(run.path[1], state_root, backup_root=backup_root, parent_state_root=parent_root)
+        run.edit_record(run.step, 1, tiles=[tile], **fields)
+
+    edit_state(b"before", b"", b"")
+    run.train_batch(1, [run.cheater_id, run.path[1]])
+    edit_state(b"after", b"before", b"before", dependencies=pack_ids([run.cheater_id]))
+    run.flag_node(run.cheater_id)
+    run.train_batch(2)
+    edit_state(b"next", b"", parent)
+    if parent == b"after":
+        assert_violation(run, Promise.CREDIT_AND_EXCLUSION, f"work of the flagged node {run.cheater_id}")
+    elif parent == b"unknown":
+        assert_violation(run, Rule.NO_UNCHECKED_STATE, "uncommitted state")
+    else:
+        assert_clean(run)
+
+
+def test_optimizer_state_that_a_calm_run_loses(run):
+    run.manifest = replace(run.manifest, scenario=replace(run.manifest.scenario, cheaters=[]))
+    run.edit_record(1, 0, tiles=[entries.TileRecord(is_state_reset=True)])
+    assert_warning(run, "lost optimizer state")
+
+
 @pytest.mark.parametrize(
     ("cause", "promise"), [("version=1", Promise.STALENESS), ("flagged source", Promise.CREDIT_AND_EXCLUSION)]
 )

@@ -9,6 +9,7 @@ from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.testbed.checker.findings import Findings, Promise, Rule
 from swarmpipe.testbed.checker.lifecycle_rules import LifecycleRules
+from swarmpipe.testbed.checker.optimizer_rules import OptimizerRules
 
 REQUIRED_HOST_COUNT = 3
 IPV6_PREFIX_LENGTH = 64
@@ -36,6 +37,7 @@ class LogRules:
         self._host_ids = host_ids
         self._findings = findings
         self._lifecycle = LifecycleRules(findings)
+        self._optimizer = OptimizerRules(findings)
         self._parent_step = -1
         self._trusted_invite_ids: set[bytes] = set()
         self._owners: dict[int, str | int] = {}  # the account, or the node id if the operator vouches for its host
@@ -114,6 +116,7 @@ class LogRules:
         for record in records:
             self._check_holders(record)
             self._check_work(record)
+            self._optimizer.check_record(record, self.flagged_ids)
 
     def _check_holders(self, record: StageRecord) -> None:
         holder_ids = [holder.node_id for holder in record.holders if holder.node_id not in self.flagged_ids]

@@ -29,6 +29,7 @@ class ProgressRules:
         self._findings = findings
         self._times: list[float] = []  # of step 0, and of the steps with work in every stage
         self._is_stopped = False
+        self._has_cheaters = any(node.cheat for node in truth.nodes.values())
         self._work_times: dict[int, float] = {}  # the latest, by node id
         self._closing_times: dict[int, float] = {}
         self._open_audits: defaultdict[int, dict[int, float]] = defaultdict(dict)  # node id, sequence: time
@@ -42,6 +43,11 @@ class ProgressRules:
         if time and (not entry.step or all(record.has_work for record in records)):
             self._times.append(time)
         for record in records:
+            is_explained = self._has_cheaters or any(fault.start < time for fault in self._truth.faults)
+            if not is_explained and any(tile.is_state_reset for tile in record.tiles):
+                self._findings.add_warning(
+                    f"stage {record.stage_index} lost optimizer state in step {record.step} without a fault"
+                )
             for audit_pass in record.audits.passes:
                 self._passed_updates.add((audit_pass.node_id, audit_pass.sequence))
                 self._closing_times[audit_pass.node_id] = time

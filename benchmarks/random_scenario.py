@@ -1,20 +1,17 @@
 """Print a scenario with random machines, cheaters and overlapping faults. Its last 45 s have no fault.
 
-python -m benchmarks.independent_check.generate SEED > scenario.toml
+python benchmarks/random_scenario.py SEED > scenario.toml
 """
 
 import argparse
 import json
 import random
 
+from swarmpipe.testbed.cheaters.names import STRATEGIES
+
 DURATION_S = 135
 LAST_FAULT_S = 78
 MAX_FAULT_DURATION_S = 12
-STRATEGIES = (
-    "zero_activation noise_activation scaled_activation skip_layers cached_output flip_gradient random_update "
-    "zero_update copy_update stale_weights label_flip false_loss bad_aggregate false_storage corrupt_snapshot "
-    "lazy_auditor false_accusation duplicate_claim black_hole bad_contribution"
-)
 PHASES = (
     "update_lodged round_started contributed aggregated step_stored storage_proven records_stored committed step_saved"
 )
@@ -85,14 +82,18 @@ def generate_scenario(seed: int) -> str:
     tables = [("# Generated.", {"seed": seed, "duration_s": DURATION_S}), ("[run]", run), ("[swarm]", swarm)]
     tables += [("[[profiles]]", sample_profile(generator, fraction)) for fraction in (0.5, 0.3, 0.2)]
     fault_times = sorted(generator.sample(range(6, LAST_FAULT_S), 8))
-    for strategy in generator.sample(STRATEGIES.split(), 2):
+    for strategy in generator.sample(STRATEGIES, 2):
         start_s = generator.choice(fault_times) - 2  # so that the conviction overlaps a fault
         tables.append(("[[cheaters]]", {"strategy": strategy, "count": 1, "start_s": start_s}))
     tables += [("[[events]]", sample_event(generator, at_s)) for at_s in fault_times]
     at_s = generator.randrange(6, LAST_FAULT_S - MAX_FAULT_DURATION_S)
-    outage = {"at_s": at_s, "action": "pause_referee", "duration_s": generator.randint(1, 2 * MAX_FAULT_DURATION_S)}
-    tables += [("[[interventions]]", {"at_s": generator.randrange(30, LAST_FAULT_S), "action": "overturn_flag"})]
-    tables += [("[[interventions]]", outage)]
+    outage = {
+        "at_s": at_s,
+        "action": "pause",
+        "target": "referee",
+        "duration_s": generator.randint(1, 2 * MAX_FAULT_DURATION_S),
+    }
+    tables += [("[[events]]", outage)]
     return "\n\n".join(format_table(header, values) for header, values in tables)
 
 

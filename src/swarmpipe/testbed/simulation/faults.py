@@ -6,12 +6,14 @@ from collections import Counter
 from collections.abc import Callable
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
+from swarmpipe.runlog.entries import PauseChanged, RollbackRequested
 from swarmpipe.testbed.history import append_history
 from swarmpipe.testbed.node.conditions import Fault
 from swarmpipe.testbed.node.injection import drop_unsynced_writes, wipe_disk
 from swarmpipe.testbed.plan import REFEREE_NAME, PlannedEvent
 from swarmpipe.testbed.scenario import Event
 from swarmpipe.testbed.simulation.network import Partition
+from swarmpipe.testbed.simulation.nodes import operate_run
 from swarmpipe.testbed.simulation.oracle import Oracle
 from swarmpipe.testbed.simulation.world import NodeMachine, World
 
@@ -47,7 +49,7 @@ PHASES = (
     "NodesFlagged committed",
     "RolesAssigned committed",
 )
-DURATION_S = (0.2, 12.0)
+DURATIONS_S = (0.2, 1.0, 2.0, 4.0, 10.0)
 PHASE_TIMEOUT_S = 4.0  # a fault whose phase does not occur is then injected anyway
 
 
@@ -56,6 +58,7 @@ class FaultInjector:
 
     def __init__(self, world: World, oracle: Oracle) -> None:
         self.counts: Counter[str] = Counter()  # by fault and by phase
+        self.last_time = 0.0  # of a recovery
         self._world = world
         self._oracle = oracle
         self._environment = world.scheduler.environment
@@ -78,6 +81,8 @@ class FaultInjector:
             "freeze_leader": lambda machine: self._freeze_machine(self._get_leader()),
             "partition": lambda machine: self._partition_network(self._choose_target(machine)),
             "partition_leader": lambda machine: self._partition_network(self._get_leader()),
+            "rollback": self._request_rollback,
+            "pause_run": self._pause_run,
             "lost_commit_reply": lambda machine: setattr(world.log, "is_next_reply_lost", True),
         }
 
@@ -95,6 +100,7 @@ class FaultInjector:
         self._world.phase_actions.clear()
         append_history(self._world.directory, "faults_stopped")
         while self._recoveries:
+            self.last_time = self._world.scheduler.now
             self._recoveries.pop()()
 
     def _set_message_faults(self, fault_rate: float, reset_rate: float) -> None:
@@ -145,10 +151,11 @@ class FaultInjector:
         def run_recovery() -> None:
             if recover in self._recoveries:
                 self._recoveries.remove(recover)
+                self.last_time = self._world.scheduler.now
                 recover()
 
         self._recoveries.append(recover)
-        self._environment.call_later(self._random.uniform(*DURATION_S), run_recovery)
+        self._environment.call_later(self._random.choice(DURATIONS_S) * self._random.uniform(0.5, 1.5), run_recovery)
 
     def _get_leader(self) -> NodeMachine:
         assert self._oracle.state is not None
@@ -163,7 +170,7 @@ class FaultInjector:
         for machine in machines:
             world.kill_machine(machine, is_silent)
             if is_power_cut:
-                file_count = drop_unsynced_writes(machine.directory)
+                machine.has_lost_writes, file_count = True, drop_unsynced_writes(machine.directory)
                 append_history(world.directory, "power_cut", name=machine.name, truncated_file_count=file_count)
             self._schedule_recovery(functools.partial(world.start_machine, machine))
 
@@ -181,6 +188,19 @@ class FaultInjector:
             process = machine.process
             process.is_frozen = True
             self._schedule_recovery(resume_process)
+
+    def _request_rollback(self, machine: NodeMachine) -> None:
+        entry = RollbackRequested(self._random.randint(0, self._oracle.step))
+        self._environment.create_task(operate_run(self._world, entry))
+
+    def _pause_run(self, machine: NodeMachine) -> None:
+        pause = self._environment.create_task(operate_run(self._world, PauseChanged(True)))
+
+        async def resume_run() -> None:
+            await pause
+            await operate_run(self._world, PauseChanged(False))
+
+        self._schedule_recovery(lambda: self._environment.create_task(resume_run()))
 
     def _skew_clock(self, machine: NodeMachine) -> None:
         self._set_condition(machine, Event(action="clock_skew", offset_s=self._random.uniform(-1e5, 1e5)))
@@ -209,11 +229,13 @@ class FaultInjector:
         cuts = [Partition(inside, outside), Partition(outside, inside)]
         cuts = self._random.sample(cuts, self._random.choice([1, 2]))
         world.network.partitions += cuts
-        names = [[[machine.name for machine in side] for side in (cut.senders, cut.receivers)] for cut in cuts]
-        append_history(world.directory, "partitioned", cuts=names)
+        names, index = [machine.name for machine in inside], next(self._fault_indices)
+        direction = "both" if len(cuts) == 2 else "outbound" if cuts[0].senders is inside else "inbound"
+        fields = {"event_index": index, "action": "partition", "names": names, "direction": direction}
+        append_history(world.directory, "event_started", **fields)
 
         def heal_partition() -> None:
-            append_history(world.directory, "healed", cuts=names)
+            append_history(world.directory, "event_ended", **fields)
             for cut in cuts:
                 world.network.partitions.remove(cut)
 
@@ -229,4 +251,5 @@ class FaultInjector:
             return
         self._crash_machines([target])
         wipe_disk(world.directory, target.node)
+        target.has_lost_writes = True
         append_history(world.directory, "wiped", name=target.name)

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import math
 import random
 
 from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings
@@ -11,7 +12,7 @@ from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Contact
 from swarmpipe.protocol.invite import Invite
 from swarmpipe.referee.process import Referee, RefereeSettings
 from swarmpipe.runlog.client import CoordinatorClient
-from swarmpipe.runlog.entries import InviteCreated, InviteRecord
+from swarmpipe.runlog.entries import InviteCreated, InviteRecord, OperatorEntry
 from swarmpipe.runlog.lab_directories import LabDirectory, create_lab_directories
 from swarmpipe.runlog.messages import Operate, OperateReply
 from swarmpipe.testbed import layout
@@ -23,6 +24,7 @@ from swarmpipe.testbed.simulation.world import NodeMachine, World
 from swarmpipe.worker.settings import WorkerSettings
 
 INVITE_TOKEN = b"simulation"
+INVITE = InviteCreated(InviteRecord(hash_bytes(INVITE_TOKEN), "simulation", max_node_count=1 << 30, is_trusted=True))
 LAB_PORT = 9000
 VOCABULARY_SIZE = 32
 DOCUMENT_COUNT = 100
@@ -48,11 +50,11 @@ def prepare_directory(world: World) -> None:
         append_history(directory, "planned", name=node.name, **fields, strategy=node.cheat and node.cheat.strategy)
 
 
-async def create_invite(world: World) -> None:
+async def operate_run(world: World, entry: OperatorEntry) -> str:
+    """Act as `swarmpipe admin` does, but retry without a limit. Return the rejection."""
     admin = LabDirectory.open(layout.get_node_directory(world.directory, layout.ADMIN_NAME))
     client = CoordinatorClient(SimulatedEndpoint(world.network, admin.credentials), admin.description.coordinators)  # type: ignore[arg-type]
-    invite = InviteRecord(hash_bytes(INVITE_TOKEN), "simulation", max_node_count=1 << 30, is_trusted=True)
-    await client.call(Operate(InviteCreated(invite)), OperateReply)
+    return (await client.call(Operate(entry), OperateReply, math.inf)).rejection
 
 
 async def run_node(world: World, machine: NodeMachine) -> None:

@@ -1,6 +1,7 @@
 """Follows the log, and checks at each commit what the run directory does not show afterwards."""
 
 from collections import Counter
+from collections.abc import Callable, Sequence
 from contextlib import closing
 
 from swarmpipe.protocol.encoding import decode
@@ -20,7 +21,7 @@ class Oracle:
         self.state: RunState | None = None
         self.entry_counts: Counter[str] = Counter()
         self.save_times: list[float] = []
-        self.saved_hop_counts = [0] * len(world.settings.scenario.get_replica_counts())
+        self.listeners: list[Callable[[entries.Entry, Sequence[StageRecord]], None]] = []
         self.wiped_names: set[str] = set()  # of coordinators
         self._world = world
         world.log.listeners.append(self._handle_commit)
@@ -42,9 +43,8 @@ class Oracle:
             self.save_times.append(world.scheduler.now)
             records = self._read_records(entry)
         self.state = apply_entry(self.state, entry, records)
-        for record in records:
-            updates = [update for work in record.work for update in work.updates]
-            self.saved_hop_counts[record.stage_index] += sum(len(update.batch_ids) for update in updates)
+        for listener in self.listeners:
+            listener(entry, records)
         world.reach_phase(f"{name} committed", world.coordinators[writer_index])
 
     def _read_records(self, entry: entries.StepSaved) -> list[StageRecord]:

@@ -1,22 +1,25 @@
 """Runs one simulation: start the swarm, inject faults, stop them, require progress, and check the run directory."""
 
+import functools
 import tempfile
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
 from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.runlog.entries import FinishRequested
 from swarmpipe.testbed import history
 from swarmpipe.testbed.checker.check import examine_run
 from swarmpipe.testbed.checker.findings import Findings
+from swarmpipe.testbed.simulation.boundary import BoundaryOracle
 from swarmpipe.testbed.simulation.environment import replace_environment
 from swarmpipe.testbed.simulation.faults import FaultInjector
-from swarmpipe.testbed.simulation.nodes import create_invite, prepare_directory, run_node
+from swarmpipe.testbed.simulation.nodes import INVITE, operate_run, prepare_directory, run_node
 from swarmpipe.testbed.simulation.oracle import Oracle
 from swarmpipe.testbed.simulation.settings import SimulationSettings
 from swarmpipe.testbed.simulation.world import World
 
-RECOVERY_STEP_COUNT = 2
+WORK_WINDOW_S = 5.0
 POLL_INTERVAL_S = 0.5
 
 
@@ -45,6 +48,7 @@ class Simulation:
         self.settings = settings
         self.world = World(settings, directory, run_node)
         self.oracle = Oracle(self.world)
+        self.boundary = BoundaryOracle(self.world, self.oracle)
         self.faults = FaultInjector(self.world, self.oracle)
 
     def run(self) -> SimulationResult:
@@ -63,22 +67,25 @@ class Simulation:
         world, oracle, scheduler = self.world, self.oracle, self.world.scheduler
         self._start_swarm()
         scheduler.environment.call_soon(self.faults.start_faults)
-        stop_time = scheduler.now + self.settings.scenario.duration_s
+        start_time = scheduler.now
+        stop_time = start_time + self.settings.scenario.duration_s
         while scheduler.now < stop_time:
             self._advance_time()
         scheduler.environment.call_soon(self.faults.stop_faults)
-        step, hop_counts = oracle.step, list(oracle.saved_hop_counts)
-        self._wait_until(lambda: oracle.step >= step + RECOVERY_STEP_COUNT, f"a step after step {step}")
-        self._wait_until(
-            lambda: all(new > old for new, old in zip(oracle.saved_hop_counts, hop_counts, strict=True)),
-            "saved work in every stage",
-        )
+        save_count = len(oracle.save_times)
+        self._wait_for_training(stop_time)
+        if self.settings.finishes_run:
+            scheduler.environment.create_task(operate_run(world, FinishRequested()))
+            self._wait_until(lambda: oracle.entry_counts["RunFinished"], lambda: "the end of the run")
+        self.boundary.check_credit()
+        self._advance_time()
+        history.append_history(world.directory, "stopped", seconds=scheduler.now - start_time)
         findings = examine_run(world.directory)
         self._raise_violations(findings)
         return SimulationResult(
             log_digest=hash_bytes(b"".join(world.log.entries)),
             save_times=oracle.save_times,
-            recovery_s=oracle.save_times[step + 1] - stop_time,
+            recovery_s=oracle.save_times[save_count] - stop_time,
             simulated_s=scheduler.now,
             counts={
                 "faults": self.faults.counts,
@@ -88,18 +95,27 @@ class Simulation:
             },
         )
 
+    def _wait_for_training(self, stop_time: float) -> None:
+        """The cheaters continue meanwhile."""
+        oracle, boundary = self.oracle, self.boundary
+        save_count = len(oracle.save_times)
+        self._wait_until(lambda: len(oracle.save_times) > save_count, lambda: f"a step after step {oracle.step}")
+        self._wait_until(lambda: boundary.is_training(self.faults.last_time), lambda: "a useful rate of honest work")
+        idle_names = functools.partial(boundary.list_idle_names, max(self.faults.last_time, stop_time - WORK_WINDOW_S))
+        self._wait_until(lambda: not idle_names(), lambda: f"saved work of {idle_names()}")
+
     def _start_swarm(self) -> None:
         world = self.world
         prepare_directory(world)
         for machine in world.machines.values():
             if machine.node.role != "worker":
                 world.start_machine(machine)
-        invitation = world.scheduler.environment.create_task(create_invite(world))
-        self._wait_until(invitation.done, "the invite")
+        invitation = world.scheduler.environment.create_task(operate_run(world, INVITE))
+        self._wait_until(invitation.done, lambda: "the invite")
         invitation.result()
         for machine in world.workers:
             world.start_machine(machine)
-        self._wait_until(lambda: self.oracle.step >= 0, "step 0")
+        self._wait_until(lambda: self.oracle.step >= 0, lambda: "step 0")
         assert self.oracle.state is not None
         world.conditions.coalition_ids = {node.account: node.node_id for node in self.oracle.state.nodes.values()}
         world.conditions.origin_time = history.get_true_time()
@@ -108,16 +124,17 @@ class Simulation:
     def _advance_time(self) -> None:
         scheduler = self.world.scheduler
         scheduler.run_until(scheduler.now + POLL_INTERVAL_S)
+        self.boundary.check_rejections()
         self._raise_violations(self.oracle.findings)
 
     def _raise_violations(self, findings: Findings) -> None:
         if violations := findings.list_violations():
             raise AssertionError("; ".join(violations))
 
-    def _wait_until(self, is_done: Callable[[], bool], subject: str) -> None:
+    def _wait_until(self, is_done: Callable[[], object], describe_subject: Callable[[], str]) -> None:
         timeout_s = self.settings.recovery_timeout_s
         deadline = self.world.scheduler.now + timeout_s
         while not is_done():
             if self.world.scheduler.now > deadline:
-                raise TimeoutError(f"no progress: waited {timeout_s:g} s for {subject}")
+                raise TimeoutError(f"no progress: waited {timeout_s:g} s for {describe_subject()}")
             self._advance_time()

@@ -34,6 +34,7 @@ class SimulationSettings:
     recovery_timeout_s: float = 120.0  # for step 0, and for progress after the faults
     job_s: float = 0.1  # the mean duration of a job on a compute thread
     epoch_batch_count: int = 100
+    finishes_run: bool = False  # ends with `admin finish`, which settles all credit
     fault_interval_s: float | None = None  # the mean; None injects no faults
     message_fault_rate: float = 0.0  # of delay spikes, and four times that of lost and late replies of the log
     reset_rate: float = 0.0  # of a connection, for each frame
@@ -58,7 +59,7 @@ def sample_settings(seed: int) -> SimulationSettings:
         "local_steps": generator.choice([1, 2]),
         "max_window_size": generator.choice([1, 2]),
         "rebalance_after_s": generator.choice([0.0, 1e6]),
-        "audit_rate": generator.choice([0.02, 0.2, 0.5]),
+        "audit_rate": generator.choice([0.02, 0.02, 0.2, 0.2, 1.0]),
         "screening": generator.random() < 0.5,
         "probe_rate": 0.05,
     }
@@ -67,8 +68,9 @@ def sample_settings(seed: int) -> SimulationSettings:
     )
     retained_entry_count = generator.choice([4, 1000])
     return SimulationSettings(
-        scenario=Scenario(seed=seed, duration_s=20.0, run=run, swarm=swarm, cheaters=cheaters),
-        fault_interval_s=generator.choice([2.0, 4.0, 8.0]) if has_faults else None,
+        scenario=Scenario(seed=seed, duration_s=14.0, run=run, swarm=swarm, cheaters=cheaters),
+        finishes_run=generator.random() < 0.3,
+        fault_interval_s=generator.choice([1.5, 3.0, 6.0]) if has_faults else None,
         message_fault_rate=generator.choice([0.0, 0.005, 0.02]) * has_faults,
         reset_rate=generator.choice([0.0, 0.0, 0.002]) * has_faults,
         constants={

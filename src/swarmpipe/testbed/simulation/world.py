@@ -41,6 +41,7 @@ class NodeMachine(Machine):
         self.injector.apply_conditions(world.conditions)
         self.leave: Callable[[], None] | None = None  # of a running worker
         self.has_departed = not node.is_initial
+        self.has_lost_writes = False
         self._world = world
 
     def handle_crash(self, error: BaseException) -> None:
@@ -99,6 +100,7 @@ class World:
             except Exception as error:
                 process.call_soon(machine.handle_crash, error)
             else:
+                machine.has_departed = True
                 self.kill_machine(machine, is_silent=False)
 
         if machine.process is None and not machine.has_departed:

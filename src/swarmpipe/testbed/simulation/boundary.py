@@ -1,0 +1,106 @@
+"""Oracles for the rules at the trust boundary that hold for any strategy. The checker adds those of known ones."""
+
+import math
+from collections.abc import Sequence
+
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.entries import AuditOutcomes, StageRecord
+from swarmpipe.testbed.checker.findings import Promise, Rule
+from swarmpipe.testbed.simulation.oracle import Oracle
+from swarmpipe.testbed.simulation.world import NodeMachine, World
+
+MAX_LOSS_EXCESS = 1.5  # nats above a uniform prediction
+WINDOW_STEP_COUNT = 3
+MIN_RATE_SHARE = 0.2  # of one microbatch in flight for each honest first-stage replica
+JOBS_PER_HOP = 3
+# Nobody can verify these before the penalty, so slow links and crashes cause them too.
+FAULT_OFFENSES = ("wasted_work", "missed_aggregate", "withheld_tiles", "missed_storage", "missed_audit")
+
+
+class BoundaryOracle:
+    def __init__(self, world: World, oracle: Oracle) -> None:
+        self.work_times: dict[str, float] = {}  # of the latest step with work of each machine
+        self._world = world
+        self._oracle = oracle
+        self._findings = oracle.findings
+        self._is_calm = not (world.settings.fault_interval_s or world.plan.events)
+        self._hop_counts: list[list[int]] = []  # of honest nodes, by step and stage
+        oracle.listeners.append(self._check_entry)
+
+    def is_training(self, start_time: float) -> bool:
+        """Rule 3: return whether the latest steps, all after start_time, saved honest work at a useful rate."""
+        times, settings = self._oracle.save_times[-1 - WINDOW_STEP_COUNT :], self._world.settings
+        if len(times) <= WINDOW_STEP_COUNT or times[0] < start_time:
+            return False
+        replica_counts = settings.scenario.get_replica_counts()
+        round_trip_s = max(profile.rtt_ms[1] for profile in settings.scenario.profiles) / 1000
+        rate = (replica_counts[0] - 1) / len(replica_counts) / (JOBS_PER_HOP * settings.job_s + round_trip_s)
+        hop_count = min(map(sum, zip(*self._hop_counts[-WINDOW_STEP_COUNT:], strict=True)))
+        return hop_count >= MIN_RATE_SHARE * rate * (times[-1] - times[0])
+
+    def list_idle_names(self, start_time: float) -> list[str]:
+        """Return the honest workers of which no step has saved work since start_time."""
+        workers = [machine for machine in self._world.workers if not (machine.node.cheat or machine.has_departed)]
+        return [machine.name for machine in workers if self.work_times.get(machine.name, 0.0) <= start_time]
+
+    def check_rejections(self) -> None:
+        """Rule 1: a rejection is attributed, so no honest node may send or forward what another one rejects."""
+        rejections = self._world.network.rejections
+        for sender, receiver, reason in rejections:
+            if all(isinstance(machine, NodeMachine) and not machine.node.cheat for machine in (sender, receiver)):
+                self._report_framing(f"{receiver.name} rejects a message of the honest {sender.name}: {reason}")
+        rejections.clear()
+
+    def check_credit(self) -> None:
+        """Rules 1 and 6: only the loss of its own evidence may cost an honest node credit."""
+        state = self._oracle.state
+        assert state is not None
+        for node_id in state.nodes:
+            machine, credit = self._get_machine(node_id), state.ledger.get_credit(node_id)
+            if credit.void and not (machine.node.cheat or machine.has_departed or machine.has_lost_writes):
+                message = f"the honest node {node_id} ({machine.name}) has {credit.void} void credits"
+                self._findings.add_violation(Rule.LAB_FAILURES_COST_NO_PAY, message)
+
+    def _get_machine(self, node_id: int) -> NodeMachine:
+        assert self._oracle.state is not None
+        return self._world.machines[self._oracle.state.nodes[node_id].account]
+
+    def _report_framing(self, message: str) -> None:
+        self._findings.add_violation(Promise.CREDIT_AND_EXCLUSION, message)
+
+    def _check_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
+        if isinstance(entry, entries.HeldoutMeasured):
+            self._check_loss(entry)
+        elif isinstance(entry, entries.AuditsRecorded):
+            self._check_penalties(entry.audits)
+        elif isinstance(entry, entries.StepSaved):
+            self._hop_counts.append([self._check_work(record) for record in records])
+            for record in records:
+                self._check_penalties(record.audits)
+
+    def _check_loss(self, entry: entries.HeldoutMeasured) -> None:
+        """Rule 4: whatever reaches the weights is bounded."""
+        assert self._oracle.state is not None
+        if not entry.loss < math.log(self._oracle.state.config.vocabulary_size) + MAX_LOSS_EXCESS:
+            self._findings.add_violation(Rule.NO_UNCHECKED_STATE, f"step {entry.step} has a loss of {entry.loss:.2f}")
+
+    def _check_penalties(self, audits: AuditOutcomes) -> None:
+        """Rule 1: without faults, only a cheater loses its duties."""
+        for penalty in audits.penalties:
+            machine = self._get_machine(penalty.node_id)
+            is_excused = not self._is_calm and (penalty.kind in FAULT_OFFENSES or machine.has_lost_writes)
+            if not (machine.node.cheat or is_excused):
+                self._report_framing(f"the honest node {penalty.node_id} has the penalty {penalty.kind}")
+
+    def _check_work(self, record: StageRecord) -> int:
+        """Rule 2: at audit_rate=1, no message can spare an update its audit. Return the count of honest hops."""
+        assert self._oracle.state is not None
+        hop_count = 0
+        for work in filter(lambda work: work.updates, record.work):
+            machine = self._get_machine(work.node_id)
+            self.work_times[machine.name] = self._world.scheduler.now
+            hop_count += 0 if machine.node.cheat else sum(len(update.batch_ids) for update in work.updates)
+            if self._oracle.state.config.audit_rate == 1 and not all(update.is_sampled for update in work.updates):
+                message = f"step {record.step} has an update of node {work.node_id} that is not sampled"
+                self._findings.add_violation(Rule.NO_SELF_ASSESSMENT, message)
+        return hop_count

@@ -5,6 +5,7 @@ python benchmarks/simulate.py trace --seed 25 --output-directory runs/seed-25
 """
 
 import argparse
+import re
 import sys
 import traceback
 from collections import Counter, defaultdict
@@ -38,20 +39,27 @@ def print_results(results: list[SimulationResult]) -> None:
 
 
 def run_seeds(arguments: argparse.Namespace) -> int:
-    results = []
+    """Print the first failure of each kind at once, and the seeds of all kinds at the end."""
+    results, failures = [], defaultdict(list)
     with create_pool(arguments.processes) as pool:
         seeds = range(arguments.seed, arguments.seed + arguments.count)
         for done_count, outcome in enumerate(pool.imap_unordered(try_simulation, map(sample_settings, seeds)), 1):
             if isinstance(outcome, str):
-                print(outcome[:600], flush=True)
+                seed, description = re.match(r"seed=(\d+).*? s: (.*)", outcome).groups()
+                kind = re.sub(r"[0-9][0-9a-f.]*", "N", description.partition("; ")[0])[:200]
+                failures[kind].append(int(seed))
+                if len(failures[kind]) == 1:
+                    print(outcome[:400], flush=True)
             else:
                 results.append(outcome)
-            if done_count % 100 == 0:
+            if done_count % 1000 == 0:
                 print(f"{done_count} seeds done", flush=True)
+    for kind, failed_seeds in sorted(failures.items(), key=lambda item: -len(item[1])):
+        print(f"{len(failed_seeds)} failed: {kind} {sorted(failed_seeds)[:12]}")
     print(f"{len(results)} of {arguments.count} seeds passed")
     if results:
         print_results(results)
-    return int(len(results) < arguments.count)
+    return int(bool(failures))
 
 
 def write_trace(seed: int, directory: Path) -> str:

@@ -1,6 +1,7 @@
 """Replaces what the production code takes from its environment: clock, randomness, threads, disk and sockets."""
 
 import contextlib
+import fcntl
 import functools
 import gc
 import heapq
@@ -13,7 +14,6 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
-from pathlib import Path
 from types import CellType, ModuleType, SimpleNamespace
 from typing import Any, cast
 
@@ -26,7 +26,6 @@ from nacl.signing import SigningKey
 from swarmpipe.coordinator.process import open_log
 from swarmpipe.protocol import signing
 from swarmpipe.runtime.garbage_collection import suspend_garbage_collection
-from swarmpipe.storage.files import create_directory, lock_directory
 from swarmpipe.testbed.node.injection import Injector
 from swarmpipe.testbed.simulation import network
 from swarmpipe.testbed.simulation.log import ModelLogClient
@@ -152,11 +151,6 @@ def _create_replacements(world: World, generator: SeededRandom) -> dict[object, 
     def create_thread(target: Callable[[], object], **options: object) -> SimpleNamespace:
         return SimpleNamespace(start=functools.partial(scheduler.current.start_thread, target))
 
-    def open_directory(path: Path) -> contextlib.ExitStack:
-        """A killed process keeps its files open, so it would keep a real lock."""
-        create_directory(path)
-        return contextlib.ExitStack()
-
     class BoundEndpoint(network.SimulatedEndpoint):
         def __init__(self, credentials: Credentials, **options: object) -> None:
             super().__init__(world.network, credentials)
@@ -178,7 +172,9 @@ def _create_replacements(world: World, generator: SeededRandom) -> dict[object, 
         gc: SimpleNamespace(collect=int, set_threshold=id, isenabled=bool, disable=int),
         threading: SimpleNamespace(Thread=create_thread, Lock=threading.Lock, RLock=threading.RLock),
         queue: SimpleNamespace(PriorityQueue=functools.partial(BlockingQueue, scheduler)),
-        lock_directory: open_directory,
+        fcntl: SimpleNamespace(
+            flock=lambda file, flags: None, LOCK_EX=0, LOCK_NB=0
+        ),  # a killed process keeps its files
         open_log: lambda settings, lab: ModelLogClient(world.log, world.get_machine().node.index),
         Endpoint: BoundEndpoint,
         call_anonymously: functools.partial(network.call_anonymously, world.network),

@@ -41,6 +41,10 @@ class BoundaryOracle:
     def list_idle_names(self, start_time: float) -> list[str]:
         """Return the honest workers of which no step has saved work since start_time."""
         workers = [machine for machine in self._world.workers if not (machine.node.cheat or machine.has_departed)]
+        if (
+            self._world.settings.scenario.run.get("max_window_size") == 1
+        ):  # routing then needs only the nearest replicas
+            workers = [machine for machine in workers if machine.node.stage_index == 0]
         return [machine.name for machine in workers if self.work_times.get(machine.name, 0.0) <= start_time]
 
     def check_rejections(self) -> None:

@@ -57,7 +57,7 @@ def sample_settings(seed: int) -> SimulationSettings:
         "total_seconds": 0.0,
         "max_staleness": generator.choice([1, 2, 2, 3]),
         "local_steps": generator.choice([1, 2]),
-        "max_window_size": generator.choice([1, 2]),
+        "max_window_size": generator.choice([1, 2, 3]),
         "rebalance_after_s": generator.choice([0.0, 1e6]),
         "audit_rate": generator.choice([0.02, 0.02, 0.2, 0.2, 1.0]),
         "screening": generator.random() < 0.5,

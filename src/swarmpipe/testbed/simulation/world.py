@@ -9,7 +9,7 @@ from swarmpipe.runtime.errors import UserError
 from swarmpipe.testbed.history import append_history
 from swarmpipe.testbed.layout import ADMIN_NAME, get_node_directory
 from swarmpipe.testbed.node.conditions import Conditions
-from swarmpipe.testbed.node.injection import Injector
+from swarmpipe.testbed.node.injection import Injector, wipe_disk
 from swarmpipe.testbed.plan import NodePlan, create_plan
 from swarmpipe.testbed.simulation.log import ModelLog
 from swarmpipe.testbed.simulation.network import Interface, Network
@@ -53,7 +53,13 @@ class NodeMachine(Machine):
             raise error
         append_history(world.directory, "exited", name=self.name, reason=repr(error), is_crash=False)
         world.kill_machine(self, is_silent=False)
-        world.scheduler.environment.call_later(RESTART_DELAY_S * (1 if is_disk_error else 5), world.start_machine, self)
+        is_refused = isinstance(error, UserError) and not is_disk_error
+        if is_refused and world.random.random() < 0.5:
+            return
+        if is_refused:  # it returns under a new key
+            wipe_disk(world.directory, self.node)
+            append_history(world.directory, "wiped", name=self.name)
+        world.scheduler.environment.call_later(RESTART_DELAY_S, world.start_machine, self)
 
 
 class World:

@@ -2,24 +2,34 @@
 
 python benchmarks/simulate.py seeds --count 10000 --processes 4
 python benchmarks/simulate.py trace --seed 25 --output-directory runs/seed-25
+python benchmarks/simulate.py scenario scenarios/scale/simulated_4000.toml --output-directory runs/4000
 """
 
 import argparse
+import gc
 import re
+import resource
 import sys
+import time
 import traceback
 from collections import Counter, defaultdict
+from collections.abc import Sequence
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
+from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
+from swarmpipe.runlog.entries import Entry, StageRecord
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.history import iterate_records, read_history
 from swarmpipe.testbed.layout import create_empty_directory
+from swarmpipe.testbed.results.completion import complete_run
+from swarmpipe.testbed.scenario import Scenario, read_scenario
 from swarmpipe.testbed.simulation.environment import START_UNIX_TIME
 from swarmpipe.testbed.simulation.run import Simulation, SimulationError, SimulationResult
 from swarmpipe.testbed.simulation.search import create_pool, try_simulation
-from swarmpipe.testbed.simulation.settings import sample_settings
+from swarmpipe.testbed.simulation.settings import SimulationSettings, sample_settings
 
 
 def format_percentiles(values: list[float]) -> str:
@@ -85,10 +95,39 @@ def trace_seed(arguments: argparse.Namespace) -> int:
     return 0
 
 
+def simulate_scenario(scenario: Scenario, directory: Path) -> None:
+    def print_step(entry: Entry, records: Sequence[StageRecord]) -> None:
+        if records:
+            hop_count = min(sum(len(u.batch_ids) for work in record.work for u in work.updates) for record in records)
+            seconds = simulation.world.scheduler.now * scenario.time_scale
+            print(
+                f"step {entry.step}: {seconds:.0f} s, {hop_count} hops, {time.process_time():.0f} s of CPU", flush=True
+            )
+            gc.collect()
+            gc.freeze()
+
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    create_empty_directory(directory)
+    if scenario.dataset is None:
+        prepare_stdlib_corpus(directory / "dataset")
+        scenario = msgspec.structs.replace(scenario, dataset=str(directory / "dataset"))
+    simulation = Simulation(SimulationSettings(scenario=scenario, constants={}), directory)
+    simulation.oracle.listeners.append(print_step)
+    simulation.run_unchecked()
+
+
+def run_scenario(arguments: argparse.Namespace) -> int:
+    scenario, directory = read_scenario(arguments.scenario), arguments.output_directory
+    with create_pool(1) as pool:
+        pool.apply(simulate_scenario, (scenario, directory))
+    return int(bool(complete_run(directory)["promise_violations"]))
+
+
 def main() -> int:
-    commands = {"seeds": run_seeds, "trace": trace_seed}
+    commands = {"seeds": run_seeds, "trace": trace_seed, "scenario": run_scenario}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("command", choices=commands)
+    parser.add_argument("scenario", type=Path, nargs="?", help="with an [emulation] table, and no events but churn")
     parser.add_argument("--seed", type=int, default=0, help="the seed, or the first of --count")
     parser.add_argument("--count", type=int, default=1000)
     parser.add_argument("--processes", type=int, default=2)

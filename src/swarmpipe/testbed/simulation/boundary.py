@@ -25,7 +25,7 @@ class BoundaryOracle:
         self._findings = oracle.findings
         self._is_calm = not (world.settings.fault_interval_s or world.plan.events)
         self._hop_counts: list[list[int]] = []  # of honest nodes, by step and stage
-        oracle.listeners.append(self._check_entry)
+        oracle.listeners.append(self.check_entry)
 
     def is_training(self, start_time: float) -> bool:
         """Rule 3: return whether the latest steps, all after start_time, saved honest work at a useful rate."""
@@ -72,7 +72,7 @@ class BoundaryOracle:
     def _report_framing(self, message: str) -> None:
         self._findings.add_violation(Promise.CREDIT_AND_EXCLUSION, message)
 
-    def _check_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
+    def check_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
         if isinstance(entry, entries.HeldoutMeasured):
             self._check_loss(entry)
         elif isinstance(entry, entries.AuditsRecorded):

@@ -1,7 +1,6 @@
 """Replaces what the production code takes from its environment: clock, randomness, threads, disk and sockets."""
 
 import contextlib
-import fcntl
 import functools
 import gc
 import heapq
@@ -17,6 +16,7 @@ from collections.abc import Callable, Iterator
 from types import CellType, ModuleType, SimpleNamespace
 from typing import Any, cast
 
+import portalocker
 from blake3 import blake3
 from cryptography import x509
 from greenlet import getcurrent
@@ -28,6 +28,7 @@ from swarmpipe.protocol import signing
 from swarmpipe.runtime.garbage_collection import suspend_garbage_collection
 from swarmpipe.testbed.node.injection import Injector
 from swarmpipe.testbed.simulation import network
+from swarmpipe.testbed.simulation.emulation import share_cost_meter
 from swarmpipe.testbed.simulation.log import ModelLogClient
 from swarmpipe.testbed.simulation.scheduler import Scheduler, Thread, get_current_thread
 from swarmpipe.testbed.simulation.world import World
@@ -125,6 +126,7 @@ def replace_environment(world: World) -> Iterator[None]:
         (signing, "VerifyKey", HashKey),
         (x509, "random_serial_number", lambda: generator.getrandbits(64) + 1),
         (os, "fsync", lambda descriptor: None),  # the Injector marks the files that a power cut truncates
+        (portalocker, "lock", lambda file, flags: None),  # a killed process keeps its files open
         (ComputeThread, "execute", execute_slowly),
         *((sys.modules[module], name, value) for (module, name), value in world.settings.constants.items()),
     ]
@@ -137,6 +139,8 @@ def replace_environment(world: World) -> Iterator[None]:
         for owner, attribute, replacement in patches:
             stack.callback(setattr, owner, attribute, getattr(owner, attribute))
             setattr(owner, attribute, replacement)
+        if world.settings.scenario.emulation:
+            stack.enter_context(share_cost_meter(world.settings.scenario))
         stack.enter_context(Injector.install_hooks(cast(Injector, CurrentInjector(world))))
         yield
 
@@ -172,9 +176,6 @@ def _create_replacements(world: World, generator: SeededRandom) -> dict[object, 
         gc: SimpleNamespace(collect=int, set_threshold=id, isenabled=bool, disable=int),
         threading: SimpleNamespace(Thread=create_thread, Lock=threading.Lock, RLock=threading.RLock),
         queue: SimpleNamespace(PriorityQueue=functools.partial(BlockingQueue, scheduler)),
-        fcntl: SimpleNamespace(
-            flock=lambda file, flags: None, LOCK_EX=0, LOCK_NB=0
-        ),  # a killed process keeps its files
         open_log: lambda settings, lab: ModelLogClient(world.log, world.get_machine().node.index),
         Endpoint: BoundEndpoint,
         call_anonymously: functools.partial(network.call_anonymously, world.network),

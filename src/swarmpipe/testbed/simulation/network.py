@@ -42,7 +42,7 @@ class Interface:
     round_trip_s: float
     upload_rate: float  # bytes a second
     tensor_weight: float = 1.0  # as in transport.link.Link
-    count_bytes: Callable[[object, bytes], float] = lambda message, body: len(body)
+    count_extra_bytes: Callable[[Any], float] | None = None  # of a message, in the emulated model
     idle_times: list[float] = field(default_factory=lambda: [0.0] * PRIORITY_COUNT)  # of each priority's queue
 
     def reserve_uplink(self, now: float, priority: int, duration_s: float) -> float:
@@ -270,7 +270,8 @@ class SimulatedEndpoint:
 
     def count_frame(self, name: str, message: object, body: bytes) -> float:
         """Return the seconds for which the frame occupies the uplink."""
-        byte_count = self.interface.count_bytes(message, body)
+        count_extra_bytes = self.interface.count_extra_bytes if isinstance(message, msgspec.Struct) else None
+        byte_count = len(body) + (count_extra_bytes(message) if count_extra_bytes else 0)
         self.sent_bytes[name] += round(byte_count)
         return (byte_count + FRAME_OVERHEAD_BYTES) / self.interface.upload_rate
 

@@ -4,8 +4,11 @@ import asyncio
 import functools
 import math
 import random
+from pathlib import Path
 
+from swarmpipe.config.run import RunConfig
 from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings
+from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.writer import write_dataset
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Contact
@@ -28,22 +31,29 @@ INVITE = InviteCreated(InviteRecord(hash_bytes(INVITE_TOKEN), "simulation", max_
 LAB_PORT = 9000
 VOCABULARY_SIZE = 32
 DOCUMENT_COUNT = 100
+EPOCH_BATCH_COUNT = 100
+
+
+def _write_small_dataset(directory: Path, config: RunConfig) -> None:
+    """An epoch is short, so that most seeds begin a second one."""
+    document_size = EPOCH_BATCH_COUNT * config.microbatch_tokens // DOCUMENT_COUNT + 1
+    weights = [1 / rank for rank in range(1, VOCABULARY_SIZE + 1)]
+    text = bytes(random.Random(0).choices(range(VOCABULARY_SIZE), weights, k=document_size + 50 * DOCUMENT_COUNT))
+    documents = [text[50 * index :][:document_size] for index in range(DOCUMENT_COUNT)]
+    write_dataset(directory, documents, vocabulary_size=VOCABULARY_SIZE, tokenizer_json=None, heldout_fraction=0.1)
 
 
 def prepare_directory(world: World) -> None:
     directory, scenario = world.directory, world.settings.scenario
-    dataset, generator = directory / "dataset", random.Random(0)
-    config = scenario.create_run_config(VOCABULARY_SIZE)
-    document_size = world.settings.epoch_batch_count * config.microbatch_tokens // DOCUMENT_COUNT + 1
-    weights = [1 / rank for rank in range(1, VOCABULARY_SIZE + 1)]
-    text = bytes(generator.choices(range(VOCABULARY_SIZE), weights, k=document_size + 50 * DOCUMENT_COUNT))
-    documents = [text[50 * index :][:document_size] for index in range(DOCUMENT_COUNT)]
-    write_dataset(dataset, documents, vocabulary_size=VOCABULARY_SIZE, tokenizer_json=None, heldout_fraction=0.1)
+    dataset = layout.get_dataset_location(directory, scenario)
+    if scenario.dataset is None:
+        _write_small_dataset(Path(dataset), scenario.create_run_config())
+    config = scenario.create_run_config(Dataset.open(dataset).vocabulary_size)
     *coordinators, referee = [
         (world.network.interfaces[machine].address, LAB_PORT)
         for machine in (*world.coordinators, world.machines[REFEREE_NAME])
     ]
-    create_lab_directories(directory / layout.LAB_DIRECTORY_NAME, config, str(dataset), coordinators, referee)
+    create_lab_directories(directory / layout.LAB_DIRECTORY_NAME, config, dataset, coordinators, referee)
     layout.save_manifest(directory, layout.Manifest(run_id="", scenario=scenario, addresses=["lab"], etcd_ports=[]))
     for node in world.plan.nodes.values():
         fields = {"role": node.role, "host_id": node.host_id, "stage_index": node.stage_index}

@@ -1,8 +1,9 @@
 """Runs one simulation: start the swarm, inject faults, stop them, require progress, and check the run directory."""
 
+import contextlib
 import functools
 import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -52,10 +53,22 @@ class Simulation:
         self.faults = FaultInjector(self.world, self.oracle)
 
     def run(self) -> SimulationResult:
+        with self._enter_environment():
+            return self._check_recovery(*self._run_scenario())
+
+    def run_unchecked(self) -> None:
+        """Stop at the end of the scenario, which leaves the directory for a report."""
+        self.oracle.listeners.remove(self.boundary.check_entry)
+        with self._enter_environment():
+            start_time, stop_time = self._run_scenario()
+            history.append_history(self.world.directory, "stopped", seconds=stop_time - start_time)
+
+    @contextlib.contextmanager
+    def _enter_environment(self) -> Iterator[None]:
         scheduler = self.world.scheduler
         with replace_environment(self.world):
             try:
-                return self._run_phases()
+                yield
             except Exception as error:
                 description = " ".join([repr(error), *getattr(error, "__notes__", ())])
                 seed = self.settings.scenario.seed
@@ -63,14 +76,18 @@ class Simulation:
             finally:
                 scheduler.release_processes()
 
-    def _run_phases(self) -> SimulationResult:
-        world, oracle, scheduler = self.world, self.oracle, self.world.scheduler
+    def _run_scenario(self) -> tuple[float, float]:
+        """Return its start and its end."""
+        scheduler = self.world.scheduler
         self._start_swarm()
         scheduler.environment.call_soon(self.faults.start_faults)
         start_time = scheduler.now
-        stop_time = start_time + self.settings.scenario.duration_s
-        while scheduler.now < stop_time:
+        while scheduler.now < start_time + self.settings.scenario.duration_s:
             self._advance_time()
+        return start_time, scheduler.now
+
+    def _check_recovery(self, start_time: float, stop_time: float) -> SimulationResult:
+        world, oracle, scheduler = self.world, self.oracle, self.world.scheduler
         scheduler.environment.call_soon(self.faults.stop_faults)
         save_count = len(oracle.save_times)
         self._wait_for_training(stop_time)

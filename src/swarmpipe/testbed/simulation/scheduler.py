@@ -61,8 +61,9 @@ class Machine:
 
 
 class Scheduler:
-    def __init__(self, generator: random.Random) -> None:
+    def __init__(self, generator: random.Random, time_scale: float) -> None:
         self.now = 0.0
+        self.time_scale = time_scale
         self.random = generator
         self.ready: deque[Callback] = deque()
         self.timers: list[tuple[float, int, Callback]] = []
@@ -226,7 +227,7 @@ class Process:
             except Exception as error:
                 complete_future(future.set_exception, error)
 
-        delay_s = scheduler.random.uniform(*THREAD_LATENCY_S)
+        delay_s = scheduler.random.uniform(*THREAD_LATENCY_S) / scheduler.time_scale
         if executor is not None:
             delay_s += max(0.0, self._executor_times.get(executor, 0.0) - scheduler.now)
             self._executor_times[executor] = scheduler.now + delay_s

@@ -33,7 +33,6 @@ class SimulationSettings:
     scenario: Scenario  # its duration_s is that of the faults
     recovery_timeout_s: float = 120.0  # for step 0, and for progress after the faults
     job_s: float = 0.1  # the mean duration of a job on a compute thread
-    epoch_batch_count: int = 100
     finishes_run: bool = False  # ends with `admin finish`, which settles all credit
     fault_interval_s: float | None = None  # the mean; None injects no faults
     message_fault_rate: float = 0.0  # of delay spikes, and four times that of lost and late replies of the log

@@ -11,11 +11,11 @@ from swarmpipe.testbed.layout import ADMIN_NAME, get_node_directory
 from swarmpipe.testbed.node.conditions import Conditions
 from swarmpipe.testbed.node.injection import Injector, wipe_disk
 from swarmpipe.testbed.plan import NodePlan, create_plan
+from swarmpipe.testbed.simulation.emulation import create_interfaces
 from swarmpipe.testbed.simulation.log import ModelLog
 from swarmpipe.testbed.simulation.network import Interface, Network
 from swarmpipe.testbed.simulation.scheduler import Machine, Process, Scheduler
 from swarmpipe.testbed.simulation.settings import SimulationSettings
-from swarmpipe.transport.link import convert_mbps
 
 RESTART_DELAY_S = 2.0  # of the service manager
 
@@ -70,7 +70,7 @@ class World:
         self.directory = directory
         self.plan = create_plan(settings.scenario)
         self.random = random.Random(settings.scenario.seed)
-        self.scheduler = Scheduler(self.random)
+        self.scheduler = Scheduler(self.random, settings.scenario.time_scale)
         self.network = Network(self.scheduler, self.reach_phase)
         self.conditions = Conditions()
         self.phase_actions: dict[str, Callable[[NodeMachine], None]] = {}
@@ -83,15 +83,7 @@ class World:
         self.network.interfaces[self.scheduler.environment.machine] = Interface(
             address="10.0.0.1", round_trip_s=0.002, upload_rate=math.inf
         )
-        host_indices: dict[str, int] = {}
-        for machine in self.machines.values():
-            node = machine.node
-            host_index = host_indices.setdefault(node.host_id, len(host_indices) + 1)
-            self.network.interfaces[machine] = Interface(
-                address=f"10.{host_index >> 8}.{host_index & 255}.1",
-                round_trip_s=node.rtt_ms / 1000,
-                upload_rate=convert_mbps(node.upload_mbps) or math.inf,
-            )
+        self.network.interfaces |= {self.machines[name]: item for name, item in create_interfaces(self.plan).items()}
 
     def get_machine(self) -> NodeMachine:
         return self.machines[self.scheduler.current.machine.name]

@@ -24,7 +24,7 @@ from swarmpipe.runlog.entries import Entry, StageRecord
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.history import iterate_records, read_history
 from swarmpipe.testbed.layout import create_empty_directory
-from swarmpipe.testbed.results.completion import complete_run
+from swarmpipe.testbed.results.completion import report_run
 from swarmpipe.testbed.scenario import Scenario, read_scenario
 from swarmpipe.testbed.simulation.environment import START_UNIX_TIME
 from swarmpipe.testbed.simulation.run import Simulation, SimulationError, SimulationResult
@@ -120,7 +120,7 @@ def run_scenario(arguments: argparse.Namespace) -> int:
     scenario, directory = read_scenario(arguments.scenario), arguments.output_directory
     with create_pool(1) as pool:
         pool.apply(simulate_scenario, (scenario, directory))
-    return int(bool(complete_run(directory)["promise_violations"]))
+    return int(bool(report_run(directory)["promise_violations"]))
 
 
 def main() -> int:

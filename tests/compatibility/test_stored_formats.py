@@ -84,8 +84,9 @@ def test_run_keeps_its_tensor_format_and_rates(run):
 @pytest.mark.parametrize(("name", "options"), [("ledger.csv", []), ("hops.csv", ["--hops"])])
 def test_ledger_export_is_unchanged(run, name, options):
     expected_rows = list(csv.DictReader(io.StringIO((run.directory / name).read_text())))
-    assert list(csv.DictReader(io.StringIO(run_command("ledger", "export", run.directory, *options)))) == expected_rows
-    for node_id in run.state.nodes if name == "ledger.csv" else ():  # the state comes from the stored snapshot
+    rows = csv.DictReader(io.StringIO(run_command("ledger", "export", run.directory, *options)))
+    assert [dict(list(row.items())[: len(expected_rows[0])]) for row in rows] == expected_rows  # new columns come last
+    for node_id in run.state.nodes if name == "ledger.csv" else ():
         (row,) = (row for row in expected_rows if row["node_id"] == str(node_id))
         credit = run.state.ledger.get_credit(node_id)
         assert [credit.final, credit.pending, credit.void] == [int(row[key]) for key in ("final", "pending", "void")]

@@ -94,7 +94,7 @@ def test_crashes_and_a_full_disk_void_no_honest_credit(tmp_path):
 
     swarm = run_swarm(tmp_path, [5, 5], events, is_done, run={"audit_rate": 1.0})
     state = swarm.load_state()
-    assert swarm.find_records("audit_forfeited") == swarm.find_records("audit_waived") == []
+    assert swarm.find_records("audit_forfeited") == swarm.find_records("audit_unverified") == []
     for node_id in state.nodes:
         credit = state.ledger.get_credit(node_id)
         assert credit.void == 0 and credit.final > 0

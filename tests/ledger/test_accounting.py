@@ -57,7 +57,7 @@ def test_pass_counts_before_with_or_after_its_update(log, pass_step):
         log.save_step(*work, passes=[AuditPass(100, 1, 102, 5)] if step == pass_step else [])
     assert log.get_amounts(100) == (5, 0, 0)
     assert log.get_amounts(102) == (5, 0, 0)
-    assert (log.state.ledger.get_pass_count(100), log.state.ledger.get_balance(100).update_count) == (1, 1)
+    assert (log.state.ledger.get_balance(100).pass_count, log.state.ledger.get_balance(100).update_count) == (1, 1)
     assert {row.verification for row in iterate_hops(log.archive)} == {"replayed"}
 
 
@@ -68,7 +68,7 @@ def test_early_pass_covers_only_the_update_that_it_names(log, update_id, expecte
     for _ in range(4):
         log.save_step()
     assert log.get_amounts(100) == (expected_final, 5 - expected_final, 0)
-    assert not log.state.ledger.get_balance(100).early_pass_ids
+    assert not log.state.ledger.get_balance(100).early_results
 
 
 def test_flag_voids_pending_hop_and_audit_credit_and_an_overturn_restores_it(log):

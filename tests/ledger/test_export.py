@@ -29,9 +29,9 @@ def test_rows_by_node_and_account(log):
         ("bob", 101, 20, 7),
     ]
     assert run_command("ledger", "export", log.directory, "--accounts").splitlines() == [
-        "account,node_count,payable,final,pending,void,refused",
-        "ada,2,40,40,14,0,0",
-        "bob,1,20,20,7,0,0",
+        "account,node_count,payable,final,pending,void,refused,unverified,compensation",
+        "ada,2,40,40,14,0,0,0,0",
+        "bob,1,20,20,7,0,0,0,0",
     ]
 
 
@@ -90,7 +90,7 @@ def test_explanation_accounts_for_every_change(log):
     output = run_command("ledger", "explain", log.directory, "--account", "bob")
     for expected in [
         "5 refused as stale, 2 earned for hops, 3 earned for audits, 6 became final",
-        "6 voided by a flag",
+        "6 voided (flagged)",
         "6 restored by an overturn",
         "26 final, 6 pending, 0 void",
         "audits are open for updates 13",

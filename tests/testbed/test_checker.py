@@ -280,8 +280,8 @@ def test_ledger_that_ignores_an_open_audit(run, monkeypatch):
     assert list_violations(run) == []
     apply_work = accounting.Ledger._apply_work
 
-    def apply_work_without_audits(ledger, step, stage_index, work):
-        apply_work(ledger, step, stage_index, work)
+    def apply_work_without_audits(ledger, step, stage_index, price, work):
+        apply_work(ledger, step, stage_index, price, work)
         ledger.balances[work.node_id].open_audits.clear()
 
     monkeypatch.setattr(accounting.Ledger, "_apply_work", apply_work_without_audits)
@@ -300,7 +300,7 @@ def test_ledger_that_misapplies_a_waiver(run, monkeypatch, is_sampled, expected)
     assert list_violations(run) == []
 
     def apply_waiver_without_voiding(ledger, waiver):
-        ledger.balances[waiver.node_id].close_audit(waiver.sequence)
+        ledger.balances[waiver.node_id].open_audits.pop(waiver.sequence, None)
         ledger.balances[waiver.node_id].pending_lots[-1].audit_credit += 1
 
     monkeypatch.setattr(accounting.Ledger, "_apply_waiver", apply_waiver_without_voiding)
@@ -310,7 +310,7 @@ def test_ledger_that_misapplies_a_waiver(run, monkeypatch, is_sampled, expected)
 def test_ledger_that_ignores_a_flag(run, monkeypatch):
     run.train_batch(4, [run.cheater_id, run.path[1]])
     run.flag_node(run.cheater_id)
-    monkeypatch.setattr(accounting.Ledger, "apply_flag", lambda ledger, node_id: None)
+    monkeypatch.setattr(accounting.Ledger, "apply_flag", lambda *arguments: None)
     assert_violation(run, Promise.CREDIT_AND_EXCLUSION, "was not voided")
 
 

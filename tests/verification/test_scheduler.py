@@ -1,133 +1,34 @@
 """The supervisor's audit decisions, driven without I/O."""
 
 import itertools
-import random
+from typing import get_args
 
 import pytest
+from msgspec.structs import astuple
 
-from swarmpipe.config.run import create_config
 from swarmpipe.coordinator.audit import rechecks as audit_rechecks
-from swarmpipe.coordinator.audit.scheduler import AuditScheduler
-from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
-from swarmpipe.ledger.accounting import Balance
-from swarmpipe.model.layout import create_layout
+from swarmpipe.coordinator.audit import sampling, transitions
+from swarmpipe.coordinator.stage_context import SubmittedUpdate
 from swarmpipe.protocol.audit_messages import (
-    Attestation,
-    AuditAssignment,
     AuditReport,
+    Outcome,
     RecheckTask,
-    RetainEvidence,
     ScreenTask,
     TileTask,
     UpdateTask,
     Verdict,
 )
-from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import REFEREE_ID, Contact
 from swarmpipe.protocol.encoding import pack_ids
-from swarmpipe.protocol.referee_messages import RetainSteps, RiskScores
-from swarmpipe.protocol.secret import RunSecret
-from swarmpipe.protocol.signing import Signer
-from swarmpipe.protocol.work import AggregateStatement, UpdateHeader
-from swarmpipe.runlog.entries import AuditWaiver, NodeRecord, RunCreated, StageRecord, StepSaved
-from swarmpipe.runlog.state import RunState
+from swarmpipe.protocol.referee_messages import RetainSteps
+from swarmpipe.protocol.work import AggregateStatement
+from swarmpipe.runlog.entries import (
+    AuditsRecorded,
+    RunFinished,
+    TrainingEnded,
+)
 from swarmpipe.runtime.errors import ProtocolError
-
-SUBJECT_ID = 100
-
-
-class Harness:
-    """Node 101 shares the subject's host and node 102 its account."""
-
-    def __init__(self, node_count=6, **settings):
-        config = create_config({"model": "tiny", "stage_count": 2, "screening": False, **settings})
-        state = RunState.create(RunCreated(1, config, 10**6, b""))
-        self.sent = []
-        self.stage = StageContext(
-            state=state,
-            layout=create_layout(config, 1),
-            secret=RunSecret(bytes(32)),
-            random=random.Random(0),
-            send=lambda node_id, message: self.sent.append((node_id, message)),
-            emit=lambda event, **fields: None,
-            now=100.0,
-        )
-        self.signers = {node_id: Signer(node_id, bytes([node_id]) * 32) for node_id in range(100, 100 + node_count)}
-        for node_id, signer in self.signers.items():
-            host_id, account = str(100 if node_id == 101 else node_id), str(100 if node_id == 102 else node_id)
-            state.nodes[node_id] = NodeRecord(node_id, signer.public_key, account, b"", host_id, 1)
-            self.stage.members[node_id] = Member(Contact(node_id, "", 0), host_id, account, 0, 0.0, 0, True)
-        self._sequences = itertools.count()
-        self.start_scheduler()
-
-    def start_scheduler(self):
-        self.audits = AuditScheduler(self.stage)
-        for node_id in self.stage.members:
-            self.audits.on_member_joined(node_id)
-
-    def submit(self, node_id=SUBJECT_ID, hop_count=1):
-        sequence = next(self._sequences)
-        header = UpdateHeader(1, sequence, 0, list(range(hop_count)), pack_ids([node_id]), b"tiles", b"hops")
-        update = SubmittedUpdate(node_id, hash_bytes(b"%d" % sequence), header)
-        update.is_sampled = self.audits.on_submitted(update)
-        return update
-
-    def sample_updates(self, count):
-        samples = []
-        for _ in range(count):
-            samples.append(self.submit().is_sampled)
-            while self.count_tasks():
-                self.report("passed")
-            self.save_step()
-            self.sent.clear()
-        return samples
-
-    def pop_task(self):
-        index = next(index for index, (_, message) in enumerate(self.sent) if isinstance(message, AuditAssignment))
-        return self.sent.pop(index)
-
-    def count_tasks(self):
-        return sum(isinstance(message, AuditAssignment) for _, message in self.sent)
-
-    def report(self, outcome, assignment=None, **errors):
-        """Answer the oldest assignment, and return its verifier and task."""
-        verifier_id, assignment = assignment or self.pop_task()
-        attestation = None
-        if verifier_id != REFEREE_ID and isinstance(assignment.task, UpdateTask):
-            attestation = self.signers[verifier_id].sign(
-                Attestation(assignment.task.node_id, assignment.task.update_id, assignment.seed, b"")
-            )
-        verdict = Verdict(outcome, 0 if outcome == "passed" else assignment.task.node_id, errors=errors)
-        self.audits.handle(verifier_id, AuditReport(assignment.task_id, 1, verdict, attestation))
-        return verifier_id, assignment.task
-
-    def get_pins(self, holder_id=SUBJECT_ID):
-        pins = [message for node_id, message in self.sent if node_id == holder_id and type(message) is RetainEvidence]
-        return set(pins[-1].update_ids)
-
-    def save_step(self):
-        self.audits.on_step_saved(StageRecord(1, 1, b"", b"", b"", [], [], b"", [], self.audits.get_outcomes()))
-
-    def set_step(self, step):
-        self.stage.state.last_saved = StepSaved(step, [], 0.0, 1.0, 1.0, 0.0)
-
-    def advance(self, seconds):
-        self.stage.now += seconds
-        self.audits.tick()
-
-
-def test_probation_ends_quickly_and_the_rate_never_falls_below_the_floor():
-    harness = Harness()
-    samples = harness.sample_updates(20_000)
-    assert 3 <= sum(samples[:100]) <= 9
-    assert 0.016 < sum(samples[100:]) / len(samples) < 0.024
-
-
-def test_risk_score_samples_the_next_update_and_raises_the_rate():
-    harness = Harness(probation_audit_rate=0.0)
-    harness.audits.handle(REFEREE_ID, RiskScores(1, {SUBJECT_ID: 10.0}))
-    samples = harness.sample_updates(2000)
-    assert samples[0] and 0.06 < sum(samples) / len(samples) < 0.1
+from tests.verification.audit_harness import SUBJECT_ID, Harness
 
 
 def test_auditors_have_another_host_and_account_or_the_referee_audits():
@@ -214,18 +115,6 @@ def test_overdue_audit_unwires_until_it_is_answered():
     assert not harness.audits.excluded_ids and not harness.audits.get_outcomes().expired_ids
 
 
-def test_withheld_evidence_voids_credit_and_repeats_suspend():
-    harness = Harness(audit_rate=1.0)
-    for expected_excluded_ids in (set(), {SUBJECT_ID}):
-        harness.submit()
-        harness.report("withheld")
-        assert not harness.audits.get_outcomes().expired_ids, "an auditor's word costs nothing"
-        harness.report("withheld")
-        assert harness.audits.get_outcomes().expired_ids == [SUBJECT_ID]
-        assert harness.audits.excluded_ids == expected_excluded_ids
-        harness.save_step()
-
-
 def test_node_that_vanishes_when_sampled_loses_its_credit_at_the_deadline():
     harness = Harness(audit_rate=1.0, audit_deadline_s=1000.0)
     harness.submit()
@@ -257,7 +146,7 @@ def test_new_supervisor_reopens_saved_samples_with_the_same_seed():
     harness = Harness(audit_rate=1.0)
     update = harness.submit()
     _, first_task = harness.pop_task()
-    harness.stage.state.ledger.balances[SUBJECT_ID] = Balance(open_audits={0: update.update_id})
+    harness.save_step()
     harness.start_scheduler()
     _, second_task = harness.pop_task()
     assert (second_task.task, second_task.seed) == (first_task.task, first_task.seed)
@@ -276,7 +165,7 @@ def test_referee_that_fails_beyond_the_deadline_voids_nothing(outcome):
         harness.advance(1)
     harness.report("passed")
     outcomes = harness.audits.get_outcomes()
-    assert (len(outcomes.passes), outcomes.expired_ids, outcomes.waivers) == (1, [], [])
+    assert (len(outcomes.passes), outcomes.expired_ids, outcomes.unverified_ids) == (1, [], [])
 
 
 @pytest.mark.parametrize("is_assigned", [True, False], ids=["lost assignment", "backoff"])
@@ -305,49 +194,14 @@ def test_referee_that_reaches_nobody_voids_nothing():
     assert not harness.audits.get_outcomes().expired_ids
 
 
-def test_missing_step_waives_the_audit_once_its_update_is_resolved():
-    harness = Harness(node_count=3, audit_rate=1.0)
-    update = harness.stage.members[SUBJECT_ID].submitted[0] = harness.submit()
-    harness.report("missing_step")
-    assert not harness.audits.get_outcomes().waivers
-    harness.stage.members[SUBJECT_ID].submitted.clear()
-    harness.advance(5)
-    harness.report("missing_step")
-    outcomes = harness.audits.get_outcomes()
-    assert (outcomes.passes, outcomes.expired_ids, outcomes.waivers) == ([], [], [AuditWaiver(SUBJECT_ID, 0)])
-    assert harness.get_pins() == {update.update_id}
-    harness.save_step()
-    assert not harness.get_pins() and not harness.audits.get_outcomes().waivers
-
-
-def test_only_the_referee_can_waive_and_never_for_an_invalid_task():
+def test_only_the_referee_can_leave_credit_unverified_and_never_for_an_invalid_task():
     harness = Harness(audit_rate=1.0)
     harness.submit()
     for outcome in ["missing_step"] * 2 + ["unable"] * 5:
         harness.report(outcome)
         harness.advance(0 if harness.count_tasks() else 100)
     outcomes = harness.audits.get_outcomes()
-    assert (outcomes.expired_ids, outcomes.waivers) == ([SUBJECT_ID], [])
-
-
-@pytest.mark.parametrize("is_referee_down", [True, False], ids=["down", "busy"])
-@pytest.mark.parametrize("peer_outcome", ["missing_step", "failed", "withheld", "unanswered"])
-def test_node_that_leaves_keeps_its_credit_only_if_the_referee_was_down_and_no_auditor_objected(
-    peer_outcome, is_referee_down
-):
-    """Accomplices can keep the referee busy, by serving their own audits slowly."""
-    harness = Harness(audit_rate=1.0, audit_deadline_s=1000.0)
-    harness.submit()
-    while (assignment := harness.pop_task())[0] != REFEREE_ID:
-        harness.report(peer_outcome, assignment)
-    if is_referee_down:
-        harness.advance(100)
-    else:
-        harness.report("deferred", assignment)
-    del harness.stage.members[SUBJECT_ID]
-    harness.advance(1001)
-    outcomes, is_waived = harness.audits.get_outcomes(), is_referee_down and peer_outcome == "missing_step"
-    assert (len(outcomes.waivers), len(outcomes.expired_ids)) == (is_waived, not is_waived)
+    assert (outcomes.expired_ids, outcomes.unverified_ids) == ([SUBJECT_ID], [])
 
 
 def test_referee_is_told_to_retain_the_step_of_an_absent_nodes_audit():
@@ -361,48 +215,6 @@ def test_referee_is_told_to_retain_the_step_of_an_absent_nodes_audit():
     assert (REFEREE_ID, RetainSteps(1, [7])) in harness.sent
 
 
-def test_failover_does_not_restart_the_deadline_of_a_vanished_node():
-    harness = Harness(audit_rate=1.0, audit_deadline_s=1000.0, step_interval_s=1.0)
-    ledger = harness.stage.state.ledger
-    ledger.balances[SUBJECT_ID] = Balance(open_audits={0: b"update"}, open_audit_steps={0: (1, 10)})
-    ledger.unsettled_ids.add(SUBJECT_ID)
-    del harness.stage.members[SUBJECT_ID]
-    harness.set_step(610)
-    harness.start_scheduler()
-    harness.save_step()
-    harness.advance(399)
-    assert not harness.audits.get_outcomes().expired_ids
-    harness.advance(2)
-    assert harness.audits.get_outcomes().expired_ids == [SUBJECT_ID]
-
-
-def test_failover_counts_the_deadline_from_the_last_saved_work():
-    harness = Harness(audit_rate=1.0, audit_deadline_s=1000.0, step_interval_s=1.0)
-    ledger = harness.stage.state.ledger
-    balance = Balance(open_audits={0: b"update"}, open_audit_steps={0: (1, 10)}, last_work_step=2000)
-    ledger.balances[SUBJECT_ID] = balance
-    ledger.unsettled_ids.add(SUBJECT_ID)
-    del harness.stage.members[SUBJECT_ID]
-    harness.set_step(2000)
-    harness.start_scheduler()
-    harness.save_step()
-    harness.advance(999)
-    assert not harness.audits.get_outcomes().expired_ids
-
-
-def test_dispute_that_the_referee_can_never_verify_ends_once_its_update_is_stale():
-    """A suspect's updates are never resolved, so waiting for that would exclude it forever."""
-    harness = Harness(audit_rate=1.0)
-    harness.stage.members[SUBJECT_ID].submitted[0] = harness.submit()
-    harness.report("failed")
-    for step, expected_ids in ((0, {SUBJECT_ID}), (1, set())):
-        harness.set_step(harness.stage.config.max_staleness + step)
-        harness.advance(5)
-        harness.report("missing_step")
-        assert harness.audits.excluded_ids == expected_ids
-    assert not harness.audits.get_outcomes().waivers
-
-
 def test_undecided_dispute_holds_at_most_two_saves():
     """A hold is longer than the step interval, which follows the save time, so endless holds would compound."""
     harness = Harness(audit_rate=1.0)
@@ -410,11 +222,10 @@ def test_undecided_dispute_holds_at_most_two_saves():
     harness.submit()
     harness.report("failed")
     holds = []
-    for step in range(1, 5):
+    for _ in range(4):
         harness.audits.on_round_started(b"round", {})
         holds.append(harness.audits.is_blocking())
-        harness.set_step(step)
-        harness.save_step()
+        harness.save_step(has_work=False)
     assert holds == [True, True, False, False]
     assert harness.audits.excluded_ids == {SUBJECT_ID}
 
@@ -432,8 +243,7 @@ def test_second_update_cannot_inherit_a_saved_pass_after_a_failover():
     harness = Harness(audit_rate=1.0)
     update = harness.submit()
     harness.report("passed")
-    record = StageRecord(1, 1, b"", b"", b"", [], [], b"", [], harness.audits.get_outcomes())
-    harness.stage.state.ledger.apply_step(harness.stage.config, 1, [record])
+    harness.save_step(has_work=False)
     harness.start_scheduler()
     with pytest.raises(ProtocolError, match="two updates with sequence=0"):
         harness.audits.on_submitted(SubmittedUpdate(SUBJECT_ID, b"forged", update.header))
@@ -479,7 +289,7 @@ def test_rechecks_wait_for_a_busy_referee_with_their_evidence():
 
 @pytest.mark.parametrize("cause", ["full queue", "draining holder"])
 def test_recheck_that_cannot_wait_is_replaced_by_a_later_one(monkeypatch, cause):
-    monkeypatch.setattr(audit_rechecks, "RECHECK_RATE", 0.0)
+    monkeypatch.setattr(sampling, "RECHECK_RATE", 0.0)
     monkeypatch.setattr(audit_rechecks, "MAX_WAITING_COUNT", 4 if cause == "full queue" else 256)
     harness = Harness(node_count=40, audit_rate=1.0)
     subject_ids, rechecks = pass_audits(harness)
@@ -589,10 +399,193 @@ def test_consecutive_unusual_screens_sample_the_next_update(errors, expected_is_
     assert harness.submit().is_sampled == expected_is_sampled
 
 
-def test_new_supervisor_samples_only_updates_whose_evidence_was_retained():
-    harness = Harness(audit_rate=0.3, probation_audit_rate=1.0)
-    updates = [harness.submit() for _ in range(300)]
-    harness.stage.members[SUBJECT_ID].step = -1
+def test_withheld_evidence_voids_the_escrow_and_unsaved_work_and_repeats_cost_more():
+    harness, until_steps = Harness(audit_rate=1.0), []
+    harness.sample_updates(2)
+    for _ in range(3):
+        harness.submit()
+        harness.report("withheld")
+        assert not harness.audits.get_outcomes().expired_ids, "an auditor's word costs nothing"
+        harness.report("withheld")
+        assert harness.audits.excluded_ids == {SUBJECT_ID} and not harness.is_allowed("wire")
+        until_steps.append(harness.audits.get_outcomes().penalties[0].until_step - harness.stage.state.step)
+        harness.save_step(has_work=False)
+        harness.save_step()
+        harness.start_scheduler()
+    assert until_steps == [2, 4, 8]
+    assert (harness.get_credit().final, harness.get_credit().pending, harness.get_credit().void) == (0, 0, 5)
+
+
+def test_failover_neither_restarts_nor_shortens_the_deadline():
+    harness = Harness(audit_rate=1.0, audit_deadline_s=1000.0)
+    harness.submit()
+    harness.save_step()
+    harness.set_step(5000)  # steps during which the audit waited for a verifier
+    del harness.stage.members[SUBJECT_ID]
+    harness.advance(600)
+    harness.save_step()
+    harness.stage.now += 5000  # the lab is down
     harness.start_scheduler()
-    resampled = [update for update in updates if harness.audits.on_submitted(update)]
-    assert len(resampled) > 60 and all(update.is_sampled for update in resampled)
+    harness.advance(399)
+    assert not harness.audits.get_outcomes().expired_ids
+    harness.advance(2)
+    assert harness.audits.get_outcomes().expired_ids == [SUBJECT_ID]
+
+
+def test_deadline_stands_still_while_the_lab_reaches_no_worker():
+    harness = Harness(audit_rate=1.0, audit_deadline_s=1000.0)
+    harness.submit()
+    harness.stage.members.clear()
+    harness.advance(5000)
+    assert not harness.audits.get_outcomes().last_sequences
+
+
+def test_audit_abandoned_before_its_update_is_saved_survives_a_failover_and_holds_the_escrow():
+    harness = Harness(audit_rate=0.5, audit_deadline_s=1000.0, holding_steps=4)
+    harness.sample_updates(3)
+    while not harness.submit().is_sampled:
+        harness.save_step()
+    credit = harness.get_credit()
+    del harness.stage.members[SUBJECT_ID]
+    for _ in range(8):
+        harness.save_step()
+    harness.start_scheduler()
+    harness.advance(1001)
+    harness.save_step()
+    assert credit.pending and (harness.get_credit().final, harness.get_credit().void) == (credit.final, credit.pending)
+
+
+def test_reopened_audit_goes_to_a_peer():
+    harness = Harness(audit_rate=1.0)
+    harness.submit(hop_count=3)
+    harness.save_step()
+    harness.start_scheduler()
+    harness.advance(1)
+    assert harness.report("passed")[0] != REFEREE_ID
+    assert [item.hop_count for item in harness.audits.get_outcomes().passes] == [3]
+
+
+def test_audit_that_can_never_be_verified_pays_nothing_and_costs_no_duty():
+    harness = Harness(node_count=3, audit_rate=1.0)
+    harness.sample_updates(2)
+    update = harness.submit()
+    harness.report("missing_step")
+    harness.save_step()
+    credit, ledger = harness.get_credit(), harness.stage.state.ledger
+    assert (credit.final, credit.pending, credit.void, ledger.get_unverified_credit(SUBJECT_ID)) == (0, 0, 3, 3)
+    assert update.update_id not in harness.get_pins() and harness.is_allowed("wire")
+
+
+@pytest.mark.parametrize("referee_outcome", [None, "deferred", "unanswered"])
+def test_node_that_leaves_is_never_paid_and_is_listed_only_if_the_referee_delayed_it(referee_outcome):
+    harness = Harness(node_count=4, audit_rate=1.0, audit_deadline_s=1000.0)
+    harness.submit()
+    harness.report("failed")
+    harness.report(referee_outcome) if referee_outcome else harness.advance(100)
+    harness.save_step()
+    del harness.stage.members[SUBJECT_ID]
+    harness.start_scheduler()
+    harness.advance(1001)
+    harness.save_step()
+    unverified_credit = harness.stage.state.ledger.get_unverified_credit(SUBJECT_ID)
+    assert (harness.get_credit().void, unverified_credit) == (1, int(referee_outcome != "unanswered"))
+
+
+def test_dispute_that_the_referee_can_never_verify_ends_the_exclusion():
+    harness = Harness(audit_rate=1.0)
+    harness.submit()
+    harness.report("failed")
+    assert harness.audits.excluded_ids == {SUBJECT_ID}
+    harness.report("missing_step")
+    assert not harness.audits.excluded_ids and harness.audits.get_outcomes().unverified_ids == [SUBJECT_ID]
+
+
+@pytest.mark.parametrize("is_saved_first", [False, True])
+def test_small_mismatch_voids_only_its_update_and_raises_the_rate(is_saved_first):
+    harness = Harness(probation_audit_rate=0.0)
+    harness.sample_updates(20)
+    while not harness.submit().is_sampled:
+        harness.save_step()
+    assignment = harness.pop_task()
+    if is_saved_first:
+        harness.save_step()
+    harness.report("failed", assignment, is_small_mismatch=True)
+    assert not harness.audits.get_outcomes().mismatches, "an auditor's word costs nothing"
+    harness.report("failed", is_small_mismatch=True)
+    harness.save_step()
+    harness.start_scheduler()
+    assert (harness.get_credit().void, harness.get_credit().open_audit_count) == (1, 0)
+    assert harness.audits.sampler.get_update_rate(SUBJECT_ID, 1) == sampling.SUSPECT_RATE
+
+
+def test_unanswered_screen_checks_the_screened_update_and_a_reconnect_does_not_end_that():
+    harness = Harness(screening=True, screen_interval_hops=10**9, audit_rate=1e-9, probation_audit_rate=0.0)
+    start_screened_round(harness)
+    member = harness.stage.members.pop(SUBJECT_ID)
+    _, screen = harness.report("unanswered")
+    harness.advance(1)
+    harness.stage.members[SUBJECT_ID] = member
+    harness.advance(1)
+    assert harness.report("withheld")[1] == UpdateTask(SUBJECT_ID, screen.update_id)
+    assert harness.is_allowed("base_rate"), "an auditor's word costs nothing"
+    harness.report("withheld")
+    assert not harness.is_allowed("base_rate") and not harness.audits.get_outcomes().expired_ids
+
+
+@pytest.mark.parametrize(("errors", "expected_index"), [({"screen_gradient": 1.0}, 0), ({"screen_update": 1.0}, None)])
+def test_reason_text_does_not_select_what_an_alarm_disputes(errors, expected_index):
+    harness = Harness(screening=True, screen_interval_hops=10**9, audit_rate=0.0)
+    start_screened_round(harness)
+    harness.report("failed", reason="screen_update" if expected_index == 0 else "", **errors)
+    assert harness.pop_task()[1].task.hop_index == expected_index
+
+
+def test_aggregator_that_withholds_a_tile_leaves_the_round_and_loses_the_duty_for_long():
+    harness = Harness(audit_rate=1.0)
+    harness.audits.on_round_started(b"round", {})
+    statement = AggregateStatement(b"round", 1, 0, b"", b"inputs", b"", b"state", b"payload")
+    harness.audits.on_aggregates(b"round", [harness.signers[SUBJECT_ID].sign(statement)])
+    harness.report("withheld")
+    harness.report("withheld")
+    assert harness.audits.excluded_ids == {SUBJECT_ID}
+    for _ in range(100):
+        harness.save_step()
+    harness.start_scheduler()
+    assert not harness.is_allowed("aggregate") and harness.is_allowed("wire")
+
+
+def test_settlement_waits_for_the_referee_but_not_long_for_an_absent_node():
+    harness = Harness(node_count=3, audit_rate=1.0)
+    state = harness.stage.state
+    for node_id in (SUBJECT_ID, 101):
+        harness.submit(node_id)
+    harness.save_step()
+    state.apply_entry(TrainingEnded())
+    harness.audits.on_training_ended()
+    del harness.stage.members[101]
+    harness.advance(10_000)
+    assert harness.audits.get_outcomes().unverified_ids == [101] and not harness.audits.is_settled()
+    harness.sent.clear()
+    harness.audits.on_referee_started()
+    harness.report("passed")
+    assert not harness.audits.is_settled()
+    state.apply_entry(entry := AuditsRecorded(1, harness.audits.get_outcomes(), False))
+    harness.audits.on_outcomes_recorded(entry.audits)
+    assert harness.audits.is_settled()
+    state.apply_entry(RunFinished())
+    assert [astuple(harness.get_credit(node_id))[:3] for node_id in (SUBJECT_ID, 101)] == [(1, 0, 0), (0, 0, 1)]
+
+
+def test_transition_table_has_one_row_for_each_report_and_no_unused_action():
+    keys = [key for key, _ in transitions.expand_rules()]
+    assert len(keys) == len(set(keys))
+    reports = (*get_args(Outcome), "mismatch", "timeout", "dismissed")
+    assert set(itertools.product(get_args(transitions.Kind), transitions.ASSIGNED, reports)) <= set(keys)
+    assert {action for rule in transitions.RULES for action in rule.actions} == set(get_args(transitions.Action))
+
+
+def test_no_report_of_a_peer_costs_the_subject_anything():
+    costly_actions = {"forfeit_credit", "mark_unverified", "mark_overdue", "record_mismatch", "penalize_withholding"}
+    for (_, state, event), transition in transitions.TRANSITIONS.items():
+        if state == "peer" and not event.startswith("deadline"):
+            assert costly_actions.isdisjoint(transition.actions)

@@ -41,7 +41,7 @@ class Swarm:
         self.node_ids = {cheater["strategy"]: cheater["node_id"] for cheater in self.report["cheaters"]}
         assert self.report["honest_flagged_count"] == 0
         assert self.report["promise_violations"] == []
-        assert self.find_events("audit_waived") == []
+        assert self.find_events("audit_unverified") == []
         assert all(cheater["dishonest_operation_count"] for cheater in self.report["cheaters"])
 
     def list_unflagged(self):

@@ -1,12 +1,13 @@
 """The run configuration, which every node of a run shares."""
 
+import math
 from collections.abc import Mapping
 from typing import Any
 
 import msgspec
 
 from swarmpipe.config.presets import PRESETS, get_default_rates
-from swarmpipe.config.verification import VerificationConfig
+from swarmpipe.config.verification import HOLDING_S, VerificationConfig
 from swarmpipe.runtime.errors import UserError
 
 
@@ -32,6 +33,7 @@ def create_config(values: Mapping[str, Any]) -> RunConfig:
     try:
         config = msgspec.convert({"activation_bits": 8, **preset, **values}, RunConfig)
         bits = get_default_bits(config.stage_count, config.entropy_coding)
+        preset["holding_steps"] = math.ceil(HOLDING_S / config.step_interval_s)
         return msgspec.convert({**bits, **preset, **get_default_rates(model, config.stage_count), **values}, RunConfig)
     except msgspec.ValidationError as error:
         raise UserError(f"invalid run configuration: {error}") from error

@@ -1,113 +1,118 @@
-"""Credit accounting: a deterministic function of the saved steps, flags and overturns in the log."""
+"""Credit accounting: a deterministic function of the log."""
 
-import math
-from collections.abc import Sequence
-from typing import Literal
+import itertools
+from collections.abc import Iterator, Sequence
 
 import msgspec
 
 from swarmpipe.config.run import RunConfig
+from swarmpipe.ledger.balance import UNVERIFIED_REASONS, Balance, EarlyResult, Lot, OpenAudit, VoidReason, sum_credit
+from swarmpipe.ledger.escrow import is_holding_over, release_credit, release_unpriced_credit
 from swarmpipe.protocol.contact import FIRST_WORKER_ID
 from swarmpipe.protocol.session_messages import Credit
-from swarmpipe.runlog.entries import AuditPass, AuditWaiver, NodeWork, StageRecord
+from swarmpipe.runlog.entries import (
+    PRICE_SCALE,
+    AuditMismatch,
+    AuditOutcomes,
+    AuditPass,
+    AuditSample,
+    AuditWaiver,
+    NodeWork,
+    StageRecord,
+)
 
 MIN_DELIVERED_SHARE = 0.5
-AUDIT_PRICE = 1  # credits a replayed hop: a replay costs the same compute as the hop
 UNDELIVERED_REASON = "undelivered"
-
-CreditState = Literal["pending", "final", "void"]
-
-
-class Lot(msgspec.Struct, array_like=True, gc=False):
-    """The credit of one saved update, and of the audits that its node performed before its next one."""
-
-    sequence: int
-    hop_credit: int
-    audit_credit: int = 0
-
-
-class Balance(msgspec.Struct, array_like=True):
-    """The credit of one node. Final credit never decreases."""
-
-    final_hop_credit: int = 0
-    final_audit_credit: int = 0
-    pending_lots: list[Lot] = []
-    flagged_lots: list[Lot] = []  # void until an overturn
-    expired_lots: list[Lot] = []  # void, because an audit's evidence was never served
-    refused_hops: dict[str, int] = {}
-    open_audits: dict[int, bytes] = {}  # sequence -> update id
-    early_passes: list[int] = []  # sequences that passed before their update was saved
-    resolved_sequence: int = -1
-    last_work_step: int = 0
-    update_count: int = 0
-    pass_count: int = 0
-    is_flagged: bool = False
-    waived_lots: list[Lot] = []  # void, because the lab could not verify their audit; audit credit replaces them
-    open_audit_steps: dict[int, tuple[int, int]] = {}  # sequence -> the stage index and the step that saved it
-    early_pass_ids: dict[int, bytes] = {}  # sequence -> update id, where an early pass names one
-
-    @property
-    def void_lots(self) -> list[Lot]:
-        return self.flagged_lots + self.expired_lots + self.waived_lots
-
-    def has_early_pass(self, sequence: int, update_id: bytes) -> bool:
-        return sequence in self.early_passes and self.early_pass_ids.get(sequence, update_id) == update_id
-
-    def close_audit(self, sequence: int) -> bool:
-        """Return whether the audit was open."""
-        self.open_audit_steps.pop(sequence, None)
-        return self.open_audits.pop(sequence, None) is not None
-
-    def get_unfinalized_states(self) -> dict[int, CreditState]:
-        """Return the state by sequence of each credited update that is not final."""
-        states: dict[int, CreditState] = {lot.sequence: "void" for lot in self.void_lots if lot.hop_credit}
-        states.update({lot.sequence: "pending" for lot in self.pending_lots if lot.hop_credit})
-        return states
-
-
-def sum_credit(lots: Sequence[Lot]) -> int:
-    return sum(lot.hop_credit + lot.audit_credit for lot in lots)
 
 
 def is_delivered(work: NodeWork) -> bool:
     return work.delivered_share >= MIN_DELIVERED_SHARE
 
 
-def get_pending_update_count(config: RunConfig) -> int:
-    """Return how many of a node's latest updates stay pending. They are its stake against cheating."""
-    return math.ceil(2 / config.audit_rate) if config.audit_rate else 0
+def get_record_price(audits: AuditOutcomes) -> int:
+    return audits.hop_price or PRICE_SCALE
 
 
-class Ledger(msgspec.Struct):
+class Ledger(msgspec.Struct, forbid_unknown_fields=True):
+    """A step visits only the balances that it can change, so its cost does not grow with the departed nodes."""
+
     balances: dict[int, Balance] = {}
-    unsettled_ids: set[int] = set()  # nodes that may have pending lots, so that a step skips departed nodes
+    holding_ids: dict[int, None] = {}  # nodes within their holding period, by increasing last_work_step
+    audited_ids: set[int] = set()  # nodes with an open audit
+    changed_ids: set[int] = set()  # since the latest step
+    is_settled: bool = False
 
-    def apply_step(self, config: RunConfig, step: int, records: Sequence[StageRecord]) -> None:
+    def apply_step(self, config: RunConfig, step: int, records: Sequence[StageRecord]) -> set[int]:
+        """Return the nodes whose balances may have changed since the previous step."""
         for record in records:
-            for audit_pass in record.audits.passes:
-                self._apply_pass(step, audit_pass)
-            for waiver in record.audits.waivers:
-                self._apply_waiver(waiver)
-            for node_id in record.audits.expired_ids:
-                self._apply_expiry(node_id)
+            self.apply_outcomes(step, record.stage_index, record.audits)
         for record in records:
             for work in record.work:
-                self._apply_work(step, record.stage_index, work)
-        for node_id in list(self.unsettled_ids):
-            self._release_lots(config, step, node_id)
+                self._apply_work(step, record.stage_index, get_record_price(record.audits), work)
+        ended_ids = list(
+            itertools.takewhile(lambda n: is_holding_over(config, self.balances[n], step), self.holding_ids)
+        )
+        for node_id in ended_ids:
+            del self.holding_ids[node_id]
+        changed_ids, self.changed_ids = self.changed_ids.union(ended_ids), set()
+        release = release_credit if any(record.audits.hop_price for record in records) else release_unpriced_credit
+        for node_id in changed_ids:
+            balance = self.balances[node_id]
+            release(config, balance, step)
+            (self.audited_ids.add if balance.open_audits else self.audited_ids.discard)(node_id)
+        return changed_ids
 
-    def apply_flag(self, node_id: int) -> None:
+    def apply_outcomes(self, step: int, stage_index: int, audits: AuditOutcomes) -> None:
+        for audit_pass in audits.passes:
+            self._apply_pass(step, get_record_price(audits), audit_pass)
+        for waiver in audits.waivers:
+            self._apply_waiver(waiver)
+        for mismatch in audits.mismatches:
+            self._apply_mismatch(step, mismatch)
+        for node_id in audits.expired_ids:
+            self._forfeit_credit(step, node_id, "expired", audits.last_sequences.get(node_id))
+        for node_id in audits.unverified_ids:
+            self._forfeit_credit(step, node_id, "unverified", audits.last_sequences.get(node_id))
+        for sample in audits.samples:
+            self._open_audit(stage_index, sample)
+        for progress in audits.progress:
+            if audit := self.get_balance(progress.node_id).open_audits.get(progress.sequence):
+                audit.progress = progress
+
+    def apply_flag(self, step: int, unix_time: float, node_id: int) -> None:
         balance = self._open_balance(node_id)
-        balance.is_flagged = True
-        balance.flagged_lots += balance.pending_lots
-        balance.pending_lots = []
+        balance.is_flagged, balance.flag_step, balance.flag_unix_time = True, step, unix_time
+        lots = balance.take_pending_lots()
+        balance.void_lots.setdefault("flagged", []).extend(lots)
+        balance.add_notice(step, "flagged", sum_credit(lots))
 
-    def apply_overturn(self, node_id: int) -> None:
+    def apply_overturn(self, step: int, node_id: int) -> None:
         balance = self._open_balance(node_id)
         balance.is_flagged = False
-        balance.pending_lots = balance.flagged_lots + balance.pending_lots
-        balance.flagged_lots = []
-        self.unsettled_ids.add(node_id)
+        for lot in balance.void_lots.pop("flagged", []):
+            balance.add_lot(lot)
+        balance.add_notice(step, "overturned", balance.stake)
+        if self.is_settled:
+            self._settle_balance(step, node_id)
+
+    def apply_compensation(self, step: int, node_id: int, total: int) -> None:
+        balance = self._open_balance(node_id)
+        if total > balance.compensation:
+            balance.add_notice(step, "compensated", total - balance.compensation)
+            balance.compensation = total
+
+    def apply_restore(self, step: int, covers_payouts: bool) -> None:
+        """No audit survives a restore. Unless covers_payouts, the former lab may have paid any pending credit."""
+        for node_id, balance in self.balances.items():
+            if not balance.is_flagged and (balance.open_audits or (balance.pending_lots and not covers_payouts)):
+                self._forfeit_credit(step, node_id, "restored")
+
+    def apply_settlement(self, step: int) -> None:
+        """Make all pending credit final, except that of nodes with an open audit."""
+        self.is_settled = True
+        for node_id, balance in self.balances.items():
+            if balance.pending_lots:
+                self._settle_balance(step, node_id)
 
     def get_balance(self, node_id: int) -> Balance:
         return self.balances.get(node_id) or Balance()
@@ -117,99 +122,122 @@ class Ledger(msgspec.Struct):
         return Credit(
             final=balance.final_hop_credit + balance.final_audit_credit,
             pending=sum_credit(balance.pending_lots),
-            void=sum_credit(balance.void_lots),
+            void=balance.sum_void_credit(),
             refused=dict(balance.refused_hops),
             open_audit_count=len(self.get_open_audits(node_id)),
         )
 
+    def get_unverified_credit(self, node_id: int) -> int:
+        return self.get_balance(node_id).sum_void_credit(UNVERIFIED_REASONS)
+
     def get_open_audits(self, node_id: int) -> list[tuple[int, bytes]]:
-        """Return (sequence, update id) of saved, sampled updates without a pass. A flag suspends them."""
+        """Return (sequence, update id) of the node's sampled updates without a result. A flag suspends them."""
         balance = self.get_balance(node_id)
-        return [] if balance.is_flagged else sorted(balance.open_audits.items())
+        audits = {} if balance.is_flagged else balance.open_audits
+        return sorted((sequence, audit.sample.update_id) for sequence, audit in audits.items())
+
+    def iterate_open_audits(self) -> Iterator[OpenAudit]:
+        for node_id in sorted(self.audited_ids):
+            if not (balance := self.balances[node_id]).is_flagged:
+                yield from balance.open_audits.values()
 
     def list_audited_steps(self, stage_index: int) -> set[int]:
-        """Return the steps that saved an update of this stage whose audit is open."""
-        balances = (self.balances[node_id] for node_id in self.unsettled_ids)
-        saves = (save for balance in balances if not balance.is_flagged for save in balance.open_audit_steps.values())
-        return {step for index, step in saves if index == stage_index}
-
-    def get_pass_count(self, node_id: int) -> int:
-        return self.get_balance(node_id).pass_count
+        """Return the steps at which this stage's updates with an open audit were submitted."""
+        return {audit.sample.step for audit in self.iterate_open_audits() if audit.stage_index == stage_index}
 
     def _open_balance(self, node_id: int) -> Balance:
         if node_id not in self.balances:
             self.balances[node_id] = Balance()
+        self.changed_ids.add(node_id)
         return self.balances[node_id]
 
-    def _record_activity(self, step: int, node_id: int) -> list[Lot]:
-        """Restart the node's holding period and return the list that receives its new credit."""
+    def _restart_holding(self, step: int, node_id: int) -> Balance:
         balance = self._open_balance(node_id)
         balance.last_work_step = step
-        self.unsettled_ids.add(node_id)
-        return balance.flagged_lots if balance.is_flagged else balance.pending_lots
+        self.holding_ids[node_id] = self.holding_ids.pop(node_id, None)
+        return balance
 
-    def _apply_pass(self, step: int, audit_pass: AuditPass) -> None:
+    def _open_audit(self, stage_index: int, sample: AuditSample) -> None:
+        balance = self._open_balance(sample.node_id)
+        audit = balance.open_audits.get(sample.sequence)
+        if audit is None and not balance.find_early_result(sample.sequence, sample.update_id):
+            first_held_index = balance.removed_count + balance.matured_count
+            balance.open_audits[sample.sequence] = OpenAudit(sample, stage_index, first_held_index)
+            self.audited_ids.add(sample.node_id)
+
+    def _apply_pass(self, step: int, price: int, audit_pass: AuditPass) -> None:
         balance = self._open_balance(audit_pass.node_id)
-        if audit_pass.sequence in balance.early_passes:
+        if audit_pass.sequence in balance.early_results:
             return
         balance.pass_count += 1
-        balance.close_audit(audit_pass.sequence)
+        balance.last_pass_step = step
+        balance.open_audits.pop(audit_pass.sequence, None)
         if audit_pass.sequence > balance.resolved_sequence:
-            balance.early_passes.append(audit_pass.sequence)
-            if audit_pass.update_id:
-                balance.early_pass_ids[audit_pass.sequence] = audit_pass.update_id
+            balance.early_results[audit_pass.sequence] = EarlyResult(audit_pass.update_id, is_passed=True)
         if audit_pass.auditor_id >= FIRST_WORKER_ID:
-            lots = self._record_activity(step, audit_pass.auditor_id)
-            if not lots:
-                lots.append(Lot(self.balances[audit_pass.auditor_id].resolved_sequence, 0))
-            lots[-1].audit_credit += AUDIT_PRICE * audit_pass.hop_count
+            auditor = self._restart_holding(step, audit_pass.auditor_id)
+            credit, auditor.audit_remainder = divmod(
+                auditor.audit_remainder + audit_pass.hop_count * price, PRICE_SCALE
+            )
+            auditor.add_audit_credit(credit)
 
     def _apply_waiver(self, waiver: AuditWaiver) -> None:
         balance = self._open_balance(waiver.node_id)
-        if balance.close_audit(waiver.sequence):
-            for lot in balance.flagged_lots + balance.pending_lots:
-                if lot.sequence == waiver.sequence and lot.hop_credit:
-                    balance.waived_lots.append(Lot(lot.sequence, lot.hop_credit))
-                    lot.hop_credit, lot.audit_credit = 0, lot.audit_credit + lot.hop_credit
+        lots = balance.void_lots.get("flagged", []) + balance.pending_lots
+        lot = next((lot for lot in lots if lot.sequence == waiver.sequence and lot.hop_count), None)
+        if balance.open_audits.pop(waiver.sequence, None) and lot:
+            lot.audit_credit += lot.hop_credit
+            balance.void_update(waiver.sequence, "waived")
 
-    def _apply_expiry(self, node_id: int) -> None:
+    def _apply_mismatch(self, step: int, mismatch: AuditMismatch) -> None:
+        balance = self._open_balance(mismatch.node_id)
+        balance.open_audits.pop(mismatch.sequence, None)
+        if mismatch.sequence > balance.resolved_sequence:
+            balance.early_results[mismatch.sequence] = EarlyResult(mismatch.update_id, is_passed=False)
+        else:
+            balance.add_notice(step, "mismatch", balance.void_update(mismatch.sequence, "mismatch"))
+
+    def _forfeit_credit(self, step: int, node_id: int, reason: VoidReason, last_sequence: int | None = None) -> None:
         balance = self._open_balance(node_id)
-        balance.expired_lots += balance.flagged_lots + balance.pending_lots
-        balance.flagged_lots, balance.pending_lots = [], []
-        balance.open_audits, balance.open_audit_steps = {}, {}
+        lots = balance.void_lots.pop("flagged", []) + balance.take_pending_lots()
+        balance.void_lots.setdefault(reason, []).extend(lots)
+        balance.add_notice(step, reason, sum_credit(lots))
+        balance.open_audits = {}
+        if last_sequence is not None:
+            balance.forfeiture = max(last_sequence, balance.forfeiture[0] if balance.forfeiture else -1), reason
 
-    def _apply_work(self, step: int, stage_index: int, work: NodeWork) -> None:
+    def _settle_balance(self, step: int, node_id: int) -> None:
+        balance = self._open_balance(node_id)
+        if balance.open_audits:
+            self._forfeit_credit(step, node_id, "unverified")
+        balance.release_lots(len(balance.pending_lots))
+
+    def _apply_work(self, step: int, stage_index: int, price: int, work: NodeWork) -> None:
         balance = self._open_balance(work.node_id)
         refusals = list(work.refused_hops.items())
+        is_paid = is_delivered(work)
+        for update in work.updates:
+            hop_count = len(update.batch_ids) if is_paid else 0
+            credit, balance.hop_remainder = divmod(balance.hop_remainder + hop_count * price, PRICE_SCALE)
+            reason: VoidReason | None = None
+            if balance.forfeiture and update.sequence <= balance.forfeiture[0]:
+                reason = balance.forfeiture[1]
+            elif (result := balance.find_early_result(update.sequence, update.update_id)) and not result.is_passed:
+                reason = "mismatch"
+            elif update.is_sampled:
+                sample = AuditSample(work.node_id, update.sequence, update.update_id, len(update.batch_ids), step)
+                self._open_audit(stage_index, sample)
+            balance.add_lot(Lot(update.sequence, hop_count, credit), reason)
+            if reason:
+                balance.add_notice(step, reason, credit)
+            if not is_paid:
+                refusals.append((UNDELIVERED_REASON, len(update.batch_ids)))
         if work.updates:
-            lots = self._record_activity(step, work.node_id)
-            is_paid = is_delivered(work)
-            for update in work.updates:
-                lots.append(Lot(update.sequence, len(update.batch_ids) if is_paid else 0))
-                if not is_paid:
-                    refusals.append((UNDELIVERED_REASON, len(update.batch_ids)))
-                if update.is_sampled and not balance.has_early_pass(update.sequence, update.update_id):
-                    balance.open_audits[update.sequence] = update.update_id
-                    balance.open_audit_steps[update.sequence] = stage_index, step
+            self._restart_holding(step, work.node_id)
             balance.update_count += len(work.updates)
-        for reason, hop_count in refusals:
-            balance.refused_hops[reason] = balance.refused_hops.get(reason, 0) + hop_count
+            balance.saved_steps[stage_index] = balance.saved_steps.get(stage_index, (step,))[0], step
+        for refusal, hop_count in refusals:
+            balance.refused_hops[refusal] = balance.refused_hops.get(refusal, 0) + hop_count
         balance.resolved_sequence = max(balance.resolved_sequence, work.resolved_sequence)
-        balance.early_passes = [sequence for sequence in balance.early_passes if sequence > balance.resolved_sequence]
-        for sequence in balance.early_pass_ids.keys() - balance.early_passes:
-            del balance.early_pass_ids[sequence]
-
-    def _release_lots(self, config: RunConfig, step: int, node_id: int) -> None:
-        balance = self.balances[node_id]
-        lots = balance.pending_lots
-        is_holding_over = step - balance.last_work_step >= config.holding_steps and not balance.open_audits
-        eligible_count = len(lots) if is_holding_over else len(lots) - get_pending_update_count(config)
-        first_open_sequence = min(balance.open_audits, default=math.inf)
-        released_count = 0
-        while released_count < eligible_count and lots[released_count].sequence < first_open_sequence:
-            balance.final_hop_credit += lots[released_count].hop_credit
-            balance.final_audit_credit += lots[released_count].audit_credit
-            released_count += 1
-        del lots[:released_count]
-        if not lots:
-            self.unsettled_ids.discard(node_id)
+        for sequence in [sequence for sequence in balance.early_results if sequence <= balance.resolved_sequence]:
+            del balance.early_results[sequence]

@@ -3,8 +3,8 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from swarmpipe.ledger.accounting import get_pending_update_count, sum_credit
-from swarmpipe.ledger.reasons import describe_refusals
+from swarmpipe.ledger.balance import sum_credit
+from swarmpipe.ledger.reasons import VOID_DESCRIPTIONS, describe_refusals
 from swarmpipe.ledger.statements import iterate_states, require_state
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
@@ -32,13 +32,12 @@ def explain_balance(archive: Archive, account: str | None, node_id: int | None) 
 
 def _get_amounts(state: RunState, node_id: int) -> Counter[str]:
     balance, credit = state.ledger.get_balance(node_id), state.ledger.get_credit(node_id)
-    lots = balance.pending_lots + balance.void_lots
+    lots = balance.pending_lots + [lot for lots in balance.void_lots.values() for lot in lots]
     amounts = Counter({f"refused as {reason}": hop_count for reason, hop_count in credit.refused.items()})
     amounts["earned for hops"] = balance.final_hop_credit + sum(lot.hop_credit for lot in lots)
     amounts["earned for audits"] = balance.final_audit_credit + sum(lot.audit_credit for lot in lots)
-    amounts["voided by a flag"] = sum_credit(balance.flagged_lots)
-    amounts["voided by an expired audit"] = sum_credit(balance.expired_lots)
-    amounts["voided by a waived audit"] = sum_credit(balance.waived_lots)
+    amounts.update({f"voided ({reason})": sum_credit(lots) for reason, lots in balance.void_lots.items()})
+    amounts["compensated"] = balance.compensation
     amounts.update(final=credit.final, pending=credit.pending, void=credit.void)
     return amounts
 
@@ -61,15 +60,14 @@ def _describe_balance(state: RunState, node_id: int) -> Iterator[str]:
         yield f"  {rejection}"
     if open_audits := state.ledger.get_open_audits(node_id):
         sequences = ", ".join(str(sequence) for sequence, _ in open_audits)
-        yield f"  audits are open for updates {sequences}; credit from the first of them on is pending until they pass"
+        yield f"  audits are open for updates {sequences}; the escrow stays pending until they pass"
     if credit.pending:
         yield (
-            f"  the latest {get_pending_update_count(state.config)} updates stay pending while the node works; "
-            f"if it stops now and no audit is open, they become final at step "
+            f"  the latest {balance.stake:,} are in escrow while the node works; "
+            f"if it stops now and no audit is open, they are final at step "
             f"{balance.last_work_step + state.config.holding_steps}"
         )
-    if balance.expired_lots:
-        yield f"  {sum_credit(balance.expired_lots):,} void: audit evidence was lost or missed audit_deadline_s"
-    if balance.waived_lots:
-        yield f"  {sum_credit(balance.waived_lots):,} void and paid as audit credit: the lab could not verify the audit"
+    for reason, lots in balance.void_lots.items():
+        if amount := sum_credit(lots):
+            yield f"  {amount:,} void ({reason}): {VOID_DESCRIPTIONS[reason]}"
     yield from (f"  {line}" for line in describe_refusals(credit.refused))

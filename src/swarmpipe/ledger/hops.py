@@ -6,8 +6,10 @@ from typing import Literal
 
 import msgspec
 
-from swarmpipe.ledger.accounting import CreditState, is_delivered
-from swarmpipe.ledger.statements import WHOLE_RUN, Period, require_period
+from swarmpipe.ledger.accounting import get_record_price, is_delivered
+from swarmpipe.ledger.balance import CreditState
+from swarmpipe.ledger.statements import WHOLE_RUN, Period, is_period_over, require_period_end
+from swarmpipe.runlog.entries import PRICE_SCALE, AuditsRecorded
 from swarmpipe.runlog.replica import apply_entry, iterate_entries
 from swarmpipe.runlog.state import RunState
 from swarmpipe.storage.archive import Archive
@@ -22,6 +24,8 @@ class HopRow(msgspec.Struct, gc=False):
     state: CreditState
     verification: Literal["replayed", "sampled"]  # "replayed" has a passed audit on record
     sequence: int  # of the local update that contains the hop
+    credit: float = 1.0  # the price of its stage
+    void_reason: str = ""
 
 
 def iterate_hops(archive: Archive, period: Period = WHOLE_RUN) -> Iterator[HopRow]:
@@ -33,11 +37,13 @@ def iterate_hops(archive: Archive, period: Period = WHOLE_RUN) -> Iterator[HopRo
     passes: set[tuple[int, int]] = set()
     for entry, records in iterate_entries(archive):
         state = apply_entry(state, entry, records)
-        passes.update((item.node_id, item.sequence) for record in records for item in record.audits.passes)
-        if state.step == period.last_step:
+        outcomes = [entry.audits] if isinstance(entry, AuditsRecorded) else [record.audits for record in records]
+        passes.update((item.node_id, item.sequence) for audits in outcomes for item in audits.passes)
+        if is_period_over(state, period.last_step):
             break
-    state = require_period(state, period)
+    state = require_period_end(state, period)
     states = {node_id: balance.get_unfinalized_states() for node_id, balance in state.ledger.balances.items()}
+    reasons = {node_id: balance.get_void_reasons() for node_id, balance in state.ledger.balances.items()}
     for _, records in islice(iterate_entries(archive), state.entry_count):
         for record in records:
             for work in filter(is_delivered, record.work if record.step >= period.first_step else ()):
@@ -53,4 +59,6 @@ def iterate_hops(archive: Archive, period: Period = WHOLE_RUN) -> Iterator[HopRo
                             credit_state,
                             "replayed" if is_replayed else "sampled",
                             update.sequence,
+                            get_record_price(record.audits) / PRICE_SCALE,
+                            reasons[work.node_id].get(update.sequence, ""),
                         )

@@ -8,6 +8,14 @@ REFUSAL_DESCRIPTIONS = {
     "wrong_arithmetic": "not computed in the run's arithmetic; a GPU needs the operator's permission",
     "undelivered": "under half was uploaded in time",
 }
+VOID_DESCRIPTIONS = {
+    "flagged": "the node was flagged",
+    "expired": "audit evidence was lost or missed audit_deadline_s",
+    "mismatch": "a replay differed slightly; test this machine's memory",
+    "unverified": "the lab could not verify an audit; the operator may compensate it",
+    "restored": "it was pending when the run was restored from a backup; the operator may compensate it",
+    "waived": "the lab could not verify an audit, and paid it as audit credit",
+}
 
 
 def describe_refusals(refused_hops: dict[str, int]) -> list[str]:

@@ -36,6 +36,8 @@ class NodeRow(msgspec.Struct):
     final_hops: int
     final_audits: int
     is_flagged: bool
+    unverified: int  # the part of void that the lab could not verify
+    compensation: int  # what the operator decided during the period to pay for unverified credit
 
 
 class AccountRow(msgspec.Struct):
@@ -46,6 +48,8 @@ class AccountRow(msgspec.Struct):
     pending: int
     void: int
     refused: int
+    unverified: int
+    compensation: int
 
 
 def require_state(archive: Archive) -> RunState:
@@ -60,6 +64,21 @@ def require_period(state: RunState | None, period: Period) -> RunState:
     if period != WHOLE_RUN and state.step < required_step:
         raise UserError(f"step {required_step} is not saved; the latest saved step is {state.step}")
     return state
+
+
+def require_period_end(state: RunState | None, period: Period) -> RunState:
+    """Return state, the first for which is_period_over or the last of the log, unless the period is not closed."""
+    state = require_period(state, period)
+    if period.last_step == state.step and state.has_last_step and state.phase != "finished":
+        raise UserError(f"step {state.step} is the run's last, and its period closes when the last audits are settled")
+    if period.last_step is not None and state.step > period.last_step:
+        raise UserError(f"step {period.last_step} was skipped by a restore; the next saved step is {state.step}")
+    return state
+
+
+def is_period_over(state: RunState, last_step: int | None) -> bool:
+    """A period ends with the entry that saves last_step. That of the run's last step includes the settlement."""
+    return last_step is not None and state.step >= last_step + state.has_last_step
 
 
 def iterate_states(archive: Archive) -> Iterator[RunState]:
@@ -78,6 +97,8 @@ def find_first_step(archive: Archive, time: datetime) -> int:
             if isinstance(entry, StepSaved) and entry.unix_time >= time.timestamp():
                 return entry.step
         start += len(batch)
+    if (state := require_state(archive)).phase == "finished":
+        return state.step + 1
     raise UserError(
         f"no step has been saved since {time.astimezone(UTC):%Y-%m-%d %H:%M:%S} UTC, so the period is not closed; "
         "wait for the next step, or select it with --from-step and --to-step"
@@ -87,28 +108,28 @@ def find_first_step(archive: Archive, time: datetime) -> int:
 def compute_node_rows(archive: Archive, period: Period) -> list[NodeRow]:
     if period == WHOLE_RUN:
         return create_node_rows(require_state(archive), {})
-    opening_credit: dict[int, int] = {}
-    state, step = None, None
+    opening: dict[int, tuple[int, int]] | None = None if period.first_step else {}
+    state = None
     for state in iterate_states(archive):
-        if state.step == step:
-            continue
-        step = state.step
-        if step == period.first_step - 1:
-            opening_credit = {node_id: state.ledger.get_credit(node_id).final for node_id in state.nodes}
-        if step == period.last_step:
+        if opening is None and is_period_over(state, period.first_step - 1):
+            require_period_end(state, Period(0, period.first_step - 1))
+            opening = {row.node_id: (row.final, row.compensation) for row in create_node_rows(state, {})}
+        if is_period_over(state, period.last_step):
             break
-    return create_node_rows(require_period(state, period), opening_credit)
+    return create_node_rows(require_period_end(state, period), opening or {})
 
 
-def create_node_rows(state: RunState, opening_credit: dict[int, int]) -> list[NodeRow]:
+def create_node_rows(state: RunState, opening: dict[int, tuple[int, int]]) -> list[NodeRow]:
+    """opening has the final credit and the compensation of each node before the period."""
     rows = []
     for node in sorted(state.nodes.values(), key=lambda node: (node.account, node.node_id)):
         credit, balance = state.ledger.get_credit(node.node_id), state.ledger.get_balance(node.node_id)
+        opening_credit, opening_compensation = opening.get(node.node_id, (0, 0))
         rows.append(
             NodeRow(
                 account=node.account,
                 node_id=node.node_id,
-                payable=credit.final - opening_credit.get(node.node_id, 0),
+                payable=credit.final - opening_credit,
                 final=credit.final,
                 pending=credit.pending,
                 void=credit.void,
@@ -116,6 +137,8 @@ def create_node_rows(state: RunState, opening_credit: dict[int, int]) -> list[No
                 final_hops=balance.final_hop_credit,
                 final_audits=balance.final_audit_credit,
                 is_flagged=balance.is_flagged,
+                unverified=state.ledger.get_unverified_credit(node.node_id),
+                compensation=balance.compensation - opening_compensation,
             )
         )
     return rows
@@ -125,6 +148,13 @@ def sum_by_account(node_rows: Iterable[NodeRow]) -> list[AccountRow]:
     totals: dict[str, Counter[str]] = {}
     for row in node_rows:
         totals.setdefault(row.account, Counter()).update(
-            node_count=1, payable=row.payable, final=row.final, pending=row.pending, void=row.void, refused=row.refused
+            node_count=1,
+            payable=row.payable,
+            final=row.final,
+            pending=row.pending,
+            void=row.void,
+            refused=row.refused,
+            unverified=row.unverified,
+            compensation=row.compensation,
         )
     return [AccountRow(account, **amounts) for account, amounts in totals.items()]

@@ -72,8 +72,8 @@ KEY_DESCRIPTIONS = {
         "start_worker_count": "Step 0 waits for this many workers.",
     },
     "Verification and credit": {
-        "audit_rate": "Minimum share of local updates that are replayed. A node's latest 2 / audit_rate are pending.",
-        "probation_audit_rate": "Audit rate of a new node.",
+        "audit_rate": "Minimum share of local updates that are replayed. It also sets the escrow: 2 / audit_rate.",
+        "probation_audit_rate": "Highest audit rate of a node with little pending credit.",
         "screening": "Replay one hop of every replica before each step is saved.",
         "screen_interval_hops": "Mean number of hops between two random screens of a replica.",
         "probe_rate": "Share of microbatches that carry held-out data to score paths.",

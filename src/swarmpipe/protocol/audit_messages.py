@@ -119,6 +119,5 @@ class RetainEvidence(Message, frozen=True):
 
     update_ids: list[bytes]  # the audited updates, to be kept on disk
     first_sequence: int
-    sampled_sequence: int = (
-        -1
-    )  # the samples up to this sequence are made, and update_ids has those that selected an update
+    resolved_sequence: int = -1  # unlisted updates up to it will never be audited
+    clearances: dict[bytes, bytes] = {}  # by id, of the updates that were not sampled; see SubmitUpdate

@@ -163,6 +163,7 @@ class ClaimReply(Message, frozen=True):
 class SubmitUpdate(Message, frozen=True):
     header: Signed  # UpdateHeader
     grants: Annotated[list[bytes], msgspec.Meta(max_length=MAX_UPDATE_HOPS)]  # the encoded Grant of each batch
+    clearance: Digest = b""  # from the RetainEvidence of an earlier session; without it, the update is sampled
 
 
 class StatesHeld(Message, frozen=True):

@@ -7,6 +7,8 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from swarmpipe.config.types import Precision
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.protocol.audit_messages import AuditAssignment, ScreenTask, UpdateTask, Verdict
@@ -45,6 +47,7 @@ LARGE_STAGE_SLOT_COUNT = 1  # each open task holds up to max_staleness + 1 copie
 MAX_WAITING_COUNT = 1024
 MAX_QUEUE_SHARE = 0.5  # of a assignment's timeout; the rest remains for its downloads and its replay
 LOG_WAIT_S = 5.0
+FORGIVEN_MISMATCH_COUNT = 2  # desktops have no ECC memory
 EVIDENCE_PART_BYTES = 4 << 20
 
 
@@ -130,7 +133,7 @@ class VerdictService:
         create_directory(get_evidence_path(directory, 0).parent)
 
     async def verify_assignment(self, assignment: AuditAssignment) -> Verdict:
-        """Return "failed" only once the flag is in the log. Raises UnavailableError if that takes too long."""
+        """Return "failed" only for a small mismatch, or once the flag is in the log. Raises UnavailableError."""
         deadline = time.monotonic() + assignment.timeout_s
         async with contextlib.AsyncExitStack() as stack:
             if self._waiting_counts[assignment.is_urgent] >= MAX_WAITING_COUNT:
@@ -179,6 +182,10 @@ class VerdictService:
         node_id = verdict.node_id
         if verdict.outcome != "failed" or isinstance(assignment.task, ScreenTask):
             return verdict, None
+        mismatch_count = self.state.penalties.count_offenses(node_id, "mismatch", self.state.step)
+        if verdict.is_small_mismatch and mismatch_count < FORGIVEN_MISMATCH_COUNT:
+            return verdict, None
+        verdict = replace(verdict, is_small_mismatch=False)
         async with self._flag_lock:
             if node_id in self.state.flags:
                 return verdict, None

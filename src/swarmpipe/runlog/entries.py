@@ -9,9 +9,10 @@ from swarmpipe.protocol.encoding import decode
 from swarmpipe.runtime.errors import UserError
 
 LOG_FORMAT_VERSION = 1
+PRICE_SCALE = 100  # a hop price of this value is one credit
 
 RefusalReason = Literal["stale", "duplicate_batch", "unleased_batch", "flagged_dependency", "wrong_arithmetic"]
-Duty = Literal["aggregate", "hold", "audit", "wire"]
+Duty = Literal["aggregate", "hold", "audit", "wire", "base_rate"]  # a node without "base_rate" is audited more often
 
 
 class Record(msgspec.Struct, frozen=True, array_like=True):
@@ -60,10 +61,38 @@ class AuditPass(Record, frozen=True):
 
 
 class AuditWaiver(Record, frozen=True):
-    """The lab could not verify this sampled update. Its hops are not credited; its node is compensated for them."""
+    """Only in steps of 0.2.0, which paid the hops of an update that it could not verify as audit credit."""
 
     node_id: int
     sequence: int
+
+
+class AuditSample(Record, frozen=True):
+    """An audit that is still open. It holds its node's escrow, whether or not the update is ever saved."""
+
+    node_id: int
+    sequence: int
+    update_id: bytes
+    hop_count: int
+    step: int  # the latest saved step at the submission
+    dependencies: bytes = b""  # of the update; empty if unknown
+
+
+class AuditProgress(Record, frozen=True):
+    """What a new supervisor needs to continue an audit's deadline."""
+
+    node_id: int
+    sequence: int
+    unanswered_s: float  # the time during which the node was absent or did not answer the referee
+    was_delayed: bool  # the referee failed to verify it while the node was present
+
+
+class AuditMismatch(Record, frozen=True):
+    """The referee's replay differed by as little as a memory fault would. The update earns nothing."""
+
+    node_id: int
+    sequence: int
+    update_id: bytes
 
 
 class Penalty(Record, frozen=True):
@@ -79,9 +108,15 @@ class Penalty(Record, frozen=True):
 
 class AuditOutcomes(Record, frozen=True):
     passes: list[AuditPass] = []
-    expired_ids: list[int] = []  # nodes with an audit unanswered for audit_deadline_s: their pending credit is void
+    expired_ids: list[int] = []  # nodes that withheld evidence or missed audit_deadline_s: pending credit is void
     waivers: list[AuditWaiver] = []
     penalties: list[Penalty] = []
+    samples: list[AuditSample] = []
+    progress: list[AuditProgress] = []
+    mismatches: list[AuditMismatch] = []
+    unverified_ids: list[int] = []  # nodes with an audit that the lab can never verify: their pending credit is void
+    last_sequences: dict[int, int] = {}  # of expired and unverified nodes; unsaved updates up to it are void too
+    hop_price: int = 0  # of this stage, in units of 1 / PRICE_SCALE; 0 selects the price and the escrow of 0.2.0
 
 
 class StageRecord(Record, frozen=True):
@@ -188,6 +223,13 @@ class FlagOverturned(BaseEntry, frozen=True):
     node_id: int
 
 
+class CreditCompensated(BaseEntry, frozen=True):
+    """The operator's decision to pay for unverified credit. It never becomes final credit."""
+
+    totals: dict[int, int]  # by node id, earlier decisions included, so that a repeated entry changes nothing
+    reason: str
+
+
 class InviteCreated(BaseEntry, frozen=True):
     invite: InviteRecord
 
@@ -252,6 +294,7 @@ class RunFinished(BaseEntry, frozen=True):
 
 OperatorEntry = (
     FlagOverturned
+    | CreditCompensated
     | InviteCreated
     | InviteRevoked
     | PauseChanged

@@ -36,6 +36,10 @@ class PenaltyTable(msgspec.Struct):
         self.nodes.setdefault(penalty.node_id, PenaltyHistory()).add_penalty(penalty)
         self.accounts.setdefault(account, PenaltyHistory()).add_penalty(penalty)
 
+    def count_offenses(self, node_id: int, kind: str, step: int) -> int:
+        """Return how many of the node's offenses of this kind are not forgiven at step."""
+        return self.nodes[node_id].get_next_level(kind, step) if node_id in self.nodes else 0
+
     def is_barred(self, node_id: int, account: str, duty: Duty, step: int) -> bool:
         """A penalty covers its node, and those nodes of its account whose id is at least first_covered_id."""
         if (history := self.accounts.get(account)) is None or not history.is_barred(duty, step):

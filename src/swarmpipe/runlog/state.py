@@ -197,14 +197,18 @@ class RunState(msgspec.Struct):
             case entries.StepSaved():
                 self._apply_step(entry, records)
             case entries.NodesFlagged():
+                unix_time = self.last_saved.unix_time if self.last_saved else 0.0
                 for flag in entry.flags:
                     self.flags[flag.node_id] = flag
-                    self.ledger.apply_flag(flag.node_id)
+                    self.ledger.apply_flag(self.step, unix_time, flag.node_id)
                     for stage in self.stages:
                         stage.optimizer.apply_flag(flag.node_id)
             case entries.FlagOverturned():
                 del self.flags[entry.node_id]
-                self.ledger.apply_overturn(entry.node_id)
+                self.ledger.apply_overturn(self.step, entry.node_id)
+            case entries.CreditCompensated():
+                for node_id, total in entry.totals.items():
+                    self.ledger.apply_compensation(self.step, node_id, total)
             case entries.InviteCreated():
                 self.invites[entry.invite.invite_id] = entry.invite
             case entries.InviteRevoked():
@@ -228,6 +232,7 @@ class RunState(msgspec.Struct):
             case entries.RunRestored():
                 self.skipped_step_count += entry.next_step - self.next_step
                 self.restored_step = entry.next_step
+                self.ledger.apply_restore(self.step, entry.covers_payouts)
             case entries.FinishRequested() if self.phase == "training":
                 self.phase, self.last_step = "finishing", self.next_step
             case entries.TrainingEnded():
@@ -235,14 +240,21 @@ class RunState(msgspec.Struct):
                 self.batches.close_leases(self.step + 1, self.config.stage_count)
             case entries.AuditsRecorded():
                 (self.settled_stages.add if entry.is_settled else self.settled_stages.discard)(entry.stage_index)
+                self._apply_penalties(entry.audits)
+                self.ledger.apply_outcomes(self.step, entry.stage_index, entry.audits)
             case entries.RunFinished():
                 self.phase = "finished"
+                self.ledger.apply_settlement(self.step)
         self.entry_count += 1
 
     def _set_base_rate(self, learning_rate: float) -> None:
         if learning_rate != self.base_learning_rate:
             self.rate_changes.append((self.step, self.base_learning_rate))
             self.base_learning_rate = learning_rate
+
+    def _apply_penalties(self, audits: entries.AuditOutcomes) -> None:
+        for penalty in audits.penalties:
+            self.penalties.add_penalty(penalty, self.nodes[penalty.node_id].account)
 
     def _apply_step(self, entry: entries.StepSaved, records: Sequence[StageRecord]) -> None:
         config = self.config
@@ -259,8 +271,7 @@ class RunState(msgspec.Struct):
             del stage.history[: -2 * config.snapshot_steps - config.max_staleness]
             stage.holders = record.holders
             stage.optimizer.apply_record(record, has_flags=bool(self.flags))
-            for penalty in record.audits.penalties:
-                self.penalties.add_penalty(penalty, self.nodes[penalty.node_id].account)
+            self._apply_penalties(record.audits)
             for work in record.work:
                 batch_ids = [batch_id for update in work.updates for batch_id in update.batch_ids]
                 self.batches.mark_saved(record.stage_index, batch_ids)

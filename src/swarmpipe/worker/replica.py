@@ -77,7 +77,7 @@ class Replica:
             self.pipeline.state.router.set_successors([])
         self.averager.report_states()
         for update in self.trainer.updates:
-            self.context.session.send(update.create_submission())
+            self.context.session.send(update.create_submission(self.evidence.get_clearance(update.update_id)))
 
     def handle_view(self, connection: Connection, view: StageView) -> None:
         self.set_view(view)

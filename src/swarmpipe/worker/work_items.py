@@ -21,8 +21,8 @@ class LocalUpdate:
     def update_id(self) -> bytes:
         return self.header_blob.root
 
-    def create_submission(self) -> SubmitUpdate:
-        return SubmitUpdate(self.signed_header, list(self.grants))
+    def create_submission(self, clearance: bytes = b"") -> SubmitUpdate:
+        return SubmitUpdate(self.signed_header, list(self.grants), clearance)
 
 
 @dataclass(frozen=True, slots=True)

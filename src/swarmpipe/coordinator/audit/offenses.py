@@ -18,6 +18,9 @@ OffenseKind = Literal[
     "false_root",
     "false_storage",
     "withheld_evidence",
+    "withheld_aggregate",
+    "abandoned_audit",
+    "mismatch",
     "missed_audit",
     "false_dispute",
 ]
@@ -45,7 +48,11 @@ OFFENSE_RULES: dict[OffenseKind, OffenseRule] = {
     "missed_storage": OffenseRule(("hold",), 4),
     "false_root": OffenseRule(("aggregate", "hold"), 32, account_level=2),  # faulty memory causes it too
     "false_storage": OffenseRule(ALL_DUTIES, 100, account_level=1),
-    "withheld_evidence": OffenseRule(("aggregate", "hold", "audit"), 64, account_level=1),
+    # A restart, which loses the evidence in memory, can cause the next three once.
+    "withheld_evidence": OffenseRule(("aggregate", "audit", "base_rate"), 8, account_level=3),  # of a spot check
+    "withheld_aggregate": OffenseRule(("aggregate",), 256, account_level=2),  # the evidence of its published tile
+    "abandoned_audit": OffenseRule(("aggregate", "audit", "wire"), 2, account_level=3),
+    "mismatch": OffenseRule(("aggregate", "audit", "base_rate"), 64),  # as small as a memory fault's
     "missed_audit": OffenseRule(("audit",), 8),
     "false_dispute": OffenseRule(("audit",), 256, account_level=1),
 }

@@ -1,36 +1,57 @@
-"""A supervisor's record of one audit, screen or recheck."""
+"""A supervisor's record of one audit, screen, spot check or recheck."""
 
-from collections.abc import Iterable
 from dataclasses import dataclass, field
 
+from swarmpipe.coordinator.audit.transitions import Kind, State
+from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.protocol.audit_messages import Task
+from swarmpipe.runlog.entries import AuditSample
 
 
-@dataclass
+@dataclass(eq=False)
 class OpenTask:
-    """A sampled update (sequence is set) stays open until it is resolved. Any other task is a spot check and lapses."""
-
+    kind: Kind
     task_id: bytes
     task: Task
     seed: bytes
     opened_s: float
-    step: int  # the latest saved step when the audited work was submitted
+    opened_step: int
     holder_ids: list[int]  # the first must be a member for the task to proceed
-    signer_ids: Iterable[int] = ()  # whose public keys an auditor needs, besides those of holder_ids
-    update_id: bytes = b""  # of holder_ids[0]; its evidence is retained while the task is open
-    sequence: int | None = None
-    deadline_s: float = float("inf")  # of a sampled update
-    hop_count: int = 0
+    update: AuditSample | None = None  # of holder_ids[0]; it is retained while the task is open, except for a screen
     first_sequence: int | None = None  # the holder keeps the tensors of this update and later ones in memory
-    needs_referee: bool = False
+    blame_until_step: float = float("inf")  # after it, an honest holder may have released the evidence
+    state: State = "queued"
     verifier_id: int = 0  # 0 while unassigned
     due_s: float = 0.0  # of the report, or of the next assignment
     tried_ids: set[int] = field(default_factory=set)
     referee_attempt_count: int = 0
     invalid_count: int = 0  # the referee's verdicts "unable"
-    was_referee_down: bool = False  # a busy referee does not count, since accomplices can occupy its slots
-    is_contested: bool = False  # a verifier found a fault, or did not get the evidence
+    overdue_id: int = 0  # the holder that did not answer the referee's latest attempt
+    unanswered_s: float = 0.0
+    was_delayed: bool = False
     disputed_id: int = 0
     reporter_id: int = 0
     disputed_step: int = 0  # the latest saved step at the dispute
     is_alarm: bool = False  # the dispute comes from a screen or a statistic, not from an exact replay
+
+    @property
+    def holder_id(self) -> int:
+        return self.holder_ids[0]
+
+    @property
+    def pinned_update(self) -> AuditSample | None:
+        return None if self.kind == "screen" else self.update
+
+
+def create_task(
+    stage: StageContext,
+    kind: Kind,
+    task: Task,
+    identity: bytes,
+    holder_ids: list[int],
+    update: AuditSample | None = None,
+) -> OpenTask:
+    """Return a task that is not yet open. Tasks with the same identity have the same seed."""
+    task_id = stage.secret.derive("assignment", type(task).__name__, task.node_id, identity)[:16]
+    seed = stage.secret.derive("seed", identity)
+    return OpenTask(kind, task_id, task, seed, stage.now, stage.state.step, holder_ids, update)

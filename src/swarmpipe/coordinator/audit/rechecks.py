@@ -6,7 +6,7 @@ from swarmpipe.coordinator.audit.open_task import OpenTask
 from swarmpipe.coordinator.audit.reputation import NodeStates
 from swarmpipe.coordinator.stage_context import StageContext
 
-RECHECK_RATE = 0.05
+MAX_OWED_COUNT = 2
 MAX_OPEN_COUNT = 16  # in all stages together, but at least one in each
 MAX_WAITING_COUNT = 256
 MAX_LARGE_STAGE_WAITING_COUNT = 2  # each waiting recheck keeps gigabytes on its holder's disk
@@ -24,11 +24,11 @@ class RecheckQueue:
         self._open_ids: set[bytes] = set()
         self._scheduled_counts: Counter[int] = Counter()  # waiting or open, by auditor
 
-    def offer(self, recheck: OpenTask) -> None:
+    def offer(self, recheck: OpenTask, is_sampled: bool) -> None:
         """Queue the recheck of a passed audit if it is sampled, or if its auditor owes one."""
         stage, auditor_id = self._stage, recheck.task.node_id
-        node_state, holder_tasks = self._node_states[auditor_id], self._waiting_by_holder[recheck.holder_ids[0]]
-        node_state.owed_recheck_count += stage.secret.sample("recheck", recheck.update_id) < RECHECK_RATE
+        node_state, holder_tasks = self._node_states[auditor_id], self._waiting_by_holder[recheck.holder_id]
+        node_state.owed_recheck_count = min(node_state.owed_recheck_count + is_sampled, MAX_OWED_COUNT)
         if (
             node_state.owed_recheck_count > self._scheduled_counts[auditor_id]
             and len(self.waiting) < (MAX_LARGE_STAGE_WAITING_COUNT if stage.layout.is_large else MAX_WAITING_COUNT)
@@ -54,15 +54,16 @@ class RecheckQueue:
     def drop_unservable(self) -> set[int]:
         """Drop the rechecks whose holder has left or is draining, and return those holders."""
         members, holder_ids = self._stage.members, set()
+        has_ended = self._stage.state.has_training_ended
         for recheck in list(self.waiting.values()):
-            if (holder_id := recheck.holder_ids[0]) not in members or not members[holder_id].is_accepting:
+            if (holder_id := recheck.holder_id) not in members or not (members[holder_id].is_accepting or has_ended):
                 self.finish(self._remove_waiting(recheck))
                 holder_ids.add(holder_id)
         return holder_ids
 
     def list_update_ids(self, holder_id: int) -> list[bytes]:
-        return [recheck.update_id for recheck in self._waiting_by_holder.get(holder_id, {}).values()]
+        return [entry.update.update_id for entry in self._waiting_by_holder.get(holder_id, {}).values() if entry.update]
 
     def _remove_waiting(self, recheck: OpenTask) -> OpenTask:
-        del self._waiting_by_holder[recheck.holder_ids[0]][recheck.task_id]
+        del self._waiting_by_holder[recheck.holder_id][recheck.task_id]
         return self.waiting.pop(recheck.task_id)

@@ -1,14 +1,27 @@
-"""A stage supervisor's audit decisions: what is sampled and screened, who is excluded, and when a save must wait."""
+"""A stage supervisor's audit decisions: which tasks are opened, who is excluded, and when a save must wait."""
 
 import math
 import statistics
 from collections import defaultdict, deque
 
-from swarmpipe.coordinator.audit.open_task import OpenTask
+from swarmpipe.coordinator.audit import policy
+from swarmpipe.coordinator.audit.open_task import OpenTask, create_task
+from swarmpipe.coordinator.audit.outcomes import UnsavedOutcomes
 from swarmpipe.coordinator.audit.reputation import NodeStates
+from swarmpipe.coordinator.audit.sampling import Sampler
 from swarmpipe.coordinator.audit.tasks import TaskTracker
 from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
-from swarmpipe.protocol.audit_messages import AuditReport, ReceiptTask, ScreenTask, TileTask, UpdateTask
+from swarmpipe.ledger.balance import OpenAudit
+from swarmpipe.protocol.audit_messages import (
+    Attestation,
+    AuditReport,
+    ReceiptTask,
+    RecheckTask,
+    ScreenTask,
+    TileTask,
+    UpdateTask,
+)
+from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import REFEREE_ID, Role
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.peer_messages import Message
@@ -22,7 +35,7 @@ from swarmpipe.protocol.referee_messages import (
 )
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateStatement, Receipt, Ticket
-from swarmpipe.runlog.entries import AuditOutcomes, AuditPass, AuditWaiver, StageRecord
+from swarmpipe.runlog.entries import AuditOutcomes, AuditSample, StageRecord
 from swarmpipe.runtime.errors import ProtocolError
 
 MESSAGE_TYPES: dict[type[Message], tuple[Role, ...]] = {
@@ -35,34 +48,26 @@ MESSAGE_TYPES: dict[type[Message], tuple[Role, ...]] = {
 MAX_RANDOM_SCREENS_PER_S = 4
 MAX_CUTOFF_SCREENS_PER_S = 24
 RELEASE_VALUE_COUNT = 1 << 19  # activation values submitted by a node between two releases of its evidence
-MIN_SCREEN_WAIT_S = 1.0
-SCREEN_WAIT_SHARE = 0.25  # of the step interval
-MIN_HOLD_S = 4.0
-HOLD_STEPS = 1.0
-MAX_HOLDS_PER_STEP = 3
-MAX_HELD_STEPS = 2  # by one dispute. A hold lengthens the step interval, which lengthens the next hold.
-MAX_OVERDUE_SHARE = 0.34  # if more nodes seem unreachable, the referee is; their credit stays frozen, but they work
-MAX_OPEN_TASKS_PER_NODE = 32  # beyond this, probation and scores add no samples
-MIN_DEADLINE_SHARE = 0.125  # of audit_deadline_s, that remains for an audit after a failover
 MIN_AGREEMENT = 0.0
 MAX_TILE_ALARMS_PER_STEP = 2
 RECEIPT_SAMPLES_PER_STEP = 4
 MAX_WAITING_RECEIPTS = 64
-SCORED_UPDATE_COUNT = 8  # offered each step; the referee takes only the latest offer when it scores
+SCORED_UPDATE_COUNT = 32  # offered each step; the referee takes only the latest offer when it scores
 MAX_LOSS_SAMPLES = 8192
 
 
 class AuditScheduler:
-    """A state machine without I/O. excluded_ids holds suspects and nodes that are overdue or suspended."""
+    """A state machine without I/O. excluded_ids holds the nodes whose work must stay out of the next step."""
 
     def __init__(self, stage: StageContext) -> None:
         self.excluded_ids: set[int] = set()
         self._stage = stage
         self._node_states = NodeStates(stage)
-        self._tracker = TaskTracker(stage, self._node_states)
+        self._unsaved = UnsavedOutcomes()
+        self.sampler = Sampler(stage, self._node_states, self._unsaved)
+        self._tracker = TaskTracker(stage, self._node_states, self._unsaved)
+        self._start_step = stage.state.step
         self._admitted: dict[int, list[SubmittedUpdate]] = {}
-        # Those that joined since the latest save. At first, also absent nodes, whose audits must still expire.
-        self._joined_ids = set(stage.state.ledger.unsettled_ids)
         self._round_id = b""
         self._aggregates: dict[int, Signed] = {}
         self._agreements: defaultdict[int, list[float]] = defaultdict(list)
@@ -74,93 +79,77 @@ class AuditScheduler:
         self._receipt_sample_count = 0
         self._waiting_receipts: deque[tuple[int, ReceiptTask]] = deque(maxlen=MAX_WAITING_RECEIPTS)  # (due step, task)
         self._submitted: deque[list[SubmittedUpdate]] = deque([[]], maxlen=stage.config.max_staleness + 3)  # by step
-        self._latest: dict[int, SubmittedUpdate] = {}  # by node, until it is screened at a cutoff
         self._screen_interval: float = stage.config.screen_interval_hops
         self._losses: deque[PathLoss] = deque(maxlen=MAX_LOSS_SAMPLES)
+        self._follow_ledger()
 
     def handle(self, sender_id: int, message: Message) -> None:
         match message:
             case AuditReport():
-                entry = self._tracker.handle_report(sender_id, message)
-                if entry is not None and message.verdict.outcome == "passed":
-                    self._sample_neighbours(message.verdict.neighbour_tasks)
-                self._update_exclusions()
+                self._handle_report(sender_id, message)
             case SampledReceipt():
                 self._waiting_receipts.append((self._stage.state.step + 1, message.task))
             case RiskScores():
-                for node_id, risk in message.scores.items():
-                    self._node_states.set_risk(node_id, risk)
+                self._node_states.alarmed_ids = set(message.scores)
 
     def tick(self) -> None:
         self._tracker.tick()
         self._update_exclusions()
 
     def on_member_joined(self, node_id: int) -> None:
-        self._node_states.record_join(node_id)
-        self._latest.pop(node_id, None)
-        self._joined_ids.add(node_id)
-        self._reopen_audits(node_id)
         self._tracker.send_retention(node_id)
 
     def on_referee_started(self) -> None:
         self._tracker.retry_referee_tasks()
 
-    def on_submitted(self, update: SubmittedUpdate) -> bool:
+    def on_submitted(self, update: SubmittedUpdate, clearance: bytes = b"") -> bool:
         """Sample the update, which its signer can no longer change, for an audit or a screen."""
         stage, header, node_state = self._stage, update.header, self._node_states[update.node_id]
-        hop_count = len(header.batch_ids)
-        balance = stage.state.ledger.get_balance(update.node_id)
-        sampled_id = balance.early_pass_ids.get(header.sequence) or node_state.sampled_ids.get(header.sequence)
-        if sampled_id not in (None, update.update_id):  # it would inherit the pass
+        sampled_id = self._find_sampled_id(update.node_id, header.sequence)
+        if sampled_id not in (None, b"", update.update_id):  # it would inherit the pass
             raise ProtocolError(f"node {update.node_id} submitted two updates with sequence={header.sequence}")
         self._submitted[-1].append(update)
-        is_repeated = stage.members[update.node_id].step < 0  # a new session submits before its first heartbeat
-        if is_repeated or len(self._tracker.list_tasks(update.node_id)) >= MAX_OPEN_TASKS_PER_NODE:
-            is_sampled = self._node_states.sample_at_floor(update.update_id)
-        else:
-            is_sampled = self._node_states.sample_update(update.node_id, update.update_id)
-        if not is_repeated:
-            self._latest[update.node_id], node_state.latest_sequence = update, header.sequence
-            node_state.unreleased_hop_count += hop_count
-        if balance.has_early_pass(header.sequence, update.update_id):
+        node_state.latest_sequence = max(node_state.latest_sequence, header.sequence)
+        if sampled_id is not None:
             return True
-        if is_sampled:
-            resolved_sequence = stage.state.resolved_sequences.get(update.node_id, -1)
-            node_state.sampled_ids = {
-                key: value for key, value in node_state.sampled_ids.items() if key > resolved_sequence
-            }
-            node_state.sampled_ids[header.sequence] = update.update_id
-            entry = self._create_audit(update.node_id, header.sequence, update.update_id)
-            entry.hop_count, entry.signer_ids = hop_count, unpack_ids(header.dependencies)
-            self._tracker.open_task(entry)
-        elif not is_repeated and stage.secret.sample("screen", update.update_id) * self._screen_interval < hop_count:
+        if self.sampler.is_cleared(update.update_id, clearance):
+            return False
+        if self.sampler.sample_update(update):
+            self._unsaved.samples[update.node_id, header.sequence] = sample = self._describe_update(update)
+            self._tracker.open_task(self._create_audit(sample))
+            return True
+        node_state.clearances[update.update_id] = self.sampler.create_clearance(update.update_id)
+        node_state.unreleased_hop_count += len(header.batch_ids)
+        if stage.secret.sample("screen", update.update_id) * self._screen_interval < len(header.batch_ids):
             self._open_screen(update, is_at_cutoff=False)
         if node_state.unreleased_hop_count * stage.config.microbatch_tokens * stage.config.width >= RELEASE_VALUE_COUNT:
             self._tracker.send_retention(update.node_id)
-        return is_sampled
+        return False
 
     def on_round_started(self, round_id: bytes, admitted: dict[int, list[SubmittedUpdate]]) -> None:
         stage, interval_s = self._stage, self._stage.state.step_interval_s
         self._round_id, self._admitted = round_id, admitted
         self._aggregates.clear()
         self._agreements.clear()
-        self._screen_deadline_s = stage.now + max(MIN_SCREEN_WAIT_S, SCREEN_WAIT_SHARE * interval_s)
-        if self._hold_count < MAX_HOLDS_PER_STEP:
+        self._screen_deadline_s = stage.now + max(policy.MIN_SCREEN_WAIT_S, policy.SCREEN_WAIT_SHARE * interval_s)
+        if self._hold_count < policy.MAX_HOLDS_PER_STEP:
             self._hold_count += 1
-            self._hold_deadline_s = self._screen_deadline_s + max(MIN_HOLD_S, HOLD_STEPS * interval_s)
+            self._hold_deadline_s = self._screen_deadline_s + max(policy.MIN_HOLD_S, policy.HOLD_STEPS * interval_s)
         # A node whose own updates are refused still feeds those of its neighbours.
-        updates = [update for node_id, update in self._latest.items() if node_id in stage.members]
+        latest = (member.submitted[max(member.submitted)] for member in stage.members.values() if member.submitted)
+        updates = [update for update in latest if update.update_id != self._node_states[update.node_id].screened_id]
         screen_count = min(len(updates), math.ceil(MAX_CUTOFF_SCREENS_PER_S * interval_s))
         for update in stage.random.sample(updates, screen_count):
-            self._open_screen(self._latest.pop(update.node_id), is_at_cutoff=True)
+            self._node_states[update.node_id].screened_id = update.update_id
+            self._open_screen(update, is_at_cutoff=True)
 
     def on_aggregates(self, round_id: bytes, statements: list[Signed]) -> None:
         if round_id != self._round_id:
             return
         for signed in statements:
             self._aggregates[signed.read(AggregateStatement).tile_index] = signed
-            if self._stage.secret.sample("tile", signed.body) < self._node_states.get_audit_rate(signed.signer_id):
-                self._tracker.open_task(self._create_tile_audit(signed))
+            if self.sampler.sample_tile(signed.signer_id, signed.body):
+                self._open_if_capacity(self._create_tile_check(signed))
 
     def on_agreements(self, round_id: bytes, node_id: int, agreements: dict[int, float]) -> None:
         """Raise an alarm on a published tile that points away from most contributions to it."""
@@ -170,102 +159,160 @@ class AuditScheduler:
             cosines = self._agreements[tile_index]
             cosines.append(agreements[tile_index])
             is_decidable = len(cosines) == min(3, len(self._admitted))
-            if is_decidable and statistics.median(cosines) <= MIN_AGREEMENT:
-                self._raise_tile_alarm(self._aggregates[tile_index])
+            is_suspect = is_decidable and statistics.median(cosines) <= MIN_AGREEMENT
+            if is_suspect and self._tile_alarm_count < MAX_TILE_ALARMS_PER_STEP:
+                self._tile_alarm_count += 1
+                self._tracker.open_alarm(self._create_tile_check(self._aggregates[tile_index]), reporter_id=0)
 
     def on_loss(self, ticket: Ticket, path: bytes, loss: float, probe_index: int | None) -> None:
         self._losses.append(PathLoss(ticket.lease_step, path, loss, probe_index))
 
     def on_step_saved(self, record: StageRecord) -> None:
-        self._stage.offenses.handle_step_saved(record.audits.penalties)
-        self._tracker.remove_saved_outcomes(record.audits)
-        sampled_ids = {work.node_id for work in record.work if any(update.is_sampled for update in work.updates)}
-        for node_id in sampled_ids | self._joined_ids:  # the former stage of a joiner may have saved a sample
-            self._reopen_audits(node_id)
-        self._joined_ids.clear()
+        stage = self._stage
+        self._tracker.withholding_times.clear()
+        self.on_outcomes_recorded(record.audits)
         self._screen_ids.clear()
         self._hold_count = self._tile_alarm_count = self._receipt_sample_count = 0
-        self._audit_unsubmitted_receipts()
-        stage = self._stage
+        self._check_unsubmitted_receipts()
         hop_rate = sum(len(update.header.batch_ids) for update in self._submitted[-1]) / stage.state.step_interval_s
         self._screen_interval = max(stage.config.screen_interval_hops, hop_rate / MAX_RANDOM_SCREENS_PER_S)
         self._submitted.append([])
         stage.send(REFEREE_ID, RetainSteps(stage.stage_index, self._tracker.list_audited_steps()))
         self._send_scoring_samples()
+
+    def on_outcomes_recorded(self, outcomes: AuditOutcomes) -> None:
+        """React to outcomes that the ledger already includes."""
+        self._stage.offenses.handle_step_saved(outcomes.penalties)
+        self._unsaved.remove_saved(outcomes)
+        self._follow_ledger()
+        closed_ids = {result.node_id for results in (outcomes.passes, outcomes.mismatches) for result in results}
+        for node_id in sorted(closed_ids | outcomes.last_sequences.keys() | self._tracker.rechecks.drop_unservable()):
+            self._tracker.send_retention(node_id)
         self._update_exclusions()
 
     def on_training_ended(self) -> None:
-        for node_id in list(self._stage.state.ledger.unsettled_ids):
-            self._reopen_audits(node_id)
-
-    def on_outcomes_recorded(self, outcomes: AuditOutcomes) -> None:
-        self._stage.offenses.handle_step_saved(outcomes.penalties)
-        self._tracker.remove_saved_outcomes(outcomes)
+        """Every update in escrow was sampled at a rate that deters cheating before an exit, so none is added."""
+        self._follow_ledger()
 
     def is_settled(self) -> bool:
-        return not any(task.update_id for task in self._tracker.tasks.values()) and not self._tracker.disputes
+        """Return whether nothing remains that could change this stage's credit."""
+        tasks = self._tracker.tasks.values()
+        checks = (entry for entry in tasks if entry.update or entry.disputed_id)
+        is_open = any(entry.kind == "audit" or entry.holder_id in self._stage.members for entry in checks)
+        return not (is_open or self._unsaved or self._tracker.rechecks.waiting)
 
     def is_blocking(self) -> bool:
         """Return whether a screen of this round or a dispute is undecided, within bounded waits."""
         now, tracker = self._stage.now, self._tracker
         if now < self._screen_deadline_s and not tracker.tasks.keys().isdisjoint(self._screen_ids):
             return True
-        first_step = self._stage.state.step - MAX_HELD_STEPS + 1
+        first_step = self._stage.state.step - policy.MAX_HELD_STEPS + 1
         return now < self._hold_deadline_s and any(
             entry.verifier_id and entry.disputed_step >= first_step for entry in tracker.disputes.values()
         )
 
     def get_outcomes(self) -> AuditOutcomes:
-        outcomes = self._tracker.outcomes.values()
-        return AuditOutcomes(
-            [outcome for outcome in outcomes if isinstance(outcome, AuditPass)],
-            sorted(self._tracker.expired_ids),
-            [outcome for outcome in outcomes if isinstance(outcome, AuditWaiver)],
-            list(self._stage.offenses.unsaved),
-        )
+        penalties = self._stage.offenses.unsaved
+        return self._unsaved.create_record(self.sampler.hop_price, penalties, self._tracker.iterate_progress())
 
-    def _create_audit(self, node_id: int, sequence: int, update_id: bytes) -> OpenTask:
-        entry = self._tracker.create_task(UpdateTask(node_id, update_id), update_id, [node_id])
-        entry.update_id, entry.sequence = update_id, sequence
-        self._tracker.extend_deadline(entry)
-        return entry
-
-    def _reopen_audits(self, node_id: int) -> None:
-        """Open the audits that another supervisor sampled. Without their headers, only the referee has the keys."""
-        stage, config = self._stage, self._stage.config
-        if node_id in self._tracker.expired_ids or stage.state.nodes[node_id].stage_index != stage.stage_index:
+    def _handle_report(self, sender_id: int, report: AuditReport) -> None:
+        """Apply a report from the assigned verifier. Any other report is ignored."""
+        entry, verdict = self._tracker.tasks.get(report.task_id), report.verdict
+        if entry is None or entry.verifier_id != sender_id:
             return
-        for sequence, update_id in stage.state.ledger.get_open_audits(node_id):
-            entry = self._create_audit(node_id, sequence, update_id)
-            balance = stage.state.ledger.get_balance(node_id)
-            _, step = balance.open_audit_steps.get(sequence, (0, entry.step))
-            elapsed_s = (stage.state.step - max(step, balance.last_work_step)) * config.step_interval_s
-            entry.deadline_s -= min(elapsed_s, (1 - MIN_DEADLINE_SHARE) * config.audit_deadline_s)
-            entry.needs_referee = True
+        if sender_id != REFEREE_ID:
+            self._validate_report(entry, sender_id, report)
+            self._node_states[sender_id].timeout_count = 0
+            self._node_states[sender_id].report_count += verdict.outcome == "passed"
+            if verdict.outcome == "passed" and entry.kind == "audit":
+                self._offer_recheck(entry, sender_id, report.attestation)
+        self._tracker.apply_verdict(entry, verdict)
+        self._tracker.open_rechecks()
+        self._update_exclusions()
+        if verdict.outcome == "passed":
+            self._sample_neighbours(verdict.neighbour_tasks)
+
+    def _validate_report(self, entry: OpenTask, sender_id: int, report: AuditReport) -> None:
+        verdict, nodes = report.verdict, self._stage.state.nodes
+        if verdict.outcome != "passed" and verdict.node_id not in (0, *entry.holder_ids):
+            raise ProtocolError(f"the report names node {verdict.node_id}, which is not part of its task")
+        if latest := verdict.latest_pass:
+            receipt = latest.receipt.verify(Receipt, nodes[entry.task.node_id].public_key)
+            if latest.node_id != entry.task.node_id or receipt.token_digest != hash_bytes(latest.tokens):
+                raise ProtocolError(f"the report disputes a pass that is not one of node {entry.task.node_id}")
+        if verdict.outcome == "passed" and entry.kind == "audit" and (update := entry.update):
+            if report.attestation is None or report.attestation.signer_id != sender_id:
+                raise ProtocolError(f"the pass of node {sender_id} lacks its attestation")
+            attestation = report.attestation.verify(Attestation, nodes[sender_id].public_key)
+            attested = attestation.node_id, attestation.update_id, attestation.seed
+            if attested != (update.node_id, update.update_id, entry.seed):
+                raise ProtocolError(f"the attestation of node {sender_id} belongs to another audit")
+
+    def _offer_recheck(self, audit: OpenTask, auditor_id: int, attestation: Signed | None) -> None:
+        assert audit.update is not None and attestation is not None
+        task, update = RecheckTask(auditor_id, attestation), audit.update
+        recheck = create_task(self._stage, "recheck", task, update.update_id, audit.holder_ids, update)
+        recheck.state = "escalated"
+        self._tracker.rechecks.offer(recheck, self.sampler.sample_recheck(auditor_id, update))
+
+    def _find_sampled_id(self, node_id: int, sequence: int) -> bytes | None:
+        """Return the id of the update that has been sampled under this sequence."""
+        balance, key = self._stage.state.ledger.get_balance(node_id), (node_id, sequence)
+        if audit := balance.open_audits.get(sequence):
+            return audit.sample.update_id
+        known = balance.early_results.get(sequence) or self._unsaved.results.get(key) or self._unsaved.samples.get(key)
+        return known.update_id if known else None
+
+    def _describe_update(self, update: SubmittedUpdate) -> AuditSample:
+        header, step = update.header, self._stage.state.step
+        hop_count = len(header.batch_ids)
+        return AuditSample(update.node_id, header.sequence, update.update_id, hop_count, step, header.dependencies)
+
+    def _create_audit(self, sample: AuditSample) -> OpenTask:
+        task = UpdateTask(sample.node_id, sample.update_id)
+        return create_task(self._stage, "audit", task, sample.update_id, [sample.node_id], sample)
+
+    def _follow_ledger(self) -> None:
+        """Make the open audits those of the ledger and the unsaved samples, whichever supervisor sampled them."""
+        stage, tracker = self._stage, self._tracker
+        audits: dict[tuple[int, int], OpenAudit] = {
+            (audit.sample.node_id, audit.sample.sequence): audit
+            for audit in stage.state.ledger.iterate_open_audits()
+            if stage.state.nodes[audit.sample.node_id].stage_index == stage.stage_index
+        }
+        for entry in list(tracker.tasks.values()):
+            if entry.kind == "audit" and entry.update:
+                key = entry.update.node_id, entry.update.sequence
+                if audits.pop(key, None) is None and key not in self._unsaved.samples:
+                    tracker.apply_event(entry, "dismissed")
+        for key, audit in audits.items():
+            if not self._unsaved.is_closed(*key):
+                entry = self._create_audit(audit.sample)
+                if audit.progress:
+                    entry.unanswered_s, entry.was_delayed = audit.progress.unanswered_s, audit.progress.was_delayed
+                if audit.stage_index != stage.stage_index or not audit.sample.dependencies:
+                    entry.state = "escalated"  # no replica has its weights, or its signers' keys
+                tracker.open_task(entry)
+
+    def _open_if_capacity(self, entry: OpenTask) -> None:
+        if len(self._tracker.tasks) < policy.MAX_TASK_COUNT:
             self._tracker.open_task(entry)
 
     def _open_screen(self, update: SubmittedUpdate, is_at_cutoff: bool) -> None:
-        if not self._stage.config.screening:
+        stage, header, hop_count = self._stage, update.header, len(update.header.batch_ids)
+        if not stage.config.screening:
             return
-        header, hop_count = update.header, len(update.header.batch_ids)
-        hop_index = int(self._stage.secret.sample("screened hop", update.update_id, is_at_cutoff) * hop_count)
-        tiles_root = header.tiles_root if is_at_cutoff else b""
-        task = ScreenTask(
-            update.node_id,
-            update.update_id,
-            header.hops_root,
-            hop_count,
-            hop_index,
-            tiles_root,
-            max(0, self._stage.state.step),
-        )
-        entry = self._tracker.create_task(task, update.update_id + tiles_root, [update.node_id])
+        hop_index = int(stage.secret.sample("screened hop", update.update_id, is_at_cutoff) * hop_count)
+        tiles_root, step = header.tiles_root if is_at_cutoff else b"", max(0, stage.state.step)
+        task = ScreenTask(update.node_id, update.update_id, header.hops_root, hop_count, hop_index, tiles_root, step)
+        identity = update.update_id + tiles_root
+        entry = create_task(stage, "screen", task, identity, [update.node_id], self._describe_update(update))
         entry.first_sequence = header.sequence
         if is_at_cutoff:
             self._screen_ids.add(entry.task_id)
-        self._tracker.open_task(entry)
+        self._open_if_capacity(entry)
 
-    def _create_tile_audit(self, signed: Signed) -> OpenTask:
+    def _create_tile_check(self, signed: Signed) -> OpenTask:
         contributor_ids = unpack_ids(signed.read(AggregateStatement).contributor_ids)
         admitted = {
             node_id: [(update.update_id, len(update.header.batch_ids)) for update in self._admitted[node_id]]
@@ -273,14 +320,9 @@ class AuditScheduler:
             if node_id in self._admitted
         }
         task = TileTask(signed.signer_id, signed, admitted)
-        return self._tracker.create_task(task, signed.signature, [signed.signer_id, *admitted])
-
-    def _raise_tile_alarm(self, signed: Signed) -> None:
-        if self._tile_alarm_count < MAX_TILE_ALARMS_PER_STEP:
-            self._tile_alarm_count += 1
-            entry = self._create_tile_audit(signed)
-            entry.disputed_id, entry.is_alarm = signed.signer_id, True
-            self._tracker.open_task(entry)
+        entry = create_task(self._stage, "spot_check", task, signed.signature, [signed.signer_id, *admitted])
+        entry.blame_until_step = entry.opened_step + policy.UNPINNED_EVIDENCE_STEPS - 1  # a contribution is older
+        return entry
 
     def _sample_neighbours(self, tasks: list[ReceiptTask]) -> None:
         if tasks and self._receipt_sample_count < RECEIPT_SAMPLES_PER_STEP:
@@ -290,16 +332,18 @@ class AuditScheduler:
                 task.receipt.verify(Receipt, node.public_key)
                 self._stage.send(REFEREE_ID, SampledReceipt(node.stage_index, task))
 
-    def _audit_unsubmitted_receipts(self) -> None:
-        """Audit sampled passes that their signer has put in no update, since no sample would ever cover them."""
+    def _check_unsubmitted_receipts(self) -> None:
+        """Check sampled passes that their signer has put in no update, since no sample would ever cover them."""
         stage, waiting = self._stage, self._waiting_receipts
         while waiting and waiting[0][0] <= stage.state.step:
             _, task = waiting.popleft()
-            receipt, joined_step = task.receipt.read(Receipt), self._node_states[task.node_id].joined_step
-            is_retained = receipt.weights_step > max(joined_step, stage.state.step - stage.config.max_staleness - 2)
+            receipt, oldest_step = task.receipt.read(Receipt), stage.state.step - stage.config.max_staleness - 1
             updates = (update for updates in self._submitted for update in updates if update.node_id == task.node_id)
+            is_retained = receipt.weights_step >= max(self._start_step + 1, oldest_step)
             if is_retained and not any(receipt.batch_id in update.header.batch_ids for update in updates):
-                self._tracker.open_task(self._tracker.create_task(task, task.receipt.signature, [task.node_id]))
+                entry = create_task(stage, "spot_check", task, task.receipt.signature, [task.node_id])
+                entry.blame_until_step = entry.opened_step + 1
+                self._open_if_capacity(entry)
 
     def _send_scoring_samples(self) -> None:
         stage = self._stage
@@ -314,17 +358,14 @@ class AuditScheduler:
 
     def _update_exclusions(self) -> None:
         """An alarm excludes only once it has outlasted the hold; one reporter excludes one node at a time."""
-        excluded_ids = self._node_states.list_suspended_ids()
-        overdue_ids = {entry.task.node_id for entry in self._tracker.overdue.values()} & self._stage.members.keys()
-        if len(overdue_ids) <= MAX_OVERDUE_SHARE * len(self._stage.members):
-            excluded_ids |= overdue_ids
-        else:
-            for entry in self._tracker.overdue.values():
-                if entry.task.node_id in overdue_ids:
-                    self._tracker.extend_deadline(entry)
+        tracker, interval_s = self._tracker, self._stage.state.step_interval_s
+        # A stage of excluded nodes has no work to save, so the next save cannot be the only end of an exclusion.
+        start_time = self._stage.now - max(policy.MIN_HOLD_S, policy.MAX_HELD_STEPS * interval_s)
+        excluded_ids = {node_id for node_id, time_s in tracker.withholding_times.items() if time_s > start_time}
+        excluded_ids |= tracker.list_overdue_ids()
         reporter_ids: set[int] = set()
-        for entry in self._tracker.disputes.values():
-            is_suspect = not entry.is_alarm or self._stage.now - entry.opened_s >= MIN_HOLD_S
+        for entry in tracker.disputes.values():
+            is_suspect = not entry.is_alarm or self._stage.now - entry.opened_s >= policy.MIN_HOLD_S
             if is_suspect and entry.reporter_id not in reporter_ids:
                 reporter_ids.add(entry.reporter_id)
                 excluded_ids.add(entry.disputed_id)

@@ -22,5 +22,6 @@ class Settlement:
             return
         self._send_time = stage.now
         entry = AuditsRecorded(stage.stage_index, self._audits.get_outcomes(), self._audits.is_settled())
-        if entry != AuditsRecorded(stage.stage_index, AuditOutcomes(), stage.stage_index in state.settled_stages):
+        no_outcomes = AuditOutcomes(hop_price=entry.audits.hop_price)
+        if entry != AuditsRecorded(stage.stage_index, no_outcomes, stage.stage_index in state.settled_stages):
             stage.send(FIRST_COORDINATOR_ID + state.leader_index, RecordAudits(entry, state.entry_count))

@@ -241,7 +241,7 @@ class Supervisor:
         if len(member.submitted) >= 2 * stage.config.max_unsaved_updates:
             del member.submitted[min(member.submitted)]  # an honest replica has dropped it as stale
         update = SubmittedUpdate(node_id, encode_blob(message.header).root, header)
-        update.is_sampled = self.audits.on_submitted(update)
+        update.is_sampled = self.audits.on_submitted(update, message.clearance)
         member.submitted[header.sequence] = update
 
     def _handle_round_message(self, current: Round, node_id: int, message: Any) -> None:

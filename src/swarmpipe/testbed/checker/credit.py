@@ -13,7 +13,7 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.ledger.hops import HopRow
 from swarmpipe.ledger.statements import NodeRow
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.entries import AuditPass, AuditWaiver, StageRecord
+from swarmpipe.runlog.entries import PRICE_SCALE, AuditOutcomes, AuditPass, AuditWaiver, StageRecord
 from swarmpipe.testbed.checker.findings import Findings, Promise
 
 PAID_SHARE = 0.5
@@ -30,6 +30,9 @@ class SavedWork(msgspec.Struct, gc=False):
     is_sampled: bool
     hop_count: int
     checksum: int
+    credit: int
+    total_credit: int  # of its node's updates up to this one
+    is_priced: bool  # False in the steps of 0.2.0
 
 
 @dataclass
@@ -38,10 +41,15 @@ class NodeHistory:
     passed_sequences: set[int] = field(default_factory=set)
     paid_sequences: set[int] = field(default_factory=set)  # those that a worker passed
     waived_sequences: set[int] = field(default_factory=set)
-    earned_credit: int = 0
-    optional_credit: int = 0  # for audits that the referee had passed first, as it can when their subject moves
+    mismatched_sequences: set[int] = field(default_factory=set)
+    open_steps: dict[int, int] = field(default_factory=dict)  # by sequence: the step that recorded each open sample
+    # The next three count units of 1 / PRICE_SCALE.
+    hop_amount: int = 0
+    audit_amount: int = 0
+    optional_amount: int = 0  # for audits that the referee had passed first, as it can when their subject moves
     flag_step: int | None = None
-    expiry_step: int = -1
+    expiry_step: float = -1
+    forfeited_sequence: int = -1
 
 
 def hash_hops(batch_ids: Sequence[int], stage_index: int, step: int) -> int:
@@ -55,6 +63,7 @@ class CreditRules:
         self._host_ids = host_ids
         self._findings = findings
         self._step = -1
+        self._is_settled = False
         self._nodes: defaultdict[int, NodeHistory] = defaultdict(NodeHistory)
 
     def check_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
@@ -69,6 +78,14 @@ class CreditRules:
             self._step = entry.step
             for record in records:
                 self._add_record(record)
+        elif isinstance(entry, entries.AuditsRecorded):
+            self._add_outcomes(self._step + 0.5, entry.audits)
+        elif isinstance(entry, entries.RunFinished | entries.RunRestored):
+            self._is_settled = isinstance(entry, entries.RunFinished)
+            is_forfeited = isinstance(entry, entries.RunRestored) and not entry.covers_payouts
+            for node in self._nodes.values():
+                if node.open_steps or is_forfeited:
+                    node.expiry_step, node.open_steps = self._step + 0.5, {}
 
     def check_export(self, hop_rows: Iterable[HopRow], node_rows: Iterable[NodeRow]) -> None:
         """Verify the ledger that was exported after the last entry. Call it once."""
@@ -76,13 +93,13 @@ class CreditRules:
         for _, (row, *other_rows) in itertools.groupby(hop_rows, get_shared_fields):
             batch_ids = [item.epoch * self._batches_per_epoch + item.batch_index for item in (row, *other_rows)]
             self._findings.coverage["ledger rows"] += len(batch_ids)
-            final_counts[row.node_id] += len(batch_ids) * (row.state == "final")
             node = self._nodes[row.node_id]
             if fault := self._find_row_fault(row, node):
                 for batch_id in batch_ids:
                     self._report(f"the {row.state} credit of node {row.node_id} for batch {batch_id} {fault}")
             if work := node.updates.get(row.sequence):
                 work.hop_count -= len(batch_ids)
+                final_counts[row.node_id] += work.credit * (row.state == "final" and not work.hop_count)
                 work.checksum -= hash_hops(batch_ids, row.stage_index, row.step)
         totals = {}
         for node_row in node_rows:
@@ -90,12 +107,13 @@ class CreditRules:
             if node_row.final_hops != final_counts[node_row.node_id]:
                 self._report(
                     f"node {node_row.node_id} has final_hops={node_row.final_hops}, "
-                    f"but {final_counts[node_row.node_id]} final rows"
+                    f"but its final rows earn {final_counts[node_row.node_id]}"
                 )
         for node_id in sorted(totals.keys() | self._nodes.keys()):
             node, total = self._nodes[node_id], totals.get(node_id, 0)
-            if not 0 <= total - node.earned_credit <= node.optional_credit:
-                self._report(f"node {node_id} has {total} credits, but its saved work earns {node.earned_credit}")
+            earned = node.hop_amount // PRICE_SCALE + node.audit_amount // PRICE_SCALE
+            if not 0 <= total - earned <= math.ceil(node.optional_amount / PRICE_SCALE):
+                self._report(f"node {node_id} has {total} credits, but its saved work earns {earned}")
             for sequence, work in node.updates.items():
                 if work.hop_count or work.checksum:
                     self._report(f"the rows of update {sequence} of node {node_id} differ from its saved hops")
@@ -103,13 +121,25 @@ class CreditRules:
     def _report(self, message: str) -> None:
         self._findings.add_violation(Promise.CREDIT_AND_EXCLUSION, message)
 
-    def _add_record(self, record: StageRecord) -> None:
-        for audit_pass in record.audits.passes:
-            self._add_pass(audit_pass)
-        for waiver in record.audits.waivers:
+    def _add_outcomes(self, step: float, audits: AuditOutcomes) -> None:
+        for audit_pass in audits.passes:
+            self._add_pass(audit_pass, audits.hop_price or PRICE_SCALE)
+        for waiver in audits.waivers:
             self._add_waiver(waiver)
-        for node_id in record.audits.expired_ids:
-            self._nodes[node_id].expiry_step = record.step
+        for mismatch in audits.mismatches:
+            self._nodes[mismatch.node_id].mismatched_sequences.add(mismatch.sequence)
+            self._nodes[mismatch.node_id].open_steps.pop(mismatch.sequence, None)
+        for node_id in audits.expired_ids + audits.unverified_ids:
+            node = self._nodes[node_id]
+            node.expiry_step, node.open_steps = step, {}
+            node.forfeited_sequence = max(node.forfeited_sequence, audits.last_sequences.get(node_id, -1))
+        for sample in audits.samples:
+            if sample.sequence not in self._nodes[sample.node_id].passed_sequences:
+                self._nodes[sample.node_id].open_steps.setdefault(sample.sequence, self._step)
+
+    def _add_record(self, record: StageRecord) -> None:
+        self._add_outcomes(record.step, record.audits)
+        price = record.audits.hop_price
         for work in record.work:
             node = self._nodes[work.node_id]
             for update in work.updates:
@@ -117,22 +147,32 @@ class CreditRules:
                     self._report(f"step {record.step} saves sequence={update.sequence} of node {work.node_id} again")
                 paid_ids = update.batch_ids if work.delivered_share >= PAID_SHARE else []
                 checksum = hash_hops(paid_ids, record.stage_index, record.step)
+                previous_total = node.hop_amount // PRICE_SCALE
+                node.hop_amount += len(paid_ids) * (price or PRICE_SCALE)
+                total = node.hop_amount // PRICE_SCALE
                 node.updates[update.sequence] = SavedWork(
-                    len(node.updates), record.step, update.is_sampled, len(paid_ids), checksum
+                    len(node.updates),
+                    record.step,
+                    update.is_sampled,
+                    len(paid_ids),
+                    checksum,
+                    total - previous_total,
+                    total,
+                    bool(price),
                 )
-                node.earned_credit += len(paid_ids)
 
-    def _add_pass(self, audit_pass: AuditPass) -> None:
+    def _add_pass(self, audit_pass: AuditPass, price: int) -> None:
         node, auditor_host = self._nodes[audit_pass.node_id], self._host_ids.get(audit_pass.auditor_id)
         is_first = audit_pass.sequence not in node.passed_sequences
         node.passed_sequences.add(audit_pass.sequence)
+        node.open_steps.pop(audit_pass.sequence, None)
         if auditor_host is None or audit_pass.sequence in node.paid_sequences:  # the referee is not paid
             return
         node.paid_sequences.add(audit_pass.sequence)
         if is_first:
-            self._nodes[audit_pass.auditor_id].earned_credit += audit_pass.hop_count
+            self._nodes[audit_pass.auditor_id].audit_amount += audit_pass.hop_count * price
         else:
-            self._nodes[audit_pass.auditor_id].optional_credit += audit_pass.hop_count
+            self._nodes[audit_pass.auditor_id].optional_amount += audit_pass.hop_count * price
         if auditor_host == self._host_ids.get(audit_pass.node_id):
             self._report(
                 f"update {audit_pass.sequence} of node {audit_pass.node_id} was passed by node "
@@ -146,7 +186,7 @@ class CreditRules:
         is_closed = waiver.sequence in node.passed_sequences or waiver.sequence in node.waived_sequences
         if work and work.is_sampled and not is_closed and node.expiry_step <= work.step:
             node.waived_sequences.add(waiver.sequence)
-            node.earned_credit += work.hop_count
+            node.audit_amount += work.credit * PRICE_SCALE
 
     def _find_row_fault(self, row: HopRow, node: NodeHistory) -> str:
         if (work := node.updates.get(row.sequence)) is None:
@@ -156,16 +196,31 @@ class CreditRules:
             return "is marked as replayed without a passed audit"
         if row.sequence in node.waived_sequences:
             return "" if row.state == "void" else "has a waived audit"
+        is_void = row.sequence in node.mismatched_sequences
         if row.state == "pending":
-            return "" if node.flag_step is None else "was not voided by the node's flag"
+            if node.flag_step is not None:
+                return "was not voided by the node's flag"
+            return "was not voided by its audit or the settlement" if is_void or self._is_settled else ""
         if row.state == "void":
-            is_forfeited = node.flag_step is not None or node.expiry_step > work.step
-            return "" if is_forfeited else "has no flag or expired audit as its cause"
-        if work.is_sampled and not is_passed:
+            is_forfeited = node.expiry_step > work.step or row.sequence <= node.forfeited_sequence
+            return (
+                ""
+                if is_void or is_forfeited or node.flag_step is not None
+                else "has no flag or expired audit as its cause"
+            )
+        if is_void or (work.is_sampled and not is_passed):
             return "has a sampled audit that has not passed"
-        config = self._config
-        later_count = len(node.updates) - 1 - work.position
+        if node.open_steps and work.step >= min(node.open_steps.values()) and self._config.audit_rate:
+            return "was released although an audit of its node has been open since it was saved"
+        return "" if self._is_settled else self._find_escrow_fault(work, node)
+
+    def _find_escrow_fault(self, work: SavedWork, node: NodeHistory) -> str:
+        rate, later_count = self._config.audit_rate, len(node.updates) - 1 - work.position
         held_steps = (self._step if node.flag_step is None else node.flag_step) - work.step
-        if config.audit_rate and later_count < math.ceil(2 / config.audit_rate) and held_steps < config.holding_steps:
+        later_credit = (
+            math.ceil((node.hop_amount + node.audit_amount + node.optional_amount) / PRICE_SCALE) - work.total_credit
+        )
+        is_replaced = later_credit * rate >= 2 * work.credit or (not work.is_priced and later_count * rate >= 2)
+        if rate and not is_replaced and held_steps < self._config.holding_steps:
             return f"was released after only {later_count} later updates and {held_steps} steps"
         return ""

@@ -149,8 +149,8 @@ class ReportBuilder:
         )
         final_credit = sum(ledger.get_credit(node_id).final for node_id in ledger.balances)
         paid_count = sum(
-            balance.final_hop_credit
-            + sum(lot.hop_credit for lot in balance.pending_lots)
+            balance.final_hop_count
+            + sum(lot.hop_count for lot in balance.pending_lots)
             - self._saved.open_hops[node_id]
             for node_id, balance in ledger.balances.items()
             if node_id not in self._cheater_ids

@@ -20,7 +20,6 @@ from swarmpipe.protocol.audit_messages import (
 )
 from swarmpipe.protocol.contact import COORDINATORS, WORKERS
 from swarmpipe.runtime.errors import UnavailableError
-from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.verification.materials import (
     ChunkFetcher,
@@ -103,7 +102,7 @@ class Auditor:
         self.context = context
         self._trainer = trainer
         self._cache = ExecutorCache(context.device)
-        self._pin_changes = Notifier()
+        self._has_new_pins = asyncio.Event()
         self.handlers: Handlers = {
             AuditAssignment: (self.handle_task, COORDINATORS),
             FetchLatestPass: (lambda *_: LatestPass(context.evidence.get_latest_pass()), WORKERS),
@@ -117,14 +116,26 @@ class Auditor:
 
     async def run(self) -> None:
         evidence = self.context.evidence
+        self.context.tasks.spawn_service(self._sync_pins())
+        try:
+            while True:
+                await evidence.flush()
+                await asyncio.sleep(FLUSH_INTERVAL_S)
+        except asyncio.CancelledError:
+            evidence.sync_unanswered_records()
+            raise
+
+    async def _sync_pins(self) -> None:
+        """A power cut between a sample and its sync costs the escrow, so this waits for no other work."""
         while True:
-            await evidence.flush()
-            await self._pin_changes.wait(FLUSH_INTERVAL_S)
+            await self._has_new_pins.wait()
+            self._has_new_pins.clear()
+            await self.context.evidence.sync_records()
 
     def handle_retention(self, connection: Connection, message: RetainEvidence) -> None:
         self.context.evidence.apply_retention(message)
         if message.update_ids:
-            self._pin_changes.notify()
+            self._has_new_pins.set()
 
     def handle_task(self, connection: Connection, assignment: AuditAssignment) -> None:
         self.context.tasks.spawn(self._run_task(assignment))

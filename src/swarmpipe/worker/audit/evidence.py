@@ -2,7 +2,10 @@
 
 import asyncio
 import contextlib
+import errno
+import shutil
 import threading
+import time
 import weakref
 from collections import deque
 from collections.abc import Iterable, Sequence
@@ -13,15 +16,24 @@ from swarmpipe.model.layout import StageLayout
 from swarmpipe.protocol.audit_messages import ReceiptTask, RetainEvidence
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.signing import Signed
+from swarmpipe.storage.computed_chunks import ComputedChunks
 from swarmpipe.storage.mapped_chunks import MAX_HEAP_BYTES as MAX_SMALL_BLOB_BYTES
 from swarmpipe.storage.spill import collect_blob
-from swarmpipe.worker.audit.evidence_files import EvidenceFiles, Record, list_update_blobs, pack_blobs, unpack_blobs
+from swarmpipe.worker.audit.evidence_files import (
+    EvidenceFiles,
+    Record,
+    create_record,
+    list_update_blobs,
+    pack_blobs,
+    unpack_blobs,
+)
 from swarmpipe.worker.work_items import Hop, LocalUpdate
 
 UPDATE_STEPS = 8  # the tensors of a resolved update, unless the supervisor releases them earlier
 UNRESOLVED_STEPS = 20
 TILE_STEPS = 5  # an update's own tiles, an aggregate, and a pass that entered no update
 UNPINNED_STEPS = 3  # a new supervisor may reopen an audit that it did not know of at first
+SAMPLE_WAIT_S = 5.0  # without an answer by then, the connection may have lost the notice of a sample
 MAX_ITEM_COUNT = 4096  # of each kind; it bounds the store while no step is saved
 MAX_HEAP_BYTES = 256 << 20  # of the small blobs of updates, and again of aggregates
 MAX_LARGE_TENSOR_BYTES = 1_800_000_000  # on the heap; holds all tensors of a 20b replica at 150 tokens/s
@@ -46,17 +58,21 @@ class Pin:
 class EvidenceStore:
     """register, register_tensor, get and write_update are thread-safe; the other methods belong to the event loop.
 
-    The index is weak, so a blob is served for as long as anything holds it. is_durable syncs every record at once.
+    The index is weak, so a blob is served for as long as anything holds it. An update's record is kept until the
+    supervisor clears it, and is synced at once if it is sampled; is_durable syncs every record before its submission.
     """
 
     def __init__(self, directory: Path, is_durable: bool = False) -> None:
         self._directory = directory
-        self._files = EvidenceFiles(directory, self.register, is_durable)
+        self._files = EvidenceFiles(directory, self.register)
+        self._is_durable = is_durable
+        self._files_lock = asyncio.Lock()
         self._lock = threading.Lock()
         self._index: weakref.WeakValueDictionary[bytes, Blob] = weakref.WeakValueDictionary()
         self._large_tensor_sizes: weakref.WeakKeyDictionary[Blob, int] = weakref.WeakKeyDictionary()
         self._step = -1
-        self._sampled_sequence = -1
+        self._resolved_sequence = -1
+        self._clearances: dict[bytes, bytes] = {}  # by update id
         self._hops: dict[int, tuple[int, Hop]] = {}  # by id(hop), with the step
         self._bundles: dict[bytes, Bundle] = {}  # by update id, like the records and pins
         self._tiles: deque[tuple[int, list[Blob]]] = deque(maxlen=MAX_ITEM_COUNT)
@@ -104,8 +120,26 @@ class EvidenceStore:
         return ReceiptTask(hop.forward.signed_receipt.signer_id, hop.forward.signed_receipt, hop.tokens)
 
     def write_update(self, layout: StageLayout, update: LocalUpdate, hops: Sequence[Hop]) -> None:
-        """Write the evidence of update to disk. Blocking. After an OSError, update must not be submitted."""
-        self._records[update.update_id] = self._files.write_record(layout, update, hops)
+        """Keep the evidence of update until its sample is known. After an OSError, update must not be submitted.
+
+        A small stage's record goes to the page cache, which outlives a crash of this process, and is deleted before it
+        reaches the disk. A large stage's would reach it, so it stays in memory, and only needs free space. Blocking.
+        """
+        record = create_record(layout, update, hops)
+        if self._is_durable:
+            self._files.sync_record(record)
+        elif not layout.is_large:
+            self._files.write_record(record)
+        else:
+            unwritten = [other for other in (record, *self._records.copy().values()) if other.path is None]
+            blobs = {blob for other in unwritten for blob in other.blobs if not isinstance(blob.chunks, ComputedChunks)}
+            if (byte_count := sum(blob.byte_count for blob in blobs)) > shutil.disk_usage(self._directory).free:
+                raise OSError(errno.ENOSPC, f"No space left on device for {byte_count} bytes of audit evidence")
+        self._records[update.update_id] = record
+
+    def get_clearance(self, update_id: bytes) -> bytes:
+        """Return the supervisor's proof that it did not sample the update, or b"" if its evidence is still kept."""
+        return self._clearances.get(update_id, b"")
 
     def retain_update(self, update: LocalUpdate, hops: list[Hop]) -> None:
         passes = [result for hop in hops for result in (hop.forward, hop.backward) if result]
@@ -121,7 +155,7 @@ class EvidenceStore:
         self._tiles.append((self._step, blobs))
 
     def apply_retention(self, message: RetainEvidence) -> None:
-        """Pin the audited updates until a later message omits them. flush syncs their records."""
+        """Pin the audited updates until a later message omits them. sync_records makes them durable."""
         update_ids = set(message.update_ids)
         for update_id, pin in self._pins.items():
             if update_id in update_ids:
@@ -131,7 +165,10 @@ class EvidenceStore:
         for update_id in update_ids - self._pins.keys():
             if evidence := self._records.get(update_id) or self._bundles.get(update_id):
                 self._pins[update_id] = Pin(evidence.blobs)
-        self._sampled_sequence = max(self._sampled_sequence, message.sampled_sequence)
+        self._resolved_sequence = max(self._resolved_sequence, message.resolved_sequence)
+        self._clearances.update(message.clearances)
+        while len(self._clearances) > MAX_ITEM_COUNT:
+            del self._clearances[next(iter(self._clearances))]
         self._bundles = {
             update_id: bundle
             for update_id, bundle in self._bundles.items()
@@ -154,21 +191,25 @@ class EvidenceStore:
             elif pin.unpinned_step is not None and pin.unpinned_step + UNPINNED_STEPS <= step:
                 del self._pins[update_id]
 
+    def sync_unanswered_records(self) -> None:
+        """Sync every record that may be sampled, before this process exits. Blocking."""
+        self._sync_records(self._list_unsynced_records(wait_s=0.0))
+
+    async def sync_records(self) -> None:
+        """Sync the pinned records, and those whose sample is overdue. After an OSError they are served from memory."""
+        async with self._files_lock:
+            if records := self._list_unsynced_records(SAMPLE_WAIT_S):
+                await asyncio.to_thread(self._sync_records, records)
+
     async def flush(self) -> None:
-        """Sync the pinned records, delete the unsampled ones, and move old bundles off the heap if the disk allows."""
-        records = self._records.copy()
-        for update_id in records.keys() & self._pins.keys():
-            if not records[update_id].is_synced:
-                with contextlib.suppress(OSError):
-                    await asyncio.to_thread(self._files.sync_record, records[update_id])
-        released_records = [
-            self._records.pop(update_id)
-            for update_id, record in records.items()
-            if record.sequence <= self._sampled_sequence and update_id not in self._pins
-        ]
+        """Sync what is due, delete the unsampled records, and move old bundles off the heap if the disk allows."""
+        await self.sync_records()
         with contextlib.suppress(OSError):
-            if released_records:
-                await asyncio.to_thread(self._files.delete_records, released_records)
+            async with self._files_lock:
+                if released_ids := [
+                    key for key, record in self._records.copy().items() if self._is_released(key, record)
+                ]:
+                    await asyncio.to_thread(self._files.delete_records, list(map(self._records.pop, released_ids)))
             excess_bytes = sum(bundle.heap_bytes for bundle in self._bundles.values()) - MAX_HEAP_BYTES
             for bundle in list(self._bundles.values()):
                 if excess_bytes > 0 and bundle.heap_bytes:
@@ -177,6 +218,23 @@ class EvidenceStore:
             tile_blobs = list_spillable({blob for _, blobs in self._tiles for blob in blobs})
             if sum(blob.byte_count for blob in tile_blobs) > MAX_HEAP_BYTES:
                 await asyncio.to_thread(self._spill_blobs, tile_blobs)
+
+    def _is_released(self, update_id: bytes, record: Record) -> bool:
+        is_answered = update_id in self._clearances or record.sequence <= self._resolved_sequence
+        return is_answered and update_id not in self._pins
+
+    def _list_unsynced_records(self, wait_s: float) -> list[Record]:
+        return [
+            record
+            for update_id, record in self._records.copy().items()
+            if not (record.is_synced or self._is_released(update_id, record))
+            and (update_id in self._pins or record.creation_time + wait_s <= time.monotonic())
+        ]
+
+    def _sync_records(self, records: Iterable[Record]) -> None:
+        for record in records:
+            with contextlib.suppress(OSError):
+                self._files.sync_record(record)
 
     def _spill_blobs(self, blobs: Iterable[Blob]) -> None:
         """Replace the chunks of blobs, in place, by equal ones in an unlinked file."""

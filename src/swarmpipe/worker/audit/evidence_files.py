@@ -1,15 +1,14 @@
-"""The write-ahead log of a worker's audit evidence.
+"""A worker's audit evidence on disk: one record for each update.
 
-An update's record is written before the update is submitted, so a crash after its sample loses nothing. Most records
-are deleted one round trip later, and only the sampled ones are synced. A large stage leaves so little page cache that
-much of the rest reaches the disk too. The tiles of an update are a file of their own, because the offsets of later
-updates sum them. Offsets are recomputed, not stored.
+The tiles of an update are a file of their own, because the offsets of later updates sum them. Offsets are recomputed,
+not stored.
 """
 
 import contextlib
 import threading
+import time
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
@@ -51,52 +50,59 @@ class Record:
 
     sequence: int  # -1 if an earlier process wrote it
     blobs: list[Blob]  # the header first
-    path: Path
-    tiles_roots: list[bytes]
+    tiles: dict[bytes, Blob] = field(default_factory=dict)  # by root: its own, and those that its offsets sum
+    index: RecordIndex | None = None  # until it is written
+    path: Path | None = None  # once it is written
     is_synced: bool = False
+    creation_time: float = field(default_factory=lambda: time.monotonic())
+
+
+def create_record(layout: StageLayout, update: LocalUpdate, hops: Sequence[Hop]) -> Record:
+    weights = [result.weights for hop in hops for result in (hop.forward, hop.backward) if result]
+    tiles = {term.tiles.root: term.tiles for item in weights for term in item.updates}
+    tiles[update.tiles.root] = update.tiles
+    offsets = {
+        item.offset.root: StoredOffset(
+            item.offset.digests,
+            [term.tiles.root for term in item.updates],
+            [len(term.header.batch_ids) for term in item.updates],
+        )
+        for item in weights
+        if item.offset
+    }
+    index = RecordIndex(FORMAT_VERSION, layout.config, layout.stage_index, list(tiles), list(offsets.values()))
+    return Record(update.header.sequence, list_update_blobs(update, hops), tiles, index)
 
 
 class EvidenceFiles:
     """Blocking, and usable from any thread. register indexes a blob and returns the instance to keep."""
 
-    def __init__(self, directory: Path, register: Callable[[Blob], Blob], is_durable: bool) -> None:
+    def __init__(self, directory: Path, register: Callable[[Blob], Blob]) -> None:
         self._directory = directory
         self._records = BlobDirectory(directory / "records")
         self._tiles = BlobDirectory(directory / "tiles")
         self._register = register
-        self._is_durable = is_durable
         self._lock = threading.Lock()  # a deletion must not take the tiles that a concurrent write relies on
         self._stored_roots = set(self._tiles.list_roots())
         self._roots_by_record: dict[Path, list[bytes]] = {}
         self._latest_roots: list[bytes] = []  # of the latest record; the next one names most of them again
 
-    def write_record(self, layout: StageLayout, update: LocalUpdate, hops: Sequence[Hop]) -> Record:
-        """Raises OSError."""
-        weights = [result.weights for hop in hops for result in (hop.forward, hop.backward) if result]
-        tiles = {term.tiles.root: term.tiles for item in weights for term in item.updates}
-        tiles[update.tiles.root] = update.tiles
-        offsets = {
-            item.offset.root: StoredOffset(
-                item.offset.digests,
-                [term.tiles.root for term in item.updates],
-                [len(term.header.batch_ids) for term in item.updates],
-            )
-            for item in weights
-            if item.offset
-        }
-        blobs = list_update_blobs(update, hops)
-        inline_blobs = [blob for blob in blobs if blob.root not in tiles and blob.root not in offsets]
-        index = RecordIndex(FORMAT_VERSION, layout.config, layout.stage_index, list(tiles), list(offsets.values()))
+    def write_record(self, record: Record) -> None:
+        """Write record without syncing it. Raises OSError."""
+        if (index := record.index) is None:
+            return
+        separate_roots = record.tiles.keys() | {hash_bytes(offset.digests) for offset in index.offsets}
+        inline_blobs = [blob for blob in record.blobs if blob.root not in separate_roots]
         chunks = [encode(index), *pack_blobs(inline_blobs)]
         digests = [hash_bytes(chunks[0]), hash_bytes(chunks[1]), *(blob.digests for blob in inline_blobs)]
         packed = Blob(chunks, b"".join(digests))
         path = self._records.get_path(packed.root)
         with self._lock:
-            for root in tiles.keys() - self._stored_roots:
-                self._write_tiles(tiles[root])
-            self._records.put(packed, durable=self._is_durable)
+            for root in record.tiles.keys() - self._stored_roots:
+                self._write_tiles(record.tiles[root])
+            self._records.put(packed, durable=False)
             self._roots_by_record[path] = self._latest_roots = index.tiles_roots
-        return Record(update.header.sequence, blobs, path, index.tiles_roots, self._is_durable)
+        record.index, record.path = None, path
 
     def load_records(self) -> list[Record]:
         """Return the intact records of earlier processes, and delete the others."""
@@ -105,30 +111,32 @@ class EvidenceFiles:
             packed = self._records.get_verified(root)
             if packed and (record := self._read_record(packed, tiles)):
                 records.append(record)
-                self._roots_by_record[record.path] = record.tiles_roots
+                self._roots_by_record[self._records.get_path(root)] = list(record.tiles)
             else:
                 self._records.get_path(root).unlink(missing_ok=True)
         self.delete_records([])  # tiles that no record names may be truncated
         return records
 
     def sync_record(self, record: Record) -> None:
-        """Make record survive a power cut. This allocates nothing, so it succeeds on a full disk."""
-        for path in (*map(self._tiles.get_path, record.tiles_roots), record.path):
+        """Make record survive a power cut. If it is written, this allocates nothing and succeeds on a full disk."""
+        self.write_record(record)
+        assert record.path is not None
+        for path in (*map(self._tiles.get_path, record.tiles), record.path):
             files.sync_file(path)
         record.is_synced = True
 
     def delete_records(self, records: Sequence[Record]) -> None:
         """Also delete the tiles that no other record names."""
         with self._lock:
-            for record in records:
-                self._roots_by_record.pop(record.path, None)
-                record.path.unlink(missing_ok=True)
+            for path in filter(None, (record.path for record in records)):
+                self._roots_by_record.pop(path, None)
+                path.unlink(missing_ok=True)
             for root in self._stored_roots.difference(self._latest_roots, *self._roots_by_record.values()):
                 self._stored_roots.remove(root)
                 self._tiles.get_path(root).unlink(missing_ok=True)
 
     def _write_tiles(self, tiles: Blob) -> None:
-        self._tiles.put(tiles, durable=self._is_durable)
+        self._tiles.put(tiles, durable=False)
         self._stored_roots.add(tiles.root)
         if tiles.byte_count > MAX_HEAP_BYTES and (stored := self._tiles.get(tiles.root)):
             tiles.chunks = stored.chunks  # releases the spill file, which would be a second copy on disk
@@ -145,7 +153,7 @@ class EvidenceFiles:
         layout = create_layout(index.config, index.stage_index)
         blobs = [*unpack_blobs(packed, 1), *(_rebuild_offset(layout, offset, tiles) for offset in index.offsets)]
         blobs = [*map(self._register, blobs), *(tiles[root] for root in index.tiles_roots)]
-        return Record(-1, blobs, path, index.tiles_roots)
+        return Record(-1, blobs, {root: tiles[root] for root in index.tiles_roots}, path=path)
 
     def _load_unversioned_records(self) -> list[Record]:
         """Earlier releases wrote one synced file after each sample, with a single tile of each summed update."""
@@ -153,7 +161,7 @@ class EvidenceFiles:
         for packed in filter(None, map(directory.get_verified, directory.list_roots())):
             with contextlib.suppress(ProtocolError):
                 blobs = list(map(self._register, unpack_blobs(packed)))
-                records.append(Record(-1, blobs, directory.get_path(packed.root), [], is_synced=True))
+                records.append(Record(-1, blobs, path=directory.get_path(packed.root), is_synced=True))
         return records
 
 

@@ -1,0 +1,58 @@
+"""The limits of the audit policy. Durations count steps, with a minimum in seconds where round trips dominate."""
+
+from swarmpipe.config.run import RunConfig
+from swarmpipe.coordinator.audit.open_task import OpenTask
+
+# Tasks
+MIN_TIMEOUT_S = 15.0
+TIMEOUT_STEPS = 3
+MAX_TIMEOUT_DOUBLINGS = 4
+SCREEN_TIMEOUT_SHARE = 0.3
+REPORT_DELAY_S = 3.0
+RETRY_DELAY_S = 2.0
+MAX_RETRY_DOUBLINGS = 8
+QUEUE_DELAY_S = 0.2
+PEER_ATTEMPT_COUNT = 2
+REFEREE_ATTEMPT_COUNT = 5
+MAX_ASSIGNED_COUNTS = {"audit": 2, "spot_check": 2, "screen": 4}  # for each holder; a recheck counts as an audit
+MAX_TASK_COUNT = 1024  # beyond it, only audits and disputes are opened
+UNPINNED_EVIDENCE_STEPS = 3  # for how long a worker certainly keeps evidence that no RetainEvidence lists
+
+# Deadlines
+PROGRESS_SHARE = 1 / 16  # of audit_deadline_s: the most that a failover adds to a deadline
+SETTLEMENT_STEPS = 20
+MIN_SETTLEMENT_S = 60.0
+MAX_OVERDUE_SHARE = 0.34  # if more nodes seem unreachable, the referee is; their credit stays frozen, but they work
+
+# Saves
+MIN_SCREEN_WAIT_S = 1.0
+SCREEN_WAIT_SHARE = 0.25  # of the step interval
+MIN_HOLD_S = 4.0
+HOLD_STEPS = 1.0
+MAX_HOLDS_PER_STEP = 3
+MAX_HELD_STEPS = 2  # by one dispute. A hold lengthens the step interval, which lengthens the next hold.
+
+
+def get_timeout_s(entry: OpenTask, step_interval_s: float) -> float:
+    timeout_s = max(MIN_TIMEOUT_S, TIMEOUT_STEPS * step_interval_s)
+    if entry.kind == "screen":
+        return SCREEN_TIMEOUT_SHARE * timeout_s
+    return timeout_s * (1 << min(len(entry.tried_ids) + entry.referee_attempt_count, MAX_TIMEOUT_DOUBLINGS))
+
+
+def get_retry_delay_s(entry: OpenTask) -> float:
+    return RETRY_DELAY_S * (1 << min(entry.referee_attempt_count, MAX_RETRY_DOUBLINGS))
+
+
+def get_settlement_deadline_s(step_interval_s: float) -> float:
+    return max(MIN_SETTLEMENT_S, SETTLEMENT_STEPS * step_interval_s)
+
+
+def has_lapsed(entry: OpenTask, config: RunConfig, step: int, is_holder_present: bool) -> bool:
+    """Return whether a waiting spot check or recheck can no longer give a result."""
+    if entry.referee_attempt_count >= REFEREE_ATTEMPT_COUNT:
+        return True
+    age_steps = step - entry.opened_step
+    if not is_holder_present:
+        return entry.kind == "recheck" or age_steps > config.revertible_step_count
+    return entry.update is None and not entry.disputed_id and age_steps > UNPINNED_EVIDENCE_STEPS

@@ -1,0 +1,155 @@
+"""The credit of one node, and its audits that the log knows."""
+
+from collections.abc import Iterable
+from typing import Literal
+
+import msgspec
+
+from swarmpipe.runlog.entries import AuditProgress, AuditSample
+
+MAX_NOTICE_COUNT = 16
+
+CreditState = Literal["pending", "final", "void"]
+VoidReason = Literal["flagged", "expired", "mismatch", "unverified", "restored", "waived"]
+NoticeKind = VoidReason | Literal["overturned", "compensated"]
+# The lab could not verify this credit, so the operator may compensate it. 0.2.0 compensated "waived" by itself.
+UNVERIFIED_REASONS: tuple[VoidReason, ...] = ("unverified", "restored")
+
+
+class Lot(msgspec.Struct, array_like=True, gc=False):
+    """The credit of one saved update, and of the audits that its node performed before its next one."""
+
+    sequence: int
+    hop_count: int
+    hop_credit: int
+    audit_credit: int = 0
+
+    @property
+    def credit(self) -> int:
+        return self.hop_credit + self.audit_credit
+
+
+class OpenAudit(msgspec.Struct, array_like=True):
+    sample: AuditSample
+    stage_index: int
+    first_held_index: int  # of the node's lots, counted from its first: the oldest that was in escrow at the sample
+    progress: AuditProgress | None = None
+
+
+class EarlyResult(msgspec.Struct, frozen=True, array_like=True):
+    """The result of an audit that ended before its update was saved."""
+
+    update_id: bytes  # empty in the logs of 0.1.0
+    is_passed: bool
+
+
+class Notice(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A change of a balance other than earning and releasing credit."""
+
+    step: int
+    kind: NoticeKind
+    credit: int
+
+
+class Balance(msgspec.Struct, array_like=True):
+    """Final credit never decreases. pending_lots starts with matured_count lots that only open audits hold back."""
+
+    final_hop_count: int = 0
+    final_hop_credit: int = 0
+    final_audit_credit: int = 0
+    pending_lots: list[Lot] = []
+    void_lots: dict[VoidReason, list[Lot]] = {}
+    compensation: int = 0
+    refused_hops: dict[str, int] = {}
+    hop_remainder: int = 0  # earned, but less than one credit; in units of 1 / PRICE_SCALE
+    audit_remainder: int = 0
+    stake: int = 0  # the credit in escrow: that of the pending lots that have not matured
+    matured_count: int = 0
+    removed_count: int = 0  # of the lots that have left pending_lots
+    open_audits: dict[int, OpenAudit] = {}  # by sequence
+    early_results: dict[int, EarlyResult] = {}  # by sequence
+    forfeiture: tuple[int, VoidReason] | None = None  # updates up to this sequence are void when they are saved
+    resolved_sequence: int = -1
+    last_work_step: int = 0
+    saved_steps: dict[int, tuple[int, int]] = {}  # stage index -> the first and last step with an update of the node
+    last_pass_step: int | None = None
+    update_count: int = 0
+    pass_count: int = 0
+    is_flagged: bool = False
+    flag_step: int = 0  # the latest saved step at the flag
+    flag_unix_time: float = 0.0  # of that step
+    notices: list[Notice] = []  # the latest
+
+    def add_lot(self, lot: Lot, void_reason: VoidReason | None = None) -> None:
+        if reason := void_reason or ("flagged" if self.is_flagged else None):
+            self.void_lots.setdefault(reason, []).append(lot)
+        else:
+            self.pending_lots.append(lot)
+            self.stake += lot.credit
+
+    def add_audit_credit(self, credit: int) -> None:
+        if self.is_flagged or self.matured_count == len(self.pending_lots):
+            self.add_lot(Lot(self.resolved_sequence, 0, 0, credit))
+        else:
+            self.pending_lots[-1].audit_credit += credit
+            self.stake += credit
+
+    def add_notice(self, step: int, kind: NoticeKind, credit: int) -> None:
+        if self.notices and (self.notices[-1].step, self.notices[-1].kind) == (step, kind):
+            credit += self.notices.pop().credit
+        self.notices = [*self.notices[1 - MAX_NOTICE_COUNT :], Notice(step, kind, credit)]
+
+    def mature_lots(self, count: int) -> None:
+        """Take the oldest lots out of escrow, until count pending lots have matured."""
+        self.stake -= sum_credit(self.pending_lots[self.matured_count : count])
+        self.matured_count = max(self.matured_count, count)
+
+    def release_lots(self, count: int) -> None:
+        """Make the oldest count pending lots final."""
+        self.mature_lots(count)
+        for lot in self.pending_lots[:count]:
+            self.final_hop_count += lot.hop_count
+            self.final_hop_credit += lot.hop_credit
+            self.final_audit_credit += lot.audit_credit
+        del self.pending_lots[:count]
+        self.matured_count -= count
+        self.removed_count += count
+
+    def take_pending_lots(self) -> list[Lot]:
+        lots, self.pending_lots = self.pending_lots, []
+        self.removed_count += len(lots)
+        self.stake = self.matured_count = 0
+        return lots
+
+    def void_update(self, sequence: int, reason: VoidReason) -> int:
+        """Void the hops of one update that is not final, and return their credit."""
+        escrow = self.pending_lots[self.matured_count :]
+        for lot in self.void_lots.get("flagged", []) + self.pending_lots:
+            if lot.sequence == sequence and lot.hop_count:
+                credit = lot.hop_credit
+                self.add_lot(Lot(sequence, lot.hop_count, credit), reason)
+                lot.hop_count = lot.hop_credit = 0
+                self.stake = sum_credit(escrow)
+                return credit
+        return 0
+
+    def find_early_result(self, sequence: int, update_id: bytes) -> EarlyResult | None:
+        result = self.early_results.get(sequence)
+        return result if result and result.update_id in (b"", update_id) else None
+
+    def sum_void_credit(self, reasons: Iterable[VoidReason] | None = None) -> int:
+        return sum(sum_credit(self.void_lots.get(reason, ())) for reason in reasons or self.void_lots)
+
+    def get_void_reasons(self) -> dict[int, VoidReason]:
+        """Return the reason by sequence of each update whose hops are void."""
+        return {lot.sequence: reason for reason, lots in self.void_lots.items() for lot in lots if lot.hop_count}
+
+    def get_unfinalized_states(self) -> dict[int, CreditState]:
+        """Return the state by sequence of each credited update that is not final."""
+        states: dict[int, CreditState] = dict.fromkeys(self.get_void_reasons(), "void")
+        states.update({lot.sequence: "pending" for lot in self.pending_lots if lot.hop_count})
+        return states
+
+
+def sum_credit(lots: Iterable[Lot]) -> int:
+    return sum(lot.hop_credit + lot.audit_credit for lot in lots)

@@ -1,0 +1,51 @@
+"""The stake that makes cheating lose money, and when credit leaves it.
+
+Work worth c is checked with a probability of at least 2c / (stake + c). A failed or abandoned check costs the stake and
+c, so forging it changes the node's expected credit by at most -c, whatever the node did before or does later.
+"""
+
+import math
+
+from swarmpipe.config.run import RunConfig
+from swarmpipe.ledger.balance import Balance
+
+DETERRENCE_FACTOR = 2
+
+
+def get_deterrent_rate(stake: float, credit: float) -> float:
+    return min(1.0, DETERRENCE_FACTOR * credit / (stake + credit))
+
+
+def get_stake(config: RunConfig, balance: Balance, step: int) -> int:
+    """Return the escrow that a sample after step holds. The holding period must outlast the record of that sample."""
+    return balance.stake if step + 1 - balance.last_work_step < config.holding_steps else 0
+
+
+def is_holding_over(config: RunConfig, balance: Balance, step: int) -> bool:
+    return step - balance.last_work_step >= config.holding_steps
+
+
+def release_credit(config: RunConfig, balance: Balance, step: int) -> None:
+    """A lot matures once the credit after it would deter the forgery of an equal lot at audit_rate."""
+    lots = balance.pending_lots
+    if not config.audit_rate or (is_holding_over(config, balance, step) and not balance.open_audits):
+        balance.mature_lots(len(lots))
+    while balance.matured_count < len(lots):
+        credit = lots[balance.matured_count].credit
+        if (balance.stake - credit) * config.audit_rate < DETERRENCE_FACTOR * credit:
+            break
+        balance.mature_lots(balance.matured_count + 1)
+    unheld_counts = [audit.first_held_index - balance.removed_count for audit in balance.open_audits.values()]
+    balance.release_lots(max(0, min([balance.matured_count, *unheld_counts])))
+
+
+def release_unpriced_credit(config: RunConfig, balance: Balance, step: int) -> None:
+    """The rule of the steps that 0.2.0 saved: escrow counts updates, and an audit holds only its own and later ones."""
+    lots = balance.pending_lots
+    is_free = not config.audit_rate or (is_holding_over(config, balance, step) and not balance.open_audits)
+    eligible_count = len(lots) if is_free else len(lots) - math.ceil(DETERRENCE_FACTOR / config.audit_rate)
+    first_open_sequence = min(balance.open_audits, default=math.inf)
+    count = 0
+    while count < eligible_count and lots[count].sequence < first_open_sequence:
+        count += 1
+    balance.release_lots(count)

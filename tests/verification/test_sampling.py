@@ -1,0 +1,81 @@
+"""Audit rates follow from the log, and make every strategy lose money."""
+
+import pytest
+
+from swarmpipe.coordinator.audit import sampling
+from swarmpipe.protocol.audit_messages import RetainEvidence
+from swarmpipe.protocol.contact import REFEREE_ID
+from swarmpipe.protocol.referee_messages import RiskScores
+from tests.verification.audit_harness import SUBJECT_ID, Harness
+
+
+def get_rate(harness, hop_count=1):
+    return harness.audits.sampler.get_update_rate(SUBJECT_ID, hop_count)
+
+
+def test_probation_ends_quickly_and_the_rate_never_falls_below_the_floor():
+    samples = Harness().sample_updates(5000)
+    assert samples[:2] == [True, True] and 5 <= sum(samples[:100]) <= 15
+    assert 0.014 < sum(samples[100:]) / len(samples) < 0.026
+
+
+def test_rate_grows_with_the_hops_of_an_update_and_survives_a_failover():
+    harness = Harness()
+    harness.sample_updates(150)
+    rates = [get_rate(harness, hop_count) for hop_count in (1, 10, 256)]
+    assert rates == pytest.approx([0.02, 20 / 110, 1.0], rel=0.05)
+    harness.stage.members[SUBJECT_ID].step = -1  # what a false heartbeat claims
+    harness.start_scheduler()
+    assert [get_rate(harness, hop_count) for hop_count in (1, 10, 256)] == rates
+
+
+@pytest.mark.parametrize("honest_count", [0, 1, 10, 150])
+@pytest.mark.parametrize("forged_sizes", [[1], [1] * 3, [1] * 60, [64], [256] * 3 + [1] * 50, [2, 4, 8, 16]], ids=str)
+def test_forging_and_then_leaving_earns_less_than_leaving_at_once(honest_count, forged_sizes):
+    """The expectation is exact: a sampled forgery forfeits the escrow, and the others are paid in full."""
+    harness = Harness()
+    harness.sample_updates(honest_count)
+    honest_pay = harness.get_credit().final + harness.get_credit().pending
+    expected_pay, survival = 0.0, 1.0
+    for hop_count in forged_sizes:
+        rate = get_rate(harness, hop_count)
+        expected_pay += survival * rate * harness.get_credit().final
+        survival *= 1 - rate
+        harness.sample_updates(1, hop_count)
+    expected_pay += survival * (harness.get_credit().final + harness.get_credit().pending)
+    assert expected_pay < honest_pay or expected_pay == honest_pay == 0
+
+
+def test_stake_of_a_node_at_the_end_of_its_holding_period_does_not_count():
+    harness = Harness(holding_steps=5)
+    harness.sample_updates(150)
+    rates = []
+    for _ in range(5):
+        rates.append(get_rate(harness))
+        harness.save_step()
+    assert rates == [0.02] * 4 + [1.0]
+
+
+def test_unsaved_updates_count_as_stake_only_once_for_each_batch():
+    harness = Harness()
+    update = harness.submit(hop_count=9)
+    assert get_rate(harness) == pytest.approx(0.2)
+    harness.stage.members[SUBJECT_ID].submitted[7] = update
+    assert get_rate(harness) == pytest.approx(0.2)
+
+
+def test_scores_raise_the_rate_until_the_next_scores_omit_the_node():
+    harness = Harness(probation_audit_rate=0.0)
+    for scores, expected_rate in (({SUBJECT_ID: 10.0}, sampling.ALARM_RATE), ({}, 0.02)):
+        harness.audits.handle(REFEREE_ID, RiskScores(1, scores))
+        assert get_rate(harness) == expected_rate
+
+
+def test_only_a_clearance_exempts_a_resubmitted_update():
+    harness = Harness(probation_audit_rate=0.0, audit_rate=1e-9)
+    first, second = harness.submit(hop_count=8), harness.submit(hop_count=8)
+    clearance = next(message for _, message in harness.sent if type(message) is RetainEvidence and message.clearances)
+    harness.stage.state.config = Harness(audit_rate=1.0).stage.config
+    harness.start_scheduler()
+    assert not harness.audits.on_submitted(first, clearance.clearances[first.update_id])
+    assert harness.audits.on_submitted(second, clearance.clearances[first.update_id])

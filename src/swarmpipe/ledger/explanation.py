@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator
+from datetime import UTC, datetime
 
 from swarmpipe.ledger.balance import sum_credit
 from swarmpipe.ledger.reasons import VOID_DESCRIPTIONS, describe_refusals
@@ -27,7 +28,7 @@ def explain_balance(archive: Archive, account: str | None, node_id: int | None) 
                 yield f"{state.step:>7} {node_id:>6} {totals}  {', '.join(changes)}"
     for node_id in node_ids:
         yield ""
-        yield from _describe_balance(state, node_id)
+        yield from describe_node(state, node_id)
 
 
 def _get_amounts(state: RunState, node_id: int) -> Counter[str]:
@@ -50,24 +51,41 @@ def _describe_changes(previous: Counter[str], current: Counter[str]) -> list[str
     return changes
 
 
-def _describe_balance(state: RunState, node_id: int) -> Iterator[str]:
+def describe_node(state: RunState, node_id: int) -> list[str]:
+    """Return why a node's credit is what it is. This reads no log, so a coordinator can answer a volunteer with it."""
     balance, credit = state.ledger.get_balance(node_id), state.ledger.get_credit(node_id)
-    yield (
-        f"node {node_id} of account {state.nodes[node_id].account!r} at step {state.step}: "
-        f"{credit.final:,} final, {credit.pending:,} pending, {credit.void:,} void"
-    )
-    if rejection := state.get_rejection(node_id):
-        yield f"  {rejection}"
+    lines = describe_flag(state, node_id) or list(filter(None, [state.get_rejection(node_id)]))
     if open_audits := state.ledger.get_open_audits(node_id):
         sequences = ", ".join(str(sequence) for sequence, _ in open_audits)
-        yield f"  audits are open for updates {sequences}; the escrow stays pending until they pass"
+        lines.append(f"audits are open for updates {sequences}; the escrow stays pending until they pass")
     if credit.pending:
-        yield (
-            f"  the latest {balance.stake:,} are in escrow while the node works; "
-            f"if it stops now and no audit is open, they are final at step "
-            f"{balance.last_work_step + state.config.holding_steps}"
+        lines.append(
+            f"the latest {balance.stake:,} are in escrow while the node works; if it stops now and no audit is open, "
+            f"they are final at step {balance.last_work_step + state.config.holding_steps}"
         )
     for reason, lots in balance.void_lots.items():
         if amount := sum_credit(lots):
-            yield f"  {amount:,} void ({reason}): {VOID_DESCRIPTIONS[reason]}"
-    yield from (f"  {line}" for line in describe_refusals(credit.refused))
+            lines.append(f"{amount:,} void ({reason}): {VOID_DESCRIPTIONS[reason]}")
+    if balance.compensation:
+        lines.append(f"{balance.compensation:,} of the void credit are compensated by the operator's decision")
+    lines += describe_refusals(credit.refused)
+    lines += [f"step {notice.step}: {notice.credit:,} {notice.kind}" for notice in balance.notices]
+    heading = (
+        f"node {node_id} of account {state.nodes[node_id].account!r} at step {state.step}: "
+        f"{credit.final:,} final, {credit.pending:,} pending, {credit.void:,} void"
+    )
+    return [heading, *(f"  {line}" for line in lines)]
+
+
+def describe_flag(state: RunState, node_id: int) -> list[str]:
+    """Return the time, reason and evidence of a node's flag, and the saved steps that contain its updates."""
+    if (flag := state.flags.get(node_id)) is None:
+        return []
+    balance = state.ledger.get_balance(node_id)
+    time = f"{datetime.fromtimestamp(balance.flag_unix_time, UTC):%Y-%m-%d %H:%M:%S} UTC"
+    lines = [f"flagged after step {balance.flag_step} ({time}): {flag.reason} (evidence {flag.evidence_id.hex()[:16]})"]
+    for stage_index, (first_step, last_step) in balance.saved_steps.items():
+        lines.append(f"its updates are in stage {stage_index} of saved steps {first_step} to {last_step}")
+    if balance.last_pass_step is not None:
+        lines.append(f"its last passed audit was recorded in step {balance.last_pass_step}")
+    return lines

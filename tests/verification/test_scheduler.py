@@ -380,6 +380,16 @@ def test_audits_of_one_subject_queue_for_its_uplink():
     assert len(harness.audits.get_outcomes().passes) == 5
 
 
+def test_oldest_queued_audit_takes_a_free_slot():
+    harness = Harness(node_count=3, audit_rate=1.0)
+    updates = [harness.submit() for _ in range(3)]
+    harness.report("passed")
+    harness.sent.clear()
+    harness.submit()
+    harness.advance(1)
+    assert [harness.pop_task()[1].task.update_id for _ in range(harness.count_tasks())] == [updates[2].update_id]
+
+
 def test_queued_update_audits_do_not_displace_a_tile_audit():
     harness = Harness(audit_rate=1.0)
     updates = [harness.submit() for _ in range(5)]

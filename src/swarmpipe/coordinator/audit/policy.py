@@ -14,7 +14,9 @@ MAX_RETRY_DOUBLINGS = 8
 QUEUE_DELAY_S = 0.2
 PEER_ATTEMPT_COUNT = 2
 REFEREE_ATTEMPT_COUNT = 5
-MAX_ASSIGNED_COUNTS = {"audit": 2, "spot_check": 2, "screen": 4}  # for each holder; a recheck counts as an audit
+# By kind: its group, and how many tasks of that group one holder serves at a time.
+UPLINK_GROUPS = {"audit": ("audit", 2), "recheck": ("audit", 2), "spot_check": ("spot", 2), "screen": ("screen", 4)}
+MAX_SCREEN_FOLLOW_UPS = 2  # open spot checks of one holder, beyond which an unanswered screen adds none
 MAX_TASK_COUNT = 1024  # beyond it, only audits and disputes are opened
 UNPINNED_EVIDENCE_STEPS = 3  # for how long a worker certainly keeps evidence that no RetainEvidence lists
 

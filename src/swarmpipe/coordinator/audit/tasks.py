@@ -207,13 +207,18 @@ class TaskTracker:
         )
 
     def _is_uplink_busy(self, entry: OpenTask) -> bool:
-        """Concurrent tasks share their holder's uplink, and on a slow one all of them would time out."""
-
-        def get_group(other: OpenTask) -> str:
-            return "audit" if other.kind == "recheck" else other.kind
-
-        groups = [get_group(other) for other in self.list_tasks(entry.holder_id) if other.verifier_id]
-        return not entry.disputed_id and groups.count(get_group(entry)) >= policy.MAX_ASSIGNED_COUNTS[get_group(entry)]
+        """Concurrent tasks share their holder's uplink, and on a slow one all would time out. The oldest go first."""
+        group, slot_count = policy.UPLINK_GROUPS[entry.kind]
+        if entry.disputed_id:
+            return False
+        is_older = True
+        for other in self._tasks_by_holder[entry.holder_id].values():
+            is_older &= other is not entry
+            is_ready = is_older and other.due_s <= self._stage.now + policy.QUEUE_DELAY_S
+            slot_count -= policy.UPLINK_GROUPS[other.kind][0] == group and (is_ready or bool(other.verifier_id))
+            if not slot_count:
+                return True
+        return False
 
     def _advance_deadline(self, entry: OpenTask, elapsed_s: float, overdue_ids: set[int]) -> Event | None:
         """Count only the time that the holder costs, and none in which the lab may be the one that is cut off."""
@@ -298,7 +303,7 @@ class TaskTracker:
 
     def _check_screened_update(self, entry: OpenTask, cause: Cause) -> None:
         others = self.list_tasks(entry.holder_id)
-        if sum(other.kind == "spot_check" for other in others) < policy.MAX_ASSIGNED_COUNTS["spot_check"]:
+        if sum(other.kind == "spot_check" for other in others) < policy.MAX_SCREEN_FOLLOW_UPS:
             self.open_task(self._create_update_check(entry, None))
 
     def _create_update_check(self, screen: OpenTask, hop_index: int | None) -> OpenTask:

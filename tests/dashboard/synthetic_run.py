@@ -3,10 +3,15 @@
 import math
 import random
 
+from msgspec.structs import replace
+
+from swarmpipe.dashboard.accounts import find_accounts
 from swarmpipe.dashboard.collector import StatusCollector
+from swarmpipe.dashboard.observations import Observations
 from swarmpipe.protocol.contact import Contact
-from swarmpipe.runlog.entries import RolesAssigned
-from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
+from swarmpipe.runlog.entries import HeldoutMeasured, RolesAssigned
+from swarmpipe.runlog.messages import ReplicaStatus, StageStatus, StageTraffic
+from swarmpipe.runtime.errors import UnavailableError
 from tests.ledger.run_log import START_TIME, RunLog
 
 MARKUP_NAME = '<img src=x onerror="document.title=1">'
@@ -20,24 +25,52 @@ class SyntheticRun:
         generator = random.Random(0)
         accounts = [f"volunteer-{generator.randrange(1500)}" for _ in range(stage_count * replica_count)]
         self.log = log = RunLog(directory, [MARKUP_NAME, *accounts[1:]], stage_count=stage_count, step_interval_s=600)
-        self.collector = StatusCollector(COORDINATORS)
+        self.collector = StatusCollector()
         log.append_entry(RolesAssigned(0, [index % 3 for index in range(stage_count)]))
         for step in range(1, 13):
-            work = [log.create_work(100 + index, [generator.randint(90, 100)]) for index in range(stage_count)]
-            log.save_step(*work, unix_time=START_TIME + 600 * step)
-            self.collector.record_step(log.state)
+            work = [
+                log.create_work(100 + index, [generator.randint(90, 100)], refused_hops={"stale": 2})
+                for index in range(stage_count)
+            ]
+            log.save_step(
+                *work, unix_time=START_TIME + 600 * step, worker_count=len(accounts) - step, round_trip_s=300.0
+            )
+            log.append_entry(HeldoutMeasured(step, 2 + 3.5 * math.exp(-step / 3)))
         log.flag_node(100, "the forward pass of batch 41 differs from its replay")
-        self.collector.heldout_losses.add_points((step, 2 + 3.5 * math.exp(-step / 3)) for step in range(13))
-        self.collector.path_scores = {node_id: generator.gauss(0, 1) for node_id in log.state.nodes}
-        self.stage_statuses = {index: StageStatus(index, [], "", 0.0, 2.1) for index in range(stage_count)}
+        self.path_scores = {node_id: generator.gauss(0, 1) for node_id in log.state.nodes}
+        self.stage_statuses = {
+            index: StageStatus(index, [], "", 0.0, 2.1, StageTraffic(30 if index == 1 else 4, 10), prepared_step=13)
+            for index in range(stage_count)
+        }
         for node in log.state.nodes.values():
             weights = [2, 1, 0, 0] if node.stage_index == 1 else [93, 4, 2, 1]
             condition = generator.choices(["working", "syncing", "idle", "suspended"], weights)[0]
             step = -1 if condition == "syncing" else log.state.step
             replica = ReplicaStatus(Contact(node.node_id, "", 0), f"host-{node.node_id}", step, 0.1, condition)
             self.stage_statuses[node.stage_index].replicas.append(replica)
-        self.pause_reasons = []
+        self.observed = {}  # overrides the observations of a healthy run
+        self.is_reachable = True
 
     def get_status(self, seconds_since_save=60):
-        unix_time = self.log.state.last_saved.unix_time + seconds_since_save
-        return self.collector.create_status(self.log.state, self.stage_statuses, self.pause_reasons, unix_time)
+        healthy = {
+            "unix_time": self.log.state.last_saved.unix_time + seconds_since_save,
+            "is_live": True,
+            "coordinators": COORDINATORS,
+            "live_indices": range(3),
+            "stage_statuses": self.stage_statuses,
+            "path_scores": self.path_scores,
+        }
+        return self.collector.create_status(self.log.state, Observations(**healthy | self.observed))
+
+    async def fetch_status(self):
+        if not self.is_reachable:
+            raise UnavailableError("no coordinator answered")
+        return self.get_status()
+
+    async def find_accounts(self, query):
+        return find_accounts(self.log.state, self.stage_statuses, query)
+
+    def block_stage(self, stage_index, reason):
+        status = replace(self.stage_statuses[stage_index], prepared_step=-1, pause_reason=reason)
+        unix_time = self.log.state.last_saved.unix_time + 3600
+        self.observed = {"stage_statuses": self.stage_statuses | {stage_index: status}, "unix_time": unix_time}

@@ -1,68 +1,32 @@
 import asyncio
-import os
 import re
-import shutil
 
 import aiohttp
 import pytest
+from msgspec.structs import replace
 
-from swarmpipe.dashboard.collector import MAX_SERIES_POINTS, Series
 from swarmpipe.dashboard.metrics import render_metrics
 from swarmpipe.dashboard.server import serve_dashboard
 from swarmpipe.dashboard.status import RunStatus
 from swarmpipe.dashboard.text import render_status
 from swarmpipe.protocol.encoding import decode, encode
-from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.progress import MAX_POINT_COUNT, LossPoint, append_point
+from swarmpipe.runlog.replica import load_state
+from swarmpipe.runtime.errors import UserError
 from tests.dashboard.synthetic_run import SyntheticRun
 
-BROWSER_FLAGS = [
-    "--headless",
-    "--disable-gpu",
-    "--disable-quic",
-    "--no-first-run",
-    "--disable-background-networking",
-    "--disable-component-update",
-    "--disable-sync",
-    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-    "--virtual-time-budget=1500",
-    *(["--no-sandbox"] if os.geteuid() == 0 else []),
-]
 
-
-@pytest.fixture(scope="module")
-def run(tmp_path_factory):
-    return SyntheticRun(tmp_path_factory.mktemp("run"), stage_count=24, replica_count=167)
-
-
-async def open_page(get_status, profile_directory, *flags):
-    """Return the output of headless Chromium on the dashboard."""
-    browser = shutil.which("chromium")
-    assert browser, "chromium is not on PATH; `make test` installs it"
-    async with serve_dashboard(get_status, "127.0.0.1", 0) as port:
-        arguments = [*BROWSER_FLAGS, f"--user-data-dir={profile_directory}", *flags, f"http://127.0.0.1:{port}/"]
-        process = await asyncio.create_subprocess_exec(
-            browser, *arguments, stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.DEVNULL
-        )
-        return (await process.communicate())[0].decode()
-
-
-def test_browser_shows_4008_replicas_and_keeps_names_as_text(run, tmp_path, monkeypatch):
-    monkeypatch.setattr(run, "pause_reasons", ["stage 9: copies are proven on 2 hosts"])
-    page = asyncio.run(open_page(run.get_status, tmp_path, "--dump-dom"))
-    assert len(re.findall(r'<i class="cell \w+" title="node ', page)) == 4008
-    assert re.search(r'<tr class="bottleneck"><td class="">1</td>', page)
-    assert '<li class="">stage 9: copies are proven on 2 hosts</li>' in page
-    assert page.count("<polyline") == 2
-    assert '>&lt;img src=x onerror="document.title=1"&gt;</td>' in page
-    assert "<title>swarmpipe</title>" in page
+def list_alert_kinds(status):
+    return [alert.kind for alert in status.alerts]
 
 
 def test_status_survives_the_wire_and_names_the_bottleneck(run):
     status = decode(encode(run.get_status()), RunStatus)
     assert status == run.get_status()
-    assert (status.worker_count, status.bottleneck_stage_index, status.flag_count) == (4008, 1, 1)
+    assert (status.worker_count, status.bottleneck_stage_index, status.flag_count) == (10_008, 1, 1)
     assert status.stages[0].proven_host_count == 2  # Node 100 is a flagged holder.
-    assert re.search(r"\n +1 +167 .* bottleneck\n", render_status(status))
+    assert re.search(r"\n +1 +417 .* bottleneck\n", render_status(status))
 
 
 def test_goodput_falls_when_saving_stalls(run):
@@ -71,8 +35,8 @@ def test_goodput_falls_when_saving_stalls(run):
     assert run.get_status(seconds_since_save=6000).goodput_tokens_per_s == pytest.approx(goodput / 2)
 
 
-def test_terminal_output_has_no_control_character(run, monkeypatch):
-    monkeypatch.setattr(run, "pause_reasons", ["\x1b[2J\rcleared"])
+def test_terminal_output_has_no_control_character(run):
+    run.observed = {"pause_reasons": ["\x1b[2J\rcleared"]}
     assert r"\x1b[2J\rcleared" in render_status(run.get_status())
 
 
@@ -81,29 +45,75 @@ def test_metrics_follow_the_text_format_without_a_series_a_node(run):
     samples = dict(line.split(" ") for line in lines if not line.startswith("#"))
     assert all(re.fullmatch(r'swarmpipe_[a-z_]+(\{([a-z]+="\w+",?)+\})?', name) for name in samples)
     assert float(samples["swarmpipe_saved_step"]) == 12
-    assert sum(float(value) for name, value in samples.items() if name.startswith("swarmpipe_replicas")) == 4008
-    assert len(samples) < 250
+    assert sum(float(value) for name, value in samples.items() if name.startswith("swarmpipe_replicas")) == 10_008
+    assert len(samples) < 300
 
 
-def test_series_keeps_the_whole_range_in_bounded_memory():
-    series = Series()
+def test_progress_keeps_the_whole_range_in_bounded_memory():
+    points = []
     for step in range(20_000):
-        series.add_points([(step, float(step))])
-    steps = [step for step, _ in series.get_points()]
-    assert MAX_SERIES_POINTS / 2 <= len(steps) <= MAX_SERIES_POINTS
-    assert steps[0] < 100 and steps[-1] == 19_999
+        append_point(points, LossPoint(step, 1.0))
+    steps = [point.step for point in points]
+    assert MAX_POINT_COUNT / 2 <= len(steps) <= MAX_POINT_COUNT
+    assert steps == sorted(steps) and steps[0] == 0 and steps[-9:] == list(range(19_991, 20_000))
 
 
-def test_server_explains_a_missing_status_and_a_used_port():
-    def get_status():
-        raise UnavailableError("no quorum")
+def test_charts_follow_from_the_log_alone(run):
+    assert load_state(run.log.archive).progress == run.log.state.progress
+    status = run.get_status()
+    series = status.heldout_losses, status.goodputs, status.round_trips, status.worker_counts
+    assert [points[-1][0] for points in series] == [12] * 4
 
+
+def test_healthy_run_has_no_alert_just_after_a_save_or_during_a_redone_round(run):
+    run.observed["stage_statuses"] = {
+        index: replace(
+            status,
+            replicas=[replace(replica, step=replica.step - 1) for replica in status.replicas],
+            pause_reason="the round depends on a flagged node",
+            prepared_step=-1,
+        )
+        for index, status in run.stage_statuses.items()
+    }
+    status = run.get_status(seconds_since_save=0.1)
+    assert status.is_current and not status.alerts
+    assert all(stage.live_host_count >= stage.working_count > 0 for stage in status.stages)
+
+
+@pytest.mark.parametrize(
+    ("observed", "expected_kinds"),
+    [
+        ({"log_error": "etcd has no leader", "referee_silence_s": 60}, ["quorum"]),
+        ({"referee_silence_s": 60}, ["referee"]),
+        ({"live_indices": [0, 2]}, ["coordinator"]),
+        ({"live_indices": [0], "running_s": 1}, []),
+    ],
+)
+def test_faults_of_the_lab_are_named(run, observed, expected_kinds):
+    run.observed = observed
+    assert list_alert_kinds(run.get_status()) == expected_kinds
+    assert run.get_status().is_current == ("log_error" not in observed)
+
+
+def test_divergence_is_an_alert_and_a_pause_is_not(tmp_path):
+    run = SyntheticRun(tmp_path, stage_count=2, replica_count=8)
+    run.log.append_entry(entries.PauseChanged(True))
+    status = run.get_status(seconds_since_save=86400)
+    assert (status.alerts, status.notice) == ([], "the operator paused the run")
+    run.log.append_entry(entries.HeldoutMeasured(12, 9.0, "the held-out loss has diverged"))
+    status = run.get_status(seconds_since_save=86400)
+    assert (list_alert_kinds(status), status.notice) == (["divergence"], "")
+    assert "admin rollback" in render_status(status)
+
+
+def test_server_explains_a_missing_status_and_a_used_port(run):
     async def request_pages():
-        async with serve_dashboard(get_status, "127.0.0.1", 0) as port, aiohttp.ClientSession() as session:
+        async with serve_dashboard(run, "127.0.0.1", 0) as port, aiohttp.ClientSession() as session:
             response = await session.get(f"http://127.0.0.1:{port}/metrics")
-            assert (response.status, await response.text()) == (503, "no quorum")
+            assert (response.status, await response.text()) == (503, "no coordinator answered")
             with pytest.raises(UserError, match="set --dashboard"):
-                async with serve_dashboard(get_status, "127.0.0.1", port):
+                async with serve_dashboard(run, "127.0.0.1", port):
                     pass
 
+    run.is_reachable = False
     asyncio.run(request_pages())

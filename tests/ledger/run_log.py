@@ -48,7 +48,7 @@ class RunLog:
             updates.append(entries.SavedUpdate(sequence, update_id, 0, batch_ids, sequence in sampled_sequences))
         return entries.NodeWork(node_id, self.sequences.get(node_id, 0), updates, delivered_share, refused_hops or {})
 
-    def save_step(self, *work, passes=(), expired_ids=(), waivers=(), unix_time=None, weights_roots=None):
+    def save_step(self, *work, passes=(), expired_ids=(), waivers=(), unix_time=None, weights_roots=None, **figures):
         step = self.state.step + 1
         records = []
         for index in range(self.config.stage_count):
@@ -61,7 +61,9 @@ class RunLog:
         self.archive.put_blobs(blobs)
         unix_time = unix_time or START_TIME + step * 86400
         digests = [hash_bytes(blob) for blob in blobs]
-        self.append_entry(entries.StepSaved(step, digests, unix_time, self.config.step_interval_s, 1.0, 0.01), records)
+        self.append_entry(
+            entries.StepSaved(step, digests, unix_time, self.config.step_interval_s, 1.0, 0.01, **figures), records
+        )
 
     def get_amounts(self, node_id):
         credit = self.state.ledger.get_credit(node_id)

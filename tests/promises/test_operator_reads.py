@@ -1,7 +1,9 @@
 """A coordinator that was frozen or isolated must not present its old state as current."""
 
 import asyncio
+import time
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -36,11 +38,14 @@ def ask_lagging_leader(message, log_behaviour="readable"):
         is_leader=True,
         on_start=[],
         stage_statuses={},
+        live_indices=[],
+        log_error="",
+        log_read_time=time.monotonic(),
         get_pause_reasons=list,
         log=SimpleNamespace(catch_up=catch_up),
         replica=SimpleNamespace(listeners=[]),
-        lab=SimpleNamespace(description=SimpleNamespace(coordinators=[], relays=[])),
-        endpoint=SimpleNamespace(register=lambda kind, handler, _: handlers.update({kind: handler})),
+        lab=SimpleNamespace(description=SimpleNamespace(coordinators=[], relays=[], referee=None)),
+        endpoint=SimpleNamespace(call=AsyncMock(), register=lambda kind, handler, _: handlers.update({kind: handler})),
     )
 
     async def send_message():

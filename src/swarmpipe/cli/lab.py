@@ -26,6 +26,9 @@ def add_commands(subparsers: Subparsers) -> None:
     parsers["coordinator"].add_argument(
         "--dashboard", metavar="HOST:PORT", help="unauthenticated (default: 127.0.0.1, the coordinator's port plus 3)"
     )
+    parsers["coordinator"].add_argument(
+        "--public-dashboard", metavar="HOST:PORT", help="also serve a view without accounts, nodes or addresses"
+    )
     parsers["referee"].add_argument("--threads", metavar="N", type=parse_count, default=1, help="(default: 1)")
     parsers["referee"].add_argument("--device", default="cpu", help="cpu, cuda or cuda:N (default: cpu)")
     parsers["referee"].add_argument(
@@ -45,7 +48,8 @@ def run_coordinator(arguments: argparse.Namespace) -> None:
     from swarmpipe.runlog.lab_directories import parse_address
     from swarmpipe.runtime.signals import run_until_signal
 
-    options = (arguments.listen_host, arguments.dashboard and parse_address(arguments.dashboard), arguments.dataset)
+    private, public = (text and parse_address(text) for text in (arguments.dashboard, arguments.public_dashboard))
+    options = (arguments.listen_host, private, public, arguments.dataset)
     run_until_signal(lambda: lab_processes.run_coordinator(arguments.directory, *options))
 
 

@@ -1,86 +1,56 @@
-"""Builds a RunStatus from the run state, the supervisors' reports and the referee's scores. No I/O."""
+"""Builds a RunStatus from the run state and a coordinator's observations. No I/O."""
 
 import heapq
-from collections import deque
-from collections.abc import Iterable, Mapping, Sequence
+import itertools
+import math
+from collections import Counter
+from collections.abc import Sequence
 
-from swarmpipe.dashboard.status import (
-    CoordinatorRow,
-    FlagRow,
-    LeaderboardRow,
-    PathScoreRow,
-    ReplicaCell,
-    RunStatus,
-    StageRow,
-)
+from swarmpipe.dashboard.accounts import create_flag_row
+from swarmpipe.dashboard.alerts import list_alerts
+from swarmpipe.dashboard.observations import Observations
+from swarmpipe.dashboard.status import CoordinatorRow, LeaderboardRow, PathScoreRow, ReplicaCell, RunStatus, StageRow
 from swarmpipe.ledger.statements import AccountRow, create_node_rows, sum_by_account
-from swarmpipe.protocol.contact import Contact
-from swarmpipe.runlog.messages import StageStatus
+from swarmpipe.runlog.messages import StageStatus, StageTraffic
+from swarmpipe.runlog.progress import StepPoint
 from swarmpipe.runlog.state import RunState
 
 GOODPUT_WINDOW_STEPS = 8
-MAX_SERIES_POINTS = 512
 MAX_TABLE_ROWS = 20
-
-
-class Series:
-    """Values by step, over the whole run in bounded memory: a full series keeps evenly spaced points."""
-
-    def __init__(self) -> None:
-        self._values: dict[int, float] = {}
-
-    def add_points(self, points: Iterable[tuple[int, float]]) -> None:
-        self._values.update(points)
-        if len(self._values) > MAX_SERIES_POINTS:
-            step_gap = 1 + max(self._values) // (MAX_SERIES_POINTS * 3 // 4)
-            buckets = {step // step_gap: (step, value) for step, value in self.get_points()}
-            self._values = dict(buckets.values())
-
-    def get_points(self) -> list[tuple[int, float]]:
-        return sorted(self._values.items())
+REPORT_DELAY_S = 3.0  # until a replica's step has arrived, by its heartbeat and its supervisor's status
 
 
 class StatusCollector:
-    def __init__(self, coordinators: Sequence[Contact]) -> None:
-        self.heldout_losses = Series()
-        self.path_scores: dict[int, float] = {}
-        self._coordinators = coordinators
-        self._goodputs = Series()
-        self._saves: deque[tuple[float, float]] = deque(maxlen=GOODPUT_WINDOW_STEPS + 1)  # (time, token count)
-        self._accounts_key: tuple[int, ...] = ()
+    def __init__(self) -> None:
+        self._accounts_key: object = None
         self._accounts: list[AccountRow] = []
 
-    def record_step(self, state: RunState) -> None:
-        if state.last_saved is not None:
-            self._saves.append((state.last_saved.unix_time, state.token_count))
-            if (goodput := self._compute_goodput(state.last_saved.unix_time)) is not None:
-                self._goodputs.add_points([(state.step, goodput)])
-
-    def create_status(
-        self, state: RunState, stage_statuses: Mapping[int, StageStatus], pause_reasons: list[str], unix_time: float
-    ) -> RunStatus:
-        stages = [_create_stage_row(state, index, stage_statuses.get(index)) for index in range(len(state.stages))]
+    def create_status(self, state: RunState, observations: Observations) -> RunStatus:
+        statuses, points = observations.stage_statuses, state.progress.steps
+        # A step that is overdue lengthens the window, so that a stalled run does not show its last goodput.
+        min_end_time = observations.unix_time - 2 * state.step_interval_s if observations.is_live else 0.0
+        goodput = _compute_goodput(points[-GOODPUT_WINDOW_STEPS - 1 :], min_end_time)
+        stages = [_create_stage_row(state, index, statuses.get(index), goodput) for index in range(len(state.stages))]
         bottleneck = min(stages, key=lambda stage: stage.capacity_tokens_per_s)
-        last_status = stage_statuses.get(len(stages) - 1)
+        last_status = statuses.get(len(stages) - 1)
         accounts = self._get_accounts(state)
         leaders = heapq.nlargest(MAX_TABLE_ROWS, accounts, key=lambda row: row.final + row.pending)
-        scored_ids = [node_id for node_id in self.path_scores if node_id in state.nodes]
-        worst_nodes = [
-            state.nodes[node_id]
-            for node_id in heapq.nlargest(MAX_TABLE_ROWS, scored_ids, key=self.path_scores.__getitem__)
-        ]
+        scores = {node_id: score for node_id, score in observations.path_scores.items() if node_id in state.nodes}
+        worst_nodes = [state.nodes[node_id] for node_id in heapq.nlargest(MAX_TABLE_ROWS, scores, scores.__getitem__)]
         return RunStatus(
             model=state.config.model,
+            is_current=observations.is_live and not observations.log_error,
+            alerts=list_alerts(state, observations, stages),
+            notice=_get_notice(state),
             step=state.step,
-            seconds_since_save=max(0.0, unix_time - state.last_saved.unix_time) if state.last_saved else None,
+            seconds_since_save=max(0.0, observations.unix_time - points[-1].unix_time) if points else None,
             step_interval_s=state.step_interval_s,
             learning_rate=state.next_learning_rate,
             token_count=state.token_count,
-            # A step that is overdue lengthens the window, so that a stalled run does not show its last goodput.
-            goodput_tokens_per_s=self._compute_goodput(unix_time - 2 * state.step_interval_s),
+            goodput_tokens_per_s=goodput,
             training_loss=last_status.training_loss or None if last_status else None,
             is_paused=state.is_paused,
-            pause_reasons=pause_reasons,
+            pause_reasons=list(observations.pause_reasons),
             bottleneck_stage_index=bottleneck.stage_index if any(stage.replicas for stage in stages) else None,
             complete_batch_count=state.batches.complete_count,
             partial_batch_count=state.batches.partial_count,
@@ -93,44 +63,61 @@ class StatusCollector:
                     index == state.leader_index,
                     state.supervisor_indices.count(index),
                 )
-                for index, contact in enumerate(self._coordinators)
+                for index, contact in enumerate(observations.coordinators)
             ],
             stages=stages,
             flag_count=len(state.flags),
             flags=[
-                FlagRow(flag.node_id, state.nodes[flag.node_id].account, flag.reason, flag.evidence_id.hex())
-                for flag in list(reversed(state.flags.values()))[:MAX_TABLE_ROWS]
+                create_flag_row(state, node_id) for node_id in itertools.islice(reversed(state.flags), MAX_TABLE_ROWS)
             ],
             path_scores=[
-                PathScoreRow(node.node_id, node.account, node.stage_index, self.path_scores[node.node_id])
-                for node in worst_nodes
+                PathScoreRow(node.node_id, node.account, node.stage_index, scores[node.node_id]) for node in worst_nodes
             ],
             leaderboard=[LeaderboardRow(row.account, row.node_count, row.final, row.pending) for row in leaders],
-            heldout_losses=self.heldout_losses.get_points(),
-            goodputs=self._goodputs.get_points(),
+            heldout_losses=sorted((point.step, point.loss) for point in state.progress.losses),
+            goodputs=_list_goodputs(points),
+            round_trips=[(point.step, point.round_trip_s) for point in points if point.round_trip_s],
+            worker_counts=[(point.step, point.worker_count) for point in points if point.worker_count],
         )
 
-    def _compute_goodput(self, min_end_time: float) -> float | None:
-        if len(self._saves) < 2:
-            return None
-        (start_time, start_count), (end_time, end_count) = self._saves[0], self._saves[-1]
-        duration_s = max(end_time, min_end_time) - start_time
-        return (end_count - start_count) / duration_s if duration_s > 0 else None
-
     def _get_accounts(self, state: RunState) -> list[AccountRow]:
-        """Sum the ledger once a step or flag, not once a request."""
-        key = (state.step, *state.flags)
+        """Sum the ledger once a step, flag or phase, not once a request."""
+        key = (state.step, state.phase, *state.flags)
         if key != self._accounts_key:
             self._accounts_key, self._accounts = key, sum_by_account(create_node_rows(state, {}))
         return self._accounts
 
 
-def _create_stage_row(state: RunState, stage_index: int, status: StageStatus | None) -> StageRow:
+def _get_notice(state: RunState) -> str:
+    if state.step < 0:
+        return "step 0 waits for enough workers in every stage"
+    return "" if state.stop_reason == state.divergence else state.stop_reason
+
+
+def _compute_goodput(points: Sequence[StepPoint], min_end_time: float = 0.0) -> float | None:
+    if len(points) < 2:
+        return None
+    duration_s = max(points[-1].unix_time, min_end_time) - points[0].unix_time
+    return (points[-1].token_count - points[0].token_count) / duration_s if duration_s > 0 else None
+
+
+def _list_goodputs(points: Sequence[StepPoint]) -> list[tuple[int, float]]:
+    """Return the goodput at each point, over at least GOODPUT_WINDOW_STEPS where the run has that many."""
+    goodputs, start = [], 0
+    for stop in range(1, len(points)):
+        while points[stop].step - points[start + 1].step >= GOODPUT_WINDOW_STEPS:
+            start += 1
+        if (goodput := _compute_goodput([points[start], points[stop]])) is not None:
+            goodputs.append((points[stop].step, goodput))
+    return goodputs
+
+
+def _create_stage_row(state: RunState, stage_index: int, status: StageStatus | None, goodput: float | None) -> StageRow:
     replicas = [replica for replica in status.replicas if replica.contact.node_id in state.nodes] if status else []
     capacities = [replica.capacity for replica in replicas if replica.condition == "working"]
-    stage = state.stages[stage_index]
-    # Replicas report their step by heartbeat, so a proven holder counts as soon as the step is saved.
-    holder_ids = {holder.node_id for holder in stage.holders}
+    capacity = sum(capacities) * state.config.microbatch_tokens
+    stage, traffic = state.stages[stage_index], status.traffic if status else StageTraffic()
+    max_lag = math.ceil(REPORT_DELAY_S / state.step_interval_s)
     return StageRow(
         stage_index=stage_index,
         replicas=[
@@ -144,16 +131,14 @@ def _create_stage_row(state: RunState, stage_index: int, status: StageStatus | N
             )
             for replica in sorted(replicas, key=lambda replica: replica.contact.node_id)
         ],
+        condition_counts=dict(Counter(replica.condition for replica in replicas)),
         working_count=len(capacities),
-        capacity_tokens_per_s=sum(capacities) * state.config.microbatch_tokens,
+        capacity_tokens_per_s=capacity,
+        utilization=min(1.0, goodput / capacity) if goodput is not None and capacity else None,
+        queue_s=traffic.queue_s,
+        service_s=traffic.service_s,
         proven_host_count=state.count_hosts(stage.holders),
-        live_host_count=len(
-            {
-                replica.host_id
-                for replica in replicas
-                if replica.step >= max(0, state.step - (replica.contact.node_id in holder_ids))
-            }
-        ),
+        live_host_count=len({replica.host_id for replica in replicas if replica.step >= max(0, state.step - max_lag)}),
         state_reset_count=stage.optimizer.reset_count,
         pause_reason=status.pause_reason if status else "",
     )

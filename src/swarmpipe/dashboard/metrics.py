@@ -20,6 +20,7 @@ def render_metrics(status: RunStatus) -> str:
         ("heldout_loss", "The latest held-out loss.", status.heldout_losses[-1][1] if status.heldout_losses else None),
         ("paused", "1 while the operator has paused the run.", int(status.is_paused)),
         ("pause_reasons", "The number of reasons for which saving is paused.", len(status.pause_reasons)),
+        ("alerts", "The number of faults that need the operator.", len(status.alerts)),
         ("bottleneck_stage", "The stage with the least capacity.", status.bottleneck_stage_index),
         ("complete_batches_total", "Batches that every stage saved.", status.complete_batch_count),
         ("partial_batches_total", "Batches that only some stages saved.", status.partial_batch_count),
@@ -38,6 +39,8 @@ def render_metrics(status: RunStatus) -> str:
     lines += _render_family("replicas", "Connected replicas.", replica_counts)
     for name, summary, field in [
         ("stage_capacity_tokens_per_second", "Summed capacity of the working replicas.", "capacity_tokens_per_s"),
+        ("stage_utilization", "Goodput over the capacity of the stage.", "utilization"),
+        ("stage_queue_seconds", "The waits of a hop at a typical replica.", "queue_s"),
         ("stage_proven_hosts", "Hosts that proved a copy of the latest step.", "proven_host_count"),
         ("stage_live_hosts", "Connected hosts that hold the latest step.", "live_host_count"),
         ("stage_optimizer_resets_total", "Tiles whose optimizer state restarted from zero.", "state_reset_count"),

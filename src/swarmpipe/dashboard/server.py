@@ -3,18 +3,22 @@
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from importlib.resources import files
+from typing import Protocol
 
 import msgspec
 from aiohttp import web
 
 from swarmpipe.dashboard.metrics import render_metrics
-from swarmpipe.dashboard.status import RunStatus
+from swarmpipe.dashboard.public import create_public_status
+from swarmpipe.dashboard.status import AccountMatches, RunStatus
 from swarmpipe.runtime.errors import UnavailableError, UserError
+
+MAX_QUERY_LENGTH = 256
 
 _STATIC_FILES = {
     "/": ("index.html", "text/html"),
     "/dashboard.css": ("dashboard.css", "text/css"),
-    "/dashboard.js": ("dashboard.js", "text/javascript"),
+    **{f"/{name}.js": (f"{name}.js", "text/javascript") for name in ("dashboard", "elements", "charts", "accounts")},
 }
 _HEADERS = {
     "Content-Security-Policy": "default-src 'self'; img-src data:; frame-ancestors 'none'",
@@ -22,35 +26,69 @@ _HEADERS = {
     "Cache-Control": "no-cache",
 }
 
+Handler = Callable[[web.Request], Awaitable[web.Response]]
+
+
+class StatusSource(Protocol):
+    """Both methods may raise UnavailableError."""
+
+    async def fetch_status(self) -> RunStatus: ...
+
+    async def find_accounts(self, query: str) -> AccountMatches: ...
+
 
 @asynccontextmanager
-async def serve_dashboard(get_status: Callable[[], RunStatus], host: str, port: int) -> AsyncIterator[int]:
-    """Serve until the context exits, and yield the bound port. get_status may raise UnavailableError."""
-    application = web.Application()
-    for path, (name, content_type) in _STATIC_FILES.items():
-        content = files(__package__).joinpath(name).read_bytes()
-        application.router.add_get(path, _create_handler(content.decode, content_type))
-    application.router.add_get(
-        "/status.json", _create_handler(lambda: msgspec.json.encode(get_status()).decode(), "application/json")
-    )
-    application.router.add_get("/metrics", _create_handler(lambda: render_metrics(get_status()), "text/plain"))
+async def serve_dashboard(source: StatusSource, host: str, port: int, is_public: bool = False) -> AsyncIterator[int]:
+    """Serve until the context exits, and yield the bound port."""
+
+    async def send_status(_: web.Request) -> web.Response:
+        status = await source.fetch_status()
+        return _create_json_response(create_public_status(status) if is_public else status)
+
+    async def send_accounts(request: web.Request) -> web.Response:
+        return _create_json_response(await source.find_accounts(request.query.get("query", "")[:MAX_QUERY_LENGTH]))
+
+    async def send_metrics(_: web.Request) -> web.Response:
+        return web.Response(text=render_metrics(await source.fetch_status()))
+
+    @web.middleware
+    async def complete_response(
+        request: web.Request, handler: Callable[..., Awaitable[web.StreamResponse]]
+    ) -> web.StreamResponse:
+        try:
+            response = await handler(request)
+        except UnavailableError as error:
+            response = web.Response(status=503, text="no status is available" if is_public else str(error))
+        response.headers.update(_HEADERS)
+        return response
+
+    handlers: dict[str, Handler] = {path: _create_file_handler(*file) for path, file in _STATIC_FILES.items()}
+    handlers["/status.json"] = send_status
+    if not is_public:
+        handlers |= {"/accounts.json": send_accounts, "/metrics": send_metrics}
+    application = web.Application(middlewares=[complete_response])
+    application.add_routes(web.get(path, handler) for path, handler in handlers.items())
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=1.0)
     await runner.setup()
     try:
         try:
             await web.TCPSite(runner, host, port).start()
         except OSError as error:
-            raise UserError(f"the dashboard cannot listen on {host}:{port} ({error}); set --dashboard") from error
+            option = "--public-dashboard" if is_public else "--dashboard"
+            raise UserError(f"the dashboard cannot listen on {host}:{port} ({error}); set {option}") from error
         yield runner.addresses[0][1]
     finally:
         await runner.cleanup()
 
 
-def _create_handler(render: Callable[[], str], content_type: str) -> Callable[[web.Request], Awaitable[web.Response]]:
-    async def handle_request(_: web.Request) -> web.Response:
-        try:
-            return web.Response(text=render(), content_type=content_type, headers=_HEADERS)
-        except UnavailableError as error:
-            return web.Response(status=503, text=str(error), headers=_HEADERS)
+def _create_json_response(value: object) -> web.Response:
+    return web.Response(body=msgspec.json.encode(value), content_type="application/json")
 
-    return handle_request
+
+def _create_file_handler(name: str, content_type: str) -> Handler:
+    text = files(__package__).joinpath(name).read_text("utf-8")
+
+    async def send_file(_: web.Request) -> web.Response:
+        return web.Response(text=text, content_type=content_type)
+
+    return send_file

@@ -21,6 +21,7 @@ def render_status(status: RunStatus) -> str:
     summary = [
         ("run", f"{status.model}, {len(status.stages)} stages"),
         ("step", progress),
+        *(("ALERT", escape_text(f"{alert.summary}. {alert.action}")) for alert in status.alerts),
         *(("PAUSED", escape_text(reason)) for reason in status.pause_reasons),
         ("loss", ", ".join(losses) or "unknown"),
         ("goodput", f"{goodput}; {status.token_count:,.0f} tokens saved"),
@@ -39,10 +40,12 @@ def render_status(status: RunStatus) -> str:
             len(stage.replicas),
             stage.working_count,
             f"{stage.capacity_tokens_per_s:,.0f}",
+            "-" if stage.utilization is None else f"{stage.utilization:.0%}",
+            format_duration(stage.queue_s),
             f"{stage.live_host_count} / {stage.proven_host_count}",
             "bottleneck" if stage.stage_index == status.bottleneck_stage_index else "",
         )
         for stage in status.stages
     ]
-    heading = ("stage", "replicas", "working", "capacity, tokens/s", "copies live / proven", "")
-    return f"{format_table(summary, '<<')}\n\n{format_table([heading, *stage_rows], '>>>>><')}"
+    heading = ("stage", "replicas", "working", "capacity, tokens/s", "used", "queueing", "copies live / proven", "")
+    return f"{format_table(summary, '<<')}\n\n{format_table([heading, *stage_rows], '>>>>>>><')}"

@@ -53,8 +53,18 @@ def _describe_changes(previous: Counter[str], current: Counter[str]) -> list[str
 
 def describe_node(state: RunState, node_id: int) -> list[str]:
     """Return why a node's credit is what it is. This reads no log, so a coordinator can answer a volunteer with it."""
+    credit = state.ledger.get_credit(node_id)
+    heading = (
+        f"node {node_id} of account {state.nodes[node_id].account!r} at step {state.step}: "
+        f"{credit.final:,} final, {credit.pending:,} pending, {credit.void:,} void"
+    )
+    lines = describe_flag(state, node_id) + list_balance_reasons(state, node_id)
+    return [heading, *(f"  {line}" for line in lines)]
+
+
+def list_balance_reasons(state: RunState, node_id: int) -> list[str]:
     balance, credit = state.ledger.get_balance(node_id), state.ledger.get_credit(node_id)
-    lines = describe_flag(state, node_id) or list(filter(None, [state.get_rejection(node_id)]))
+    lines = [] if node_id in state.flags else list(filter(None, [state.get_rejection(node_id)]))
     if open_audits := state.ledger.get_open_audits(node_id):
         sequences = ", ".join(str(sequence) for sequence, _ in open_audits)
         lines.append(f"audits are open for updates {sequences}; the escrow stays pending until they pass")
@@ -69,12 +79,7 @@ def describe_node(state: RunState, node_id: int) -> list[str]:
     if balance.compensation:
         lines.append(f"{balance.compensation:,} of the void credit are compensated by the operator's decision")
     lines += describe_refusals(credit.refused)
-    lines += [f"step {notice.step}: {notice.credit:,} {notice.kind}" for notice in balance.notices]
-    heading = (
-        f"node {node_id} of account {state.nodes[node_id].account!r} at step {state.step}: "
-        f"{credit.final:,} final, {credit.pending:,} pending, {credit.void:,} void"
-    )
-    return [heading, *(f"  {line}" for line in lines)]
+    return lines + [f"step {notice.step}: {notice.credit:,} {notice.kind}" for notice in balance.notices]
 
 
 def describe_flag(state: RunState, node_id: int) -> list[str]:

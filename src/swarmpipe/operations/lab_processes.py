@@ -41,7 +41,11 @@ def select_listen_host(lab: LabDirectory, listen_host: str | None) -> str:
 
 
 async def run_coordinator(
-    directory: Path, listen_host: str | None, dashboard_address: Address | None, dataset: str | None
+    directory: Path,
+    listen_host: str | None,
+    dashboard_address: Address | None,
+    public_address: Address | None,
+    dataset: str | None,
 ) -> None:
     lab = LabDirectory.open(directory, "coordinator")
     own_contact, contacts = get_own_contact(lab), lab.description.coordinators
@@ -57,8 +61,12 @@ async def run_coordinator(
     coordinator = Coordinator(settings)
     service = OperatorService(coordinator)
     host, port = dashboard_address or ("127.0.0.1", own_contact.port + DASHBOARD_PORT_OFFSET)
-    async with serve_dashboard(service.get_status, host, port):
+    async with contextlib.AsyncExitStack() as stack:
+        await stack.enter_async_context(serve_dashboard(service.status, host, port))
         log_line(f"dashboard at http://{format_address(host, port)}/, metrics at /metrics")
+        if public_address:
+            await stack.enter_async_context(serve_dashboard(service.status, *public_address, is_public=True))
+            log_line(f"public dashboard at http://{format_address(*public_address)}/")
         if (directory / RESTORED_MARKER_NAME).exists():
             await _refill_restored_log(settings, lab)
         log_task = asyncio.create_task(_log_state(service))
@@ -93,7 +101,7 @@ async def _log_state(service: OperatorService) -> None:
     while True:
         await asyncio.sleep(STATE_POLL_INTERVAL_S)
         try:
-            status = service.get_status()
+            status = await service.status.fetch_status()
         except UnavailableError as error:
             progress, condition = "", str(error)
         else:

@@ -1,16 +1,11 @@
-"""Answers the operator's and the volunteer's commands inside a coordinator, and serves its dashboard."""
+"""Answers the operator's and the volunteer's commands inside a coordinator."""
 
 import asyncio
 import contextlib
-import time
 from collections import Counter
-from collections.abc import Sequence
-
-from msgspec.structs import replace
 
 from swarmpipe.coordinator.process import Coordinator
-from swarmpipe.dashboard.collector import StatusCollector
-from swarmpipe.dashboard.status import GetStatus, RunStatus
+from swarmpipe.dashboard.status import FindAccounts, GetStatus, RunStatus
 from swarmpipe.operations.messages import (
     DescribeRun,
     GetProgress,
@@ -20,9 +15,8 @@ from swarmpipe.operations.messages import (
     RunOffer,
     RunProgress,
 )
+from swarmpipe.operations.status_service import StatusService
 from swarmpipe.protocol.blobs import hash_bytes
-from swarmpipe.protocol.referee_messages import RefereeReport
-from swarmpipe.runlog.entries import Entry, StageRecord, StepSaved
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.tasks import TaskSet
 from swarmpipe.transport.endpoint import Connection
@@ -30,43 +24,20 @@ from swarmpipe.transport.endpoint import Connection
 DIAL_BACK_TIMEOUT_S = 2.0
 CATCH_UP_TIMEOUT_S = 3.0  # meanwhile the client asks the other coordinators
 STALE_REASON = "this coordinator cannot read the log, so this status may be out of date"
-STATUS_CACHE_S = 0.25  # bounds the share of the event loop that dashboard clients can take
 
 
 class OperatorService:
     def __init__(self, coordinator: Coordinator) -> None:
         self._coordinator = coordinator
-        self._collector: StatusCollector | None = None
-        self._cached_status: tuple[float, RunStatus] | None = None
+        self.status = StatusService(coordinator)
         coordinator.on_start.append(self._start)
-
-    def get_status(self) -> RunStatus:
-        if self._collector is None:
-            reason = self._coordinator.log_error or "with several, check that etcd has a quorum"
-            raise UnavailableError(f"the coordinator has not read the log yet; {reason}")
-        if self._cached_status is None or time.monotonic() - self._cached_status[0] > STATUS_CACHE_S:
-            coordinator = self._coordinator
-            reasons = coordinator.get_pause_reasons()
-            status = self._collector.create_status(coordinator.state, coordinator.stage_statuses, reasons, time.time())
-            self._cached_status = time.monotonic(), status
-        return self._cached_status[1]
 
     async def _start(self, coordinator: Coordinator) -> None:
         self._tasks = TaskSet()
-        collector = self._collector = StatusCollector(coordinator.lab.description.coordinators)
-
-        def record_entry(entry: Entry, _: Sequence[StageRecord]) -> None:
-            self._cached_status = None
-            if isinstance(entry, StepSaved):
-                collector.record_step(coordinator.state)
-
-        def record_report(_: Connection, report: RefereeReport) -> None:
-            collector.heldout_losses.add_points(report.heldout_losses)
-            collector.path_scores = report.path_scores
-
-        collector.record_step(coordinator.state)
-        coordinator.replica.listeners.append(record_entry)
-        coordinator.endpoint.register(RefereeReport, record_report, ["referee"])
+        self._tasks.spawn_service(self.status.run())
+        coordinator.endpoint.register(
+            FindAccounts, lambda _, request: self.status.find_accounts(request.query), ["admin"]
+        )
         coordinator.endpoint.register(GetStatus, lambda *_: self._read_status(), ["admin"])
         coordinator.endpoint.register(GetRoster, lambda *_: self._get_roster(), ["admin"])
         coordinator.endpoint.register(GetProgress, lambda *_: self._read_progress(), ["admin"])
@@ -88,9 +59,7 @@ class OperatorService:
         return is_current.is_set()
 
     async def _read_status(self) -> RunStatus:
-        is_current = await self._catch_up()
-        status = self.get_status()
-        return status if is_current else replace(status, pause_reasons=[*status.pause_reasons, STALE_REASON])
+        return self.status.create_status("" if await self._catch_up() else STALE_REASON)
 
     async def _read_progress(self) -> RunProgress:
         if not await self._catch_up():

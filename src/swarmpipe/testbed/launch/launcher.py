@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from swarmpipe.dashboard.server import serve_dashboard
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.invite import parse_invite
 from swarmpipe.runlog.client import CoordinatorClient
@@ -19,9 +20,10 @@ from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.storage.files import lock_directory
 from swarmpipe.testbed import layout
 from swarmpipe.testbed.history import ScenarioClock, append_history, read_history
+from swarmpipe.testbed.launch.dashboard_source import RemoteStatusSource
 from swarmpipe.testbed.launch.display import Display
 from swarmpipe.testbed.launch.machine import Machine
-from swarmpipe.testbed.launch.preparation import check_port, get_listen_host, read_invite
+from swarmpipe.testbed.launch.preparation import LOOPBACK, check_port, get_listen_host, read_invite
 from swarmpipe.testbed.launch.processes import open_forkserver
 from swarmpipe.testbed.launch.resources import SAMPLE_INTERVAL_S, ResourceMonitor
 from swarmpipe.testbed.launch.run_view import INVITE_ACCOUNT, RunObserver, RunView
@@ -67,6 +69,10 @@ class Launcher:
             etcd_stack.enter_context(machine.open_etcd_members())
             endpoint = Endpoint(self._admin.credentials)
             stack.push_async_callback(endpoint.close)
+            if self._manifest.machine_index == 0:
+                source = RemoteStatusSource(endpoint, self._admin.description.coordinators)
+                port = await stack.enter_async_context(serve_dashboard(source, LOOPBACK, 0))
+                self._display.print_notice(f"dashboard at http://{LOOPBACK}:{port}/")
             try:
                 async with asyncio.TaskGroup() as tasks:
                     follower = tasks.create_task(machine.follow_processes())

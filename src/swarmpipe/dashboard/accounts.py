@@ -1,0 +1,77 @@
+"""The credit and the flags of accounts, for the operator. No I/O."""
+
+from collections import Counter, defaultdict
+from collections.abc import Mapping
+
+from swarmpipe.dashboard.status import AccountDetails, AccountMatches, FlagRow, NodeDetails
+from swarmpipe.ledger.explanation import list_balance_reasons
+from swarmpipe.runlog.messages import StageStatus
+from swarmpipe.runlog.state import RunState
+
+MAX_ACCOUNT_COUNT = 10
+MAX_NODE_COUNT = 32  # of one account
+
+
+def find_accounts(state: RunState, stage_statuses: Mapping[int, StageStatus], query: str) -> AccountMatches:
+    query = query.strip().casefold()
+    node_ids: defaultdict[str, list[int]] = defaultdict(list)
+    for node in state.nodes.values():
+        node_ids[node.account].append(node.node_id)
+    owner = next((node.account for node in state.nodes.values() if str(node.node_id) == query), None)
+    names = [name for name in node_ids if name == owner or (query and query in name.casefold())]
+    names.sort(key=lambda name: (name != owner and name.casefold() != query, name))
+    conditions = {
+        replica.contact.node_id: replica.condition for status in stage_statuses.values() for replica in status.replicas
+    }
+    accounts = []
+    for name in names[:MAX_ACCOUNT_COUNT]:
+        credit = Counter[str]()
+        for node_id in node_ids[name]:
+            credit.update(_get_credit(state, node_id))
+        listed_ids = sorted(node_ids[name], key=lambda node_id: (str(node_id) != query, node_id not in state.flags))
+        nodes = [_describe_node(state, node_id, conditions) for node_id in listed_ids[:MAX_NODE_COUNT]]
+        accounts.append(AccountDetails(account=name, credit=dict(credit), node_count=len(listed_ids), nodes=nodes))
+    return AccountMatches(len(names), accounts)
+
+
+def create_flag_row(state: RunState, node_id: int) -> FlagRow:
+    flag, balance = state.flags[node_id], state.ledger.get_balance(node_id)
+    actions = [
+        "The node is excluded and its pending credit is void; nothing more is required.",
+        f"To repeat the replay: swarmpipe admin evidence RUN {node_id}",
+        f"If the flag is wrong: swarmpipe admin overturn RUN {node_id}",
+    ]
+    if balance.saved_steps:
+        first_step = min(first for first, _ in balance.saved_steps.values())
+        actions.append(
+            f"If the held-out loss has suffered: swarmpipe admin steps RUN, and roll back. No step before {first_step} "
+            "holds an update of this node."
+        )
+    return FlagRow(
+        node_id=node_id,
+        account=state.nodes[node_id].account,
+        reason=flag.reason,
+        evidence_id=flag.evidence_id.hex(),
+        step=balance.flag_step,
+        unix_time=balance.flag_unix_time,
+        saved_steps=dict(balance.saved_steps),
+        actions=actions,
+    )
+
+
+def _get_credit(state: RunState, node_id: int) -> dict[str, int]:
+    credit = state.ledger.get_credit(node_id)
+    refused = sum(credit.refused.values())
+    return {"final": credit.final, "pending": credit.pending, "void": credit.void, "refused": refused}
+
+
+def _describe_node(state: RunState, node_id: int, conditions: Mapping[int, str]) -> NodeDetails:
+    is_flagged = node_id in state.flags
+    return NodeDetails(
+        node_id=node_id,
+        stage_index=state.nodes[node_id].stage_index,
+        condition="flagged" if is_flagged else conditions.get(node_id, "offline"),
+        credit=_get_credit(state, node_id),
+        reasons=list_balance_reasons(state, node_id),
+        flag=create_flag_row(state, node_id) if is_flagged else None,
+    )

@@ -1,0 +1,48 @@
+// Line charts of a value by saved step.
+import { createElement, formatCompact, getElement } from "./elements.js";
+
+function createSvgElement(tag, attributes, ...children) {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+
+// Returns round values that enclose [minimum, maximum] in about four intervals.
+function computeTicks(minimum, maximum, minimumSpacing) {
+  const rawSpacing = Math.max((maximum - minimum) / 4, minimumSpacing);
+  const magnitude = 10 ** Math.floor(Math.log10(rawSpacing));
+  const spacing = magnitude * [1, 2, 5, 10].find((factor) => factor * magnitude >= rawSpacing);
+  const firstIndex = Math.floor(minimum / spacing);
+  const count = Math.max(2, Math.ceil(maximum / spacing) - firstIndex + 1);
+  return Array.from({ length: count }, (_, index) => (firstIndex + index) * spacing);
+}
+
+export function renderChart(id, allPoints, startsAtZero) {
+  const container = getElement(id);
+  const points = allPoints.filter(([, value]) => value !== null);
+  if (points.length === 0) {
+    container.replaceChildren(createElement("span", "muted", "No data yet."));
+    return;
+  }
+  const { clientWidth: width, clientHeight: height } = container;
+  const [left, right, top, bottom] = [44, width - 20, 8, height - 20];
+  const values = points.map(([, value]) => value);
+  const xTicks = computeTicks(points[0][0], points.at(-1)[0], 1);
+  const yTicks = computeTicks(startsAtZero ? 0 : Math.min(...values), Math.max(...values), 0.01);
+  const createScale = (ticks, start, end) => (value) =>
+    start + ((value - ticks[0]) / (ticks.at(-1) - ticks[0])) * (end - start);
+  const [scaleX, scaleY] = [createScale(xTicks, left, right), createScale(yTicks, bottom, top)];
+  const createLabel = (x, y, anchor, text) => createSvgElement("text", { x, y, "text-anchor": anchor }, text);
+  container.replaceChildren(
+    createSvgElement(
+      "svg",
+      { width, height, role: "img", "aria-label": `Latest value: ${values.at(-1)}` },
+      ...yTicks.map((tick) => createSvgElement("line", { x1: left, x2: right, y1: scaleY(tick), y2: scaleY(tick) })),
+      ...yTicks.map((tick) => createLabel(left - 6, scaleY(tick) + 4, "end", formatCompact(tick))),
+      ...xTicks.map((tick) => createLabel(scaleX(tick), height - 4, "middle", formatCompact(tick))),
+      createSvgElement("polyline", { points: points.map(([x, y]) => `${scaleX(x)},${scaleY(y)}`).join(" ") }),
+      createSvgElement("circle", { cx: scaleX(points.at(-1)[0]), cy: scaleY(values.at(-1)), r: 3 }),
+    ),
+  );
+}

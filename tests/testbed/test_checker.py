@@ -60,7 +60,7 @@ def test_parallel_check_has_the_same_findings(run, monkeypatch):
     run.write_files()
     expected = check.examine_run(run.directory)
     assert all(any(text in line for line in expected.list_violations()) for text in ("never cheated", "same host"))
-    monkeypatch.setattr(check, "MIN_PARALLEL_ARCHIVE_BYTES", 0)
+    monkeypatch.setattr(check, "MIN_PARALLEL_BYTES", 0)
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: {0, 1})
     monkeypatch.setattr(check, "iterate_log", None)  # only other processes can run the check now
     actual = check.examine_run(run.directory)

@@ -3,10 +3,11 @@
 import contextlib
 import gc
 import multiprocessing
-import os
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from typing import TypeVar
+
+from swarmpipe.runtime.machine import count_usable_cpus
 
 Task = TypeVar("Task")
 Result = TypeVar("Result")
@@ -17,7 +18,7 @@ def map_in_parallel(
     function: Callable[[Task], Result], tasks: Sequence[Task], min_tasks_per_process: int
 ) -> Iterator[Iterator[Result]]:
     """Start the tasks and yield their results in order. With too few for two processes, iteration runs them here."""
-    process_count = min(len(os.sched_getaffinity(0)), len(tasks) // min_tasks_per_process)
+    process_count = min(count_usable_cpus(), len(tasks) // min_tasks_per_process)
     if process_count <= 1:
         yield map(function, tasks)
         return

@@ -11,7 +11,9 @@ from swarmpipe.ledger.statements import WHOLE_RUN, compute_node_rows
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME
 from swarmpipe.runtime.errors import UserError
+from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.runtime.garbage_collection import suspend_garbage_collection
+from swarmpipe.runtime.machine import count_usable_cpus
 from swarmpipe.storage.archive import Archive
 from swarmpipe.testbed.checker.archives import find_longest_archive, iterate_log, require_creation
 from swarmpipe.testbed.checker.boundary_rules import BoundaryRules
@@ -19,6 +21,7 @@ from swarmpipe.testbed.checker.credit import CreditRules
 from swarmpipe.testbed.checker.disks import DiskRules
 from swarmpipe.testbed.checker.event_rules import EventRules
 from swarmpipe.testbed.checker.findings import Findings, Promise, merge_findings
+from swarmpipe.testbed.checker.hop_rules import HopRules
 from swarmpipe.testbed.checker.local_weights import LocalWeightRules
 from swarmpipe.testbed.checker.log_rules import LogRules
 from swarmpipe.testbed.checker.observations import Observations
@@ -27,7 +30,8 @@ from swarmpipe.testbed.checker.truth import GroundTruth
 from swarmpipe.testbed.layout import LAB_DIRECTORY_NAME, get_node_directory, load_manifest
 from swarmpipe.testbed.parallel import map_in_parallel
 
-MIN_PARALLEL_ARCHIVE_BYTES = 16 << 20  # a smaller log is checked in less time than a process takes to start
+MIN_PARALLEL_BYTES = 32 << 20  # of the log and the events; less is checked in the time that a process takes to start
+MAX_SHARD_COUNT = 6  # each one reads all events
 
 
 def check_run(directory: Path) -> list[str]:
@@ -43,9 +47,14 @@ def examine_run(directory: Path) -> Findings:
 @contextmanager
 def start_examination(directory: Path) -> Iterator[Callable[[], Findings]]:
     """Yield a function that returns the findings. Other processes check a large run meanwhile."""
+    paths = [
+        *directory.glob(f"{LAB_DIRECTORY_NAME}/*/{ARCHIVE_FILE_NAME}"),
+        *directory.glob(f"workers/*/{EVENTS_FILE_NAME}"),
+    ]
+    is_large = sum(path.stat().st_size for path in paths) >= MIN_PARALLEL_BYTES
+    shard_count = max(1, min(count_usable_cpus() - 2, MAX_SHARD_COUNT)) if is_large else 1
     tasks = [functools.partial(examine, directory) for examine in (_examine_steps, _examine_ledger)]
-    sizes = [path.stat().st_size for path in directory.glob(f"{LAB_DIRECTORY_NAME}/*/{ARCHIVE_FILE_NAME}")]
-    is_large = max(sizes, default=0) >= MIN_PARALLEL_ARCHIVE_BYTES
+    tasks[1:1] = [functools.partial(_examine_hops, directory, index, shard_count) for index in range(shard_count)]
     with suspend_garbage_collection(), map_in_parallel(operator.call, tasks, 1 if is_large else len(tasks)) as results:
         yield functools.partial(merge_findings, results)
 
@@ -83,6 +92,17 @@ def _examine_steps(directory: Path) -> Findings:
     for events in observations.local_events:
         local_weights.check_worker(events)
     return findings
+
+
+def _examine_hops(directory: Path, shard_index: int, shard_count: int) -> Findings:
+    truth = GroundTruth(directory, load_manifest(directory))
+    with _open_archives(directory, truth) as archives:
+        log_entries = iterate_log(archives, Findings())
+        hops = HopRules(directory, require_creation(directory, log_entries), truth, shard_index, shard_count)
+        for entry, records in log_entries:
+            truth.add_admitted_workers(entry)
+            hops.check_entry(entry, records)
+    return hops.findings
 
 
 def _examine_ledger(directory: Path) -> Findings:

@@ -6,7 +6,6 @@ from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import NodeWork, SavedUpdate, StageRecord
 from swarmpipe.testbed.checker.findings import Findings, Promise
-from swarmpipe.testbed.checker.lineage import BatchTrace
 from swarmpipe.testbed.checker.log_rules import LogRules
 from swarmpipe.testbed.checker.observations import Observations
 from swarmpipe.testbed.checker.truth import TIME_TOLERANCE_S, GroundTruth
@@ -20,14 +19,12 @@ class EventRules:
         self._observations = observations
         self._truth = truth
         self._findings = findings
-        self._traces: dict[int, BatchTrace] = {}  # of the batches in the current step
 
     def check_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
         if isinstance(entry, entries.NodesFlagged):
             for flag in entry.flags:
                 self._check_flag(flag)
         elif isinstance(entry, entries.StepSaved):
-            self._traces = {}
             self._check_majority(entry.step)
             for record in records:
                 self._check_weights(record)
@@ -99,61 +96,20 @@ class EventRules:
             contributed_ids = observations.contributions.get((work.node_id, record.round_id.hex()), [])
             if sorted(contributed_ids) != sorted(update.update_id.hex() for update in work.updates):
                 self._report_mismatch(f"other updates of node {work.node_id} than those that it contributed")
-        hop_period = observations.periods["backward"]
-        for update in work.updates:
-            submit_time = None if is_cheater else self._check_header(work.node_id, update)
-            for batch_id in update.batch_ids:
-                if batch_id % hop_period == 0:
-                    self._check_hop(work.node_id, record.stage_index, batch_id, submit_time)
+        for update in () if is_cheater else work.updates:
+            self._check_header(work.node_id, update)
 
-    def _check_header(self, node_id: int, update: SavedUpdate) -> float | None:
-        """Return when the update was submitted, if that is recorded."""
+    def _check_header(self, node_id: int, update: SavedUpdate) -> None:
         subject = f"update {update.sequence} of node {node_id}"
         if (event := self._observations.submitted.get((node_id, update.sequence))) is None:
             if update.sequence % self._observations.periods["update_lodged"] == 0:
                 self._report_mismatch(f"{subject}, which was never submitted")
-            return None
+            return
         if (event.update_id, event.batch_ids) != (update.update_id.hex(), update.batch_ids):
             self._report_mismatch(f"{subject} with other contents than were submitted")
         self._log.check_version(f"the submitted {subject}", event.version)
         if self._log.flagged_ids:
             self._log.check_dependencies(subject, unpack_ids(bytes.fromhex(event.dependencies)))
-        return event.time
-
-    def _check_hop(self, node_id: int, stage_index: int, batch_id: int, submit_time: float | None) -> None:
-        log, truth = self._log, self._truth
-        if (trace := self._traces.get(batch_id)) is None:
-            trace = BatchTrace(self._observations.passes.get(batch_id, ()), log.config.stage_count)
-            self._traces[batch_id] = trace
-        subject = f"the gradient of batch {batch_id} at node {node_id}"
-        # A pass is recorded by the event loop, which can run after the compute thread has closed the update.
-        candidates = [
-            (trace.derive_lineage(gradient), gradient)
-            for gradient in trace.list_gradients(node_id, stage_index)
-            if submit_time is None or gradient.time <= submit_time + TIME_TOLERANCE_S
-        ]
-        if not candidates:
-            if not truth.is_cheater(node_id):
-                self._report_mismatch(f"{subject}, which that node never computed")
-            elif not (trace.has_reached_last_stage or truth.manifest.missing_machine_indices):
-                self._report_mismatch(f"{subject}, which has no grant: it never reached the last stage")
-            return
-        self._findings.coverage["traced hops"] += 1
-        # A node that computed the batch twice does not record which result an update holds, so the best one counts.
-        lineage, gradient = max(
-            candidates,
-            key=lambda item: (
-                item[1].lease_step == log.lease_steps.get(batch_id),
-                log.flagged_ids.isdisjoint(item[0].node_ids),
-                item[0].version,
-            ),
-        )
-        log.check_version(subject, lineage.version)
-        log.check_dependencies(subject, lineage.node_ids.union(gradient.path))
-        if lineage.missing_stages and all(
-            truth.is_worker_recorded(path_id) and not truth.is_cheater(path_id) for path_id in gradient.path
-        ):
-            self._report_mismatch(f"{subject}, but no node computed its passes at stages {lineage.missing_stages}")
 
     def _report_mismatch(self, subject: str) -> None:
         self._findings.add_violation(Promise.CREDIT_AND_EXCLUSION, f"step {self._log.step} contains {subject}")

@@ -10,7 +10,6 @@ from swarmpipe.testbed.checker.findings import Findings, Promise
 class LifecycleRules:
     def __init__(self, findings: Findings) -> None:
         self.step = -1
-        self.rollback_step = 0  # the latest saved step that has earlier weights
         self._findings = findings
         self._weights_hashes: dict[int, int] = {}  # of all stages, by step
         self._next_step = 0
@@ -53,7 +52,7 @@ class LifecycleRules:
 
     def _check_rollback(self, requested_step: int, records: Sequence[StageRecord]) -> None:
         self._findings.coverage["rollbacks"] += 1
-        self.rollback_step, self._requested_step = self.step, None
+        self._requested_step = None
         self._remaining_counts.pop("a divergence", None)
         if self._weights_hashes[self.step] != self._weights_hashes.get(requested_step):
             self._report(f"step {self.step} is a rollback, but lacks the weights of step {requested_step}")

@@ -1,7 +1,7 @@
 """What the promises require of each log entry, given the entries before it and each node's true host."""
 
 import ipaddress
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.protocol.encoding import unpack_ids
@@ -9,6 +9,7 @@ from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.testbed.checker.findings import Findings, Promise, Rule
 from swarmpipe.testbed.checker.lifecycle_rules import LifecycleRules
+from swarmpipe.testbed.checker.log_position import LogPosition
 from swarmpipe.testbed.checker.optimizer_rules import OptimizerRules
 
 REQUIRED_HOST_COUNT = 3
@@ -25,20 +26,14 @@ def get_network(host_id: str) -> str:
         return host_id
 
 
-class LogRules:
+class LogRules(LogPosition):
     """Unlike the coordinator, this remembers every batch of the run and never closes a lease."""
 
     def __init__(self, config: RunConfig, host_ids: Mapping[int, str], findings: Findings) -> None:
-        self.config = config
-        self.step = -1
-        self.leader_index = -1
-        self.flagged_ids: set[int] = set()
-        self.lease_steps: dict[int, int] = {}  # batch id -> the step of its latest lease
+        super().__init__(config, findings)
         self._host_ids = host_ids
-        self._findings = findings
         self._lifecycle = LifecycleRules(findings)
         self._optimizer = OptimizerRules(findings)
-        self._parent_step = -1
         self._trusted_invite_ids: set[bytes] = set()
         self._owners: dict[int, str | int] = {}  # the account, or the node id if the operator vouches for its host
         self._unsampled_counts: dict[int, int] = {}  # of each node's latest saved updates
@@ -54,44 +49,17 @@ class LogRules:
                 self._owners[node.node_id] = (
                     node.node_id if node.invite_id in self._trusted_invite_ids else node.account
                 )
-        elif isinstance(entry, entries.RolesAssigned):
-            self.leader_index = entry.leader_index
-        elif isinstance(entry, entries.NodesFlagged):
-            self.flagged_ids.update(flag.node_id for flag in entry.flags)
-        elif isinstance(entry, entries.FlagOverturned):
-            self.flagged_ids.discard(entry.node_id)
         elif isinstance(entry, entries.BatchesLeased):
             self._check_lease(entry.batch_ids)
-        elif isinstance(entry, entries.StepSaved):
+        self.follow_entry(entry)
+        if isinstance(entry, entries.StepSaved):
             self._check_step(entry.step, records)
-
-    def check_version(self, subject: str, version: int) -> None:
-        """Verify the version of a gradient in the step that check_entry saw last."""
-        staleness = self._parent_step - version
-        if version < self._lifecycle.rollback_step:
-            self._findings.add_violation(
-                Promise.STALENESS, f"step {self.step} contains {subject} with version={version}, from before a rollback"
-            )
-        elif not 0 <= staleness <= self.config.max_staleness:
-            self._findings.add_violation(
-                Promise.STALENESS,
-                f"step {self.step} contains {subject} with version={version}: staleness={staleness} is outside "
-                f"0 to max_staleness={self.config.max_staleness}",
-            )
-
-    def check_dependencies(self, subject: str, node_ids: Collection[int]) -> None:
-        """Verify the nodes that a part of the step that check_entry saw last was computed from."""
-        if flagged_ids := self.flagged_ids.intersection(node_ids):
-            self._findings.add_violation(
-                Promise.CREDIT_AND_EXCLUSION,
-                f"step {self.step} contains {subject}, which depends on the flagged nodes {sorted(flagged_ids)}",
-            )
 
     def _check_lease(self, batch_ids: Sequence[int]) -> None:
         def report(message: str) -> None:
             self._findings.add_violation(Promise.AT_MOST_ONCE, f"a lease at step {self.step} {message}")
 
-        oldest_fresh_step = max(self.step - self.config.max_staleness, self._lifecycle.rollback_step)
+        oldest_fresh_step = max(self.step - self.config.max_staleness, self.rollback_step)
         has_new_batch = False
         for batch_id in batch_ids:
             earlier_step = self.lease_steps.get(batch_id)
@@ -106,7 +74,6 @@ class LogRules:
             report(f"issues new batches and skips batch {skipped_id}, which no stage saved")
 
     def _check_step(self, step: int, records: Sequence[StageRecord]) -> None:
-        self._parent_step, self.step = self.step, step
         self._findings.coverage["saved steps"] += 1
         actual_keys = [(record.stage_index, record.step) for record in records]
         if actual_keys != [(stage_index, step) for stage_index in range(self.config.stage_count)]:
@@ -166,4 +133,4 @@ class LogRules:
             )
         self._stage_masks[batch_id] = mask | 1 << stage_index
         self._unsaved_steps.pop(batch_id, None)
-        return self._parent_step if lease_step is None else lease_step
+        return self.parent_step if lease_step is None else lease_step

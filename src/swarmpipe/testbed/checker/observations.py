@@ -9,7 +9,6 @@ from pathlib import Path
 import msgspec
 
 from swarmpipe.protocol.contact import REFEREE_ID
-from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.checker.truth import GroundTruth
 from swarmpipe.testbed.layout import get_node_directory
@@ -53,21 +52,8 @@ class Cheats(msgspec.Struct, gc=False):
     sequences: set[int] = set()
 
 
-class Pass(msgspec.Struct, frozen=True, gc=False):
-    """One forward or backward pass of a batch, as the node that computed it recorded it."""
-
-    node_id: int
-    stage_index: int
-    is_backward: bool
-    weights_step: int
-    lease_step: int
-    path: tuple[int, ...]
-    time: float
-
-
 class Observations:
     def __init__(self, directory: Path, truth: GroundTruth) -> None:
-        self.passes: defaultdict[int, list[Pass]] = defaultdict(list)  # by batch id
         self.submitted: dict[tuple[int, int], Event] = {}  # by node id and sequence
         self.contributions: dict[tuple[int, str], list[str]] = {}  # update ids by node id and round id
         self.stored_roots: set[tuple[int, int, str]] = set()  # node id, step, weights root
@@ -82,7 +68,6 @@ class Observations:
         # Sampling kept an event, if it happened, when the value of its key is a multiple of its period.
         stride = truth.manifest.sampling_stride
         self.periods = {event: get_sampling_period(key, stride) for event, key in SAMPLING_KEYS.items()}
-        self._paths: dict[str, tuple[int, ...]] = {}
         for name, node in truth.nodes.items():
             events = iterate_events(get_node_directory(directory, name) / EVENTS_FILE_NAME)
             if node.role == "worker":
@@ -96,22 +81,9 @@ class Observations:
             if event.event in LOCAL_WEIGHT_EVENTS or event.weights_step > weights_step:
                 weights_step = max(weights_step, event.weights_step)
                 local_events.append(event)
-            if event.event in ("forward", "backward"):
-                if (path := self._paths.get(event.path)) is None:
-                    path = self._paths[event.path] = unpack_ids(bytes.fromhex(event.path))
-                is_backward = event.event == "backward"
-                self.passes[event.batch_id].append(
-                    Pass(
-                        event.node_id,
-                        event.stage_index,
-                        is_backward,
-                        event.weights_step,
-                        event.lease_step,
-                        path,
-                        event.time,
-                    )
-                )
-            elif event.event == "update_lodged":
+            if event.event in ("forward", "backward", "routed"):
+                continue
+            if event.event == "update_lodged":
                 self.submitted[event.node_id, event.sequence] = event
             elif event.event == "contributed":
                 self.contributions[event.node_id, event.round_id] = event.update_ids

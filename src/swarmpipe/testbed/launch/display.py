@@ -1,12 +1,9 @@
 """Progress on the terminal: one live panel, or plain lines when the output is not a terminal."""
 
-import contextlib
 from collections import deque
 from collections.abc import Callable
-from pathlib import Path
 from typing import Self
 
-import msgspec
 from rich.console import Console
 from rich.live import Live
 from rich.table import Table
@@ -22,12 +19,9 @@ MAX_BAR_COUNT = 40
 
 
 class Display:
-    def __init__(self, referee_events_path: Path) -> None:
+    def __init__(self) -> None:
         self._console = Console(highlight=False, markup=False, soft_wrap=True)
         self._live = Live(console=self._console, auto_refresh=False) if self._console.is_terminal else None
-        self._events_path = referee_events_path
-        self._events_offset = 0
-        self._losses: list[float] = []
         self._saves: deque[tuple[float, float]] = deque(maxlen=GOODPUT_WINDOW_STEPS)  # seconds, tokens
         self._view = RunView()
         self.get_seconds: Callable[[], float] = lambda: 0.0  # the scenario clock, once it runs
@@ -52,21 +46,20 @@ class Display:
         if view.step > self._view.step:
             self._saves.append((seconds, view.token_count))
         self._view = view
-        self._read_losses()
         first_s, first_token_count = self._saves[0] if self._saves else (0.0, 0.0)
         goodput = (view.token_count - first_token_count) / max(seconds - first_s, 1.0)
         values = {
             "saved step": str(view.step),
             "goodput": f"{goodput:,.0f} tokens/s",
             "training loss": f"{view.training_loss:.3f}" if view.training_loss else "-",
-            "held-out loss": f"{self._losses[-1]:.3f}" if self._losses else "-",
+            "held-out loss": f"{view.heldout_losses[-1]:.3f}" if view.heldout_losses else "-",
             "working": str(view.working_count),
             "flagged": str(len(view.flags)),
         }
         if view.pause_reasons and (not self._saves or seconds - self._saves[-1][0] >= MIN_PAUSE_S):
             values["paused"] = "; ".join(view.pause_reasons[:2])
         if self._live:
-            values["held-out loss"] += f"  {draw_bars(self._losses)}"
+            values["held-out loss"] += f"  {draw_bars(view.heldout_losses)}"
             table = Table.grid(padding=(0, 2))
             for label, value in {"time": f"{seconds:.0f} of {end_s:.0f} s", **values}.items():
                 table.add_row(Text(label, style="dim"), Text(value))
@@ -74,16 +67,6 @@ class Display:
         elif seconds - self._printed_s >= PLAIN_INTERVAL_S:
             self._printed_s = seconds - seconds % PLAIN_INTERVAL_S
             self.print_notice(", ".join(f"{label} {value}" for label, value in values.items()))
-
-    def _read_losses(self) -> None:
-        with contextlib.suppress(FileNotFoundError), self._events_path.open("rb") as file:
-            file.seek(self._events_offset)
-            while (line := file.readline()).endswith(b"\n"):
-                self._events_offset += len(line)
-                with contextlib.suppress(msgspec.DecodeError):
-                    record = msgspec.json.decode(line)
-                    if record["event"] == "heldout_loss" and record["loss"] is not None:
-                        self._losses.append(record["loss"])
 
 
 def draw_bars(values: list[float]) -> str:

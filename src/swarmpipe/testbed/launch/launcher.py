@@ -16,7 +16,6 @@ from swarmpipe.runlog.entries import InviteCreated, InviteRecord
 from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runlog.messages import Operate, OperateReply
 from swarmpipe.runtime.errors import UnavailableError, UserError
-from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.storage.files import lock_directory
 from swarmpipe.testbed import layout
 from swarmpipe.testbed.history import ScenarioClock, append_history, read_history
@@ -28,7 +27,7 @@ from swarmpipe.testbed.launch.processes import open_forkserver
 from swarmpipe.testbed.launch.resources import SAMPLE_INTERVAL_S, ResourceMonitor
 from swarmpipe.testbed.launch.run_view import INVITE_ACCOUNT, RunObserver, RunView
 from swarmpipe.testbed.launch.timeline import MEMBERSHIP_ACTIONS, Timeline
-from swarmpipe.testbed.plan import REFEREE_NAME, create_plan
+from swarmpipe.testbed.plan import create_plan
 from swarmpipe.transport.endpoint import Endpoint
 
 DISPLAY_INTERVAL_S = 0.5
@@ -48,7 +47,7 @@ class Launcher:
         self._plan = create_plan(self._manifest.scenario, self._machine_count)
         self._history = read_history(directory)
         self._admin = LabDirectory.open(layout.get_node_directory(directory, layout.ADMIN_NAME))
-        self._display = Display(layout.get_node_directory(directory, REFEREE_NAME) / EVENTS_FILE_NAME)
+        self._display = Display()
 
     async def run_scenario(self) -> RunView:
         """Return the final view. SIGINT and SIGTERM cancel the call. However it ends, no process is left."""

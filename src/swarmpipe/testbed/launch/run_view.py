@@ -32,6 +32,7 @@ class RunView(msgspec.Struct, frozen=True):
     token_count: float = 0.0
     working_count: int = 0
     training_loss: float = 0.0
+    heldout_losses: list[float] = []  # the latest
     pause_reasons: list[str] = []
     flags: dict[str, str] = {}  # reasons by name
     is_finished: bool = False

@@ -1,5 +1,6 @@
 """Writes report.json and prints its summary and the ledger."""
 
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -15,10 +16,13 @@ from swarmpipe.testbed.report.builder import ReportBuilder
 MAX_LEDGER_ROWS = 24
 
 
-def write_report(directory: Path, activity: Activity) -> Record:
-    """Check the promises, write the report and print its summary."""
+def write_report(directory: Path, collect_activity: Callable[[], Activity]) -> Record:
+    """Check the promises, write the report and print its summary. The check overlaps with collect_activity."""
     with start_examination(directory) as wait_for_findings:
+        activity = collect_activity()
+        print("Reading the log and the ledger...", flush=True)
         builder = ReportBuilder(directory, read_history(directory), activity)
+        print("Checking the promises...", flush=True)
         findings = wait_for_findings()
         report = builder.build_report(findings.list_violations()) | {"warnings": findings.warnings}
     write_durably(directory / REPORT_FILE_NAME, [msgspec.json.format(msgspec.json.encode(report)), b"\n"])

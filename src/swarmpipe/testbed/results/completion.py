@@ -8,7 +8,7 @@ from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.testbed.history import Record, read_history
 from swarmpipe.testbed.layout import ADMIN_NAME, create_empty_directory, get_node_directory, load_manifest
 from swarmpipe.testbed.plan import REFEREE_NAME
-from swarmpipe.testbed.report.activity import summarize_machine
+from swarmpipe.testbed.report.activity import Activity, summarize_machine
 from swarmpipe.testbed.report.output import write_report
 from swarmpipe.testbed.report.saved_work import open_longest_archive
 from swarmpipe.testbed.results.bundle import BUNDLE_SUFFIX, find_bundles, merge_bundles, write_bundle
@@ -18,10 +18,15 @@ TOTAL_BUNDLE_KIB = 48 << 10
 
 
 def report_run(directory: Path) -> Record:
-    with open_longest_archive(directory) as archive:
-        state = require_state(archive)
-    record_final_loss(directory, state.config, [stage.history for stage in state.stages])
-    return write_report(directory, summarize_machine(directory, read_history(directory)))
+    def collect_activity() -> Activity:
+        print("Measuring the held-out loss of the last step...", flush=True)
+        with open_longest_archive(directory) as archive:
+            state = require_state(archive)
+        record_final_loss(directory, state.config, [stage.history for stage in state.stages])
+        print("Reading the nodes' events...", flush=True)
+        return summarize_machine(directory, read_history(directory))
+
+    return write_report(directory, collect_activity)
 
 
 def bundle_machine(directory: Path, histories: Histories, bundle_directory: Path, limit_kib: int | None) -> None:
@@ -31,6 +36,7 @@ def bundle_machine(directory: Path, histories: Histories, bundle_directory: Path
         print("Warning: no coordinator answered at the end, so this machine's disks cannot be verified.")
     elif get_node_directory(directory, REFEREE_NAME).is_dir():
         record_final_loss(directory, config, histories)
+    print("Verifying the disks and writing the bundle...", flush=True)
     record_disks(directory, config, histories)
     bundle_directory.mkdir(parents=True, exist_ok=True)
     path = bundle_directory / f"machine-{manifest.machine_index:04d}{BUNDLE_SUFFIX}"
@@ -42,7 +48,8 @@ def bundle_machine(directory: Path, histories: Histories, bundle_directory: Path
 def report_bundles(paths: Sequence[Path], directory: Path) -> Record:
     bundles = find_bundles(paths)
     create_empty_directory(directory)
+    print(f"Unpacking {len(bundles)} bundles...", flush=True)
     activity = merge_bundles(bundles, directory)
     if missing_indices := load_manifest(directory).missing_machine_indices:
         print(f"Warning: the report lacks the bundles of machines {missing_indices}.")
-    return write_report(directory, activity)
+    return write_report(directory, lambda: activity)

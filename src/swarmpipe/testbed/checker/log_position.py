@@ -1,0 +1,58 @@
+"""The step, leader, flags and leases at one position of the log, and what they require of a gradient in that step."""
+
+from collections.abc import Collection
+
+from swarmpipe.config.run import RunConfig
+from swarmpipe.runlog import entries
+from swarmpipe.testbed.checker.findings import Findings, Promise
+
+
+class LogPosition:
+    def __init__(self, config: RunConfig, findings: Findings) -> None:
+        self.config = config
+        self.step = self.parent_step = -1
+        self.rollback_step = 0  # the latest saved step that has earlier weights
+        self.leader_index = -1
+        self.flagged_ids: set[int] = set()
+        self.lease_steps: dict[int, int] = {}  # batch id -> the step of its latest lease
+        self._findings = findings
+        self._is_rolling_back = False
+
+    def follow_entry(self, entry: entries.Entry) -> None:
+        match entry:
+            case entries.RolesAssigned():
+                self.leader_index = entry.leader_index
+            case entries.NodesFlagged():
+                self.flagged_ids.update(flag.node_id for flag in entry.flags)
+            case entries.FlagOverturned():
+                self.flagged_ids.discard(entry.node_id)
+            case entries.BatchesLeased():
+                self.lease_steps.update(dict.fromkeys(entry.batch_ids, self.step))
+            case entries.RollbackRequested() | entries.RollbackCancelled():
+                self._is_rolling_back = isinstance(entry, entries.RollbackRequested)
+            case entries.StepSaved():
+                self.parent_step, self.step = self.step, entry.step
+                if self._is_rolling_back:
+                    self.rollback_step, self._is_rolling_back = entry.step, False
+
+    def check_version(self, subject: str, version: int) -> None:
+        """Verify the version of a gradient in the latest step."""
+        staleness = self.parent_step - version
+        if version < self.rollback_step:
+            self._findings.add_violation(
+                Promise.STALENESS, f"step {self.step} contains {subject} with version={version}, from before a rollback"
+            )
+        elif not 0 <= staleness <= self.config.max_staleness:
+            self._findings.add_violation(
+                Promise.STALENESS,
+                f"step {self.step} contains {subject} with version={version}: staleness={staleness} is outside "
+                f"0 to max_staleness={self.config.max_staleness}",
+            )
+
+    def check_dependencies(self, subject: str, node_ids: Collection[int]) -> None:
+        """Verify the nodes that a part of the latest step was computed from."""
+        if flagged_ids := self.flagged_ids.intersection(node_ids):
+            self._findings.add_violation(
+                Promise.CREDIT_AND_EXCLUSION,
+                f"step {self.step} contains {subject}, which depends on the flagged nodes {sorted(flagged_ids)}",
+            )

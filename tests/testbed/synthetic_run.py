@@ -95,13 +95,13 @@ class SyntheticRun:
             path_hex = pack_ids(hop_path).hex()
             self.emit(node_id, event, **fields, weights_step=weights_step, lease_step=lease_step, path=path_hex)
 
-    def submit_update(self, node_id, batch_id, version=None, is_sampled=False):
+    def submit_update(self, node_id, *batch_ids, version=None, is_sampled=False):
         """Put an update in the next step. Its header names no dependency but its own node."""
         self._sequence += 1
         version = self.step if version is None else version
-        update = entries.SavedUpdate(self._sequence, b"update %d" % self._sequence, version, [batch_id], is_sampled)
+        update = entries.SavedUpdate(self._sequence, b"update %d" % self._sequence, version, [*batch_ids], is_sampled)
         fields = {"sequence": update.sequence, "update_id": update.update_id.hex(), "version": version}
-        self.emit(node_id, "update_lodged", **fields, batch_ids=[batch_id], dependencies=pack_ids([node_id]).hex())
+        self.emit(node_id, "update_lodged", **fields, batch_ids=batch_ids, dependencies=pack_ids([node_id]).hex())
         self._pending_updates.setdefault(node_id, []).append(update)
 
     def train_batch(self, batch_id, path=None, is_sampled=False):

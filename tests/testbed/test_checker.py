@@ -41,7 +41,7 @@ def test_command_reports_each_promise(run, capsys):
     run.write_files()
     assert main(["check", str(run.directory)]) == 0
     output = capsys.readouterr().out
-    assert "8 saved hops, 8 traced hops, 6 copies on disk, 8 ledger rows" in output
+    assert "8 saved hops, 6 copies on disk, 8 traced hops, 8 ledger rows" in output
     assert output.count("kept") == 5
 
     run.lease_batches(*[0] * 100)

@@ -6,10 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from swarmpipe.cli.main import main
+from swarmpipe.ledger.hops import iterate_hops
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.runlog import entries
-from swarmpipe.testbed.checker.check import examine_run
+from swarmpipe.testbed.checker import check
 from swarmpipe.testbed.checker.findings import Promise, Rule
 from tests.testbed.synthetic_run import STEP_INTERVAL_S, SyntheticRun
 
@@ -30,7 +31,7 @@ def run(tmp_path):
 
 def examine(run):
     run.write_files()
-    return examine_run(run.directory)
+    return check.examine_run(run.directory)
 
 
 def assert_clean(run):
@@ -121,6 +122,57 @@ def test_honest_credit_that_expires(run, fault):
     else:
         run.history += [{"event": "event_started", "time": 5, "action": fault, "names": [name]}] if fault else []
         assert_violation(run, Rule.LAB_FAILURES_COST_NO_PAY, "forfeited its pending credit")
+
+
+def set_prices(run, prices, **fields):
+    for stage_index, price in enumerate(prices):
+        audits = replace(run.records[run.step, stage_index].audits, hop_price=price, **fields)
+        run.edit_record(run.step, stage_index, audits=audits)
+
+
+def test_price_that_ignores_the_cost_of_a_stage(run):
+    """The head makes the last stage of this model much more costly as the first."""
+    set_prices(run, [100, 150])
+    assert_clean(run)
+    set_prices(run, [100, 100])
+    assert_violation(run, Promise.CREDIT_AND_EXCLUSION, "do not follow the costs")
+
+
+def test_unverified_work_that_is_paid(run):
+    set_prices(run, [100, 150], waivers=[entries.AuditWaiver(run.path[0], 1)])
+    assert_violation(run, Rule.LAB_FAILURES_COST_NO_PAY, "its audit was waived")
+
+
+def test_honest_update_with_a_mismatch(run):
+    set_prices(run, [100, 150], mismatches=[entries.AuditMismatch(run.path[0], 1, b"")])
+    assert_violation(run, Promise.CREDIT_AND_EXCLUSION, "void for a mismatch")
+
+
+def test_escrow_that_counts_updates_instead_of_hops(run, monkeypatch):
+    batch_ids = list(range(1, 21))
+    run.lease_batches(*batch_ids)
+    for batch_id in batch_ids:
+        run.compute_batch(batch_id)
+    run.submit_update(run.path[0], *batch_ids)
+    run.save_step()
+    large_step = run.step
+    set_prices(run, [100, 150])
+    for batch_id in range(21, 25):
+        run.train_batch(batch_id)
+        set_prices(run, [100, 150])
+    assert_clean(run)
+
+    def release_large_update(archive):
+        return (replace(row, state="final") if row.step == large_step else row for row in iterate_hops(archive))
+
+    monkeypatch.setattr(check, "iterate_hops", release_large_update)
+    assert_violation(run, Promise.CREDIT_AND_EXCLUSION, "was released after only 4 later updates")
+
+
+def test_empty_step(run):
+    run.save_step()
+    set_prices(run, [100, 150])
+    assert_violation(run, Promise.DURABILITY, "has no work")
 
 
 def test_holders_of_one_account(run):

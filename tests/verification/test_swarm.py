@@ -1,5 +1,6 @@
 """Every strategy on a swarm of real processes. Audit rates are high, so that a short run samples each cheater."""
 
+import csv
 import json
 
 import pytest
@@ -66,11 +67,18 @@ def test_screens_alone_convict_gross_cheats(tmp_path):
     Swarm(tmp_path, 45, cheaters, "audit_rate = 0.0").assert_all_convicted()
 
 
-def test_convicted_cheaters_earn_nothing_at_the_default_audit_rate(tmp_path):
-    """The other tests change audit_rate, which leaves at most five updates pending and so some credit final."""
-    swarm = Swarm(tmp_path, 25, {"noise_activation": 0, "cached_output": 0, "random_update": 1}, "")
+def test_no_dishonest_hop_is_final_at_the_default_audit_rate(tmp_path):
+    """The run ends at total_steps, which settles all credit. One cheater first works honestly for several steps."""
+    cheaters = {"noise_activation": 0, "cached_output": 0, "random_update": 1, "partial_weight_gradient": 1}
+    late_cheater = '[[cheaters]]\nstrategy = "zero_activation"\nstage = 0\nstart_s = 6\n'
+    swarm = Swarm(tmp_path, 200, cheaters, "total_steps = 20", late_cheater)
     swarm.assert_all_convicted()
-    assert [swarm.state.ledger.get_credit(node_id).final for node_id in swarm.state.flags] == [0, 0, 0]
+    assert swarm.state.phase == "finished"
+    rows = csv.DictReader(run_command("ledger", "export", swarm.directory, "--hops").splitlines())
+    final_ids = {int(row["node_id"]) for row in rows if row["state"] == "final"}
+    assert final_ids == swarm.state.nodes.keys() - swarm.state.flags.keys()
+    assert [swarm.state.ledger.get_credit(node_id).final for node_id in swarm.state.flags] == [0] * 5
+    assert swarm.report["dishonest_credit_fraction"] == 0
 
 
 def test_audits_convict_subtle_cheats(tmp_path):

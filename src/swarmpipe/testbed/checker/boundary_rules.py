@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from swarmpipe.config.run import RunConfig
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import AuditOutcomes, StageRecord
-from swarmpipe.testbed.checker.findings import Findings, Rule
+from swarmpipe.testbed.checker.findings import Findings, Promise, Rule
 from swarmpipe.testbed.checker.observations import Observations
 from swarmpipe.testbed.checker.truth import TIME_TOLERANCE_S, GroundTruth
 from swarmpipe.testbed.plan import REFEREE_NAME
@@ -95,9 +95,16 @@ class BoundaryRules:
         for audit_pass in audits.passes:
             if audit_pass.node_id in self._observations.cheats and not truth.is_cheater(audit_pass.auditor_id):
                 self._passed_updates.add((audit_pass.node_id, audit_pass.sequence))
-        for node_id in audits.expired_ids:
-            if truth.is_worker_recorded(node_id) and not truth.is_cheater(node_id):
-                self._check_expiry(node_id)
+        for node_id in filter(truth.is_honest, audits.expired_ids):
+            self._check_expiry(node_id)
+        for node_id in filter(truth.is_honest, audits.unverified_ids):
+            self._findings.add_warning(
+                f"the lab could not verify an audit of {truth.names[node_id]}, and left it unpaid"
+            )
+        for node_id in filter(truth.is_honest, (mismatch.node_id for mismatch in audits.mismatches)):
+            self._findings.add_violation(
+                Promise.CREDIT_AND_EXCLUSION, f"an update of the honest node {node_id} is void for a mismatch"
+            )
 
     def _check_expiry(self, node_id: int) -> None:
         """Only the node's own absence for audit_deadline_s, or the loss of its evidence, may void its credit."""

@@ -12,11 +12,13 @@ import msgspec
 from swarmpipe.config.run import RunConfig
 from swarmpipe.ledger.hops import HopRow
 from swarmpipe.ledger.statements import NodeRow
+from swarmpipe.model.layout import create_layout, get_block_indices
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import PRICE_SCALE, AuditOutcomes, AuditPass, AuditWaiver, StageRecord
-from swarmpipe.testbed.checker.findings import Findings, Promise
+from swarmpipe.testbed.checker.findings import Findings, Promise, Rule
 
 PAID_SHARE = 0.5
+MAX_PRICE_SPREAD = 1.5  # between stages, of the price of one product; the last stage recomputes nothing
 
 # Consecutive rows that differ only in their batch are verified together.
 get_shared_fields = operator.attrgetter(*set(HopRow.__struct_fields__) - {"epoch", "batch_index"})
@@ -56,6 +58,12 @@ def hash_hops(batch_ids: Sequence[int], stage_index: int, step: int) -> int:
     return sum([hash((batch_id, stage_index, step)) for batch_id in batch_ids])
 
 
+def count_products(config: RunConfig, stage_index: int) -> int:
+    """Return the multiplications of one token's forward pass."""
+    attention_count = len(get_block_indices(config, stage_index)) * config.sequence_length * config.width
+    return attention_count + sum(t.size for t in create_layout(config, stage_index).tiles if t.kind != "embedding")
+
+
 class CreditRules:
     def __init__(self, run: entries.RunCreated, host_ids: Mapping[int, str], findings: Findings) -> None:
         self._config: RunConfig = run.config
@@ -63,7 +71,8 @@ class CreditRules:
         self._host_ids = host_ids
         self._findings = findings
         self._step = -1
-        self._is_settled = False
+        self._is_settled = self._is_priced = False
+        self._costs = [count_products(run.config, stage_index) for stage_index in range(run.config.stage_count)]
         self._nodes: defaultdict[int, NodeHistory] = defaultdict(NodeHistory)
 
     def check_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
@@ -76,6 +85,7 @@ class CreditRules:
             self._nodes[entry.node_id].flag_step = None
         elif isinstance(entry, entries.StepSaved):
             self._step = entry.step
+            self._check_prices(records)
             for record in records:
                 self._add_record(record)
         elif isinstance(entry, entries.AuditsRecorded):
@@ -121,11 +131,23 @@ class CreditRules:
     def _report(self, message: str) -> None:
         self._findings.add_violation(Promise.CREDIT_AND_EXCLUSION, message)
 
+    def _check_prices(self, records: Sequence[StageRecord]) -> None:
+        self._is_priced |= any(record.audits.hop_price for record in records)
+        prices = [record.audits.hop_price / self._costs[record.stage_index] for record in records if record.has_work]
+        if self._is_priced and prices and not 0 < max(prices) <= MAX_PRICE_SPREAD * min(prices):
+            values = [record.audits.hop_price for record in records]
+            self._report(f"the hop prices {values} of step {self._step} do not follow the costs of the stages")
+
     def _add_outcomes(self, step: float, audits: AuditOutcomes) -> None:
         for audit_pass in audits.passes:
             self._add_pass(audit_pass, audits.hop_price or PRICE_SCALE)
         for waiver in audits.waivers:
             self._add_waiver(waiver)
+            if audits.hop_price:
+                self._findings.add_violation(
+                    Rule.LAB_FAILURES_COST_NO_PAY,
+                    f"update {waiver.sequence} of node {waiver.node_id} is paid although its audit was waived",
+                )
         for mismatch in audits.mismatches:
             self._nodes[mismatch.node_id].mismatched_sequences.add(mismatch.sequence)
             self._nodes[mismatch.node_id].open_steps.pop(mismatch.sequence, None)

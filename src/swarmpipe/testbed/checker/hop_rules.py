@@ -88,9 +88,7 @@ class HopRules:
         )
         log.check_version(subject, lineage.version)
         log.check_dependencies(subject, lineage.node_ids)
-        if lineage.missing_stages and all(
-            truth.is_worker_recorded(path_id) and not truth.is_cheater(path_id) for path_id in gradient.path
-        ):
+        if lineage.missing_stages and all(map(truth.is_honest, gradient.path)):
             self._report_mismatch(
                 f"{subject}, but no node computed its passes at stages {list(lineage.missing_stages)}"
             )

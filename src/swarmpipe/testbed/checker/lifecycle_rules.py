@@ -65,6 +65,9 @@ class LifecycleRules:
     def _check_training_step(self, records: Sequence[StageRecord]) -> None:
         if not all(record.update_root for record in records):
             self._report(f"step {self.step} replaces the weights without a request for a rollback")
+        is_priced = any(record.audits.hop_price for record in records)  # 0.2.0 had no prices, and saved empty steps
+        if is_priced and not any(record.has_work for record in records):
+            self._report(f"step {self.step} has no work")
         for cause, count in self._remaining_counts.items():
             if count <= 0:
                 self._report(f"step {self.step} is saved after {cause}")

@@ -77,6 +77,10 @@ class GroundTruth:
     def is_cheater(self, node_id: int) -> bool:
         return self.get_strategy(node_id) is not None
 
+    def is_honest(self, node_id: int) -> bool:
+        """False if that is unknown."""
+        return self.is_worker_recorded(node_id) and not self.is_cheater(node_id)
+
     def get_strategy(self, node_id: int) -> str | None:
         cheat = self.nodes[self.names[node_id]].cheat if node_id in self.names else None
         return cheat.strategy if cheat else None

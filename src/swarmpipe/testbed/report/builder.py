@@ -8,6 +8,7 @@ from pathlib import Path
 
 import msgspec
 
+from swarmpipe.runlog.entries import PRICE_SCALE
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.history import Record, ScenarioClock, iterate_records
@@ -143,8 +144,8 @@ class ReportBuilder:
         ledger = self.state.ledger
         unfinalized = {node_id: ledger.get_balance(node_id).get_unfinalized_states() for node_id in self._cheater_ids}
         dishonest_credit = sum(
-            hop_count
-            for (node_id, sequence), hop_count in self._saved.dishonest_hops.items()
+            amount / PRICE_SCALE
+            for (node_id, sequence), amount in self._saved.dishonest_amounts.items()
             if sequence not in unfinalized.get(node_id, ())
         )
         final_credit = sum(ledger.get_credit(node_id).final for node_id in ledger.balances)

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from swarmpipe.ledger.accounting import is_delivered
 from swarmpipe.operations.runs import RunLocation
-from swarmpipe.runlog.entries import NodesFlagged, StageRecord, StepSaved
+from swarmpipe.runlog.entries import PRICE_SCALE, NodesFlagged, StageRecord, StepSaved
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME
 from swarmpipe.runlog.replica import apply_entry, iterate_entries
 from swarmpipe.runlog.state import RunState
@@ -30,7 +30,7 @@ class SavedWork:
     steps: list[SavedStep] = field(default_factory=list)
     flag_steps: dict[int, int] = field(default_factory=dict)  # the latest saved step at the flag, by node id
     refused_hops: Counter[str] = field(default_factory=Counter)
-    dishonest_hops: Counter[tuple[int, int]] = field(default_factory=Counter)  # credited, by (node id, sequence)
+    dishonest_amounts: Counter[tuple[int, int]] = field(default_factory=Counter)  # at PRICE_SCALE, by node and sequence
     open_hops: Counter[int] = field(default_factory=Counter)  # credited hops of the still open leases, by node id
 
 
@@ -75,4 +75,6 @@ def _count_hops(saved: SavedWork, record: StageRecord, cheating: dict[int, Cheat
             for update in work.updates:
                 is_forged = update.sequence in cheats.sequences
                 hop_count = len(update.batch_ids if is_forged else cheats.batch_ids.intersection(update.batch_ids))
-                saved.dishonest_hops[work.node_id, update.sequence] += hop_count
+                saved.dishonest_amounts[work.node_id, update.sequence] += hop_count * (
+                    record.audits.hop_price or PRICE_SCALE
+                )

@@ -13,8 +13,8 @@ MAX_LOSS_EXCESS = 1.5  # nats above a uniform prediction
 WINDOW_STEP_COUNT = 3
 MIN_RATE_SHARE = 0.2  # of one microbatch in flight for each honest first-stage replica
 JOBS_PER_HOP = 3
-# Nobody can verify these before the penalty, so slow links and crashes cause them too.
-FAULT_OFFENSES = ("wasted_work", "missed_aggregate", "withheld_tiles", "missed_storage", "missed_audit")
+# Slow links and crashes cause the other offenses too.
+PROVEN_OFFENSES = ("invalid_message", "false_root", "false_storage", "false_dispute", "mismatch")
 
 
 class BoundaryOracle:
@@ -92,7 +92,7 @@ class BoundaryOracle:
         """Rule 1: without faults, only a cheater loses its duties."""
         for penalty in audits.penalties:
             machine = self._get_machine(penalty.node_id)
-            is_excused = not self._is_calm and (penalty.kind in FAULT_OFFENSES or machine.has_lost_writes)
+            is_excused = not self._is_calm and penalty.kind not in PROVEN_OFFENSES
             if not (machine.node.cheat or is_excused):
                 self._report_framing(f"the honest node {penalty.node_id} has the penalty {penalty.kind}")
 

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import tempfile
+import warnings
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -74,7 +75,8 @@ class Simulation:
                 seed = self.settings.scenario.seed
                 raise SimulationError(f"seed={seed} failed at {scheduler.now:.1f} s: {description}") from error
             finally:
-                scheduler.release_processes()
+                with warnings.catch_warnings(action="ignore", category=RuntimeWarning):  # coroutines that never began
+                    scheduler.release_processes()
 
     def _run_scenario(self) -> tuple[float, float]:
         """Return its start and its end."""

@@ -24,6 +24,7 @@ def add_commands(subparsers: Subparsers) -> None:
         ("pause", "stop training and saving; workers stay connected", run_pause),
         ("resume", "continue a paused run", run_resume),
         ("learning-rate", "replace the outer learning rate; the schedule still applies", run_learning_rate),
+        ("update", "apply an edited run file: data, mix, sequence length and schedule", run_update),
         ("steps", "list the steps that a rollback can return to, with their held-out loss", run_steps),
         ("rollback", "save the weights of an earlier step as a new step, and continue from them", run_rollback),
         ("finish", "end the run: last save, last audits, and all credit final or void", run_finish),
@@ -36,7 +37,9 @@ def add_commands(subparsers: Subparsers) -> None:
         add_run_arguments(parsers[name])
         parsers[name].set_defaults(run=run)
     parsers["learning-rate"].add_argument("learning_rate", metavar="RATE", type=parse_positive_number)
-    parsers["learning-rate"].add_argument("--yes", action="store_true", help="confirm an implausible change")
+    parsers["update"].add_argument("path", metavar="FILE", type=Path, help="the run's TOML file")
+    for name in ("learning-rate", "update"):
+        parsers[name].add_argument("--yes", action="store_true", help="confirm an implausible change")
     target = parsers["rollback"].add_mutually_exclusive_group(required=True)
     target.add_argument("--step", metavar="N", type=parse_index, help="`admin steps` lists the choices")
     target.add_argument("--cancel", action="store_true", help="abandon a rollback that is not saved yet")
@@ -88,6 +91,14 @@ def run_learning_rate(arguments: argparse.Namespace) -> None:
     entry = LearningRateChanged(arguments.learning_rate)
     get_run_location(arguments).require_live().execute(lambda client: client.commit_entry(entry, arguments.yes))
     print(f"The learning rate is {entry.learning_rate:g} after the step in progress.")
+
+
+def run_update(arguments: argparse.Namespace) -> None:
+    from swarmpipe.operations.run_file import load_run_file
+    from swarmpipe.operations.update import update_run
+
+    live, run_file = get_run_location(arguments).require_live(), load_run_file(arguments.path)
+    live.execute(lambda client: update_run(client, live.admin.description, run_file, arguments.yes, print))
 
 
 def run_steps(arguments: argparse.Namespace) -> None:

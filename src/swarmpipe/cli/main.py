@@ -15,7 +15,16 @@ import sys
 from collections.abc import Sequence
 
 from swarmpipe import cli
+from swarmpipe.protocol.versions import WIRE_VERSION
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
+
+
+class _PrintVersion(argparse.Action):
+    def __call__(self, parser: argparse.ArgumentParser, *_: object, **__: object) -> None:
+        from importlib.metadata import version  # not at the top: it slows every command
+
+        print(f"swarmpipe {version('swarmpipe')}, wire version {WIRE_VERSION}")
+        parser.exit()
 
 
 def create_parser() -> argparse.ArgumentParser:
@@ -23,6 +32,7 @@ def create_parser() -> argparse.ArgumentParser:
         prog="swarmpipe",
         description="Pretrain one language model on volunteer machines with slow links, churn and cheaters.",
     )
+    parser.add_argument("--version", action=_PrintVersion, nargs=0, help="show the release and its wire version")
     subparsers = parser.add_subparsers(metavar="COMMAND", required=True)
     for module_info in pkgutil.iter_modules(cli.__path__):
         if module_info.name not in ("main", "arguments"):

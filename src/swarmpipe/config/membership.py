@@ -15,4 +15,5 @@ class MembershipConfig(OptimizerConfig, frozen=True, kw_only=True):
     state_backup_steps: Count = 1
     heartbeat_timeout_s: Annotated[float, Meta(ge=3, le=3600)] = 4.0
     rebalance_after_s: Annotated[float, Meta(ge=0)] = 20.0
+    min_wire_version: Index = 0  # older releases are refused; raise it before using a key that they lack
     start_worker_count: Index = 0  # step 0 waits for this many workers, and for three hosts in each stage

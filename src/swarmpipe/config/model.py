@@ -8,8 +8,11 @@ from msgspec import Meta
 from swarmpipe.config.types import Arithmetic, Count, Index, Positive
 
 
-class ModelConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """The defaults here are those of runs stored without the key. create_config supplies those of new runs."""
+class ModelConfig(msgspec.Struct, frozen=True, kw_only=True):
+    """The defaults here are those of runs stored without the key. create_config supplies those of new runs.
+
+    Decoding ignores unknown keys, so that a later release can add some; min_wire_version guards those that matter.
+    """
 
     model: str
     stage_count: Annotated[int, Meta(ge=2, le=256)]

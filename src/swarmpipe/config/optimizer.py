@@ -32,11 +32,17 @@ class OptimizerConfig(PipelineConfig, frozen=True, kw_only=True):
     total_steps: Index = 0  # the learning rate decays until this step, which ends the run; 0 keeps it constant
     total_seconds: Annotated[float, Meta(ge=0)] = 0.0  # the same by training time, since the step interval adapts
     decay_fraction: Annotated[float, Meta(gt=0, le=1)] = 0.5  # the final share of total_steps with a linear decay
+    decay_start_step: Index = 0  # the last step at the full rate; unless it is 0, it replaces decay_fraction
     pause_on_divergence: bool = True  # False only for experiments that must continue with a ruined model
     update_bits: TileBits = 4
     offset_bits: TileBits = 1
     contribution_bits: TileBits = 2
     published_bits: TileBits = 2
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        if self.decay_start_step and self.decay_start_step >= self.total_steps:
+            raise ValueError(f"decay_start_step={self.decay_start_step} must be below total_steps={self.total_steps}")
 
     @property
     def max_unsaved_updates(self) -> int:

@@ -1,5 +1,6 @@
 """The run configuration, which every node of a run shares."""
 
+import difflib
 import math
 from collections.abc import Mapping
 from typing import Any
@@ -29,6 +30,10 @@ def create_config(values: Mapping[str, Any]) -> RunConfig:
     model = values.get("model")
     if not isinstance(model, str) or model not in PRESETS:
         raise UserError(f"model={model!r} is not a preset; expected one of {', '.join(PRESETS)}")
+    for key in values:
+        if key not in RunConfig.__struct_fields__:
+            matches = difflib.get_close_matches(key, RunConfig.__struct_fields__, n=1)
+            raise UserError(f"[run] has unknown key {key!r}" + (f"; did you mean {matches[0]!r}?" if matches else ""))
     preset = {"entropy_coding": True, "arithmetic": "bf16", **PRESETS[model]}
     try:
         config = msgspec.convert({"activation_bits": 8, **preset, **values}, RunConfig)

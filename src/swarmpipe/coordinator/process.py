@@ -15,6 +15,7 @@ from swarmpipe.coordinator.leader.service import LeaderService
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
 from swarmpipe.coordinator.supervisor.service import SupervisorService
 from swarmpipe.data.dataset import Dataset
+from swarmpipe.data.mixture import Mixture, create_mix
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.client import CoordinatorClient
@@ -69,6 +70,7 @@ class Coordinator:
     endpoint: Endpoint
     replica: LogReplica
     state: RunState
+    mixture: Mixture
 
     def __init__(self, settings: CoordinatorSettings, link: Link | None = None) -> None:
         self.settings = settings
@@ -126,12 +128,15 @@ class Coordinator:
             raise UserError(
                 f"the dataset has vocabulary_size={dataset.vocabulary_size}; the run has {config.vocabulary_size}"
             )
-        created = entries.RunCreated(entries.LOG_FORMAT_VERSION, config, dataset.count_batches(config), dataset.digest)
         while True:
             try:
                 await self.log.check_consistency()
                 await self.log.catch_up()
                 if self.replica.state is None:
+                    weights = self.lab.description.weights
+                    mix = create_mix(dataset, weights, config) if len(weights) > 1 else []
+                    batch_count = dataset.count_batches(config)
+                    created = entries.RunCreated(entries.LOG_FORMAT_VERSION, config, batch_count, dataset.digest, mix)
                     await self.log.create_run(created, self.lab.description.referee, self.lab.has_log_marker())
                 self.lab.write_log_marker()
                 break
@@ -146,9 +151,12 @@ class Coordinator:
         self.events.emit("caught_up", step=self.state.step)
 
     async def _serve(self, dataset: Dataset) -> None:
-        statuses = self.stage_statuses
+        statuses, state = self.stage_statuses, self.state
+        self.mixture = Mixture(dataset, state.config, state.data_phases, self.settings.directory / "shards")
         leader = LeaderService(self.lab, self.state, self.log, self.endpoint, statuses, self.events)
-        supervisors = SupervisorService(self.lab, self.state, self.endpoint, dataset, statuses, leader, self.events)
+        supervisors = SupervisorService(
+            self.lab, self.state, self.endpoint, self.mixture, statuses, leader, self.events
+        )
         self.replica.listeners += [self._record_entry, leader.handle_entry, supervisors.handle_entry]
         tasks = TaskSet()
         for coroutine in (leader.run(), supervisors.run(), supervisors.refill_leases(), self._follow_log(supervisors)):

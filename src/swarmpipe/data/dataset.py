@@ -104,6 +104,14 @@ class Dataset:
         locations = map(order.locate_sample, range(start, start + config.microbatch_size))
         return self._training_reader.read_samples(locations, config.sequence_length)
 
+    def convert_position(self, batch_id: int, config: RunConfig, new_config: RunConfig) -> int:
+        """Return the first batch of new_config's shape that repeats no sample of its epoch before batch_id."""
+        order, new_order = (self._training_reader.get_order(c.sequence_length, c.seed) for c in (config, new_config))
+        epoch, batch_index = divmod(batch_id, self.count_batches(config))
+        sample_index = order.convert_index(batch_index * config.microbatch_size, new_order)
+        batch_count = self.count_batches(new_config)
+        return epoch * batch_count + min(batch_count, -(-sample_index // new_config.microbatch_size))
+
     def read_heldout(
         self, config: RunConfig, split: HeldoutSplit, sequence_count: int, start: int = 0
     ) -> NDArray[np.uint32]:

@@ -1,6 +1,6 @@
 """A seeded permutation of a dataset's samples that needs no memory per sample."""
 
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 from itertools import accumulate
 
@@ -46,6 +46,15 @@ class SampleOrder:
         self._shard_starts = list(accumulate(sample_counts, initial=0))
         self.sample_count = self._shard_starts[-1]
         self._window_starts = [*self._shard_starts[:-1:WINDOW_SHARD_COUNT], self.sample_count]
+
+    def convert_index(self, sample_index: int, other: "SampleOrder") -> int:
+        """Return the index in other from which no sample overlaps those before sample_index.
+
+        Another sequence length shuffles a window differently, so the rest of a partly read window is skipped.
+        """
+        if other is self:
+            return sample_index
+        return other._window_starts[bisect_left(self._window_starts, sample_index)]
 
     def locate_sample(self, sample_index: int) -> tuple[int, int]:
         """Return (shard index, token offset)."""

@@ -1,6 +1,7 @@
 """Backup of a run's log and latest step to a directory outside the swarm, and restoration as a new run."""
 
 import contextlib
+import dataclasses
 import math
 import os
 import time
@@ -16,6 +17,7 @@ from swarmpipe.operations.provisioning import create_output_directory, provision
 from swarmpipe.operations.run_file import RunFile
 from swarmpipe.operations.runs import LOG_CACHE_FILE_NAME, RunLocation
 from swarmpipe.operations.saved_steps import SavedStep
+from swarmpipe.operations.update import find_changes
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.runlog.entries import RunRestored, StepSaved, decode_entry
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, DESCRIPTION_FILE_NAME
@@ -62,9 +64,8 @@ def restore_run(
     state, step = require_state(archive), saved_step.state.step
     if state.has_training_ended or state.has_last_step:
         raise UserError(f"training ended at step {state.step}; `export` and `ledger export` read a backup directly")
-    for key, value in msgspec.structs.asdict(state.config).items():
-        if getattr(run_file.config, key) != value:
-            raise UserError(f"the configuration has {key}={getattr(run_file.config, key)!r}; the backup has {value!r}")
+    find_changes(run_file, state.config, "backup")  # The log decides the keys that can change, and the mix.
+    run_file = dataclasses.replace(run_file, config=state.config)
     if Dataset.open(run_file.dataset).digest != state.dataset_digest:
         raise UserError(f"dataset={run_file.dataset} is not the one that the backed-up run trained on")
     restored = RunRestored(get_unused_step(state, time.time()), covers_payouts)

@@ -5,6 +5,7 @@ from typing import Annotated
 import msgspec
 
 from swarmpipe.config.run import RunConfig
+from swarmpipe.data.mix_records import DatasetRecord
 from swarmpipe.protocol.peer_messages import Message
 from swarmpipe.protocol.session_messages import RunPhase
 from swarmpipe.protocol.work import Digest
@@ -39,6 +40,28 @@ class RunProgress(Message, frozen=True):
     learning_rate: float  # before the schedule
     pause_reasons: list[str]
     heldout_losses: list[tuple[int, float]]
+
+
+class GetSettings(Message, frozen=True):
+    """From the operator. Reply: RunSettings."""
+
+
+class RunSettings(Message, frozen=True):
+    config: RunConfig  # with the changes that await the next step, and the learning_rate of the latest run file
+    learning_rate: float
+    datasets: list[DatasetRecord]
+
+
+class CheckDataset(Message, frozen=True):
+    """From the operator: can this coordinator train on the dataset at location, with config? Reply: DatasetCheck."""
+
+    location: str  # "" for the run's first dataset
+    config: RunConfig
+
+
+class DatasetCheck(Message, frozen=True):
+    digest: bytes = b""
+    rejection: str = ""
 
 
 class DescribeRun(Message, frozen=True):

@@ -52,7 +52,13 @@ def create_output_directory(path: Path) -> Iterator[Path]:
 
 def provision_lab(run_file: RunFile, directory: Path) -> None:
     create_lab_directories(
-        directory, run_file.config, run_file.dataset, run_file.coordinators, run_file.referee, run_file.relays
+        directory,
+        run_file.config,
+        run_file.dataset,
+        run_file.coordinators,
+        run_file.referee,
+        run_file.relays,
+        run_file.weights,
     )
     contacts = LabDirectory.open(directory / "admin").description.coordinators
     if len(contacts) > 1:

@@ -1,18 +1,18 @@
 """The operator's TOML file: the dataset, the run configuration and the addresses of the lab."""
 
-import difflib
 import tomllib
 from collections import Counter
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
 
 from swarmpipe.compression.activations import get_nominal_size
 from swarmpipe.config.run import RunConfig, create_config
 from swarmpipe.data.dataset import Dataset
+from swarmpipe.data.mixture import create_mix
 from swarmpipe.model.layout import create_layout
 from swarmpipe.optimization.state import get_state_size
 from swarmpipe.runlog.lab_directories import Address, format_address, parse_address
@@ -33,9 +33,15 @@ class _LabTable(msgspec.Struct, forbid_unknown_fields=True):
     relays: list[str] = []
 
 
+class _DatasetTable(msgspec.Struct, forbid_unknown_fields=True):
+    location: str
+    weight: Annotated[float, msgspec.Meta(ge=0, le=1e12)]
+
+
 class _Document(msgspec.Struct, forbid_unknown_fields=True):
     lab: _LabTable
     run: dict[str, Any]
+    datasets: list[_DatasetTable] = []
     format_version: int = RUN_FILE_VERSION
 
 
@@ -46,6 +52,8 @@ class RunFile:
     coordinators: list[Address]
     referee: Address
     relays: list[Address]
+    written_keys: frozenset[str]  # of [run]; the others have this release's defaults
+    weights: dict[str, float]  # of the training mix, by location; dataset comes first
 
 
 def read_toml(path: Path) -> dict[str, Any]:
@@ -74,16 +82,24 @@ def parse_run_file(values: Mapping[str, Any], path: Path) -> RunFile:
     except msgspec.ValidationError as error:
         raise UserError(str(error)) from error
     check_format_version("the file", document.format_version, RUN_FILE_VERSION)
-    _check_keys(document.run, RunConfig.__struct_fields__)
     lab = document.lab
+    dataset = resolve_dataset(lab.dataset, path.parent)
+    weights = {resolve_dataset(table.location, path.parent): table.weight for table in document.datasets}
+    if len(weights) < len(document.datasets):
+        raise UserError("two [[datasets]] tables have the same location")
+    weights = {dataset: 1.0} | weights
+    if not any(weights.values()):
+        raise UserError("every dataset has weight=0")
     run_file = RunFile(
         config=create_config(document.run),
-        dataset=resolve_dataset(lab.dataset, path.parent),
+        dataset=dataset,
+        written_keys=frozenset(document.run),
+        weights=weights,
         coordinators=[parse_address(text) for text in lab.coordinators],
         referee=parse_address(lab.referee),
         relays=[parse_address(text) for text in lab.relays],
     )
-    _check_config(run_file.config)
+    check_config(run_file.config)
     _check_addresses(run_file)
     return run_file
 
@@ -100,16 +116,10 @@ def check_dataset(run_file: RunFile) -> None:
             f"{run_file.dataset}; set vocabulary_size = {dataset.vocabulary_size}"
         )
     dataset.count_batches(config)
+    create_mix(dataset, run_file.weights, config)
 
 
-def _check_keys(keys: Collection[str], known_keys: Collection[str]) -> None:
-    for key in keys:
-        if key not in known_keys:
-            matches = difflib.get_close_matches(key, known_keys, n=1)
-            raise UserError(f"[run] has unknown key {key!r}" + (f"; did you mean {matches[0]!r}?" if matches else ""))
-
-
-def _check_config(config: RunConfig) -> None:
+def check_config(config: RunConfig) -> None:
     if config.probation_audit_rate < config.audit_rate:
         raise UserError(f"probation_audit_rate={config.probation_audit_rate} is below audit_rate={config.audit_rate}")
     if 0 < config.total_steps <= config.warmup_steps:

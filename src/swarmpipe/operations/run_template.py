@@ -56,6 +56,7 @@ KEY_DESCRIPTIONS = {
         "weight_decay": "Decoupled weight decay.",
         "warmup_steps": "Steps of learning-rate warm-up.",
         "total_steps": "The learning rate decays until this step, which ends the run; 0 keeps it constant.",
+        "decay_start_step": "The last step at the full rate. Unless it is 0, it replaces decay_fraction.",
         "pause_on_divergence": "Pause when the held-out loss rises far above its recent best.",
         "total_seconds": "The same by training time, pauses aside; use it when the end date is fixed.",
         "decay_fraction": "The final share of total_steps with a linear decay.",
@@ -69,6 +70,7 @@ KEY_DESCRIPTIONS = {
         "state_backup_steps": "Steps between backups of each tile's optimizer state to a second replica.",
         "heartbeat_timeout_s": "Seconds of silence that end a session. After half of them, the worker is unwired.",
         "rebalance_after_s": "Seconds that an imbalance lasts before replicas move between stages.",
+        "min_wire_version": "Refuse releases with an older wire version; `swarmpipe --version` shows it.",
         "start_worker_count": "Step 0 waits for this many workers.",
     },
     "Verification and credit": {
@@ -103,6 +105,11 @@ def render_run_file(
         f"referee = {_format_value(referee)}",
         "# Without a relay, every worker needs an open inbound port.",
         f"relays = {_format_value(relays)}",
+        "",
+        "# More training data, with the same tokenizer. The dataset above has weight 1 unless a table names it.",
+        "#   [[datasets]]",
+        '#   location = "code"',
+        "#   weight = 0.25",
         "",
         "[run]",
     ]

@@ -4,20 +4,26 @@ import asyncio
 import contextlib
 from collections import Counter
 
+from swarmpipe.config.changes import apply_changes
 from swarmpipe.coordinator.process import Coordinator
 from swarmpipe.dashboard.status import FindAccounts, GetStatus, RunStatus
+from swarmpipe.data.mixture import check_compatibility
 from swarmpipe.operations.messages import (
+    CheckDataset,
+    DatasetCheck,
     DescribeRun,
     GetProgress,
     GetRoster,
+    GetSettings,
     InviteUsage,
     Roster,
     RunOffer,
     RunProgress,
+    RunSettings,
 )
 from swarmpipe.operations.status_service import StatusService
 from swarmpipe.protocol.blobs import hash_bytes
-from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.tasks import TaskSet
 from swarmpipe.transport.endpoint import Connection
 
@@ -41,6 +47,8 @@ class OperatorService:
         coordinator.endpoint.register(GetStatus, lambda *_: self._read_status(), ["admin"])
         coordinator.endpoint.register(GetRoster, lambda *_: self._get_roster(), ["admin"])
         coordinator.endpoint.register(GetProgress, lambda *_: self._read_progress(), ["admin"])
+        coordinator.endpoint.register(GetSettings, lambda *_: self._read_settings(), ["admin"])
+        coordinator.endpoint.register(CheckDataset, lambda _, m: asyncio.to_thread(self._check_dataset, m), ["admin"])
         coordinator.endpoint.register(DescribeRun, self._describe_run, ["anonymous"])
         await self._tasks.run()
 
@@ -75,6 +83,26 @@ class OperatorService:
             self._coordinator.get_pause_reasons(),
             state.heldout_losses,
         )
+
+    async def _read_settings(self) -> RunSettings:
+        if not await self._catch_up():
+            raise UnavailableError(STALE_REASON)
+        state = self._coordinator.state
+        values = state.pending_values | {"learning_rate": state.file_learning_rate or state.config.learning_rate}
+        return RunSettings(
+            apply_changes(state.config, values), state.base_learning_rate, state.data_phases[-1].datasets
+        )
+
+    def _check_dataset(self, request: CheckDataset) -> DatasetCheck:
+        first = self._coordinator.mixture.first
+        try:
+            if request.location:
+                return DatasetCheck(check_compatibility(first, request.location, request.config))
+            first.count_batches(request.config)
+            first.read_heldout(request.config, "scoring", 1)  # probes have the shape of a batch
+        except UserError as error:
+            return DatasetCheck(rejection=str(error))
+        return DatasetCheck(first.digest)
 
     def _count_nodes(self) -> Counter[str]:
         return Counter(node.account for node in self._coordinator.state.nodes.values())

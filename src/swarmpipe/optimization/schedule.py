@@ -15,7 +15,10 @@ def get_rate_factor(config: RunConfig, step: int, training_s: float = 0.0) -> fl
     """Return the fraction of the peak rate, in (0, 1], for the round that produces `step` after training_s."""
     factor = min(1.0, max(step, 1) / (config.warmup_steps + 1))
     if config.total_steps:
-        decay = (config.total_steps + 1 - step) / (config.decay_fraction * config.total_steps)
+        decay_steps = config.decay_fraction * config.total_steps
+        if config.decay_start_step:
+            decay_steps = config.total_steps + 1 - config.decay_start_step
+        decay = (config.total_steps + 1 - step) / decay_steps
         factor = min(factor, max(decay, MIN_RATE_FACTOR))
     if config.total_seconds:
         decay = (config.total_seconds - training_s) / (config.decay_fraction * config.total_seconds)

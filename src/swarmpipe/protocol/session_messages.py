@@ -62,8 +62,9 @@ class StageView(Message, frozen=True):
     step_interval_s: float
     cutoff_in_s: float
     rate_factor: float  # of the local learning rate
-    min_version: int = 0  # the latest rollback: work of an older version is stale, whatever max_staleness is
+    min_version: int = 0  # after a rollback or new settings, older work is stale, whatever max_staleness is
     phase: RunPhase = "training"
+    settings_step: int = 0  # when it changes, the receiver registers again to get the new configuration
 
 
 class Welcome(Message, frozen=True):

@@ -118,7 +118,7 @@ class Referee:
         self._state = state = self._replica.state
         if state.dataset_digest != self._dataset.digest:
             raise UserError("the referee's dataset is not the one that the run was created with")
-        config = state.config
+        config = state.get_config(0)
         retained_steps = settings.retained_steps or config.referee_retained_steps
         archive = self._replica.archive
         self._stages = [
@@ -138,7 +138,7 @@ class Referee:
             settings.device,
         )
         self._scorer = scorer = Scorer(
-            config, self._stages, self._dataset, endpoint, scoring, settings.directory / "spill"
+            state.get_config, self._stages, self._dataset, endpoint, scoring, settings.directory / "spill"
         )
         endpoint.register(AuditAssignment, self._handle_task, COORDINATORS)
         endpoint.register(
@@ -242,7 +242,7 @@ class Referee:
 
     async def _evaluate_steps(self, thread: AccountedThread) -> None:
         """Evaluate the latest step, idling in between. Steps are skipped when they come faster."""
-        config, stages = self._state.config, self._stages
+        config, stages = self._state.get_config(0), self._stages  # losses stay comparable when the shape changes
         sequence_cost = sum(stage.layout.parameter_count for stage in stages) * config.sequence_length
         sequence_count = min(MAX_EVALUATED_SEQUENCES, max(MIN_EVALUATED_SEQUENCES, EVALUATION_BUDGET // sequence_cost))
 

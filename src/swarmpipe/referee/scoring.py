@@ -9,7 +9,7 @@ import functools
 import random
 import time
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -45,14 +45,15 @@ MAX_LOSS = 100.0
 class Scorer:
     def __init__(
         self,
-        config: RunConfig,
+        get_config: Callable[[int], RunConfig],
         stages: Sequence[StageCopy],
         dataset: Dataset,
         endpoint: Endpoint,
         thread: AccountedThread,
         spill_directory: Path,
     ) -> None:
-        self._config = config
+        self._get_config = get_config
+        self._config = get_config(0)
         self._stages = stages
         self._dataset = dataset
         self._endpoint = endpoint
@@ -106,15 +107,16 @@ class Scorer:
         alarms = {node_id: score for node_id, score in path_scores.items() if score >= ALARM_SCORE}
         return dict.fromkeys(self._update_alarm_steps, ALARM_SCORE) | alarms
 
-    def _read_tokens(self, probe_index: int) -> Tokens:
-        size = self._config.microbatch_size
-        return self._dataset.read_heldout(self._config, "scoring", size, start=probe_index * size)
+    def _read_tokens(self, config: RunConfig, probe_index: int) -> Tokens:
+        size = config.microbatch_size
+        return self._dataset.read_heldout(config, "scoring", size, start=probe_index * size)
 
     def _compute_baseline(self, probe: PathLoss) -> float:
         assert probe.probe_index is not None
-        tokens, step = self._read_tokens(probe.probe_index), probe.lease_step
+        config, step = self._get_config(probe.lease_step), probe.lease_step
+        tokens = self._read_tokens(config, probe.probe_index)
         return compute_heldout_loss(
-            self._config, lambda index: self._stages[index].read_weights(step), tokens, select_precision()
+            config, lambda index: self._stages[index].read_weights(step), tokens, select_precision()
         )
 
     async def _fetch_tiles(self, stage_index: int, updates: Sequence[tuple[Contact, bytes]]) -> dict[int, Floats]:

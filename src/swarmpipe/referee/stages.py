@@ -8,7 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
-from swarmpipe.model.layout import StageLayout
+from swarmpipe.config.run import RunConfig
+from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.session_messages import GetSources, Sources
 from swarmpipe.protocol.work import get_step_span
@@ -55,6 +56,7 @@ class StageCopy:
         self.layout = layout
         self.saved = SavedWeights(layout)
         self.checkpoints = Checkpoints(get_checkpoint_directory(directory, layout.stage_index), layout, retained_steps)
+        self._layouts = {layout.config: layout}
         self._client = client
         self._archive = archive
         self._follower = StageFollower(client.endpoint, self.saved, self.checkpoints, needs_earlier_steps=True)
@@ -62,6 +64,12 @@ class StageCopy:
     @property
     def step(self) -> int:
         return self._follower.durable_step
+
+    def get_layout(self, config: RunConfig) -> StageLayout:
+        """Return the same object for the same settings, since executors are cached by it."""
+        if config not in self._layouts:
+            self._layouts[config] = create_layout(config, self.layout.stage_index)
+        return self._layouts[config]
 
     async def catch_up(self, audited_steps: Iterable[int], return_steps: Iterable[int] = ()) -> None:
         """audited_steps are those at which an update with an open audit was submitted or saved.

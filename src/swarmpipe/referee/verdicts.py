@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -10,6 +11,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from swarmpipe.config.types import Precision
+from swarmpipe.model.layout import StageLayout
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.protocol.audit_messages import AuditAssignment, ScreenTask, UpdateTask, Verdict
 from swarmpipe.protocol.encoding import decode
@@ -80,6 +82,7 @@ class TaskReplayer:
 
     def __init__(self, service: "VerdictService", stage: StageCopy, cache: ExecutorCache) -> None:
         self.steps: dict[int, TileReader] = {}
+        self.layout = stage.layout
         self._service = service
         self._stage = stage
         self._cache = cache
@@ -95,11 +98,15 @@ class TaskReplayer:
                 self.steps[step] = create_tile_reader(await self.compute(lambda: stage.read_weights(step)))
         return self.steps[step]
 
+    def select_layout(self, version: int) -> StageLayout:
+        self.layout = self._stage.get_layout(self._service.state.get_config(version))
+        return self.layout
+
     async def compute(self, function: Callable[[], T]) -> T:
         return await self._service.thread.run("audit", function)
 
     async def execute(self, weights: ReplayWeights, precision: Precision, function: Callable[[StageExecutor], T]) -> T:
-        return await self.compute(lambda: function(self._cache.load_executor(self._stage.layout, weights, precision)))
+        return await self.compute(lambda: function(self._cache.load_executor(self.layout, weights, precision)))
 
 
 class VerdictService:
@@ -177,9 +184,10 @@ class VerdictService:
             self._grant_public_key,
             "fp32",
             is_referee=True,
+            select_layout=replayer.select_layout,
         )
         verdict = await verify_task(assignment.task, assignment.seed, materials, deadline - time.monotonic())
-        node_id = verdict.node_id
+        node_id, materials = verdict.node_id, dataclasses.replace(materials, layout=replayer.layout)
         if verdict.outcome != "failed" or isinstance(assignment.task, ScreenTask):
             return verdict, None
         mismatch_count = self.state.penalties.count_offenses(node_id, "mismatch", self.state.step)

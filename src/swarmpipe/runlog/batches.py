@@ -17,6 +17,7 @@ class BatchTable(msgspec.Struct):
     complete_count: int = 0
     partial_count: int = 0
     missing_pair_count: int = 0  # (batch, stage) pairs of the partly applied batches
+    skipped_count: int = 0  # unsaved when the shape of a batch changed
 
     def select_batches(self, count: int) -> list[int]:
         reissued = self.reissue_ids[:count]
@@ -42,6 +43,10 @@ class BatchTable(msgspec.Struct):
         bit = 1 << stage_index
         for batch_id in batch_ids:
             self.stage_masks[batch_id] |= bit
+
+    def skip_unsaved(self) -> None:
+        self.skipped_count += len(self.reissue_ids)
+        self.reissue_ids = []
 
     def close_leases(self, oldest_fresh_step: int, stage_count: int) -> None:
         for step in [step for step in self.leases if step < oldest_fresh_step]:

@@ -1,12 +1,13 @@
 """Log entries and the stage records that StepSaved names. This is a stored format: add fields only with defaults."""
 
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 
 from swarmpipe.config.run import RunConfig
+from swarmpipe.data.mix_records import DatasetRecord
 from swarmpipe.protocol.encoding import decode
-from swarmpipe.runtime.errors import UserError
+from swarmpipe.runtime.errors import ProtocolError, UserError
 
 LOG_FORMAT_VERSION = 1
 PRICE_SCALE = 100  # a hop price of this value is one credit
@@ -169,6 +170,7 @@ class RunCreated(BaseEntry, frozen=True):
     config: RunConfig
     batches_per_epoch: int
     dataset_digest: bytes
+    datasets: list[DatasetRecord] = []  # the mix; none means the first dataset alone
 
 
 class RolesAssigned(BaseEntry, frozen=True):
@@ -248,6 +250,13 @@ class LearningRateChanged(BaseEntry, frozen=True):
     learning_rate: float  # replaces config.learning_rate; the schedule still applies
 
 
+class SettingsChanged(BaseEntry, frozen=True):
+    """config/changes.py says when each key applies. A mix applies to the batches that were never leased."""
+
+    values: dict[str, Any]
+    datasets: list[DatasetRecord] = []  # none keeps the mix
+
+
 class HeldoutMeasured(BaseEntry, frozen=True):
     step: int
     loss: float
@@ -299,6 +308,7 @@ OperatorEntry = (
     | InviteRevoked
     | PauseChanged
     | LearningRateChanged
+    | SettingsChanged
     | RollbackRequested
     | RollbackCancelled
     | FinishRequested
@@ -323,7 +333,10 @@ Entry = (
 
 
 def decode_entry(data: bytes) -> Entry:
-    entry: Entry = decode(data, Entry)  # type: ignore[arg-type]
+    try:
+        entry: Entry = decode(data, Entry)  # type: ignore[arg-type]
+    except ProtocolError as error:
+        raise UserError(f"the log has an entry that this release cannot read ({error}); upgrade swarmpipe") from error
     if isinstance(entry, RunCreated) and entry.format_version > LOG_FORMAT_VERSION:
         raise UserError(
             f"the log has format_version={entry.format_version}, but this release reads up to {LOG_FORMAT_VERSION}; "

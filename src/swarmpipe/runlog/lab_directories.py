@@ -1,7 +1,7 @@
 """The directories of the lab's processes: identities, secrets and the addresses of one run."""
 
 import secrets
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -33,6 +33,7 @@ class RunDescription(msgspec.Struct, frozen=True, kw_only=True):
     coordinators: list[Contact]
     referee: Contact
     relays: list[Contact]
+    weights: dict[str, float] = {}  # the initial mix by location, dataset first; none means dataset alone
 
 
 @dataclass(frozen=True)
@@ -90,11 +91,13 @@ def create_lab_directories(
     coordinators: Sequence[Address],
     referee: Address,
     relays: Sequence[Address] = (),
+    weights: Mapping[str, float] | None = None,
 ) -> None:
     """Write coordinator-N, referee, relay-N and admin under output_directory, each with only the secrets it needs."""
     description = RunDescription(
         config=config,
         dataset=dataset,
+        weights=dict(weights or {}),
         coordinators=[Contact(FIRST_COORDINATOR_ID + index, *address) for index, address in enumerate(coordinators)],
         referee=Contact(REFEREE_ID, *referee),
         relays=[Contact(FIRST_RELAY_ID + index, *address) for index, address in enumerate(relays)],

@@ -9,6 +9,7 @@ from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.protocol.session_messages import StepSummary
+from swarmpipe.protocol.versions import check_wire_version
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import Entry, RollbackRequested, RunCreated, StageRecord, StepSaved, decode_entry
 from swarmpipe.runlog.messages import Blobs, GetBlobs, ReadLog
@@ -99,6 +100,7 @@ class LogReplica:
     def __init__(self, archive: Archive, client: CoordinatorClient) -> None:
         self.archive = archive
         self.state = load_state(archive)
+        check_wire_version(self.state.config.min_wire_version if self.state else 0)
         self.listeners: list[Listener] = []
         self._client = client
         self._lock = asyncio.Lock()
@@ -122,6 +124,7 @@ class LogReplica:
             for entry in new_entries:
                 records = read_records(self.archive, entry)
                 self.state = apply_entry(self.state, entry, records)
+                check_wire_version(self.state.config.min_wire_version)
                 for listener in self.listeners:
                     listener(entry, records)
             if self.entry_count // SNAPSHOT_ENTRIES > snapshot_index:

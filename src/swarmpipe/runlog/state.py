@@ -1,11 +1,14 @@
 """The state of a run: a deterministic function of its log."""
 
 from collections.abc import Sequence
+from typing import Any
 
 import msgspec
 
+from swarmpipe.config.changes import PASS_KEYS, apply_changes
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.config.run import RunConfig
+from swarmpipe.data.mix_records import DataPhase, DatasetRecord
 from swarmpipe.ledger.accounting import Ledger
 from swarmpipe.protocol.contact import FIRST_WORKER_ID
 from swarmpipe.protocol.encoding import unpack_ids
@@ -65,12 +68,23 @@ class RunState(msgspec.Struct):
     min_version: int = 0
     restored_step: int = 0  # the first step number of the latest restore
     skipped_step_count: int = 0  # by all restores
+    data_phases: list[DataPhase] = []
+    file_learning_rate: float = 0.0  # of the latest SettingsChanged; config.learning_rate stays the initial rate
+    pending_values: dict[str, Any] = {}  # of PASS_KEYS, until the next step is saved
+    earlier_configs: list[tuple[int, RunConfig]] = []  # with the step that replaced each
+
+    def __post_init__(self) -> None:
+        if not self.data_phases:
+            self._add_data_phase(0, [DatasetRecord("", self.dataset_digest, 1.0)])
 
     @classmethod
     def create(cls, entry: entries.RunCreated) -> "RunState":
         stages = [StageState() for _ in range(entry.config.stage_count)]
         config = entry.config
-        return cls(config, entry.batches_per_epoch, entry.dataset_digest, stages, config.learning_rate, Progress())
+        state = cls(config, entry.batches_per_epoch, entry.dataset_digest, stages, config.learning_rate, Progress())
+        if entry.datasets:
+            state._add_data_phase(0, entry.datasets)
+        return state
 
     @property
     def step(self) -> int:
@@ -80,6 +94,11 @@ class RunState(msgspec.Struct):
     @property
     def next_step(self) -> int:
         return max(self.step + 1, self.restored_step)
+
+    @property
+    def settings_step(self) -> int:
+        """The first version of work that was computed with the PASS_KEYS of config."""
+        return self.earlier_configs[-1][0] if self.earlier_configs else 0
 
     @property
     def has_last_step(self) -> bool:
@@ -117,6 +136,10 @@ class RunState(msgspec.Struct):
     @property
     def next_node_id(self) -> int:
         return FIRST_WORKER_ID + len(self.nodes)
+
+    def get_config(self, version: int) -> RunConfig:
+        """Return the settings of the passes that used the weights of this step."""
+        return next((config for stop_step, config in self.earlier_configs if version < stop_step), self.config)
 
     def get_base_rate(self, step: int) -> float:
         """Return the base_learning_rate that produced step. A change takes effect after the step in progress."""
@@ -219,6 +242,8 @@ class RunState(msgspec.Struct):
                     self.divergence, self.baseline_step = "", self.step
             case entries.LearningRateChanged():
                 self._set_base_rate(entry.learning_rate)
+            case entries.SettingsChanged():
+                self._apply_settings(entry)
             case entries.HeldoutMeasured():
                 self.heldout_losses.append((entry.step, entry.loss))
                 del self.heldout_losses[:-MAX_HELDOUT_LOSS_COUNT]
@@ -246,6 +271,30 @@ class RunState(msgspec.Struct):
                 self.phase = "finished"
                 self.ledger.apply_settlement(self.step)
         self.entry_count += 1
+
+    def _apply_settings(self, entry: entries.SettingsChanged) -> None:
+        values = dict(entry.values)
+        if "learning_rate" in values:
+            self.file_learning_rate = values.pop("learning_rate")
+            self._set_base_rate(self.file_learning_rate)
+        self.pending_values.update({key: values.pop(key) for key in PASS_KEYS if key in values})
+        self.config = apply_changes(self.config, values)
+        if entry.datasets:
+            self._add_data_phase(self.batches.next_batch_id, entry.datasets)
+            self.baseline_step = max(0, self.step)  # the held-out data is that of the first dataset
+
+    def _apply_pending_values(self) -> None:
+        previous, self.config = self.config, apply_changes(self.config, self.pending_values)
+        self.earlier_configs.append((self.step, previous))
+        self.pending_values, self.min_version = {}, self.step
+        self.batches.close_leases(self.step, previous.stage_count)
+        if any(getattr(previous, key) != getattr(self.config, key) for key in ("sequence_length", "microbatch_size")):
+            self.batches.skip_unsaved()
+            self._add_data_phase(self.batches.next_batch_id, self.data_phases[-1].datasets)
+
+    def _add_data_phase(self, first_batch_id: int, datasets: list[DatasetRecord]) -> None:
+        config = self.config
+        self.data_phases.append(DataPhase(first_batch_id, config.sequence_length, config.microbatch_size, datasets))
 
     def _set_base_rate(self, learning_rate: float) -> None:
         if learning_rate != self.base_learning_rate:
@@ -287,3 +336,5 @@ class RunState(msgspec.Struct):
         append_point(self.progress.steps, point)
         self.batches.close_leases(max(self.min_version, entry.step - config.max_staleness), config.stage_count)
         self.ledger.apply_step(config, entry.step, records)
+        if self.pending_values:
+            self._apply_pending_values()

@@ -16,16 +16,17 @@ from typing import Protocol, cast
 
 from cryptography import x509
 
+from swarmpipe.protocol.versions import MIN_WIRE_VERSION, WIRE_VERSION, find_version_conflict
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport.errors import IncompatiblePeerError
 from swarmpipe.transport.frames import TLS_RECORD_BYTES
 from swarmpipe.transport.link import Link, LinkStream, get_wire_size
 from swarmpipe.transport.pacing import ConnectionSample
 
-# Increase with every incompatible change of a message or of the framing. The layout of HELLO never changes.
-WIRE_VERSION = 3
 MAGIC = b"SWRM"
-HELLO = struct.Struct("!4sH8sB")  # magic, wire version, session id, length of the link label that follows
+HELLO = struct.Struct("!4sH8sB")  # magic, wire version, session id, length of the link label
+# HELLO never changes, since every release reads it. From version 3 on this follows it, and then the label.
+MIN_VERSION = struct.Struct("!H")
 
 # Bytes that the kernel and the event loop hold beyond those in flight. They cannot be overtaken by CONTROL frames.
 KERNEL_UNSENT_BYTES = 32 * 1024
@@ -185,7 +186,9 @@ class Stream(asyncio.Protocol):
         self.local_port: int = transport.get_extra_info("sockname")[1]
         limit_unsent_bytes(transport)
         label = b"" if self._link is None else self._link.label
-        transport.write(HELLO.pack(MAGIC, WIRE_VERSION, self._session_id, len(label)) + label)
+        transport.write(
+            HELLO.pack(MAGIC, WIRE_VERSION, self._session_id, len(label)) + MIN_VERSION.pack(MIN_WIRE_VERSION) + label
+        )
         if self._link is not None:
             self._link_stream = self._link.open_stream(transport, self)
         if self.is_client:
@@ -270,14 +273,14 @@ class Stream(asyncio.Protocol):
         if self.is_closed or len(data) < HELLO.size:
             return b""
         _, version, self.peer_session_id, label_length = HELLO.unpack_from(data)
-        stop = HELLO.size + label_length
-        if version != WIRE_VERSION:
-            advice = "upgrade swarmpipe" if version > WIRE_VERSION else "install the swarmpipe release that it runs"
-            reason = f"the peer uses wire version {version} and this installation uses {WIRE_VERSION}: {advice}"
+        start = HELLO.size + MIN_VERSION.size
+        stop = start + label_length
+        (min_version,) = MIN_VERSION.unpack_from(data, HELLO.size) if len(data) >= start else (0,)
+        if reason := find_version_conflict(version, min_version):
             self.close(reason, IncompatiblePeerError)
         if self.is_closed or len(data) < stop:
             return b""
         self._hello = None
         if self._link_stream is not None:
-            self._link_stream.start(data[HELLO.size : stop])
+            self._link_stream.start(data[start:stop])
         return data[stop:]

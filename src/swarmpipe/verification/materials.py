@@ -213,6 +213,8 @@ class Materials:
     precision: Precision
     is_referee: bool = False
     fetch_latest_pass: Callable[[], Awaitable[ReceiptTask | None]] | None = None  # of the subject, for screens
+    # Returns the layout that work of a version was computed with, or raises MissingWeightsError. None: layout.
+    select_layout: Callable[[int], StageLayout] | None = None
 
 
 async def gather_in_order(awaitables: Iterable[Awaitable[T]]) -> list[T]:

@@ -78,6 +78,7 @@ class Screen:
     async def _fetch_prefixes(self, receipt: Receipt, tokens: bytes) -> tuple[PassInputs, Sequence[Payload] | None]:
         """Return the inputs and the signed output of the screened tokens."""
         context, config, index = self._context, self._context.config, self._sequence_index
+        context.check_settings(max(receipt.weights_step, self._task.step - config.max_staleness))
         validate_receipt_shape(context.layout, receipt)
         chunk_index = index * config.sequence_length // ACTIVATION_CHUNK_ROWS
         indices, chunk_count = range(chunk_index, chunk_index + 1), count_activation_chunks(config)

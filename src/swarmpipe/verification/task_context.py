@@ -5,6 +5,7 @@ import math
 import random
 from collections.abc import Awaitable, Callable, Iterator
 
+from swarmpipe.model.layout import StageLayout
 from swarmpipe.protocol.audit_messages import ReceiptTask
 from swarmpipe.protocol.signing import S, Signed
 from swarmpipe.runtime.errors import ProtocolError
@@ -32,6 +33,13 @@ class InvalidTaskError(Exception):
     """The task does not rest on its subject's signature, so it says nothing about the subject."""
 
 
+class LayoutChangedError(Exception):
+    """The work was computed under other settings. The task must start again with this layout."""
+
+    def __init__(self, layout: StageLayout) -> None:
+        self.layout = layout
+
+
 @contextlib.contextmanager
 def attribute_errors(node_id: int) -> Iterator[None]:
     """Treat malformed or inconsistent data as a false statement of node_id, who must have signed its root."""
@@ -55,6 +63,13 @@ class TaskContext:
         self.latest_pass: ReceiptTask | None = None
         self.small_mismatch: FalseStatementError | None = None  # the first
         self.seed = seed
+        self._select_layout = materials.select_layout
+
+    def check_settings(self, version: int) -> None:
+        """The first call decides under which settings the whole task is replayed."""
+        select_layout, self._select_layout = self._select_layout, None
+        if select_layout and (layout := select_layout(version)) is not self.layout:
+            raise LayoutChangedError(layout)
 
     def create_random(self, purpose: str) -> random.Random:
         """Return a generator that depends only on the seed and purpose, not on the order of downloads."""

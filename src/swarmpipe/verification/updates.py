@@ -104,6 +104,7 @@ class UpdateAudit:
         except ProtocolError as error:
             raise InvalidTaskError(str(error)) from error
         header = self._context.verify_subject_statement(self._node_id, signed, UpdateHeader)
+        self._context.check_settings(header.version)
         if header.stage_index != self._context.layout.stage_index:
             raise InvalidTaskError(f"update {header.sequence} belongs to stage {header.stage_index}")
         return header
@@ -228,6 +229,7 @@ async def verify_update(context: TaskContext, task: UpdateTask) -> None:
 
 async def verify_receipt(context: TaskContext, task: ReceiptTask) -> None:
     receipt = context.verify_subject_statement(task.node_id, task.receipt, Receipt)
+    context.check_settings(receipt.weights_step)
     if receipt.token_digest != hash_bytes(task.tokens) or receipt.stage_index != context.layout.stage_index:
         raise InvalidTaskError(f"the receipt of batch {receipt.batch_id} has other tokens or another stage")
     with attribute_errors(task.node_id):

@@ -1,6 +1,7 @@
 """The verifier that auditors, the referee and evidence replay share. A verdict depends only on its arguments."""
 
 import asyncio
+import dataclasses
 
 from swarmpipe.protocol.audit_messages import (
     Outcome,
@@ -16,7 +17,7 @@ from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.verification.aggregates import verify_tile
 from swarmpipe.verification.materials import Materials, MissingWeightsError, UnansweredError, WithheldError
 from swarmpipe.verification.screens import Screen
-from swarmpipe.verification.task_context import FalseStatementError, InvalidTaskError, TaskContext
+from swarmpipe.verification.task_context import FalseStatementError, InvalidTaskError, LayoutChangedError, TaskContext
 from swarmpipe.verification.updates import verify_audit, verify_receipt, verify_update
 
 MAX_REASON_LENGTH = 500
@@ -30,7 +31,11 @@ async def verify_task(task: Task, seed: bytes, materials: Materials, timeout_s: 
     node_id, reason, is_small_mismatch = 0, "", False
     try:
         async with asyncio.timeout(timeout_s):
-            await _dispatch_task(context, task)
+            try:
+                await _dispatch_task(context, task)
+            except LayoutChangedError as change:
+                context = TaskContext(dataclasses.replace(materials, layout=change.layout, select_layout=None), seed)
+                await _dispatch_task(context, task)
         if context.small_mismatch is not None:
             raise context.small_mismatch
     except FalseStatementError as error:

@@ -17,6 +17,7 @@ from swarmpipe.protocol.identity_messages import SEQUENCE_BITS, ConfirmRunning
 from swarmpipe.protocol.peer_messages import FetchChunks, FetchPublished
 from swarmpipe.protocol.session_messages import Credit, GetCredit, Heartbeat, Leave, Welcome
 from swarmpipe.protocol.signing import Signer
+from swarmpipe.protocol.versions import check_wire_version
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import TaskSet
@@ -177,7 +178,13 @@ class Worker:
         assert self.session.supervisor is not None
         self._contact = None
         self.events.emit("registered", stage_index=welcome.stage_index, coordinator_id=self.session.supervisor.node_id)
-        if self.replica is None or self.replica.context.stage_index != welcome.stage_index:
+        check_wire_version(welcome.config.min_wire_version)
+        context = self.replica.context if self.replica else None
+        if (
+            context is None
+            or context.stage_index != welcome.stage_index
+            or context.view.settings_step < welcome.view.settings_step
+        ):
             try:
                 self._start_replica(welcome)
             except OSError as error:

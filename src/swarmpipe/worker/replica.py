@@ -80,7 +80,10 @@ class Replica:
             self.context.session.send(update.create_submission(self.evidence.get_clearance(update.update_id)))
 
     def handle_view(self, connection: Connection, view: StageView) -> None:
-        self.set_view(view)
+        if view.settings_step > self.context.view.settings_step:
+            self.context.session.register_again()
+        else:
+            self.set_view(view)
 
     def set_view(self, view: StageView) -> None:
         context = self.context

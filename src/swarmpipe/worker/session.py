@@ -37,6 +37,7 @@ class Session:
         self.last_error = ""
         self._timeout_s = CALL_TIMEOUT_S  # the run's heartbeat_timeout_s, once it is known
         self._expiry_time = math.inf
+        self.needs_welcome = False
         self._changes = Notifier()
         self._heartbeat_request = asyncio.Event()
 
@@ -59,6 +60,11 @@ class Session:
     def request_heartbeat(self) -> None:
         self._heartbeat_request.set()
 
+    def register_again(self) -> None:
+        """Ask for a new Welcome. The supervisor keeps the session."""
+        self.needs_welcome = True
+        self._heartbeat_request.set()
+
     async def run(
         self,
         get_contact: Callable[[], Awaitable[Contact]],
@@ -70,6 +76,7 @@ class Session:
             supervisor, welcome = await self._register(get_contact, previous)
             self.supervisor = previous = supervisor
             self.coordinators, self._timeout_s = welcome.coordinators, welcome.config.heartbeat_timeout_s
+            self.needs_welcome = False
             on_welcome(welcome)
             self._expiry_time = math.inf
             self._changes.notify()
@@ -95,6 +102,8 @@ class Session:
             self.round_trip.add(time.monotonic() - start_time)
             await self._heartbeat_request.wait()
             timer.cancel()
+            if self.needs_welcome:
+                return
         raise UnavailableError(f"this process was suspended for more than heartbeat_timeout_s={self._timeout_s:g}")
 
     async def _register(

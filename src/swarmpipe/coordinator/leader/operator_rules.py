@@ -1,7 +1,12 @@
 """Which of the operator's requests the leader refuses."""
 
+from swarmpipe.config.changes import CHANGEABLE_KEYS, apply_changes
+from swarmpipe.config.run import RunConfig
+from swarmpipe.optimization.schedule import get_rate_factor
+from swarmpipe.protocol.versions import WIRE_VERSION
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.errors import UserError
 
 MAX_RATE_INCREASE = 2.0
 MAX_RATE_DECREASE = 10.0
@@ -28,6 +33,8 @@ def find_operator_rejection(state: RunState, entry: entries.OperatorEntry, is_co
         return f"training ended at step {state.step}; start a new run from an export of it with initial_weights"
     if isinstance(entry, entries.RollbackRequested) and not 0 <= entry.step <= state.step:
         return f"step {entry.step} is not saved; the latest saved step is {state.step}"
+    if isinstance(entry, entries.SettingsChanged):
+        return _find_settings_rejection(state, entry, is_confirmed)
     if isinstance(entry, entries.LearningRateChanged):
         return find_rate_rejection(state, entry.learning_rate, is_confirmed)
     return ""
@@ -46,3 +53,32 @@ def find_rate_rejection(state: RunState, learning_rate: float, is_confirmed: boo
         f"learning_rate={learning_rate:g} is {learning_rate / current:.3g} times the current {current:g}; "
         f"a rate outside {minimum:g} to {maximum:g} needs --yes"
     )
+
+
+def _find_settings_rejection(state: RunState, entry: entries.SettingsChanged, is_confirmed: bool) -> str:
+    if fixed_keys := sorted(entry.values.keys() - CHANGEABLE_KEYS):
+        return f"{', '.join(fixed_keys)} cannot change during a run"
+    try:
+        config = apply_changes(state.config, state.pending_values | entry.values)
+    except UserError as error:
+        return str(error)
+    if config.min_wire_version > WIRE_VERSION:
+        return f"min_wire_version={config.min_wire_version} is above the leader's {WIRE_VERSION}; upgrade the lab first"
+    digests = [record.digest for record in state.data_phases[-1].datasets]
+    if entry.datasets and [record.digest for record in entry.datasets[: len(digests)]] != digests:
+        return "another command has changed the datasets; repeat this one"
+    if "learning_rate" in entry.values and (
+        rejection := find_rate_rejection(state, config.learning_rate, is_confirmed)
+    ):
+        return rejection
+    return "" if is_confirmed else _find_schedule_doubt(state, config)
+
+
+def _find_schedule_doubt(state: RunState, config: RunConfig) -> str:
+    step = state.next_step + 1 - state.skipped_step_count  # the first whose rate is not in the log yet
+    if config.total_steps != state.config.total_steps and 0 < config.total_steps < step:
+        return f"total_steps={config.total_steps} ends the run now, at step {step - 2}; that needs --yes"
+    ratio = get_rate_factor(config, step, state.training_s) / get_rate_factor(state.config, step, state.training_s)
+    if 1 / MAX_RATE_INCREASE <= ratio <= MAX_RATE_INCREASE:
+        return ""
+    return f"the new schedule makes the learning rate of step {step} jump by a factor of {ratio:.3g}; that needs --yes"

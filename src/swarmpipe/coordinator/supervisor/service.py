@@ -17,7 +17,7 @@ from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.coordinator.supervisor.incarnations import IncarnationRegistry
 from swarmpipe.coordinator.supervisor.leases import LeasePool
 from swarmpipe.coordinator.supervisor.stage import MEMBER_MESSAGE_TYPES, Supervisor
-from swarmpipe.data.dataset import Dataset
+from swarmpipe.data.mixture import Mixture
 from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.blobs import hash_bytes
@@ -49,7 +49,7 @@ class SupervisorService:
         lab: LabDirectory,
         state: RunState,
         endpoint: Endpoint,
-        dataset: Dataset,
+        mixture: Mixture,
         statuses: dict[int, StageStatus],
         leader_service: LeaderService,
         events: EventLog,
@@ -60,7 +60,7 @@ class SupervisorService:
         self._secret = lab.load_secret()
         self._state = state
         self._endpoint = endpoint
-        self._dataset = dataset
+        self._mixture = mixture
         self._statuses = statuses
         self._leader_service = leader_service
         self._events = events
@@ -291,14 +291,14 @@ class SupervisorService:
             raise UnavailableError("the dataset is unavailable") from error
 
     def _read_batches(self, node_id: int, batch_ids: list[int], lease_step: int) -> list[tuple[Ticket, bytes]]:
-        config, batches = self._state.config, []
+        config, batches = self._state.get_config(lease_step), []
         for batch_id in batch_ids:
             probe_index = self._secret.get_probe_index(batch_id, lease_step, config.probe_rate)
             if probe_index is None:
-                tokens = self._dataset.read_batch(config, batch_id)
+                tokens = self._mixture.read_batch(batch_id)
             else:
                 size = config.microbatch_size
-                tokens = self._dataset.read_heldout(config, "scoring", size, start=probe_index * size)
+                tokens = self._mixture.first.read_heldout(config, "scoring", size, start=probe_index * size)
             data = encode_tokens(config, tokens)
             batches.append((self._secret.sign_ticket(Lease(batch_id, lease_step, node_id, hash_bytes(data))), data))
         return batches

@@ -17,6 +17,7 @@ from swarmpipe.coordinator.supervisor.round import Round
 from swarmpipe.coordinator.supervisor.settlement import Settlement
 from swarmpipe.coordinator.supervisor.stage_status import describe_replicas, describe_traffic, get_median_return_s
 from swarmpipe.coordinator.supervisor.stage_wiring import StageWiring
+from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Contact
 from swarmpipe.protocol.encoding import encode_blob, pack_ids
@@ -129,6 +130,8 @@ class Supervisor:
         stage, state = self.stage, self.stage.state
         if isinstance(entry, entries.StepSaved):
             record = records[stage.stage_index]
+            if state.settings_step == entry.step:
+                stage.layout = create_layout(state.config, stage.stage_index)
             for work in record.work:
                 if member := stage.members.get(work.node_id):
                     member.submitted = {
@@ -375,6 +378,7 @@ class Supervisor:
             min(1.0, state.next_learning_rate / stage.config.learning_rate),
             min_version=state.min_version,
             phase=state.phase,
+            settings_step=state.settings_step,
         )
 
     def _create_status(self) -> StageStatus:

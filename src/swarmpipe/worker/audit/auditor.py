@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from swarmpipe.config.types import Precision
+from swarmpipe.model.layout import StageLayout
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.protocol.audit_messages import (
     Attestation,
@@ -151,8 +152,16 @@ class Auditor:
             context.grant_public_key,
             context.precision,
             fetch_latest_pass=lambda: self._fetch_latest_pass(assignment),
+            select_layout=self._select_layout,
         )
         return await verify_task(assignment.task, assignment.seed, materials, assignment.timeout_s)
+
+    def _select_layout(self, version: int) -> StageLayout:
+        """Only the referee has the settings of earlier steps. Those of a later one may not have arrived here."""
+        context = self.context
+        if version < context.view.settings_step or context.session.needs_welcome:
+            raise MissingWeightsError(f"version={version} may have other settings than this replica")
+        return context.layout
 
     async def _fetch_latest_pass(self, assignment: AuditAssignment) -> ReceiptTask | None:
         try:

@@ -1,0 +1,29 @@
+"""Which keys of a running run can change, and from when."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import msgspec
+
+from swarmpipe.config.run import RunConfig
+from swarmpipe.runtime.errors import UserError
+
+# Only coordinators act on these, so they apply at once.
+IMMEDIATE_KEYS = (
+    "learning_rate",
+    "total_steps",
+    "total_seconds",
+    "decay_fraction",
+    "decay_start_step",
+    "pause_on_divergence",
+)
+# Passes depend on these. They change when a step is saved, and no work of an earlier version is accepted afterwards.
+PASS_KEYS = ("sequence_length", "microbatch_size", "arithmetic", "inexact_accounts", "min_wire_version")
+CHANGEABLE_KEYS = IMMEDIATE_KEYS + PASS_KEYS
+
+
+def apply_changes(config: RunConfig, values: Mapping[str, Any]) -> RunConfig:
+    try:
+        return msgspec.convert(msgspec.structs.asdict(config) | dict(values), RunConfig)
+    except msgspec.ValidationError as error:
+        raise UserError(f"invalid run configuration: {error}") from error

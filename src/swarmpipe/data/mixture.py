@@ -1,0 +1,109 @@
+"""Maps batch ids to samples of several datasets. Each dataset continues from one phase to the next."""
+
+import bisect
+import functools
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from swarmpipe.config.run import RunConfig
+from swarmpipe.data.dataset import Dataset
+from swarmpipe.data.mix_records import DataPhase, DatasetRecord
+from swarmpipe.runtime.errors import UserError
+
+CYCLE_LENGTH = 10_000  # batches; weights are exact to one batch of a cycle
+
+
+def create_mix(first: Dataset, weights: Mapping[str, float], config: RunConfig) -> list[DatasetRecord]:
+    """Open and check the datasets of weights, whose first key is the location of first."""
+    first_weight, *_ = weights.values()
+    records = [DatasetRecord("", first.digest, first_weight)]
+    for location, weight in list(weights.items())[1:]:
+        digest = check_compatibility(first, location, config)
+        if digest in [record.digest for record in records]:
+            raise UserError(f"dataset {location} is a copy of another dataset of the mix")
+        records.append(DatasetRecord(location, digest, weight))
+    return records
+
+
+def check_compatibility(first: Dataset, location: str, config: RunConfig) -> bytes:
+    """Return the digest of the dataset at location, if it can be mixed with first."""
+    dataset = Dataset.open(location)
+    if (dataset.vocabulary_size, dataset.read_tokenizer()) != (first.vocabulary_size, first.read_tokenizer()):
+        raise UserError(f"dataset {location} has another tokenizer or end token than the run's first dataset")
+    dataset.count_batches(config)
+    return dataset.digest
+
+
+@functools.lru_cache(maxsize=64)
+def _create_cycle(weights: tuple[float, ...]) -> list[list[int]]:
+    """Return the sorted positions of each dataset in a cycle. They are spread evenly, so every step has the mix."""
+    counts = [max(1, round(CYCLE_LENGTH * weight / sum(weights))) if weight else 0 for weight in weights]
+    slots = sorted(((rank + 0.5) / count, index) for index, count in enumerate(counts) for rank in range(count))
+    positions: list[list[int]] = [[] for _ in weights]
+    for position, (_, index) in enumerate(slots):
+        positions[index].append(position)
+    return positions
+
+
+def _count_batches(phase: DataPhase, stop_batch_id: int) -> list[int]:
+    """Return how many of the phase's batches before stop_batch_id each dataset supplies."""
+    cycle = _create_cycle(tuple(record.weight for record in phase.datasets))
+    cycle_count, position = divmod(stop_batch_id - phase.first_batch_id, sum(map(len, cycle)))
+    return [cycle_count * len(positions) + bisect.bisect_left(positions, position) for positions in cycle]
+
+
+class Mixture:
+    """phases may grow. Datasets are opened on first use, so one that is unavailable delays only its own batches."""
+
+    def __init__(
+        self, first: Dataset, config: RunConfig, phases: Sequence[DataPhase], cache_directory: Path | None = None
+    ) -> None:
+        self.first = first
+        self._config = config
+        self._phases = phases
+        self._cache_directory = cache_directory
+        self._datasets = {first.digest: first}
+        self._start_ids: dict[tuple[int, int], int] = {}
+
+    def read_batch(self, batch_id: int) -> NDArray[np.uint32]:
+        phase_index = bisect.bisect_right(self._phases, batch_id, key=lambda phase: phase.first_batch_id) - 1
+        phase = self._phases[phase_index]
+        counts, later_counts = _count_batches(phase, batch_id), _count_batches(phase, batch_id + 1)
+        index = next(index for index, count in enumerate(counts) if later_counts[index] > count)
+        dataset_batch_id = self._get_start_id(phase_index, index) + counts[index]
+        return self._open_dataset(index).read_batch(self._get_config(phase), dataset_batch_id)
+
+    def _get_start_id(self, phase_index: int, index: int) -> int:
+        """Return the first batch of a dataset that no earlier phase has used, in the shape of this phase."""
+        if (phase_index, index) not in self._start_ids:
+            start_id, used_phase = 0, None
+            for phase, following in zip(
+                self._phases[: phase_index + 1], [*self._phases[1 : phase_index + 1], None], strict=True
+            ):
+                if index >= len(phase.datasets) or not phase.datasets[index].weight:
+                    continue
+                if used_phase:
+                    configs = self._get_config(used_phase), self._get_config(phase)
+                    start_id = self._open_dataset(index).convert_position(start_id, *configs)
+                if following:
+                    start_id += _count_batches(phase, following.first_batch_id)[index]
+                used_phase = phase
+            self._start_ids[phase_index, index] = start_id
+        return self._start_ids[phase_index, index]
+
+    def _get_config(self, phase: DataPhase) -> RunConfig:
+        shape = {"sequence_length": phase.sequence_length, "microbatch_size": phase.microbatch_size}
+        return msgspec.structs.replace(self._config, **shape)
+
+    def _open_dataset(self, index: int) -> Dataset:
+        record = self._phases[-1].datasets[index]
+        if record.digest not in self._datasets:
+            dataset = Dataset.open(record.location, self._cache_directory)
+            if dataset.digest != record.digest:
+                raise UserError(f"dataset {record.location} has changed since it was added to the run")
+            self._datasets[record.digest] = dataset
+        return self._datasets[record.digest]

@@ -1,0 +1,116 @@
+"""Turns an edited run file into one log entry."""
+
+import asyncio
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+
+from swarmpipe.config.changes import CHANGEABLE_KEYS, PASS_KEYS, apply_changes
+from swarmpipe.config.run import RunConfig
+from swarmpipe.data.mix_records import DatasetRecord
+from swarmpipe.operations.client import AdminClient
+from swarmpipe.operations.messages import CheckDataset, DatasetCheck, GetSettings, RunSettings
+from swarmpipe.operations.run_file import RunFile, check_config
+from swarmpipe.runlog.entries import SettingsChanged
+from swarmpipe.runlog.lab_directories import RunDescription, format_address
+from swarmpipe.runtime.errors import UserError
+
+DATASET_TIMEOUT_S = 120.0
+
+
+def find_changes(run_file: RunFile, config: RunConfig, source: str = "run") -> dict[str, Any]:
+    """Return the file's values that differ from config. Keys that it omits stay: another release has other defaults."""
+    values = {key: getattr(run_file.config, key) for key in sorted(run_file.written_keys)}
+    changes = {key: value for key, value in values.items() if value != getattr(config, key)}
+    if fixed := [
+        f"{k}={changes[k]!r}; the {source} has {getattr(config, k)!r}" for k in changes if k not in CHANGEABLE_KEYS
+    ]:
+        raise UserError(
+            f"these keys cannot change during a run: {'. '.join(fixed)}. "
+            f"Those that can are {', '.join(CHANGEABLE_KEYS)} and [[datasets]]"
+        )
+    return changes
+
+
+async def update_run(
+    client: AdminClient, lab: RunDescription, run_file: RunFile, is_confirmed: bool, report: Callable[[str], None]
+) -> None:
+    """Apply every change or none."""
+    _check_addresses(lab, run_file)
+    settings = await client.query(GetSettings(), RunSettings)
+    changes = find_changes(run_file, settings.config)
+    config = apply_changes(settings.config, changes)
+    check_config(config)
+    datasets = await _resolve_mix(client, lab, run_file, config, settings.datasets, is_confirmed)
+    is_mix_changed = datasets != settings.datasets
+    if changes or is_mix_changed:
+        await client.commit_entry(SettingsChanged(changes, datasets if is_mix_changed else []), is_confirmed)
+    else:
+        report("The file changes nothing.")
+    for key, value in changes.items():
+        previous = settings.learning_rate if key == "learning_rate" else getattr(settings.config, key)
+        report(f"{key}: {previous} -> {value}" + (", once the next step is saved" if key in PASS_KEYS else ""))
+    if "learning_rate" not in changes and settings.learning_rate != config.learning_rate:
+        report(f"learning_rate stays {settings.learning_rate:g}, as a command set it; the file's value is unchanged.")
+    for record in datasets if is_mix_changed else ():
+        report(f"{record.weight / sum(other.weight for other in datasets):6.1%} {record.location or lab.dataset}")
+
+
+def _check_addresses(lab: RunDescription, run_file: RunFile) -> None:
+    for key, addresses, contacts in [
+        ("coordinators", run_file.coordinators, lab.coordinators),
+        ("referee", [run_file.referee], [lab.referee]),
+        ("relays", run_file.relays, lab.relays),
+    ]:
+        if addresses != [(contact.host, contact.port) for contact in contacts]:
+            raise UserError(f"[lab] {key} cannot change during a run; `swarmpipe admin restore` moves a lab")
+
+
+async def _resolve_mix(
+    client: AdminClient,
+    lab: RunDescription,
+    run_file: RunFile,
+    config: RunConfig,
+    current: list[DatasetRecord],
+    is_confirmed: bool,
+) -> list[DatasetRecord]:
+    """A dataset is known by its digest, so one that moves keeps its position. One that the file drops gets weight 0."""
+    records: dict[bytes, DatasetRecord] = {}
+    known_digests = {record.location or lab.dataset: record.digest for record in current}
+    for location, weight in run_file.weights.items():
+        is_first = location == run_file.dataset
+        if is_first and location == lab.dataset:
+            digest = await _check_dataset(client, "", config)
+        elif not weight and location in known_digests:
+            digest = known_digests[location]
+        else:
+            digest = await _check_dataset(client, location, config)
+        if is_first and digest != current[0].digest:
+            raise UserError(f"[lab] dataset cannot change during a run; name {location} in a [[datasets]] table")
+        if digest in records:
+            raise UserError(f"dataset {location} is a copy of another dataset of the mix")
+        records[digest] = DatasetRecord("" if is_first else location, digest, weight)
+    for record in current:
+        if record.digest not in records and record.weight and not is_confirmed:
+            raise UserError(
+                f"the file lacks dataset {record.location} as it was added; give it weight = 0, or use --yes"
+            )
+    kept = [records.pop(record.digest, msgspec.structs.replace(record, weight=0.0)) for record in current]
+    return kept + list(records.values())
+
+
+async def _check_dataset(client: AdminClient, location: str, config: RunConfig) -> bytes:
+    """Return the digest. Any coordinator may come to issue the batches, so each that is up must read the same data."""
+    request = CheckDataset(location, config)
+    calls = (client.endpoint.call(contact, request, DatasetCheck, DATASET_TIMEOUT_S) for contact in client.contacts)
+    replies = await asyncio.gather(*calls, return_exceptions=True)
+    digests = set()
+    for contact, reply in zip(client.contacts, replies, strict=True):
+        if isinstance(reply, DatasetCheck):
+            if reply.rejection:
+                raise UserError(f"coordinator {format_address(contact.host, contact.port)}: {reply.rejection}")
+            digests.add(reply.digest)
+    if len(digests) != 1:
+        raise UserError(f"the coordinators found {len(digests)} versions of dataset {location}; expected 1")
+    return digests.pop()

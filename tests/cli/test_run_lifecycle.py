@@ -1,0 +1,78 @@
+"""The operator's manual on a real run, from a mistyped learning rate to the payout."""
+
+import json
+
+import pytest
+
+from swarmpipe.operations.runs import locate_run
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.replica import iterate_entries, load_state
+from tests.cli.commands import get_error, run_command
+from tests.cli.deployment import Deployment
+
+pytestmark = pytest.mark.swarm
+
+SETTINGS = "snapshot_steps = 2\nmicrobatch_size = 4\n"
+
+
+def read_events(directory, event):
+    records = (json.loads(line) for path in directory.glob("**/events.jsonl") for line in path.read_text().splitlines())
+    return [record for record in records if record["event"] == event]
+
+
+def export_weights(run, step):
+    run_command("export", run.lab, "--step", step, "--output-directory", run.directory / f"model-{step}")
+    return [path.read_bytes() for path in sorted((run.directory / f"model-{step}").glob("*.safetensors"))]
+
+
+def check_divergence_and_rollback(run):
+    assert "needs --yes" in get_error("admin", "learning-rate", run.lab, 0.9)
+    run_command("admin", "learning-rate", run.lab, 0.9, "--yes")
+    run.wait_for_status(lambda status: "diverged" in "".join(status["pause_reasons"]))
+    assert "is not saved" in get_error("admin", "rollback", run.lab, "--step", 1000)
+    assert "3" in [line.split()[0] for line in run_command("admin", "steps", run.lab).splitlines()]
+    output = run_command("admin", "rollback", run.lab, "--step", 3)
+    assert "The learning rate is 0.009 again" in output
+    new_step = int(output.splitlines()[-1].split()[1])
+    run.wait_for_steps(1)
+    assert export_weights(run, new_step) == export_weights(run, 3) != []
+
+
+def check_update(run):
+    corpus = run.directory / "more.jsonl"
+    corpus.write_text("".join(json.dumps({"text": f"document {index} " * 40}) + "\n" for index in range(500)))
+    run_command("data", "prepare", corpus, "--output-directory", run.directory / "more")
+    text = run.path.read_text()
+    run.path.write_text(text + "momentum = 0.5\nsequence_length = 256\n")
+    assert "cannot change during a run: momentum=0.5" in get_error("admin", "update", run.lab, run.path)
+    run.path.write_text(text + 'sequence_length = 256\n[[datasets]]\nlocation = "more"\nweight = 3\n')
+    output = run_command("admin", "update", run.lab, run.path)
+    assert "sequence_length: 128 -> 256" in output and "75.0%" in output
+    assert "changes nothing" in run_command("admin", "update", run.lab, run.path)
+    run.wait_for_steps(4)
+
+
+def test_run_is_rolled_back_updated_and_finished(tmp_path, dataset):
+    with Deployment(tmp_path, dataset, settings=SETTINGS) as run:
+        run.start_lab("coordinator-0", "referee", "relay-0")
+        run.start_lab_workers()
+        run.wait_for_status(lambda status: status["step"] >= 4)
+        check_divergence_and_rollback(run)
+        check_update(run)
+        assert "The run finished" in run_command("admin", "finish", run.lab)
+        assert [run.wait_for_exit(f"worker-{index}") for index in range(6)] == [0] * 6
+        assert "the run has finished" in run.read_log("worker-0")
+        hops = [
+            json.loads(line)
+            for line in run_command("ledger", "export", run.lab, "--hops", "--format=jsonl").splitlines()
+        ]
+        run.check_logs()
+
+    assert {hop["state"] for hop in hops} == {"final"}
+    assert len({(hop["epoch"], hop["batch_index"], hop["stage_index"]) for hop in hops}) == len(hops)
+    archive = locate_run(str(run.lab)).open_stored_archive()
+    state = load_state(archive)
+    assert (state.flags, state.config.sequence_length) == ({}, 256) and state.step > state.settings_step
+    for entry, records in iterate_entries(archive):
+        if isinstance(entry, entries.StepSaved) and entry.step:
+            assert any(record.has_work for record in records) != (entry.step in state.rollbacks)

@@ -225,7 +225,7 @@ def test_used_port_is_a_user_error(network):
 @pytest.mark.parametrize(
     ("hello", "expected"),
     [
-        (stream.HELLO.pack(stream.MAGIC, stream.WIRE_VERSION + 1, bytes(8), 0), "wire version .* upgrade swarmpipe"),
+        (stream.HELLO.pack(stream.MAGIC, 99, bytes(8), 0) + b"\0\x63", "wire version 99 .* upgrade swarmpipe"),
         (b"HTTP/1.1 400 Bad Request\r\n\r\n", "does not speak the swarmpipe protocol"),
     ],
 )

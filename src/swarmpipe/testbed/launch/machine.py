@@ -20,6 +20,7 @@ from swarmpipe.testbed.node.injection import drop_unsynced_writes, wipe_disk
 from swarmpipe.testbed.plan import NodePlan, Plan
 
 ETCD_REPLACEMENT_TIMEOUT_S = 10.0
+START_POLL_INTERVAL_S = 0.01
 
 
 class CoreAllocator:
@@ -134,6 +135,11 @@ class Machine:
                 member.kill_member(self.nodes[name].index)
         for process in processes:
             await process.exited.wait()
+        # The end of another event may have started a node meanwhile, and its disk must not change while it runs.
+        while not self._starting_names.isdisjoint(names):
+            await asyncio.sleep(START_POLL_INTERVAL_S)
+        if started_names := [process.name for process in self._find_processes(names) if not process.is_killed]:
+            await self.kill_nodes(started_names)
 
     def stop_workers(self) -> None:
         """End the run's workers. The history does not count this as a failure."""

@@ -1,6 +1,7 @@
 """The `invite` commands."""
 
 import argparse
+from pathlib import Path
 
 from swarmpipe.cli.arguments import (
     Subparsers,
@@ -13,17 +14,23 @@ from swarmpipe.cli.arguments import (
 
 
 def add_commands(subparsers: Subparsers) -> None:
-    commands = add_command_group(subparsers, "invite", "create, list or revoke invites")
+    commands = add_command_group(subparsers, "invite", "create, import, list or revoke invites")
     parser = add_command(commands, "create", "print a new invite; it is a secret and cannot be shown again")
     add_run_arguments(parser)
     parser.add_argument("--account", metavar="NAME", required=True, help="receives the credit of every node")
-    parser.add_argument(
-        "--max-nodes", metavar="N", type=parse_count, default=4, help="limit on the account's nodes (default: 4)"
-    )
+    add_limit_argument(parser)
     parser.add_argument(
         "--trusted", action="store_true", help="for the lab's machines: a node may name its account, host and stage"
     )
     parser.set_defaults(run=run_create)
+
+    parser = add_command(commands, "import", "create an invite for each row of a CSV file")
+    add_run_arguments(parser)
+    parser.add_argument("path", metavar="FILE", type=Path, help="has the column account, and optionally max_nodes")
+    parser.add_argument("--output", metavar="FILE", type=Path, required=True, help="the same table with the invites")
+    add_limit_argument(parser)
+    parser.add_argument("--encoding", default="utf-8", help="of FILE (default: utf-8)")
+    parser.set_defaults(run=run_import)
 
     parser = add_command(commands, "list", "print the invites and their use")
     add_run_arguments(parser)
@@ -37,12 +44,29 @@ def add_commands(subparsers: Subparsers) -> None:
     parser.set_defaults(run=run_revoke)
 
 
+def add_limit_argument(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--max-nodes", metavar="N", type=parse_count, default=4, help="limit on an account's nodes (default: 4)"
+    )
+
+
 def run_create(arguments: argparse.Namespace) -> None:
     from swarmpipe.operations.invites import create_invite
 
     live = get_run_location(arguments).require_live()
     options = (live.admin, arguments.account, arguments.max_nodes, arguments.trusted)
     print(live.execute(lambda client: create_invite(client, *options)))
+
+
+def run_import(arguments: argparse.Namespace) -> None:
+    from swarmpipe.operations.invite_import import import_invites
+    from swarmpipe.operations.invite_table import read_invite_table
+
+    table = read_invite_table(arguments.path, arguments.encoding, arguments.max_nodes)
+    live = get_run_location(arguments).require_live()
+    live.execute(lambda client: import_invites(client, live.admin, table, arguments.output))
+    limit = "from the column max_nodes" if table.has_limits else f"of {arguments.max_nodes} (no column max_nodes)"
+    print(f"Wrote {len(table.rows):,} invites with node limits {limit} to {arguments.output}. Keep it private.")
 
 
 def run_list(arguments: argparse.Namespace) -> None:

@@ -1,6 +1,7 @@
-"""The volunteer's commands: `join`, `doctor` and `volunteer`."""
+"""The `join` and `doctor` commands."""
 
 import argparse
+import json
 import os
 import time
 from pathlib import Path
@@ -22,11 +23,21 @@ if TYPE_CHECKING:
     from swarmpipe.volunteer.limits import Limits
 
 INVITE_HELP = "the string from the run's operator, or a file that contains it"
-DRAIN_POLL_INTERVAL_S = 0.2
 
 
 def add_commands(subparsers: Subparsers) -> None:
     parser = add_command(subparsers, "join", "volunteer this machine for a run; Ctrl-C leaves it")
+    add_join_arguments(parser)
+    parser.set_defaults(run=run_join)
+
+    parser = add_command(subparsers, "doctor", "check this machine's memory, disk, speed and reachability")
+    parser.add_argument("invite", metavar="INVITE", nargs="?", help=INVITE_HELP)
+    parser.add_argument("--model", choices=list(PRESETS), default="small", help="without an invite (default: small)")
+    add_machine_arguments(parser)
+    parser.set_defaults(run=run_doctor)
+
+
+def add_join_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("invite", metavar="INVITE", help=INVITE_HELP)
     add_machine_arguments(parser)
     parser.add_argument(
@@ -38,24 +49,6 @@ def add_commands(subparsers: Subparsers) -> None:
     trusted.add_argument("--account", metavar="NAME", default="", help="(default: the invite's)")
     trusted.add_argument("--host-id", metavar="NAME", default="", help="the failure domain (default: by address)")
     trusted.add_argument("--stage", metavar="N", type=parse_index, help="(default: the stage with the least capacity)")
-    parser.set_defaults(run=run_join)
-
-    parser = add_command(subparsers, "doctor", "check this machine's memory, disk, speed and reachability")
-    parser.add_argument("invite", metavar="INVITE", nargs="?", help=INVITE_HELP)
-    parser.add_argument("--model", choices=list(PRESETS), default="small", help="without an invite (default: small)")
-    add_machine_arguments(parser)
-    parser.set_defaults(run=run_doctor)
-
-    commands = add_command_group(subparsers, "volunteer", "control the `join` that runs on this machine")
-    for name, summary, run in [
-        ("status", "print its state and credit", run_status),
-        ("pause", "take no more work, but stay synchronized; lasts across restarts", run_pause),
-        ("resume", "end a pause", run_resume),
-        ("drain", "save its work, answer its audits and exit; this loses no credit", run_drain),
-    ]:
-        parser = add_command(commands, name, summary)
-        add_directory_argument(parser)
-        parser.set_defaults(run=run)
 
 
 def add_directory_argument(parser: argparse.ArgumentParser) -> None:
@@ -114,6 +107,12 @@ def get_thread_count(arguments: argparse.Namespace) -> int:
     return arguments.threads or max(1, count_usable_cpus() // 2)
 
 
+def encode_options(arguments: argparse.Namespace, **extra_options: str) -> bytes:
+    """Return the options of `join` as JSON, without the invite and the directory."""
+    options = {name: value for name, value in vars(arguments).items() if name not in ("run", "invite", "directory")}
+    return json.dumps(options | extra_options, indent=2).encode()
+
+
 def run_join(arguments: argparse.Namespace) -> None:
     invite, limits = read_invite(arguments.invite), read_limits(arguments)  # before torch's import, which is slow
 
@@ -123,6 +122,7 @@ def run_join(arguments: argparse.Namespace) -> None:
         lower_priority()
 
     from swarmpipe.runtime.signals import run_until_signal
+    from swarmpipe.storage.files import write_atomically
     from swarmpipe.volunteer.runner import VolunteerRunner
     from swarmpipe.worker.settings import WorkerSettings
 
@@ -139,7 +139,11 @@ def run_join(arguments: argparse.Namespace) -> None:
         host_id=arguments.host_id,
         stage_index=arguments.stage,
     )
-    run_until_signal(VolunteerRunner(settings, limits).run)
+    runner = VolunteerRunner(settings, limits)
+    runner.files.create_directory()
+    if not runner.files.is_running():
+        write_atomically(runner.files.settings, [encode_options(arguments)])
+    run_until_signal(runner.run)
 
 
 def run_doctor(arguments: argparse.Namespace) -> None:
@@ -161,42 +165,3 @@ def run_doctor(arguments: argparse.Namespace) -> None:
     print(format_table(findings, "<<<"), flush=True)
     if subjects := [finding.subject for finding in findings if finding.level == "fail"]:
         raise UserError(f"this machine cannot join; failed checks: {', '.join(subjects)}")
-
-
-def run_status(arguments: argparse.Namespace) -> None:
-    from swarmpipe.volunteer.state_files import VolunteerFiles
-
-    files = VolunteerFiles(arguments.directory)
-    if not files.is_running():
-        print("`swarmpipe join` is not running. Its last state:")
-    print(files.progress.read_text() if files.progress.exists() else "state    starting")
-
-
-def run_pause(arguments: argparse.Namespace) -> None:
-    from swarmpipe.volunteer.state_files import VolunteerFiles
-
-    files = VolunteerFiles(arguments.directory)
-    is_running = files.is_running()
-    files.pause_request.touch()
-    print("Paused." if is_running else "`swarmpipe join` is not running; it will start paused.")
-
-
-def run_resume(arguments: argparse.Namespace) -> None:
-    from swarmpipe.volunteer.state_files import VolunteerFiles
-
-    files = VolunteerFiles(arguments.directory)
-    is_running = files.is_running()
-    files.pause_request.unlink(missing_ok=True)
-    print("Resumed." if is_running else "`swarmpipe join` is not running; it will work when it starts.")
-
-
-def run_drain(arguments: argparse.Namespace) -> None:
-    from swarmpipe.volunteer.state_files import VolunteerFiles
-
-    files = VolunteerFiles(arguments.directory)
-    if files.is_running():
-        files.drain_request.touch()
-        print("Draining; this takes a few steps.", flush=True)
-        while files.is_running():
-            time.sleep(DRAIN_POLL_INTERVAL_S)
-    run_status(arguments)

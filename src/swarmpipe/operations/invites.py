@@ -5,6 +5,7 @@ import secrets
 from swarmpipe.operations.client import AdminClient
 from swarmpipe.operations.messages import GetRoster, InviteUsage, Roster
 from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.invite import Invite, format_invite
 from swarmpipe.runlog.entries import InviteCreated, InviteRecord, InviteRevoked
 from swarmpipe.runlog.lab_directories import LabDirectory
@@ -17,17 +18,30 @@ MAX_ACCOUNT_LENGTH = 64
 INVITE_ID_DIGITS = 12
 
 
-async def create_invite(
-    client: AdminClient, admin: LabDirectory, account: str, max_node_count: int, is_trusted: bool
-) -> str:
+def check_account(account: str) -> None:
     if not (0 < len(account) <= MAX_ACCOUNT_LENGTH and account.isprintable() and account == account.strip()):
         raise UserError(
             f"account={account!r} must have 1 to {MAX_ACCOUNT_LENGTH} printable characters and no surrounding space"
         )
+
+
+def generate_invite(
+    coordinators: list[Contact], fingerprint: bytes, account: str, max_node_count: int, is_trusted: bool = False
+) -> tuple[InviteRecord, str]:
+    """Return the record for the log, and the string for the volunteer."""
+    check_account(account)
     token = secrets.token_bytes(TOKEN_BYTES)
-    await client.commit_entry(InviteCreated(InviteRecord(hash_bytes(token), account, max_node_count, is_trusted)))
+    record = InviteRecord(hash_bytes(token), account, max_node_count, is_trusted)
+    return record, format_invite(Invite(coordinators, fingerprint, token))
+
+
+async def create_invite(
+    client: AdminClient, admin: LabDirectory, account: str, max_node_count: int, is_trusted: bool
+) -> str:
     fingerprint = compute_fingerprint(admin.credentials.authority_pem)
-    return format_invite(Invite(admin.description.coordinators, fingerprint, token))
+    record, invite = generate_invite(admin.description.coordinators, fingerprint, account, max_node_count, is_trusted)
+    await client.commit_entry(InviteCreated(record))
+    return invite
 
 
 async def list_invites(client: AdminClient) -> str:

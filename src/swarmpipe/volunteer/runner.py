@@ -9,6 +9,7 @@ from datetime import datetime
 
 from swarmpipe.protocol.session_messages import Credit
 from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runtime.formatting import escape_text
 from swarmpipe.storage.files import lock_directory, write_atomically
 from swarmpipe.transport.certificates import Credentials
 from swarmpipe.volunteer.limits import Limits, Suspension
@@ -45,9 +46,10 @@ class VolunteerRunner:
 
     async def run(self) -> None:
         """Return after a drain request. Cancellation leaves the run at once, which forfeits only unsaved hops."""
-        self.settings.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self.files.create_directory()
         with lock_directory(self.files.directory):
             self.files.drain_request.unlink(missing_ok=True)
+            failure = ""
             try:
                 while not self.files.drain_request.exists() and not self._is_run_finished:
                     if suspension := self._find_suspension():
@@ -56,8 +58,11 @@ class VolunteerRunner:
                     elif await self._check_admission():
                         await self._run_worker()
                         gc.collect()  # A suspended volunteer gets the stage's memory back.
+            except UserError as error:  # A worker that starts at login has no terminal.
+                failure = f": {escape_text(str(error))}"
+                raise
             finally:
-                self._display.close(self._record_progress(self._describe_exit()))
+                self._display.close(self._record_progress(self._describe_exit() + failure))
 
     async def _check_admission(self) -> bool:
         """Return whether the worker may start. An unsuitable machine is refused before its admission."""

@@ -20,6 +20,13 @@ class VolunteerFiles:
         self.drain_request = self.directory / "drain"
         self.progress = self.directory / "progress.txt"
         self.traffic = self.directory / "traffic.json"
+        self.settings = self.directory / "settings.json"  # the options of the latest `join`, without its invite
+        self.autostart = self.directory / "autostart.json"  # the options and invite of `volunteer install`
+        self.error_log = self.directory / "errors.log"  # of `volunteer run`
+
+    def create_directory(self) -> None:
+        self.directory.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self.directory.mkdir(exist_ok=True)
 
     def is_running(self) -> bool:
         if not self.directory.is_dir():

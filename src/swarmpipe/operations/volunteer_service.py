@@ -1,0 +1,64 @@
+"""Answers `volunteer ledger` and `volunteer appeal` inside a coordinator, for flagged and revoked nodes too."""
+
+import asyncio
+import time
+from typing import TypeVar
+
+from swarmpipe.coordinator.leader.decisions import Proposal
+from swarmpipe.coordinator.process import Coordinator
+from swarmpipe.ledger.explanation import describe_node
+from swarmpipe.operations.volunteer_messages import (
+    AppealStatement,
+    FileAppeal,
+    GetNodeAccount,
+    LedgerStatement,
+    NodeAccount,
+)
+from swarmpipe.protocol.signing import Signed, Statement
+from swarmpipe.runlog.appeals import Appeal
+from swarmpipe.runlog.entries import AppealFiled
+from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.tasks import TaskSet
+from swarmpipe.transport.endpoint import Connection
+
+S = TypeVar("S", bound=Statement)
+
+
+class VolunteerService:
+    def __init__(self, coordinator: Coordinator) -> None:
+        self._coordinator = coordinator
+        coordinator.endpoint.register(GetNodeAccount, self._handle_account_request, ["anonymous"])
+        coordinator.endpoint.register(FileAppeal, self._handle_appeal, ["anonymous"])
+
+    def _verify_statement(self, signed: Signed, statement_type: type[S]) -> S:
+        coordinator = self._coordinator
+        if coordinator.log_error:
+            raise UnavailableError("this coordinator cannot follow the log")
+        if (node := coordinator.state.nodes.get(signed.signer_id)) is None:
+            raise UnavailableError(f"node {signed.signer_id} is not in this coordinator's log")
+        return signed.verify(statement_type, node.public_key)
+
+    def _describe_account(self, node_id: int) -> NodeAccount:
+        state = self._coordinator.state
+        return NodeAccount(list(describe_node(state, node_id)), state.appeals.get(node_id))
+
+    def _handle_account_request(self, _: Connection, request: GetNodeAccount) -> NodeAccount:
+        self._verify_statement(request.statement, LedgerStatement)
+        return self._describe_account(request.statement.signer_id)
+
+    async def _handle_appeal(self, _: Connection, request: FileAppeal) -> NodeAccount:
+        coordinator, node_id = self._coordinator, request.statement.signer_id
+        message = self._verify_statement(request.statement, AppealStatement).message
+
+        def propose_appeal() -> Proposal | None:
+            state = coordinator.state
+            if not coordinator.is_leader:
+                raise UnavailableError(f"coordinator {coordinator.index} is not the leader")
+            if (previous := state.appeals.get(node_id)) and not previous.answer:
+                return None
+            flag_reason = state.flags[node_id].reason if node_id in state.flags else ""
+            return AppealFiled(Appeal(node_id, message, time.time(), state.step, flag_reason)), []
+
+        # The requester may disconnect, which must not cancel the append between the log and the state.
+        await asyncio.shield(coordinator.log.append(propose_appeal))
+        return self._describe_account(node_id)

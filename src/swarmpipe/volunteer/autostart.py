@@ -1,0 +1,119 @@
+"""Starts a worker at login, with each system's mechanism that needs no administrator rights."""
+
+import hashlib
+import json
+import os
+import plistlib
+import subprocess
+import sys
+from abc import ABC, abstractmethod
+from pathlib import Path
+
+from swarmpipe.runtime.errors import UserError
+from swarmpipe.storage.files import write_durably
+
+RESTART_DELAY_S = 300
+WINDOWS_RUN_KEY = r"Software\Microsoft\Windows\CurrentVersion\Run"
+MAX_WINDOWS_COMMAND_LENGTH = 260
+
+
+class Service(ABC):
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory.resolve()
+        is_default = self.directory == (Path.home() / ".swarmpipe").resolve()
+        suffix = "" if is_default else f"-{hashlib.sha256(os.fsencode(self.directory)).hexdigest()[:8]}"
+        self.name = f"swarmpipe-worker{suffix}"
+        self.arguments = ["-m", "swarmpipe", "volunteer", "run", "--directory", str(self.directory)]
+
+    @abstractmethod
+    def install(self) -> str:
+        """Register the worker and start it. Return where it is registered."""
+
+    @abstractmethod
+    def uninstall(self) -> None:
+        """Remove the registration. A running worker continues."""
+
+
+class SystemdService(Service):
+    def install(self) -> str:
+        words = (json.dumps(word, ensure_ascii=False) for word in (sys.executable, *self.arguments))
+        command = " ".join(words).replace("%", "%%").replace("$", "$$")
+        unit = (
+            "[Unit]\nDescription=swarmpipe volunteer\n\n"
+            f"[Service]\nExecStart={command}\nRestart=on-failure\nRestartSec={RESTART_DELAY_S}\n"
+            "CPUWeight=10\n\n"  # Niceness has no effect between cgroups.
+            "[Install]\nWantedBy=default.target\n"
+        )
+        _write_registration(self._get_path(), unit.encode())
+        _run_program("systemctl", "--user", "daemon-reload")
+        _run_program("systemctl", "--user", "enable", "--now", self.name)
+        return str(self._get_path())
+
+    def uninstall(self) -> None:
+        if self._get_path().exists():
+            _run_program("systemctl", "--user", "disable", self.name)
+            self._get_path().unlink()
+
+    def _get_path(self) -> Path:
+        return Path(os.environ.get("XDG_CONFIG_HOME") or Path.home() / ".config", f"systemd/user/{self.name}.service")
+
+
+class LaunchdService(Service):
+    def install(self) -> str:
+        agent = {
+            "Label": self.name,
+            "ProgramArguments": [sys.executable, *self.arguments],
+            "RunAtLoad": True,
+            "KeepAlive": {"SuccessfulExit": False},
+            "ThrottleInterval": RESTART_DELAY_S,
+        }
+        _write_registration(self._get_path(), plistlib.dumps(agent))
+        subprocess.run(["launchctl", "remove", self.name], capture_output=True)  # an earlier version, if it is loaded
+        _run_program("launchctl", "load", "-w", str(self._get_path()))
+        return str(self._get_path())
+
+    def uninstall(self) -> None:
+        self._get_path().unlink(missing_ok=True)
+
+    def _get_path(self) -> Path:
+        return Path.home() / f"Library/LaunchAgents/{self.name}.plist"
+
+
+if sys.platform == "win32":
+    import contextlib
+    import winreg
+
+    class WindowsService(Service):
+        def install(self) -> str:
+            command = [str(Path(sys.executable).with_name("pythonw.exe")), *self.arguments]  # opens no console
+            if len(command_line := subprocess.list2cmdline(command)) > MAX_WINDOWS_COMMAND_LENGTH:
+                raise UserError(f"{command_line} exceeds {MAX_WINDOWS_COMMAND_LENGTH} characters; shorten --directory")
+            with winreg.CreateKey(winreg.HKEY_CURRENT_USER, WINDOWS_RUN_KEY) as key:
+                winreg.SetValueEx(key, self.name, 0, winreg.REG_SZ, command_line)
+            streams = subprocess.DEVNULL
+            subprocess.Popen(command, stdin=streams, stdout=streams, stderr=streams, creationflags=subprocess.DETACHED_PROCESS)
+            return rf"HKEY_CURRENT_USER\{WINDOWS_RUN_KEY}\{self.name}"
+
+        def uninstall(self) -> None:
+            with winreg.CreateKey(winreg.HKEY_CURRENT_USER, WINDOWS_RUN_KEY) as key, contextlib.suppress(FileNotFoundError):
+                winreg.DeleteValue(key, self.name)
+
+
+def create_service(directory: Path) -> Service:
+    if sys.platform == "win32":
+        return WindowsService(directory)
+    return LaunchdService(directory) if sys.platform == "darwin" else SystemdService(directory)
+
+
+def _write_registration(path: Path, content: bytes) -> None:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    write_durably(path, [content])
+
+
+def _run_program(*command: str) -> None:
+    try:
+        result = subprocess.run(command, capture_output=True, text=True)
+    except FileNotFoundError:
+        raise UserError(f"this system has no {command[0]}; start `swarmpipe volunteer run` by other means") from None
+    if result.returncode:
+        raise UserError(f"`{' '.join(command)}` failed: {result.stderr.strip()}")

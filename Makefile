@@ -19,6 +19,7 @@ lint: .venv/.installed-test
 	$(BIN)/ruff format --check .
 	$(BIN)/ruff check .
 	$(BIN)/mypy
+	for platform in win32 darwin; do $(BIN)/mypy --platform $$platform --cache-dir .mypy_cache/$$platform -p swarmpipe.volunteer || exit; done
 	$(BIN)/lint-imports
 
 unit-tests: .venv/.installed-test system-packages
@@ -34,7 +35,7 @@ $(BIN)/python:
 	$(PYTHON) -m venv .venv
 
 .venv/.installed: pyproject.toml $(wildcard src/swarmpipe/native/*.[ch]) | $(BIN)/python
-	$(BIN)/python -m pip install --quiet --disable-pip-version-check --editable .
+	$(BIN)/python -m pip install --quiet --disable-pip-version-check --editable ".[lab]"
 	touch $@
 
 .venv/.installed-test: pyproject.toml $(wildcard src/swarmpipe/native/*.[ch]) | $(BIN)/python

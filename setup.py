@@ -16,7 +16,8 @@ X86_INSTRUCTION_SETS = {
 }
 # Results must be bit-identical on every CPU, so the compiler may not fuse a multiplication with an addition.
 COMMON_FLAGS = ["-O3", "-g0", "-ffp-contract=off", "-fno-math-errno", "-fno-trapping-math", "-Wno-psabi"]
-if platform.system() == "Windows":  # mingw does not align the stack for AVX
+IS_WINDOWS = platform.system() == "Windows"
+if IS_WINDOWS:  # mingw does not align the stack for AVX
     COMMON_FLAGS.append("-Wa,-muse-unaligned-vector-move")
 
 
@@ -27,7 +28,8 @@ def create_extension(name: str, source: str, flags: list[str]) -> Extension:
         depends=[str(path) for path in sorted(SOURCE_DIRECTORY.glob("*.h"))],
         define_macros=[("MODULE_NAME", name), ("Py_LIMITED_API", "0x030B0000")],
         extra_compile_args=[*COMMON_FLAGS, *flags],
-        libraries=["m"],
+        libraries=["python3"] if IS_WINDOWS else ["m"],  # mingw would link the DLL of one Python version
+        extra_link_args=["-static"] if IS_WINDOWS else [],  # libgcc and winpthread
         py_limited_api=True,
     )
 
@@ -40,5 +42,5 @@ setup(
         create_extension("quantizers", "quantizers.c", []),
         *(create_extension(f"layers_{name}", "layers.c", flags) for name, flags in instruction_sets.items()),
     ],
-    options={"bdist_wheel": {"py_limited_api": "cp311"}},
+    options={"bdist_wheel": {"py_limited_api": "cp311"}, "build_ext": {"compiler": "mingw32"} if IS_WINDOWS else {}},
 )

@@ -48,3 +48,11 @@ def test_etcd_forms_a_cluster_when_source_addresses_differ_from_advertised_ones(
             stack.callback(stack.enter_context(subprocess.Popen(command, cwd=directory)).kill)
         with ThreadPoolExecutor(1) as executor:  # A namespace is a property of the thread.
             assert int(executor.submit(asyncio.run, write_key()).result()["header"]["revision"]) > 1
+
+
+def test_process_with_a_name_listens_on_both_address_families():
+    assert [etcd_files.get_listen_host(host) for host in ("coordinator.test", "localhost", "192.0.2.1")] == [
+        "",
+        "127.0.0.1",
+        "0.0.0.0",
+    ]

@@ -3,7 +3,6 @@ import socket
 
 import pytest
 
-from swarmpipe.operations.etcd_files import get_listen_host
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.transport import handshake
 from tests.transport.network import Echo, Network
@@ -43,11 +42,3 @@ def test_name_is_reachable_while_one_address_family_drops_packets(tmp_path, work
             assert await client.call(Contact(1, "coordinator.test", port), Echo(b"a"), Echo, 10) == Echo(b"a")
 
     network.run(run_case, asyncio.run)
-
-
-def test_process_with_a_name_listens_on_both_address_families():
-    assert [get_listen_host(host) for host in ("coordinator.test", "localhost", "192.0.2.1")] == [
-        "",
-        "127.0.0.1",
-        "0.0.0.0",
-    ]

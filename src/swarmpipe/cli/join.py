@@ -3,14 +3,12 @@
 import argparse
 import json
 import os
-import time
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 from swarmpipe.cli.arguments import (
     Subparsers,
     add_command,
-    add_command_group,
     parse_count,
     parse_index,
     parse_positive_number,

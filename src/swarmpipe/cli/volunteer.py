@@ -33,7 +33,9 @@ def add_commands(subparsers: Subparsers) -> None:
         join.add_directory_argument(parsers[name])
         parsers[name].set_defaults(run=run)
     parsers["appeal"].add_argument("message", metavar="MESSAGE", help="what happened, and how to reach you")
-    parsers["support-bundle"].add_argument("--output", metavar="FILE", type=Path, help="(default: swarmpipe-support-TIME.zip)")
+    parsers["support-bundle"].add_argument(
+        "--output", metavar="FILE", type=Path, help="(default: swarmpipe-support-TIME.zip)"
+    )
 
     parser = add_command(commands, "install", "start `join` with these options now, and at each login")
     join.add_join_arguments(parser)

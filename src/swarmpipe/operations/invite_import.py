@@ -19,7 +19,9 @@ ENTRY_INVITE_COUNT = 1000  # at most 300 kB in a log entry
 async def import_invites(client: AdminClient, admin: LabDirectory, table: InviteTable, output_path: Path) -> None:
     """Write table with a further column "invite". The file exists only once all of its invites are in the log."""
     if output_path.exists():
-        raise UserError(f"{output_path} exists, and may hold invites that cannot be shown again; choose another --output")
+        raise UserError(
+            f"{output_path} exists, and may hold invites that cannot be shown again; choose another --output"
+        )
     coordinators, fingerprint = admin.description.coordinators, compute_fingerprint(admin.credentials.authority_pem)
     invites = [generate_invite(coordinators, fingerprint, row.account, row.max_node_count) for row in table.rows]
     text = io.StringIO()

@@ -18,7 +18,6 @@ from swarmpipe.protocol.signing import Signed, Statement
 from swarmpipe.runlog.appeals import Appeal
 from swarmpipe.runlog.entries import AppealFiled
 from swarmpipe.runtime.errors import UnavailableError
-from swarmpipe.runtime.tasks import TaskSet
 from swarmpipe.transport.endpoint import Connection
 
 S = TypeVar("S", bound=Statement)

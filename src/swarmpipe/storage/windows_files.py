@@ -28,17 +28,21 @@ def open_shared(path: Path) -> BinaryIO:
 
 
 def delete_file(path: Path) -> None:
-    try:
-        path.unlink(missing_ok=True)
-    except PermissionError:
-        _move_aside(path)
+    """Rename first: on some file systems, a deleted file keeps its name until its last handle closes."""
+    if path.is_dir():
+        raise IsADirectoryError(f"{path} is a directory")
+    new_path = path.with_name(f".{secrets.token_hex(8)}.deleted")
+    with contextlib.suppress(FileNotFoundError):
+        path.rename(new_path)
+        with contextlib.suppress(PermissionError):  # It then stays until its directory is deleted.
+            os.close(os.open(new_path, os.O_RDONLY | os.O_TEMPORARY))
 
 
 def replace_file(source: Path, destination: Path) -> None:
     try:
         os.replace(source, destination)
     except PermissionError:
-        _move_aside(destination)
+        delete_file(destination)
         os.replace(source, destination)
 
 
@@ -54,13 +58,3 @@ def sync_name(path: Path) -> None:
 
 def sync_directory(path: Path) -> None:
     """Windows documents no such operation. The flush of the directory's first file commits its creation."""
-
-
-def _move_aside(path: Path) -> None:
-    if path.is_dir():
-        raise IsADirectoryError(f"{path} is a directory")
-    new_path = path.with_name(f".{secrets.token_hex(8)}.deleted")
-    with contextlib.suppress(FileNotFoundError):
-        path.rename(new_path)
-        with contextlib.suppress(PermissionError):  # It then stays until its directory is deleted.
-            os.close(os.open(new_path, os.O_RDONLY | os.O_TEMPORARY))

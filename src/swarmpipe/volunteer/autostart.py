@@ -91,11 +91,16 @@ if sys.platform == "win32":
             with winreg.CreateKey(winreg.HKEY_CURRENT_USER, WINDOWS_RUN_KEY) as key:
                 winreg.SetValueEx(key, self.name, 0, winreg.REG_SZ, command_line)
             streams = subprocess.DEVNULL
-            subprocess.Popen(command, stdin=streams, stdout=streams, stderr=streams, creationflags=subprocess.DETACHED_PROCESS)
+            subprocess.Popen(
+                command, stdin=streams, stdout=streams, stderr=streams, creationflags=subprocess.DETACHED_PROCESS
+            )
             return rf"HKEY_CURRENT_USER\{WINDOWS_RUN_KEY}\{self.name}"
 
         def uninstall(self) -> None:
-            with winreg.CreateKey(winreg.HKEY_CURRENT_USER, WINDOWS_RUN_KEY) as key, contextlib.suppress(FileNotFoundError):
+            with (
+                winreg.CreateKey(winreg.HKEY_CURRENT_USER, WINDOWS_RUN_KEY) as key,
+                contextlib.suppress(FileNotFoundError),
+            ):
                 winreg.DeleteValue(key, self.name)
 
 

@@ -8,6 +8,7 @@ import argparse
 import atexit
 import gc
 import importlib
+import io
 import os
 import pkgutil
 import signal
@@ -44,6 +45,8 @@ def main(argv: Sequence[str] | None = None) -> int:
     arguments = create_parser().parse_args(argv)
     # numpy would start one spinning thread a core, which slows its import and escapes --threads. torch has its own.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    if isinstance(sys.stdout, io.TextIOWrapper):  # Windows redirects in a code page that lacks most characters.
+        sys.stdout.reconfigure(errors="backslashreplace")
     atexit.register(gc.freeze)  # Finalization then skips its collections, which scan every imported module.
     try:
         exit_status = arguments.run(arguments) or 0
@@ -54,6 +57,9 @@ def main(argv: Sequence[str] | None = None) -> int:
     except BrokenPipeError:
         # The reader of stdout exited. Redirect it, or the interpreter's final flush fails again.
         os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+        return 1
+    except ModuleNotFoundError as error:
+        print(f"swarmpipe: error: {error}; this command needs the extra `lab`: pip install '.[lab]'", file=sys.stderr)
         return 1
     except (UserError, UnavailableError, ProtocolError, OSError) as error:
         print(f"swarmpipe: error: {error}", file=sys.stderr)

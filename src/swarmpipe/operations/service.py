@@ -22,6 +22,7 @@ from swarmpipe.operations.messages import (
     RunSettings,
 )
 from swarmpipe.operations.status_service import StatusService
+from swarmpipe.operations.volunteer_service import VolunteerService
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.tasks import TaskSet
@@ -50,6 +51,7 @@ class OperatorService:
         coordinator.endpoint.register(GetSettings, lambda *_: self._read_settings(), ["admin"])
         coordinator.endpoint.register(CheckDataset, lambda _, m: asyncio.to_thread(self._check_dataset, m), ["admin"])
         coordinator.endpoint.register(DescribeRun, self._describe_run, ["anonymous"])
+        VolunteerService(coordinator)
         await self._tasks.run()
 
     async def _catch_up(self) -> bool:

@@ -3,6 +3,7 @@
 import msgspec
 
 MAX_APPEAL_LENGTH = 2000  # characters of a message or an answer
+OVERTURN_ANSWER = "The flag was overturned. `swarmpipe join` works again."
 
 
 class Appeal(msgspec.Struct, frozen=True):
@@ -14,3 +15,18 @@ class Appeal(msgspec.Struct, frozen=True):
     step: int
     flag_reason: str  # "" if the node was not flagged
     answer: str = ""  # "" while the appeal is open
+
+
+def answer_appeal(appeals: dict[int, Appeal], node_id: int, answer: str) -> None:
+    """Close the node's appeal, if it has an open one."""
+    if (appeal := appeals.get(node_id)) and not appeal.answer:
+        appeals[node_id] = msgspec.structs.replace(appeal, answer=answer)
+
+
+def find_answer_rejection(appeals: dict[int, Appeal], node_id: int, answer: str) -> str:
+    """Return why the operator may not give this answer, or "". Repeating the same answer is harmless."""
+    if not 0 < len(answer) <= MAX_APPEAL_LENGTH:
+        return f"the answer has {len(answer)} characters; expected 1 to {MAX_APPEAL_LENGTH}"
+    if node_id not in appeals or appeals[node_id].answer not in ("", answer):
+        return f"node {node_id} has no open appeal; `swarmpipe admin appeals` lists them"
+    return ""

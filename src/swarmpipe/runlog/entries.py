@@ -7,6 +7,7 @@ import msgspec
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.mix_records import DatasetRecord
 from swarmpipe.protocol.encoding import decode
+from swarmpipe.runlog.appeals import Appeal
 from swarmpipe.runtime.errors import ProtocolError, UserError
 
 LOG_FORMAT_VERSION = 1
@@ -236,6 +237,19 @@ class InviteCreated(BaseEntry, frozen=True):
     invite: InviteRecord
 
 
+class InvitesImported(BaseEntry, frozen=True):
+    invites: list[InviteRecord]
+
+
+class AppealFiled(BaseEntry, frozen=True):
+    appeal: Appeal
+
+
+class AppealAnswered(BaseEntry, frozen=True):
+    node_id: int
+    answer: str
+
+
 class InviteRevoked(BaseEntry, frozen=True):
     """The invite admits no more nodes, and its nodes are disconnected. Their credit stands."""
 
@@ -305,6 +319,8 @@ OperatorEntry = (
     FlagOverturned
     | CreditCompensated
     | InviteCreated
+    | InvitesImported
+    | AppealAnswered
     | InviteRevoked
     | PauseChanged
     | LearningRateChanged
@@ -323,6 +339,7 @@ Entry = (
     | BatchesLeased
     | StepSaved
     | NodesFlagged
+    | AppealFiled
     | HeldoutMeasured
     | RunRestored
     | TrainingEnded

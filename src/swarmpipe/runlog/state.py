@@ -16,6 +16,7 @@ from swarmpipe.protocol.hosts import count_independent
 from swarmpipe.protocol.session_messages import RunPhase, StepSummary
 from swarmpipe.protocol.work import is_fresh
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.appeals import OVERTURN_ANSWER, Appeal, answer_appeal
 from swarmpipe.runlog.batches import BatchTable
 from swarmpipe.runlog.entries import Flag, Holder, InviteRecord, NodeRecord, RefusalReason, StageRecord
 from swarmpipe.runlog.optimizer_lineage import OptimizerLineage
@@ -51,6 +52,7 @@ class RunState(msgspec.Struct):
     nodes: dict[int, NodeRecord] = {}
     resolved_sequences: dict[int, int] = {}
     flags: dict[int, Flag] = {}
+    appeals: dict[int, Appeal] = {}  # each node's latest
     invites: dict[bytes, InviteRecord] = {}
     revoked_invite_ids: set[bytes] = set()
     batches: BatchTable = msgspec.field(default_factory=BatchTable)
@@ -228,12 +230,19 @@ class RunState(msgspec.Struct):
                         stage.optimizer.apply_flag(flag.node_id)
             case entries.FlagOverturned():
                 del self.flags[entry.node_id]
+                answer_appeal(self.appeals, entry.node_id, OVERTURN_ANSWER)
                 self.ledger.apply_overturn(self.step, entry.node_id)
             case entries.CreditCompensated():
                 for node_id, total in entry.totals.items():
                     self.ledger.apply_compensation(self.step, node_id, total)
             case entries.InviteCreated():
                 self.invites[entry.invite.invite_id] = entry.invite
+            case entries.InvitesImported():
+                self.invites.update({invite.invite_id: invite for invite in entry.invites})
+            case entries.AppealFiled():
+                self.appeals[entry.appeal.node_id] = entry.appeal
+            case entries.AppealAnswered():
+                answer_appeal(self.appeals, entry.node_id, entry.answer)
             case entries.InviteRevoked():
                 self.revoked_invite_ids.add(entry.invite_id)
             case entries.PauseChanged():

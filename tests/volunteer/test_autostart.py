@@ -1,0 +1,73 @@
+import json
+import plistlib
+import shlex
+import sys
+
+import pytest
+
+from swarmpipe.cli import join
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.invite import Invite, format_invite
+from swarmpipe.volunteer import autostart
+from tests.cli.commands import capture_command, get_error, run_command
+
+INVITE = format_invite(Invite([Contact(1, "127.0.0.1", 1)], bytes(32), bytes(16)))
+
+
+@pytest.fixture(autouse=True)
+def calls_path(tmp_path, monkeypatch):
+    """Replace the home directory, and the service managers with programs that record their arguments."""
+    monkeypatch.setenv("HOME", str(tmp_path))
+    monkeypatch.setenv("PATH", str(tmp_path))
+    monkeypatch.delenv("XDG_CONFIG_HOME", raising=False)
+    for name in ("systemctl", "launchctl"):
+        (tmp_path / name).write_text(f'#!/bin/sh\necho "$@" >> {tmp_path}/calls\n')
+        (tmp_path / name).chmod(0o755)
+    return tmp_path / "calls"
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs systemd's paths")
+def test_installed_command_joins_with_the_saved_options(tmp_path, calls_path, monkeypatch):
+    run_command("volunteer", "install", INVITE, "--hours=22-7", "--threads=3")
+    unit_path, saved_path = (
+        tmp_path / ".config/systemd/user/swarmpipe-worker.service",
+        tmp_path / ".swarmpipe/volunteer/autostart.json",
+    )
+    assert calls_path.read_text().endswith("--user enable --now swarmpipe-worker\n")
+    assert INVITE not in unit_path.read_text() and saved_path.stat().st_mode & 0o777 == 0o600
+    options = json.loads(saved_path.read_text())
+    del options["dedicated"]  # as if an earlier release had written the file
+    saved_path.write_text(json.dumps(options))
+
+    joins = []
+    monkeypatch.setattr(join, "run_join", joins.append)
+    command = shlex.split(unit_path.read_text().partition("ExecStart=")[2].partition("\n")[0])
+    assert command[:3] == [sys.executable, "-m", "swarmpipe"]
+    assert capture_command(*command[3:]) == (0, "", "")
+    (arguments,) = joins
+    assert (arguments.invite, arguments.hours, arguments.threads, arguments.dedicated) == (INVITE, "22-7", 3, False)
+    assert arguments.directory == tmp_path / ".swarmpipe"
+
+    run_command("volunteer", "uninstall")
+    assert not unit_path.exists() and not saved_path.exists()
+
+
+def test_invalid_option_installs_nothing(calls_path):
+    assert "22:00-07:30" in get_error("volunteer", "install", INVITE, "--hours=9pm")
+    assert not calls_path.exists()
+
+
+def test_systemd_unit_escapes_the_directory(tmp_path):
+    location = autostart.SystemdService(tmp_path / "100% $free").install()
+    assert f'"{tmp_path}/100%% $$free"\n' in (tmp_path / location).read_text()
+
+
+def test_launch_agent_runs_at_login_and_after_a_failure(tmp_path, calls_path):
+    service = autostart.LaunchdService(tmp_path / "a & b")
+    path = tmp_path / service.install()
+    agent = plistlib.loads(path.read_bytes())
+    assert agent["ProgramArguments"][-1] == str(tmp_path / "a & b")
+    assert agent["RunAtLoad"] and agent["KeepAlive"] == {"SuccessfulExit": False}
+    assert calls_path.read_text().endswith(f"load -w {path}\n")
+    service.uninstall()
+    assert not path.exists()

@@ -43,6 +43,7 @@ def test_other_encoding_needs_the_option(tmp_path):
         (TABLE + "Ada,1\n", "line 4: account='Ada' repeats line 2"),
         (TABLE + ",1\n", "line 4: account=''"),
         (TABLE + "bob,1.000\n", "line 4: max_nodes='1.000'"),
+        (TABLE + "Total,6\n", "line 4: .* looks like a total"),
         (TABLE + "bob,0\n", "line 4: max_nodes='0'"),
         (TABLE + "Doe, Jo,1,x\n", "line 4: 4 cells"),
         ("account\nDoe, Jo\n", "line 2: 2 cells"),

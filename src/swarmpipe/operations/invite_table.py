@@ -12,6 +12,7 @@ from swarmpipe.runtime.errors import UserError
 
 DELIMITERS = ",;\t"
 MAX_NODE_COUNT = 1 << 30
+NON_ACCOUNT_PATTERN = re.compile(r"\W+|(grand |sub)?totals?:?|sum:?", re.IGNORECASE)
 
 
 @dataclass(frozen=True)
@@ -87,6 +88,10 @@ def _parse_row(names: list[str], cells: list[str], default_node_count: int) -> I
     values = dict(zip(names, cells, strict=True))
     account = unicodedata.normalize("NFC", values["account"].replace("\N{NO-BREAK SPACE}", " "))
     check_account(account)
+    if NON_ACCOUNT_PATTERN.fullmatch(account):
+        raise UserError(
+            f"account={account!r} looks like a total or a separator; delete the row, or use `invite create`"
+        )
     limit = values.get("maxnodes") or str(default_node_count)
     if not (match := re.fullmatch(r"\+?(\d{1,10})([.,]00?)?", limit)) or not 0 < int(match[1]) <= MAX_NODE_COUNT:
         raise UserError(f"max_nodes={limit!r} is not a positive integer without separators")

@@ -12,7 +12,8 @@ from swarmpipe.model.evaluation import compute_heldout_loss
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import configure_process
 from swarmpipe.protocol.audit_messages import AuditAssignment, AuditReport
-from swarmpipe.protocol.contact import COORDINATORS, FIRST_COORDINATOR_ID
+from swarmpipe.protocol.contact import COORDINATORS, FIRST_COORDINATOR_ID, Contact
+from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks, Message
 from swarmpipe.protocol.referee_messages import (
     FetchEvidence,
@@ -74,6 +75,7 @@ class Referee:
         self.lab = LabDirectory.open(settings.directory, "referee")
         self._cpu_seconds: defaultdict[str, float] = defaultdict(float)
         self._heldout_losses: deque[tuple[int, float]] = deque(maxlen=MAX_REPORTED_LOSS_COUNT)
+        self._task_supervisors: dict[tuple[bytes, bytes], Contact] = {}  # by the id and content of each running task
         self._path_scores: dict[int, float] = {}
         self._audited_steps: dict[
             int, list[int]
@@ -162,16 +164,24 @@ class Referee:
             self._emit_usage()
 
     def _handle_task(self, connection: Connection, assignment: AuditAssignment) -> None:
-        supervisor = self.lab.description.coordinators[connection.peer.node_id - FIRST_COORDINATOR_ID]
+        """A task that a new supervisor assigns again is not repeated. Its verdict goes to that supervisor."""
+        key, coordinators = (assignment.task_id, encode(assignment.task)), self.lab.description.coordinators
+        is_running = key in self._task_supervisors
+        self._task_supervisors[key] = coordinators[connection.peer.node_id - FIRST_COORDINATOR_ID]
 
         async def verify_and_report() -> None:
-            with contextlib.suppress(OSError):  # no flag without evidence on disk; the supervisor retries
-                verdict = await self._service.verify_assignment(assignment)
-                self.endpoint.send(supervisor, AuditReport(assignment.task_id, assignment.stage_index, verdict))
+            try:
+                with contextlib.suppress(OSError):  # no flag without evidence on disk; the supervisor retries
+                    verdict = await self._service.verify_assignment(assignment)
+                    report = AuditReport(assignment.task_id, assignment.stage_index, verdict)
+                    self.endpoint.send(self._task_supervisors[key], report)
+            finally:
+                del self._task_supervisors[key]
 
         if self._state.entry_count < assignment.entry_count:
             self._log_hints.set()
-        self._tasks.spawn(verify_and_report())
+        if not is_running:
+            self._tasks.spawn(verify_and_report())
 
     def _handle_retention(self, connection: Connection, message: RetainSteps) -> None:
         self._audited_steps[message.stage_index] = message.steps

@@ -1,20 +1,22 @@
 """The referee's copy of every stage, and the threads that it computes on."""
 
 import asyncio
+import contextlib
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout, create_layout
-from swarmpipe.protocol.contact import REFEREE_ID
-from swarmpipe.protocol.session_messages import GetSources, Sources
+from swarmpipe.protocol.contact import REFEREE_ID, Contact
+from swarmpipe.protocol.session_messages import GetSources, Sources, StepSummary
 from swarmpipe.protocol.work import get_step_span
 from swarmpipe.replication.catch_up import StageFollower
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
+from swarmpipe.replication.download import Download, create_sources
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.replica import read_summaries
@@ -90,6 +92,35 @@ class StageCopy:
             return self.saved.read_weights(step)
         except UnavailableError:
             return self._restore_weights(step)
+
+    async def download_step(self, step: int, holders: Sequence[Contact]) -> None:
+        """Store what holders have of a step that was saved while this process was down. The log's roots verify it."""
+        history, sources = await asyncio.to_thread(self._read_history, step), create_sources(holders)
+        checkpoints, tiles = self.checkpoints, self.layout.tiles
+
+        async def download_blob(root: bytes, sizes: list[int], hash_chunk: Callable[[Chunk], bytes]) -> Blob:
+            download, chunks = Download(self._client.endpoint, sources, root, sizes, hash_chunk), [b""] * len(sizes)
+
+            async def store_chunk(index: int, chunk: bytes) -> None:
+                chunks[index] = chunk
+
+            await download.fetch_digests()
+            await download.fetch_chunks(range(len(sizes)), store_chunk)
+            return Blob(chunks, download.digests)
+
+        base_step = step
+        held_steps = await asyncio.to_thread(checkpoints.list_held_steps, history)
+        for summary in reversed(history):
+            if (base_step := summary.step) in held_steps:
+                break
+            with contextlib.suppress(UnavailableError):
+                blob = await download_blob(summary.weights_root, [4 * tile.size for tile in tiles], hash_weight_tile)
+                await asyncio.to_thread(checkpoints.put_candidate, summary.step, blob)
+                break
+        with contextlib.suppress(UnavailableError):
+            for summary in (summary for summary in history if summary.step > base_step):
+                blob = await download_blob(summary.update_root, self._follower.update_sizes, hash_bytes)
+                await asyncio.to_thread(checkpoints.put_update, summary.step, blob)
 
     def prepare_rollback(self, step: int, next_step: int) -> None:
         """Store the exact weights of step as the snapshot of next_step, where replicas can download them. Blocking."""

@@ -14,6 +14,7 @@ from swarmpipe.config.types import Precision
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.protocol.audit_messages import AuditAssignment, ScreenTask, UpdateTask, Verdict
+from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.referee_messages import EvidencePart, FetchEvidence
 from swarmpipe.protocol.signing import Signed
@@ -32,6 +33,7 @@ from swarmpipe.verification.materials import (
     ChunkFetcher,
     ExecutorCache,
     Materials,
+    MissingWeightsError,
     ReplayWeights,
     TileReader,
     UnansweredError,
@@ -80,12 +82,15 @@ def find_evidence_path(referee_directory: Path, node_id: int, flag: Flag | None)
 class TaskReplayer:
     """Serves one task. It holds the steps that it opened, which become part of the evidence."""
 
-    def __init__(self, service: "VerdictService", stage: StageCopy, cache: ExecutorCache) -> None:
+    def __init__(
+        self, service: "VerdictService", stage: StageCopy, cache: ExecutorCache, holders: Sequence[Contact]
+    ) -> None:
         self.steps: dict[int, TileReader] = {}
         self.layout = stage.layout
         self._service = service
         self._stage = stage
         self._cache = cache
+        self._holders = holders
         self._lock = asyncio.Lock()
 
     async def open_step(self, step: int) -> TileReader:
@@ -95,7 +100,12 @@ class TaskReplayer:
                 if not await service.changes.wait_until(lambda: service.state.step >= step, LOG_WAIT_S):
                     raise UnsavedStepError(f"step={step} is not saved; the latest is {service.state.step}")
                 await service.changes.wait_until(lambda: stage.step >= step)
-                self.steps[step] = create_tile_reader(await self.compute(lambda: stage.read_weights(step)))
+                try:
+                    weights = await self.compute(lambda: stage.read_weights(step))
+                except MissingWeightsError:
+                    await stage.download_step(step, self._holders)
+                    weights = await self.compute(lambda: stage.read_weights(step))
+                self.steps[step] = create_tile_reader(weights)
         return self.steps[step]
 
     def select_layout(self, version: int) -> StageLayout:
@@ -175,7 +185,7 @@ class VerdictService:
         requester = create_requester(self._client.endpoint, assignment.contacts, deadline - time.monotonic())
         fetcher = ChunkFetcher(requester, spill_directory, is_bulk=not assignment.is_urgent)
         stage = await self._find_stage(assignment, fetcher)
-        replayer = TaskReplayer(self, stage, self._caches[stage.layout.stage_index])
+        replayer = TaskReplayer(self, stage, self._caches[stage.layout.stage_index], assignment.contacts[:1])
         materials = Materials(
             stage.layout,
             fetcher,

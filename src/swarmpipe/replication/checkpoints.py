@@ -44,9 +44,10 @@ class Checkpoints:
         self._served_steps: deque[tuple[list[StepSummary], bytes]] = deque(maxlen=self._interval)
 
     def get_blob(self, root: bytes) -> Blob | None:
-        """Return a recent step or update, unverified: the peer that asked for it verifies it."""
-        for _, segment in sorted(self._segments.copy().items(), reverse=True)[:SERVED_SEGMENT_COUNT]:
-            if blob := segment.get(root):
+        """Return a recent or pinned step or update, unverified: the peer that asked for it verifies it."""
+        pinned_steps = set(map(self._get_segment_step, self.pinned_steps))
+        for index, (step, segment) in enumerate(sorted(self._segments.copy().items(), reverse=True)):
+            if (index < SERVED_SEGMENT_COUNT or step in pinned_steps) and (blob := segment.get(root)):
                 return blob
         for history, tile_roots in self._served_steps.copy():
             if history[-1].weights_root == root:

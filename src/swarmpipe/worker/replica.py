@@ -44,7 +44,7 @@ class Replica:
         self.pipeline = self.pipeline_class(context, self.trainer)
         self.averager = self.averager_class(context, lambda: self.trainer.updates)
         self.saver = self.saver_class(context, self.saved, self.averager)
-        self.auditor = self.auditor_class(context, self.trainer)
+        self.auditor = self.auditor_class(context, self.trainer, self.saver.checkpoints)
         self.is_enabled = True  # False while the volunteer pauses or drains
         self.base_step = -1  # of the local weights
         self._applied_view: StageView | None = None

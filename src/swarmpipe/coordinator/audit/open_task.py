@@ -26,6 +26,7 @@ class OpenTask:
     tried_ids: set[int] = field(default_factory=set)
     referee_attempt_count: int = 0
     invalid_count: int = 0  # the referee's verdicts "unable"
+    missing_count: int = 0  # the referee's verdicts "missing_step"
     overdue_id: int = 0  # the holder that did not answer the referee's latest attempt
     unanswered_s: float = 0.0
     was_delayed: bool = False

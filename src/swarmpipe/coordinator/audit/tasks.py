@@ -181,6 +181,8 @@ class TaskTracker:
         stage, is_present = self._stage, entry.holder_id in self._stage.members
         if entry.kind == "audit" and entry.invalid_count >= policy.REFEREE_ATTEMPT_COUNT:
             self.apply_event(entry, "invalid", Cause(verdict=Verdict("unable", reason="the evidence is invalid")))
+        elif entry.missing_count >= policy.REFEREE_ATTEMPT_COUNT:
+            self.apply_event(entry, "unverifiable", Cause(verdict=Verdict("missing_step", reason="a step is lost")))
         elif entry.kind in ("spot_check", "recheck") and policy.has_lapsed(
             entry, stage.config, stage.state.step, is_present
         ):
@@ -281,6 +283,9 @@ class TaskTracker:
 
     def _count_invalid(self, entry: OpenTask, cause: Cause) -> None:
         entry.invalid_count += 1
+
+    def _count_missing(self, entry: OpenTask, cause: Cause) -> None:
+        entry.missing_count += 1
 
     def _open_dispute(self, entry: OpenTask, cause: Cause) -> None:
         entry.disputed_id, entry.reporter_id = cause.verdict.node_id or entry.task.node_id, cause.node_id

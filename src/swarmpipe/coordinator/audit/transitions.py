@@ -26,6 +26,7 @@ Event = (
         "referee_restarted",
         "lapsed",  # the evidence is too old, or the attempts are used up
         "invalid",  # the referee repeatedly found that the evidence is no valid task
+        "unverifiable",  # the referee lacks a step, and repeatedly could not get it from the holder
         "deadline",  # the node had audit_deadline_s to answer
         "deadline_excused",  # likewise, but the referee delayed the audit, or the run's end shortened the deadline
         "dismissed",  # the holder was flagged or moved, or another result closed the audit
@@ -39,6 +40,7 @@ Action = Literal[
     "exclude_verifier",
     "count_timeout",
     "count_invalid",
+    "count_missing",
     "open_dispute",
     "raise_alarm",
     "check_screened_update",
@@ -122,13 +124,13 @@ RULES = (
     Rule(EXACT, REFEREE, ("deferred", "timeout"), "escalated", ("mark_delayed", "delay_retry")),
     Rule(EXACT, REFEREE, ("referee_restarted",), "escalated", ("mark_delayed", "retry_now")),
     Rule(EXACT, ESCALATED, ("referee_restarted",), None, ("retry_now",)),
-    Rule(AUDIT, REFEREE, ("missing_step",), "closed", ("mark_unverified",)),
+    Rule(AUDIT, REFEREE, ("missing_step",), "escalated", ("count_missing", "mark_delayed", "delay_retry")),
     Rule(UNSAMPLED, REFEREE, ("missing_step",), "closed"),
     # Limits
     Rule(UNSAMPLED, WAITING, ("lapsed",), "closed", ("penalize_overdue",)),
     Rule(AUDIT, WAITING, ("invalid",), "closed", ("forfeit_credit",)),
     Rule(AUDIT, OPEN, ("deadline",), "closed", ("forfeit_credit",)),
-    Rule(AUDIT, OPEN, ("deadline_excused",), "closed", ("mark_unverified",)),
+    Rule(AUDIT, OPEN, ("deadline_excused", "unverifiable"), "closed", ("mark_unverified",)),
 )
 
 

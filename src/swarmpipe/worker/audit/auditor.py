@@ -20,6 +20,8 @@ from swarmpipe.protocol.audit_messages import (
     Verdict,
 )
 from swarmpipe.protocol.contact import COORDINATORS, WORKERS
+from swarmpipe.protocol.work import get_step_span
+from swarmpipe.replication.checkpoints import Checkpoints
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.verification.materials import (
@@ -99,8 +101,10 @@ class WorkerReplayer:
 
 
 class Auditor:
-    def __init__(self, context: ReplicaContext, trainer: Trainer) -> None:
+    def __init__(self, context: ReplicaContext, trainer: Trainer, checkpoints: Checkpoints) -> None:
         self.context = context
+        self._checkpoints = checkpoints
+        self._pin_steps()
         self._trainer = trainer
         self._cache = ExecutorCache(context.device)
         self._has_new_pins = asyncio.Event()
@@ -120,11 +124,16 @@ class Auditor:
         self.context.tasks.spawn_service(self._sync_pins())
         try:
             while True:
+                self._pin_steps()
                 await evidence.flush()
                 await asyncio.sleep(FLUSH_INTERVAL_S)
         except asyncio.CancelledError:
             evidence.sync_unanswered_records()
             raise
+
+    def _pin_steps(self) -> None:
+        """A referee that was down downloads the steps that it missed from the node that it audits."""
+        self._checkpoints.pinned_steps = self.context.evidence.list_pinned_steps(get_step_span(self.context.config))
 
     async def _sync_pins(self) -> None:
         """A power cut between a sample and its sync costs the escrow, so this waits for no other work."""

@@ -15,7 +15,9 @@ from pathlib import Path
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.protocol.audit_messages import ReceiptTask, RetainEvidence
 from swarmpipe.protocol.blobs import Blob
+from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.signing import Signed
+from swarmpipe.protocol.work import UpdateHeader
 from swarmpipe.storage.computed_chunks import ComputedChunks
 from swarmpipe.storage.mapped_chunks import MAX_HEAP_BYTES as MAX_SMALL_BLOB_BYTES
 from swarmpipe.storage.spill import collect_blob
@@ -82,6 +84,11 @@ class EvidenceStore:
     @property
     def pinned_count(self) -> int:
         return sum(pin.unpinned_step is None for pin in self._pins.values())
+
+    def list_pinned_steps(self, step_span: int) -> set[int]:
+        """Return the saved steps that an audit of a pinned update can need."""
+        headers = (decode(pin.blobs[0].chunks[0], Signed).read(UpdateHeader) for pin in self._pins.values())
+        return {header.version + offset for header in headers for offset in range(step_span + 1)}
 
     def register(self, blob: Blob) -> Blob:
         """Index blob and return it, or the equal blob that is already indexed. The caller must keep the result."""

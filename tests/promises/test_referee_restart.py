@@ -11,7 +11,7 @@ from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.session_messages import Sources
 from swarmpipe.referee.stages import StageCopy
-from swarmpipe.replication.checkpoints import get_checkpoint_directory
+from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
 from swarmpipe.replication.download import select_chunks
 from swarmpipe.runlog import entries, replica
 from swarmpipe.storage.archive import Archive
@@ -72,6 +72,29 @@ def test_steps_of_an_open_audit_outlast_the_retention(tmp_path):
             await stage.catch_up([])
         with pytest.raises(MissingWeightsError):
             stage.read_weights(9)
+
+    with contextlib.closing(Archive(tmp_path / "archive.sqlite")) as archive:
+        archive_steps(archive, history)
+        network.run(run_case)
+
+
+def test_step_missed_during_an_outage_is_downloaded_from_the_node_that_pinned_it(tmp_path):
+    source, saved, history, weights = train_steps(tmp_path / "holder", 32, retained_steps=32)
+    source = Checkpoints(source.directory, LAYOUT)
+    source.pinned_steps = {6, 7}
+    source.put_snapshot(saved)
+    network = Network(tmp_path)
+
+    async def run_case():
+        holders = [
+            await start_source(network, 100, lambda request: select_chunks(source.get_blob(request.root), request))
+        ]
+        stage = StageCopy(SimpleNamespace(endpoint=await network.start_node(101)), archive, tmp_path, LAYOUT, 4)
+        for step in (6, 7, 14):
+            await stage.download_step(step, holders)
+        assert all(np.array_equal(stage.read_weights(step), weights[step]) for step in (6, 7))
+        with pytest.raises(MissingWeightsError):
+            stage.read_weights(14)
 
     with contextlib.closing(Archive(tmp_path / "archive.sqlite")) as archive:
         archive_steps(archive, history)

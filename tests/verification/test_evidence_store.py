@@ -1,6 +1,7 @@
 import asyncio
 import errno
 import gc
+from types import SimpleNamespace
 
 import pytest
 
@@ -129,6 +130,47 @@ def test_power_cut_spares_sampled_evidence_and_with_the_option_all_of_it(tmp_pat
     assert restart_store(swarm).pinned_count == count_files(swarm, "records") == 1 + is_durable
     assert swarm.verify(1, task).outcome == "passed"
     assert swarm.verify(1, UpdateTask(101, swarm.other_update_id)).outcome == ("passed" if is_durable else "withheld")
+
+
+@pytest.fixture
+def large_swarm(tmp_path, monkeypatch):
+    monkeypatch.setattr("swarmpipe.model.layout.MAX_RESIDENT_PARAMETERS", 0)
+    with Injector(tmp_path, "worker").install_hooks():
+        yield Miniature(tmp_path)
+
+
+def test_large_stage_writes_only_its_sampled_update_which_survives_a_power_cut(large_swarm):
+    task, sequence = create_task(large_swarm)
+    assert count_files(large_swarm, "records") == count_files(large_swarm, "tiles") == 0
+    assert apply_retention(large_swarm, [task.update_id], sequence).list_pinned_steps(2) == {0, 1, 2}
+    drop_unsynced_writes(large_swarm.directory)
+    assert restart_store(large_swarm).pinned_count == 1
+    assert large_swarm.verify(1, task).outcome == "passed"
+
+
+def test_large_stage_submits_nothing_without_space_and_serves_a_sample_from_memory(large_swarm, monkeypatch):
+    task, sequence = create_task(large_swarm)
+    with monkeypatch.context() as patch:
+        patch.setattr(files, "write_file", fail_write)
+        patch.setattr("shutil.disk_usage", lambda path: SimpleNamespace(free=0))
+        store = apply_retention(large_swarm, [task.update_id], sequence)
+        assert large_swarm.verify(1, task).outcome == "passed"
+        large_swarm.run_microbatch()
+        with pytest.raises(OSError, match="No space left"):
+            large_swarm.trainers[1].close_update()
+    asyncio.run(store.flush())
+    assert restart_store(large_swarm).pinned_count == 1
+
+
+def test_update_is_synced_unless_its_clearance_arrives_in_time(large_swarm, monkeypatch):
+    create_task(large_swarm)
+    store = large_swarm.trainers[1].context.evidence
+    store.apply_retention(RetainEvidence([], -1, clearances={large_swarm.other_update_id: b"clearance"}))
+    monkeypatch.setattr(evidence, "SAMPLE_WAIT_S", 0.0)
+    asyncio.run(store.flush())
+    assert store.get_clearance(large_swarm.other_update_id) == b"clearance"
+    drop_unsynced_writes(large_swarm.directory)
+    assert restart_store(large_swarm).pinned_count == 3
 
 
 def test_pinned_evidence_survives_steps_and_a_restart(tmp_path):

@@ -475,11 +475,18 @@ def test_reopened_audit_goes_to_a_peer():
     assert [item.hop_count for item in harness.audits.get_outcomes().passes] == [3]
 
 
+def report_missing_step(harness):
+    for _ in range(5):
+        assert not harness.audits.get_outcomes().unverified_ids, "the holder may serve the step to a later attempt"
+        harness.report("missing_step")
+        harness.advance(100)
+
+
 def test_audit_that_can_never_be_verified_pays_nothing_and_costs_no_duty():
     harness = Harness(node_count=3, audit_rate=1.0)
     harness.sample_updates(2)
     update = harness.submit()
-    harness.report("missing_step")
+    report_missing_step(harness)
     harness.save_step()
     credit, ledger = harness.get_credit(), harness.stage.state.ledger
     assert (credit.final, credit.pending, credit.void, ledger.get_unverified_credit(SUBJECT_ID)) == (0, 0, 3, 3)
@@ -506,7 +513,7 @@ def test_dispute_that_the_referee_can_never_verify_ends_the_exclusion():
     harness.submit()
     harness.report("failed")
     assert harness.audits.excluded_ids == {SUBJECT_ID}
-    harness.report("missing_step")
+    report_missing_step(harness)
     assert not harness.audits.excluded_ids and harness.audits.get_outcomes().unverified_ids == [SUBJECT_ID]
 
 

@@ -16,13 +16,15 @@ from swarmpipe.protocol.session_messages import GetSources, Sources, StepSummary
 from swarmpipe.protocol.work import get_step_span
 from swarmpipe.replication.catch_up import StageFollower
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
-from swarmpipe.replication.download import Download, create_sources
+from swarmpipe.replication.download import create_sources
 from swarmpipe.replication.saved_weights import SavedWeights
+from swarmpipe.replication.snapshot_download import SnapshotDownload
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.replica import read_summaries
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.archive import Archive
+from swarmpipe.storage.files import delete_file
 from swarmpipe.verification.materials import MissingWeightsError
 
 T = TypeVar("T")
@@ -61,6 +63,7 @@ class StageCopy:
         self._layouts = {layout.config: layout}
         self._client = client
         self._archive = archive
+        self._download_lock = asyncio.Lock()
         self._follower = StageFollower(client.endpoint, self.saved, self.checkpoints, needs_earlier_steps=True)
 
     @property
@@ -95,32 +98,25 @@ class StageCopy:
 
     async def download_step(self, step: int, holders: Sequence[Contact]) -> None:
         """Store what holders have of a step that was saved while this process was down. The log's roots verify it."""
+        async with self._download_lock:
+            await self._download_step(step, holders)
+
+    async def _download_step(self, step: int, holders: Sequence[Contact]) -> None:
         history, sources = await asyncio.to_thread(self._read_history, step), create_sources(holders)
-        checkpoints, tiles = self.checkpoints, self.layout.tiles
-
-        async def download_blob(root: bytes, sizes: list[int], hash_chunk: Callable[[Chunk], bytes]) -> Blob:
-            download, chunks = Download(self._client.endpoint, sources, root, sizes, hash_chunk), [b""] * len(sizes)
-
-            async def store_chunk(index: int, chunk: bytes) -> None:
-                chunks[index] = chunk
-
-            await download.fetch_digests()
-            await download.fetch_chunks(range(len(sizes)), store_chunk)
-            return Blob(chunks, download.digests)
-
-        base_step = step
-        held_steps = await asyncio.to_thread(checkpoints.list_held_steps, history)
+        held_steps, base_step = await asyncio.to_thread(self.checkpoints.list_held_steps, history), step
         for summary in reversed(history):
             if (base_step := summary.step) in held_steps:
                 break
             with contextlib.suppress(UnavailableError):
-                blob = await download_blob(summary.weights_root, [4 * tile.size for tile in tiles], hash_weight_tile)
-                await asyncio.to_thread(checkpoints.put_candidate, summary.step, blob)
+                path = self.checkpoints.directory / f"missed-{summary.weights_root.hex()}"
+                download = SnapshotDownload(self._client.endpoint, sources, self.layout, summary.weights_root, path)
+                await asyncio.to_thread(self.checkpoints.put_candidate, summary.step, await download.fetch_snapshot())
+                delete_file(path)
                 break
         with contextlib.suppress(UnavailableError):
-            for summary in (summary for summary in history if summary.step > base_step):
-                blob = await download_blob(summary.update_root, self._follower.update_sizes, hash_bytes)
-                await asyncio.to_thread(checkpoints.put_update, summary.step, blob)
+            for summary in history:
+                if summary.step > base_step:
+                    await self._follower.fetch_update(summary, sources)
 
     def prepare_rollback(self, step: int, next_step: int) -> None:
         """Store the exact weights of step as the snapshot of next_step, where replicas can download them. Blocking."""
@@ -137,10 +133,15 @@ class StageCopy:
                 held_steps.update(self.checkpoints.list_held_steps(history))
         return {step for step in held_steps if first_step <= step <= last_step}
 
-    def _restore_weights(self, step: int) -> Floats:
+    def _read_history(self, step: int) -> list[StepSummary]:
+        """Return the steps from the latest snapshot step up to step, or none unless the archive has them all."""
         steps = range(max(0, step - step % self.layout.config.snapshot_steps), step + 1)
         history = read_summaries(self._archive, self.layout.stage_index, steps)
-        weights = self.checkpoints.restore(history) if len(history) == len(steps) else None
+        return history if len(history) == len(steps) else []
+
+    def _restore_weights(self, step: int) -> Floats:
+        history = self._read_history(step)
+        weights = self.checkpoints.restore(history) if history else None
         if weights is None:
             raise MissingWeightsError(f"the referee does not hold step {step} of stage {self.layout.stage_index}")
         return weights

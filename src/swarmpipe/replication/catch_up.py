@@ -40,7 +40,7 @@ class StageFollower:
         self._sources: list[Source] = []
         self._fetches: dict[int, asyncio.Task[Blob]] = {}  # of updates, by step
         layout = saved.layout
-        self.update_sizes = [
+        self._update_sizes = [
             get_tile_size(tile.row_count, tile.column_count, layout.config.published_bits) for tile in layout.tiles
         ]
 
@@ -81,8 +81,8 @@ class StageFollower:
     def _prefetch_updates(self, summaries: Sequence[StepSummary]) -> None:
         """Fetch as many of these updates as MAX_PREFETCH_BYTES allows, and stop fetching any others."""
         previous, self._fetches = self._fetches, {}
-        for summary in summaries[: max(1, MAX_PREFETCH_BYTES // sum(self.update_sizes))]:
-            task = previous.pop(summary.step, None) or asyncio.create_task(self._get_update(summary))
+        for summary in summaries[: max(1, MAX_PREFETCH_BYTES // sum(self._update_sizes))]:
+            task = previous.pop(summary.step, None) or asyncio.create_task(self.fetch_update(summary, self._sources))
             self._fetches[summary.step] = task
         for task in previous.values():
             if not task.cancel() and not task.cancelled():
@@ -147,18 +147,19 @@ class StageFollower:
         await asyncio.to_thread(self.checkpoints.put_snapshot, self.saved)
         delete_file(path)
 
-    async def _get_update(self, summary: StepSummary) -> Blob:
+    async def fetch_update(self, summary: StepSummary, sources: Sequence[Source]) -> Blob:
+        """Return the published update of a step, and keep it on disk."""
         if update := await asyncio.to_thread(self.checkpoints.get_update, summary):
             return update
-        download = Download(self.endpoint, self._sources, summary.update_root, self.update_sizes)
+        download = Download(self.endpoint, sources, summary.update_root, self._update_sizes)
         await download.fetch_digests()
-        found = (self.find_tile(get_digest(download.digests, index)) for index in range(len(self.update_sizes)))
+        found = (self.find_tile(get_digest(download.digests, index)) for index in range(len(self._update_sizes)))
         chunks = {index: chunk for index, chunk in enumerate(found) if chunk is not None}
 
         async def store_chunk(index: int, chunk: bytes) -> None:
             chunks[index] = chunk
 
-        await download.fetch_chunks(set(range(len(self.update_sizes))) - chunks.keys(), store_chunk)
+        await download.fetch_chunks(set(range(len(self._update_sizes))) - chunks.keys(), store_chunk)
         update = Blob([chunks[index] for index in range(len(chunks))], download.digests)
         await asyncio.to_thread(self.checkpoints.put_update, summary.step, update)
         if self.saved.layout.is_large:  # it is held until the next snapshot, so the mapped file replaces it

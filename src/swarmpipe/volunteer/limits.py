@@ -45,6 +45,7 @@ class Suspension(NamedTuple):
 
     departure: Literal["drain", "stop"]
     reason: str
+    serves_audits: bool = False  # it can outlast audit_deadline_s, so open audits are still answered
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -64,6 +65,7 @@ class Limits:
                 "stop" if month_traffic_bytes >= allowance else "drain",
                 f"{format_bytes(month_traffic_bytes)} of the monthly {format_bytes(allowance)} is used; "
                 "work resumes next month",
+                serves_audits=True,
             )
         if self.hours is not None and not self.hours.contains(local_time):
             return Suspension("drain", f"the local time is outside --hours {self.hours}")

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import gc
 import time
 from collections.abc import Callable
@@ -43,6 +44,7 @@ class VolunteerRunner:
         self._disk_bytes = 0
         self._guard = OwnerGuard()
         self._is_run_finished = False
+        self._may_have_audits = Credentials.is_stored(settings.directory)
 
     async def run(self) -> None:
         """Return after a drain request. Cancellation leaves the run at once, which forfeits only unsaved hops."""
@@ -52,7 +54,10 @@ class VolunteerRunner:
             failure = ""
             try:
                 while not self.files.drain_request.exists() and not self._is_run_finished:
-                    if suspension := self._find_suspension():
+                    if self._may_have_audits and self._is_audit_only():
+                        await self._run_worker(is_audit_only=True)
+                        gc.collect()
+                    elif suspension := self._find_suspension():
                         self._publish_progress(f"suspended: {suspension.reason}")
                         await asyncio.sleep(POLL_INTERVAL_S)
                     elif await self._check_admission():
@@ -80,8 +85,8 @@ class VolunteerRunner:
                 raise UserError(f"this machine cannot hold a stage: {finding.subject}: {finding.text}")
         return True
 
-    async def _run_worker(self) -> None:
-        worker = Worker(self.settings)
+    async def _run_worker(self, is_audit_only: bool = False) -> None:
+        worker = Worker(dataclasses.replace(self.settings, is_audit_only=is_audit_only))
         self._counted_bytes = 0
         worker.set_paused(is_paused := self.files.pause_request.exists())
         worker_task = asyncio.create_task(worker.run())
@@ -96,11 +101,16 @@ class VolunteerRunner:
                 suspension = self._find_suspension()
                 if suspension is None and self.files.drain_request.exists():
                     suspension = Suspension("drain", "it then exits")
-                if suspension and departure not in (suspension.departure, "stop"):
+                self.progress = worker.get_progress()
+                if worker.replica:
+                    self._may_have_audits = self.progress.open_audit_count > 0
+                if is_audit_only:
+                    if self.files.drain_request.exists() or not (self._may_have_audits and self._is_audit_only()):
+                        worker.leave(drain=False)
+                elif suspension and departure not in (suspension.departure, "stop"):
                     departure = suspension.departure
                     worker.leave(drain=departure == "drain")
-                self.progress = worker.get_progress()
-                activity = describe_activity(self.progress)
+                activity = "answering open audits" if is_audit_only else describe_activity(self.progress)
                 if self.progress.condition == "paused":
                     activity += "; `swarmpipe volunteer resume` continues" if is_paused else " by the operator"
                 self._publish_progress(f"{activity}; {suspension.reason}" if suspension else activity)
@@ -111,6 +121,8 @@ class VolunteerRunner:
                 await worker_task
             finally:
                 self.progress, self._is_run_finished = worker.get_progress(), worker.is_run_finished
+                # A sample may have arrived since the last poll, or may still be on its way.
+                self._may_have_audits |= worker.replica is not None and not is_audit_only
                 self.credit = worker.final_credit or self.credit
                 self._count_traffic(worker)
                 self._traffic.save()
@@ -125,13 +137,18 @@ class VolunteerRunner:
             await asyncio.sleep(ACCOUNTING_INTERVAL_S)
 
     def _find_suspension(self) -> Suspension | None:
+        return max(self._list_suspensions(), key=lambda suspension: suspension.departure == "stop", default=None)
+
+    def _is_audit_only(self) -> bool:
+        return {suspension.serves_audits for suspension in self._list_suspensions()} == {True}
+
+    def _list_suspensions(self) -> list[Suspension]:
         local_time = self._get_local_time()
         cap_suspension = self.limits.find_suspension(local_time, self._traffic.get_byte_count(local_time))
         owner_suspension = (
             None if self.limits.is_dedicated else self._guard.find_suspension(MachineSample.read(), time.monotonic())
         )
-        suspensions = filter(None, (owner_suspension, cap_suspension))
-        return max(suspensions, key=lambda suspension: suspension.departure == "stop", default=None)
+        return list(filter(None, (owner_suspension, cap_suspension)))
 
     def _count_traffic(self, worker: Worker) -> None:
         if worker.node_id:

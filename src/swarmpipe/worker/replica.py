@@ -60,9 +60,10 @@ class Replica:
     def has_unsaved_work(self) -> bool:
         return bool(self.pipeline.state.open_hops or self.trainer.hops or self.trainer.updates)
 
-    async def run(self) -> None:
+    async def run(self, is_audit_only: bool = False) -> None:
         tasks = self.context.tasks
-        for coroutine in (self.saver.run(), self.auditor.run(), self._follow_view(), self._close_updates()):
+        tasks.spawn_service(self.auditor.run())
+        for coroutine in () if is_audit_only else (self.saver.run(), self._follow_view(), self._close_updates()):
             tasks.spawn_service(coroutine)
         try:
             await tasks.run()

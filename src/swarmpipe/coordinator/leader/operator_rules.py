@@ -17,6 +17,8 @@ def find_operator_rejection(state: RunState, entry: entries.OperatorEntry, is_co
     match entry:
         case entries.FlagOverturned():
             return "" if entry.node_id in state.flags else f"node {entry.node_id} is not flagged"
+        case entries.CreditCompensated():
+            return find_compensation_rejection(state, entry)
         case entries.InviteRevoked():
             return "" if entry.invite_id in state.invites else f"no invite has id {entry.invite_id.hex()}"
         case entries.FinishRequested():
@@ -38,6 +40,13 @@ def find_operator_rejection(state: RunState, entry: entries.OperatorEntry, is_co
     if isinstance(entry, entries.LearningRateChanged):
         return find_rate_rejection(state, entry.learning_rate, is_confirmed)
     return ""
+
+
+def find_compensation_rejection(state: RunState, entry: entries.CreditCompensated) -> str:
+    for node_id, total in entry.totals.items():
+        if not 0 < total <= (unverified_credit := state.ledger.get_unverified_credit(node_id)):
+            return f"node {node_id} has {unverified_credit} unverified credits, so it cannot be compensated for {total}"
+    return "" if entry.reason.strip() else "the reason is empty"
 
 
 def find_rate_rejection(state: RunState, learning_rate: float, is_confirmed: bool) -> str:

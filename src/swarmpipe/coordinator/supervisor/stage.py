@@ -209,12 +209,13 @@ class Supervisor:
                 member.is_silent = self._is_roster_changed = True
 
     def _handle_heartbeat(self, member: Member, message: messages.Heartbeat) -> None:
-        was_working, was_synced = self._is_working(member), member.step >= 0
+        was_working = self._is_working(member)
         member.heard_time, member.is_accepting, member.is_silent = self.stage.now, message.is_accepting, False
         # A worker ignores what overtakes its Welcome, and a connection that is replaced loses what it carried.
         if not member.is_confirmed or message.step == member.step < self.stage.state.step:
             self.stage.send(member.node_id, self._create_view(member.node_id, pack_ids(self.stage.state.flags)))
         if not member.is_confirmed:
+            self.audits.on_member_joined(member.node_id)
             self._wiring.resend_successors(member.node_id)
         if not member.is_confirmed and self.round and not self.round.failure:
             self.round.resend_plan(member.node_id)
@@ -226,8 +227,6 @@ class Supervisor:
         if flow_control := self.flow.create_message(member.node_id):
             self.stage.send(member.node_id, flow_control)
         self._is_roster_changed |= was_working != self._is_working(member)
-        if member.step >= 0 and not was_synced:
-            self.audits.on_member_joined(member.node_id)
         for batch_id, loss in message.losses:
             if (claim := self.claims.find_claim(member.node_id, batch_id)) and 0 <= loss < 100:
                 self._training_loss += (loss - self._training_loss) * (0.02 if self._training_loss else 1.0)

@@ -113,7 +113,7 @@ class EvidenceFiles:
                 records.append(record)
                 self._roots_by_record[self._records.get_path(root)] = list(record.tiles)
             else:
-                self._records.get_path(root).unlink(missing_ok=True)
+                files.delete_file(self._records.get_path(root))
         self.delete_records([])  # tiles that no record names may be truncated
         return records
 
@@ -130,10 +130,10 @@ class EvidenceFiles:
         with self._lock:
             for path in filter(None, (record.path for record in records)):
                 self._roots_by_record.pop(path, None)
-                path.unlink(missing_ok=True)
+                files.delete_file(path)
             for root in self._stored_roots.difference(self._latest_roots, *self._roots_by_record.values()):
                 self._stored_roots.remove(root)
-                self._tiles.get_path(root).unlink(missing_ok=True)
+                files.delete_file(self._tiles.get_path(root))
 
     def _write_tiles(self, tiles: Blob) -> None:
         self._tiles.put(tiles, durable=False)

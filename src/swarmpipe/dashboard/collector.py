@@ -84,7 +84,7 @@ class StatusCollector:
         """Sum the ledger once a step, flag or phase, not once a request."""
         key = (state.step, state.phase, *state.flags)
         if key != self._accounts_key:
-            self._accounts_key, self._accounts = key, sum_by_account(create_node_rows(state, {}))
+            self._accounts_key, self._accounts = key, sum_by_account(create_node_rows(state))
         return self._accounts
 
 

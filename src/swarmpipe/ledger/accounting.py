@@ -40,10 +40,10 @@ class Ledger(msgspec.Struct, forbid_unknown_fields=True):
     holding_ids: dict[int, None] = {}  # nodes within their holding period, by increasing last_work_step
     audited_ids: set[int] = set()  # nodes with an open audit
     changed_ids: set[int] = set()  # since the latest step
+    last_step_ids: set[int] = set()  # the changed_ids that the latest step ended
     is_settled: bool = False
 
-    def apply_step(self, config: RunConfig, step: int, records: Sequence[StageRecord]) -> set[int]:
-        """Return the nodes whose balances may have changed since the previous step."""
+    def apply_step(self, config: RunConfig, step: int, records: Sequence[StageRecord]) -> None:
         for record in records:
             self.apply_outcomes(step, record.stage_index, record.audits)
         for record in records:
@@ -54,13 +54,12 @@ class Ledger(msgspec.Struct, forbid_unknown_fields=True):
         )
         for node_id in ended_ids:
             del self.holding_ids[node_id]
-        changed_ids, self.changed_ids = self.changed_ids.union(ended_ids), set()
+        self.last_step_ids, self.changed_ids = self.changed_ids.union(ended_ids), set()
         release = release_credit if any(record.audits.hop_price for record in records) else release_unpriced_credit
-        for node_id in changed_ids:
+        for node_id in self.last_step_ids:
             balance = self.balances[node_id]
             release(config, balance, step)
             (self.audited_ids.add if balance.open_audits else self.audited_ids.discard)(node_id)
-        return changed_ids
 
     def apply_outcomes(self, step: int, stage_index: int, audits: AuditOutcomes) -> None:
         for audit_pass in audits.passes:

@@ -1,54 +1,54 @@
-"""The history of a balance: every log entry that changed it, and why its credit is not final."""
+"""The history of a balance: the log entries that changed it, and why its credit is not final."""
 
-from collections import Counter
 from collections.abc import Iterator
 from datetime import UTC, datetime
 
 from swarmpipe.ledger.balance import sum_credit
+from swarmpipe.ledger.index import Totals
 from swarmpipe.ledger.reasons import VOID_DESCRIPTIONS, describe_refusals
-from swarmpipe.ledger.statements import iterate_states, require_state
+from swarmpipe.ledger.statements import NO_TOTALS, Period, Statements
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
-from swarmpipe.storage.archive import Archive
 
 
-def explain_balance(archive: Archive, account: str | None, node_id: int | None) -> Iterator[str]:
-    """Yield the lines that explain one node, or every node of one account."""
-    nodes = require_state(archive).nodes.values()
-    node_ids = [node.node_id for node in nodes if node.node_id == node_id or node.account == account]
+def select_node_ids(state: RunState, account: str | None, node_id: int | None) -> list[int]:
+    """Return one node, or every node of one account."""
+    node_ids = [node.node_id for node in state.nodes.values() if node.node_id == node_id or node.account == account]
     if not node_ids:
         raise UserError(f"the run has no node with {f'{node_id=}' if account is None else f'{account=}'}")
+    return node_ids
+
+
+def explain_balances(statements: Statements, node_ids: list[int], period: Period) -> Iterator[str]:
+    """Yield a line for each change during period, and then describe each node's present balance."""
+    indices = statements.find_entries(period)
+    totals = statements.index.load_totals(indices.start)
+    if period.first_step:
+        yield f"Changes from step {period.first_step} on; --from-step selects earlier ones."
     yield f"{'step':>7} {'node':>6} {'final':>10} {'pending':>10} {'void':>8}  change"
-    amounts = {node_id: Counter[str]() for node_id in node_ids}
-    for state in iterate_states(archive):
-        for node_id, previous in amounts.items():
-            current = amounts[node_id] = _get_amounts(state, node_id)
-            if changes := _describe_changes(previous, current):
-                totals = f"{current['final']:>10} {current['pending']:>10} {current['void']:>8}"
-                yield f"{state.step:>7} {node_id:>6} {totals}  {', '.join(changes)}"
+    for frame in statements.index.iterate_frames(indices.start, indices.stop):
+        for node_id in node_ids:
+            if current := frame.totals.get(node_id):
+                if changes := _describe_changes(totals.get(node_id, NO_TOTALS), current):
+                    amounts = f"{current.final:>10} {current.pending:>10} {current.void:>8}"
+                    yield f"{frame.step:>7} {node_id:>6} {amounts}  {changes}"
+                totals[node_id] = current
     for node_id in node_ids:
         yield ""
-        yield from describe_node(state, node_id)
+        yield from describe_node(statements.state, node_id)
 
 
-def _get_amounts(state: RunState, node_id: int) -> Counter[str]:
-    balance, credit = state.ledger.get_balance(node_id), state.ledger.get_credit(node_id)
-    lots = balance.pending_lots + [lot for lots in balance.void_lots.values() for lot in lots]
-    amounts = Counter({f"refused as {reason}": hop_count for reason, hop_count in credit.refused.items()})
-    amounts["earned for hops"] = balance.final_hop_credit + sum(lot.hop_credit for lot in lots)
-    amounts["earned for audits"] = balance.final_audit_credit + sum(lot.audit_credit for lot in lots)
-    amounts.update({f"voided ({reason})": sum_credit(lots) for reason, lots in balance.void_lots.items()})
-    amounts["compensated"] = balance.compensation
-    amounts.update(final=credit.final, pending=credit.pending, void=credit.void)
-    return amounts
-
-
-def _describe_changes(previous: Counter[str], current: Counter[str]) -> list[str]:
-    labels = {"final": "became final", "pending": "", "void": ""}
-    changes = [f"{amount} {label}" for key, amount in (current - previous).items() if (label := labels.get(key, key))]
-    if current["void"] < previous["void"]:
-        changes.append(f"{previous['void'] - current['void']} restored by an overturn")
-    return changes
+def _describe_changes(previous: Totals, current: Totals) -> str:
+    final, void = current.final - previous.final, current.void - previous.void
+    amounts = {
+        "refused": current.refused - previous.refused,
+        "earned": final + void + current.pending - previous.pending,
+        "became final": final,
+        "voided by a flag" if current.is_flagged else "voided by an audit or a restore": void,
+        "restored by an overturn": -void,
+        "compensated": current.compensation - previous.compensation,
+    }
+    return ", ".join(f"{amount} {label}" for label, amount in amounts.items() if amount > 0)
 
 
 def describe_node(state: RunState, node_id: int) -> list[str]:

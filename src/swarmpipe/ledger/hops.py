@@ -8,7 +8,7 @@ import msgspec
 
 from swarmpipe.ledger.accounting import get_record_price, is_delivered
 from swarmpipe.ledger.balance import CreditState
-from swarmpipe.ledger.statements import WHOLE_RUN, Period, is_period_over, require_period_end
+from swarmpipe.ledger.statements import WHOLE_RUN, Period, Statements, require_period
 from swarmpipe.runlog.entries import PRICE_SCALE, AuditsRecorded
 from swarmpipe.runlog.replica import apply_entry, iterate_entries
 from swarmpipe.runlog.state import RunState
@@ -35,13 +35,12 @@ def iterate_hops(archive: Archive, period: Period = WHOLE_RUN) -> Iterator[HopRo
     """
     state: RunState | None = None
     passes: set[tuple[int, int]] = set()
-    for entry, records in iterate_entries(archive):
+    entry_count = None if period == WHOLE_RUN else Statements(archive).find_entries(period).stop
+    for entry, records in islice(iterate_entries(archive), entry_count):
         state = apply_entry(state, entry, records)
         outcomes = [entry.audits] if isinstance(entry, AuditsRecorded) else [record.audits for record in records]
         passes.update((item.node_id, item.sequence) for audits in outcomes for item in audits.passes)
-        if is_period_over(state, period.last_step):
-            break
-    state = require_period_end(state, period)
+    state = require_period(state, period)
     states = {node_id: balance.get_unfinalized_states() for node_id, balance in state.ledger.balances.items()}
     reasons = {node_id: balance.get_void_reasons() for node_id, balance in state.ledger.balances.items()}
     for _, records in islice(iterate_entries(archive), state.entry_count):

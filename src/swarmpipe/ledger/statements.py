@@ -1,16 +1,20 @@
 """Balances by node and account, for the whole run or for a payout period."""
 
+import bisect
+import functools
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from datetime import UTC, datetime
 
 import msgspec
 
-from swarmpipe.runlog.entries import StepSaved, decode_entry
-from swarmpipe.runlog.replica import READ_LIMIT, apply_entry, iterate_entries, load_state
+from swarmpipe.ledger.index import Save, Totals, compute_totals
+from swarmpipe.runlog.replica import Replay, apply_entry, iterate_entries, load_state
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.archive import Archive
+
+NO_TOTALS = Totals()
 
 
 class Period(msgspec.Struct, frozen=True):
@@ -23,8 +27,8 @@ class Period(msgspec.Struct, frozen=True):
 WHOLE_RUN = Period()
 
 
-class NodeRow(msgspec.Struct):
-    """payable became final during the period. The other amounts are totals at its end."""
+class NodeRow(msgspec.Struct, gc=False):
+    """payable became final, and compensation was decided, during the period. The others are totals at its end."""
 
     account: str
     node_id: int
@@ -37,7 +41,7 @@ class NodeRow(msgspec.Struct):
     final_audits: int
     is_flagged: bool
     unverified: int  # the part of void that the lab could not verify
-    compensation: int  # what the operator decided during the period to pay for unverified credit
+    compensation: int  # the operator's payment for unverified credit
 
 
 class AccountRow(msgspec.Struct):
@@ -50,6 +54,61 @@ class AccountRow(msgspec.Struct):
     refused: int
     unverified: int
     compensation: int
+
+
+class Statements:
+    """Answers questions about one archive's ledger, from its snapshot and its index."""
+
+    def __init__(self, archive: Archive) -> None:
+        replay = Replay(archive)
+        self.state = require_period(replay.state, WHOLE_RUN)
+        self.index = replay.index
+
+    @functools.cached_property
+    def saves(self) -> list[Save]:
+        return self.index.list_saves()
+
+    def find_first_step(self, time: datetime) -> int:
+        """Return the first step saved at or after time. Later entries cannot change it, even if a clock goes back."""
+        timestamp = time.timestamp()
+        if save := next((save for save in self.saves if save.unix_time >= timestamp), None):
+            return save.step
+        if self.state.phase == "finished":
+            return self.state.step + 1
+        raise UserError(
+            f"no step has been saved since {time.astimezone(UTC):%Y-%m-%d %H:%M:%S} UTC, so the period is not closed; "
+            "wait for the next step, or select it with --from-step and --to-step"
+        )
+
+    def find_save(self, max_step: int) -> Save | None:
+        """Return the latest save of a step up to max_step."""
+        index = bisect.bisect_right(self.saves, max_step, key=lambda save: save.step)
+        return self.saves[index - 1] if index else None
+
+    def find_entries(self, period: Period) -> range:
+        """Return the entries of a closed period: those after the save before it, up to the save of its last step.
+
+        The period of the run's last step also has the settlement.
+        """
+        state = require_period(self.state, period)
+        if period == WHOLE_RUN:
+            return range(state.entry_count)
+        for step in filter(None, (period.first_step, period.last_step)):
+            if (save := self.find_save(step)) and save.step != step:
+                raise UserError(f"step {step} was skipped by a restore; the saved step before it is {save.step}")
+        previous, last = self.find_save(period.first_step - 1), self.find_save(period.last_step or 0)
+        is_last = period.last_step == state.step and (state.has_last_step or state.has_training_ended)
+        if is_last and state.phase != "finished":
+            raise UserError(f"step {state.step} is the run's last, and its period closes when the audits are settled")
+        stop = state.entry_count if is_last or period.last_step is None or last is None else last.entry_index + 1
+        return range(previous.entry_index + 1 if previous else 0, stop)
+
+    def compute_node_rows(self, period: Period) -> list[NodeRow]:
+        if period == WHOLE_RUN:
+            return create_node_rows(self.state)
+        indices = self.find_entries(period)
+        opening, closing = self.index.load_totals(indices.start), self.index.load_totals(indices.stop)
+        return _create_rows(self.state, opening, closing)
 
 
 def require_state(archive: Archive) -> RunState:
@@ -66,21 +125,6 @@ def require_period(state: RunState | None, period: Period) -> RunState:
     return state
 
 
-def require_period_end(state: RunState | None, period: Period) -> RunState:
-    """Return state, the first for which is_period_over or the last of the log, unless the period is not closed."""
-    state = require_period(state, period)
-    if period.last_step == state.step and state.has_last_step and state.phase != "finished":
-        raise UserError(f"step {state.step} is the run's last, and its period closes when the last audits are settled")
-    if period.last_step is not None and state.step > period.last_step:
-        raise UserError(f"step {period.last_step} was skipped by a restore; the next saved step is {state.step}")
-    return state
-
-
-def is_period_over(state: RunState, last_step: int | None) -> bool:
-    """A period ends with the entry that saves last_step. That of the run's last step includes the settlement."""
-    return last_step is not None and state.step >= last_step + state.has_last_step
-
-
 def iterate_states(archive: Archive) -> Iterator[RunState]:
     """Yield the state after each entry of the log. Every item is the same, mutated object."""
     state = None
@@ -89,72 +133,45 @@ def iterate_states(archive: Archive) -> Iterator[RunState]:
         yield state
 
 
-def find_first_step(archive: Archive, time: datetime) -> int:
-    """Return the first step saved at or after time. Later entries cannot change it, even if a clock goes backward."""
-    start = 0
-    while batch := archive.read_entries(start, READ_LIMIT):
-        for entry in map(decode_entry, batch):
-            if isinstance(entry, StepSaved) and entry.unix_time >= time.timestamp():
-                return entry.step
-        start += len(batch)
-    if (state := require_state(archive)).phase == "finished":
-        return state.step + 1
-    raise UserError(
-        f"no step has been saved since {time.astimezone(UTC):%Y-%m-%d %H:%M:%S} UTC, so the period is not closed; "
-        "wait for the next step, or select it with --from-step and --to-step"
-    )
-
-
 def compute_node_rows(archive: Archive, period: Period) -> list[NodeRow]:
-    if period == WHOLE_RUN:
-        return create_node_rows(require_state(archive), {})
-    opening: dict[int, tuple[int, int]] | None = None if period.first_step else {}
-    state = None
-    for state in iterate_states(archive):
-        if opening is None and is_period_over(state, period.first_step - 1):
-            require_period_end(state, Period(0, period.first_step - 1))
-            opening = {row.node_id: (row.final, row.compensation) for row in create_node_rows(state, {})}
-        if is_period_over(state, period.last_step):
-            break
-    return create_node_rows(require_period_end(state, period), opening or {})
+    return Statements(archive).compute_node_rows(period)
 
 
-def create_node_rows(state: RunState, opening: dict[int, tuple[int, int]]) -> list[NodeRow]:
-    """opening has the final credit and the compensation of each node before the period."""
+def create_node_rows(state: RunState) -> list[NodeRow]:
+    """Return the rows of the whole run."""
+    return _create_rows(state, {}, {node_id: compute_totals(state.ledger.get_balance(node_id)) for node_id in state.nodes})
+
+
+def _create_rows(state: RunState, opening: Mapping[int, Totals], closing: Mapping[int, Totals]) -> list[NodeRow]:
     rows = []
-    for node in sorted(state.nodes.values(), key=lambda node: (node.account, node.node_id)):
-        credit, balance = state.ledger.get_credit(node.node_id), state.ledger.get_balance(node.node_id)
-        opening_credit, opening_compensation = opening.get(node.node_id, (0, 0))
-        rows.append(
-            NodeRow(
-                account=node.account,
-                node_id=node.node_id,
-                payable=credit.final - opening_credit,
-                final=credit.final,
-                pending=credit.pending,
-                void=credit.void,
-                refused=sum(credit.refused.values()),
-                final_hops=balance.final_hop_credit,
-                final_audits=balance.final_audit_credit,
-                is_flagged=balance.is_flagged,
-                unverified=state.ledger.get_unverified_credit(node.node_id),
-                compensation=balance.compensation - opening_compensation,
+    for node_id, totals in closing.items():
+        if node := state.nodes.get(node_id):
+            previous = opening.get(node_id, NO_TOTALS)
+            rows.append(
+                NodeRow(
+                    account=node.account,
+                    node_id=node_id,
+                    payable=totals.final - previous.final,
+                    final=totals.final,
+                    pending=totals.pending,
+                    void=totals.void,
+                    refused=totals.refused,
+                    final_hops=totals.final_hops,
+                    final_audits=totals.final_audits,
+                    is_flagged=totals.is_flagged,
+                    unverified=totals.unverified,
+                    compensation=totals.compensation - previous.compensation,
+                )
             )
-        )
-    return rows
+    return sorted(rows, key=lambda row: (row.account, row.node_id))
 
 
 def sum_by_account(node_rows: Iterable[NodeRow]) -> list[AccountRow]:
-    totals: dict[str, Counter[str]] = {}
+    groups: dict[str, list[NodeRow]] = {}
     for row in node_rows:
-        totals.setdefault(row.account, Counter()).update(
-            node_count=1,
-            payable=row.payable,
-            final=row.final,
-            pending=row.pending,
-            void=row.void,
-            refused=row.refused,
-            unverified=row.unverified,
-            compensation=row.compensation,
-        )
-    return [AccountRow(account, **amounts) for account, amounts in totals.items()]
+        groups.setdefault(row.account, []).append(row)
+    amount_names = AccountRow.__struct_fields__[2:]
+    return [
+        AccountRow(account, len(rows), *(sum(getattr(row, name) for row in rows) for name in amount_names))
+        for account, rows in groups.items()
+    ]

@@ -17,6 +17,12 @@ _SCHEMA = Schema(
         "CREATE TABLE IF NOT EXISTS snapshot (id INTEGER PRIMARY KEY, entry_count INTEGER, digest BLOB, data BLOB)",
     ],
 )
+# Archives of 0.2.0 lack this table until their next snapshot.
+_CREATE_INDEX_TABLE = (
+    "CREATE TABLE IF NOT EXISTS index_rows (kind TEXT, entry_index INTEGER, data BLOB, PRIMARY KEY (kind, entry_index))"
+)
+
+IndexRow = tuple[str, int, bytes]  # a kind, the index of an entry, and data derived from the log up to that entry
 
 
 class Archive:
@@ -62,11 +68,22 @@ class Archive:
             row = connection.execute("SELECT data FROM blobs WHERE digest = ?", (digest,)).fetchone()
         return row[0] if row is not None and hash_bytes(row[0]) == digest else None
 
-    def save_snapshot(self, entry_count: int, data: bytes) -> None:
-        """Replace the snapshot with data, the state after the first entry_count entries."""
+    def save_snapshot(self, entry_count: int, data: bytes, index_rows: Sequence[IndexRow] = ()) -> None:
+        """Replace the snapshot with data, the state after the first entry_count entries, and add index_rows."""
         row = (entry_count, hash_bytes(data), data)
         with self._database.begin_write() as connection:
             connection.execute("INSERT OR REPLACE INTO snapshot VALUES (0, ?, ?, ?)", row)
+            connection.execute(_CREATE_INDEX_TABLE)
+            connection.executemany("INSERT OR REPLACE INTO index_rows VALUES (?, ?, ?)", index_rows)
+
+    def read_index_rows(self, kind: str, start: int, stop: int) -> list[bytes]:
+        """Return the data of this kind for the entries from start to stop, in order."""
+        condition = "entry_index >= ? AND entry_index < ? ORDER BY entry_index"
+        return [data for _, data in self._query_index(condition, (kind, start, stop))]
+
+    def find_index_row(self, kind: str, stop: int) -> tuple[int, bytes] | None:
+        """Return (entry_index, data) of the last row of this kind before stop."""
+        return next(iter(self._query_index("entry_index < ? ORDER BY entry_index DESC LIMIT 1", (kind, stop))), None)
 
     def load_snapshot(self) -> tuple[int, bytes] | None:
         """Return (entry_count, data), or None if the snapshot is missing or corrupt."""
@@ -76,6 +93,13 @@ class Archive:
 
     def close(self) -> None:
         self._database.close()
+
+    def _query_index(self, condition: str, parameters: Sequence[object]) -> list[tuple[int, bytes]]:
+        with self._database.begin_read() as connection:
+            if not connection.execute("SELECT 1 FROM sqlite_master WHERE name = 'index_rows'").fetchone():
+                return []
+            query = f"SELECT entry_index, data FROM index_rows WHERE kind = ? AND {condition}"
+            return connection.execute(query, parameters).fetchall()
 
 
 def _count_entries(connection: sqlite3.Connection) -> int:

@@ -130,7 +130,8 @@ RULES = (
     Rule(UNSAMPLED, WAITING, ("lapsed",), "closed", ("penalize_overdue",)),
     Rule(AUDIT, WAITING, ("invalid",), "closed", ("forfeit_credit",)),
     Rule(AUDIT, OPEN, ("deadline",), "closed", ("forfeit_credit",)),
-    Rule(AUDIT, OPEN, ("deadline_excused", "unverifiable"), "closed", ("mark_unverified",)),
+    Rule(AUDIT, OPEN, ("deadline_excused",), "closed", ("mark_unverified",)),
+    Rule(AUDIT, WAITING, ("unverifiable",), "closed", ("mark_unverified",)),
 )
 
 

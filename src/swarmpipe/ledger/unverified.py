@@ -1,0 +1,28 @@
+"""The credit that the lab could not verify, for the operator's decision."""
+
+import msgspec
+
+from swarmpipe.ledger.balance import UNVERIFIED_REASONS
+from swarmpipe.runlog.state import RunState
+
+
+class UnverifiedRow(msgspec.Struct):
+    account: str
+    node_id: int
+    unverified: int
+    compensation: int  # decided so far
+    reasons: str
+    step: int | None  # of the latest such change, if the balance still lists it
+    pass_count: int  # the node's passed audits, which tell the operator how far to trust it
+    is_flagged: bool
+
+
+def list_unverified_rows(state: RunState) -> list[UnverifiedRow]:
+    rows = []
+    for node_id, balance in state.ledger.balances.items():
+        if balance.void_lots and (amount := balance.sum_void_credit(UNVERIFIED_REASONS)):
+            reasons = " ".join(reason for reason in UNVERIFIED_REASONS if balance.void_lots.get(reason))
+            step = max((notice.step for notice in balance.notices if notice.kind in UNVERIFIED_REASONS), default=None)
+            details = balance.compensation, reasons, step, balance.pass_count, balance.is_flagged
+            rows.append(UnverifiedRow(state.nodes[node_id].account, node_id, amount, *details))
+    return sorted(rows, key=lambda row: (row.account, row.node_id))

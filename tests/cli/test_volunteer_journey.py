@@ -125,3 +125,26 @@ def test_volunteer_joins_pauses_restarts_drains_and_is_paid(tmp_path, dataset):
         assert "cannot hold a stage: memory" in run.read_log("small-machine")
         assert "reached its limit of 1" in run.read_log("second-machine")
         run.check_logs(invite)
+
+
+def test_volunteer_over_its_traffic_cap_still_answers_its_open_audits(tmp_path, dataset):
+    with Deployment(tmp_path, dataset, settings=f"{SETTINGS}audit_rate = 1.0\n") as run:
+        run.start_lab("coordinator-0", "referee", "relay-0")
+        run.start_worker("ada", invite := run.create_invite("ada"))
+        run.start_lab_workers()
+
+        def freeze_during_audit():
+            run.processes["ada"].send_signal(signal.SIGCONT)
+            wait_for_new_credit(run, "ada")
+            run.processes["ada"].send_signal(signal.SIGSTOP)
+            run.wait_for_steps(3)
+            return "audits are open" in run_command("ledger", "explain", run.lab, "--account=ada")
+
+        run.wait_for_progress("ada", "working")
+        run.wait_until(freeze_during_audit)
+        run.stop_process("ada", signal.SIGKILL)
+        run.start_worker("ada", invite, "--monthly-traffic-gb=0.000001")
+        row = run.wait_until(lambda: (row := get_ledger_row(run, "ada"))["pending"] == 0 and row)
+        assert row["final"] > 0 and row["void"] == 0
+        run.wait_for_progress("ada", "suspended")
+        assert "no unverified credit" in get_error("admin", "compensate", run.lab, "--all", "--reason=outage")

@@ -48,12 +48,14 @@ class RunLog:
             updates.append(entries.SavedUpdate(sequence, update_id, 0, batch_ids, sequence in sampled_sequences))
         return entries.NodeWork(node_id, self.sequences.get(node_id, 0), updates, delivered_share, refused_hops or {})
 
-    def save_step(self, *work, passes=(), expired_ids=(), waivers=(), unix_time=None, weights_roots=None, **figures):
-        step = self.state.step + 1
+    def save_step(self, *work, unix_time=None, weights_roots=None, **fields):
+        """fields are of stage 0's outcomes or of the entry. Without a hop_price, the step has the rules of 0.2.0."""
+        outcomes = {name: fields.pop(name) for name in entries.AuditOutcomes.__struct_fields__ if name in fields}
+        step = self.state.next_step
         records = []
         for index in range(self.config.stage_count):
             stage_work = [item for item in work if self.state.nodes[item.node_id].stage_index == index]
-            audits = entries.AuditOutcomes(*([list(passes), list(expired_ids), list(waivers)] if index == 0 else []))
+            audits = entries.AuditOutcomes(**outcomes if index == 0 else {})
             holders = [entries.Holder(100 + index + i * self.config.stage_count, f"host-{i}") for i in range(3)]
             root = weights_roots[index] if weights_roots else b""
             records.append(entries.StageRecord(index, step, b"", b"", root, holders, stage_work, b"", [], audits))
@@ -62,7 +64,7 @@ class RunLog:
         unix_time = unix_time or START_TIME + step * 86400
         digests = [hash_bytes(blob) for blob in blobs]
         self.append_entry(
-            entries.StepSaved(step, digests, unix_time, self.config.step_interval_s, 1.0, 0.01, **figures), records
+            entries.StepSaved(step, digests, unix_time, self.config.step_interval_s, 1.0, 0.01, **fields), records
         )
 
     def get_amounts(self, node_id):

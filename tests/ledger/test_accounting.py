@@ -4,12 +4,15 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from swarmpipe.config.run import create_config
 from swarmpipe.ledger.accounting import Ledger
 from swarmpipe.ledger.hops import iterate_hops
+from swarmpipe.ledger.prices import compute_hop_price
 from swarmpipe.ledger.statements import WHOLE_RUN, compute_node_rows
+from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import decode, encode
-from swarmpipe.runlog.entries import AuditPass, AuditWaiver, FlagOverturned
+from swarmpipe.runlog.entries import AuditPass, AuditSample, AuditWaiver, FlagOverturned
 from swarmpipe.runlog.replica import iterate_entries
 from swarmpipe.testbed.checker.credit import CreditRules
 from swarmpipe.testbed.checker.findings import Findings
@@ -166,3 +169,37 @@ def test_random_history_conserves_credit_and_never_finalizes_an_unaudited_sample
     for node_id in log.state.nodes:
         assert log.get_amounts(node_id) == tuple(counts[node_id, state] for state in ("final", "pending", "void"))
     assert not [row for row in rows if row.state == "final" and (row.node_id, row.sequence) in unaudited]
+
+
+def test_large_update_stays_pending_until_later_credit_matches_it(log):
+    log.save_step(log.create_work(100, [10, *[1] * 39]), hop_price=100)
+    assert log.get_amounts(100) == (0, 49, 0)
+    log.save_step(log.create_work(100, [1]), hop_price=100)
+    assert log.get_amounts(100) == (46, 4, 0)
+
+
+def test_open_audit_holds_the_escrow_of_its_sample_but_not_what_had_matured(log):
+    def create_sample(sequence):
+        return AuditSample(100, sequence, b"update %d" % sequence, 1, log.state.step)
+
+    log.save_step(log.create_work(100, [1] * 10), hop_price=100)
+    log.save_step(log.create_work(100, [1] * 10), samples=[create_sample(11)], hop_price=100)
+    log.save_step(log.create_work(100, [1] * 10), samples=[create_sample(21)], hop_price=100)
+    assert log.get_amounts(100) == (6, 24, 0)
+    log.save_step(passes=[AuditPass(100, 11, REFEREE_ID, 1)], hop_price=100)
+    assert log.get_amounts(100) == (16, 14, 0)
+
+
+def test_fractional_prices_accumulate(log):
+    for step in range(1, 4):
+        log.save_step(log.create_work(100, [1]), passes=[AuditPass(101, step, 102, 2)], hop_price=67)
+    assert (sum(log.get_amounts(100)), sum(log.get_amounts(102))) == (2, 4)
+    assert {row.credit for row in iterate_hops(log.archive)} == {0.67}
+
+
+@pytest.mark.parametrize(("vocabulary_size", "expected_prices"), [(256, [100, 100, 96]), (8192, [100, 100, 748])])
+def test_price_follows_the_arithmetic_of_a_stage(vocabulary_size, expected_prices):
+    config = create_config({"model": "tiny", "stage_count": 3, "vocabulary_size": vocabulary_size})
+    assert [compute_hop_price(create_layout(config, index)) for index in range(3)] == pytest.approx(
+        expected_prices, 0.01
+    )

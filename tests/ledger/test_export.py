@@ -4,7 +4,12 @@ import json
 
 import pytest
 
-from swarmpipe.runlog.entries import AuditPass, FlagOverturned
+from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
+from swarmpipe.ledger import index
+from swarmpipe.protocol.encoding import encode
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.entries import AuditPass, CreditCompensated, FlagOverturned
+from swarmpipe.runlog.replica import Replay
 from tests.cli.commands import get_error, run_command
 from tests.ledger.run_log import START_TIME, RunLog
 
@@ -89,8 +94,8 @@ def test_explanation_accounts_for_every_change(log):
     log.append_entry(FlagOverturned(101))
     output = run_command("ledger", "explain", log.directory, "--account", "bob")
     for expected in [
-        "5 refused as stale, 2 earned for hops, 3 earned for audits, 6 became final",
-        "6 voided (flagged)",
+        "5 refused, 5 earned, 6 became final",
+        "6 voided by a flag",
         "6 restored by an overturn",
         "26 final, 6 pending, 0 void",
         "audits are open for updates 13",
@@ -99,3 +104,61 @@ def test_explanation_accounts_for_every_change(log):
     ]:
         assert expected in output
     assert "node_id=7" in get_error("ledger", "explain", log.directory, "--node", 7)
+
+
+def test_index_gives_the_statements_of_a_replay_without_reading_old_records(log, monkeypatch):
+    monkeypatch.setattr(index, "MIN_CHANGE_BYTES", 200)
+    periods = [("--from-step", first, "--to-step", last) for first in range(9) for last in range(first, 9)]
+
+    def list_outputs():
+        explanation = run_command("ledger", "explain", log.directory, "--account", "ada", "--from-step", 2)
+        return [explanation, *(export_rows(log, *period) for period in periods)]
+
+    log.flag_node(102)
+    early_replay = Replay(log.archive)
+    for step in (7, 8):
+        log.save_step(log.create_work(100, [step, 1]))
+    expected = list_outputs()
+    early_replay.save_snapshot(encode(early_replay.state))
+    assert list_outputs() == expected
+    (replay := Replay(log.archive)).save_snapshot(encode(replay.state))
+    monkeypatch.setattr("swarmpipe.storage.archive.Archive.get_blob", lambda *_: None)
+    assert list_outputs() == expected and log.archive.find_index_row("totals", log.state.entry_count)
+
+
+def test_unverified_credit_is_listed_and_its_compensation_has_its_own_column(log):
+    log.save_step(unverified_ids=[101])
+    assert run_command("ledger", "unverified", log.directory).splitlines()[1:] == ["bob,101,7,0,unverified,7,0,False"]
+    assert "has 7 unverified" in find_operator_rejection(log.state, CreditCompensated({101: 8}, "outage"), False)
+    assert "has 0 unverified" in find_operator_rejection(log.state, CreditCompensated({100: 1}, "outage"), False)
+    for _ in range(2):
+        log.append_entry(CreditCompensated({101: 7}, "outage"))
+        log.save_step()
+    rows = [export_rows(log, "--from-step", step, "--to-step", step)[2] for step in (7, 8, 9)]
+    assert [(row["payable"], row["final"], row["unverified"], row["compensation"]) for row in rows] == [
+        (0, 20, 7, 0),
+        (0, 20, 7, 7),
+        (0, 20, 7, 0),
+    ]
+    assert {row["void_reason"] for row in export_rows(log, "--hops") if row["state"] == "void"} == {"unverified"}
+
+
+def test_period_of_the_last_step_closes_with_the_settlement(log):
+    log.append_entry(entries.FinishRequested())
+    log.save_step(log.create_work(100, [1], sampled_sequences=[13]))
+    log.append_entry(entries.TrainingEnded())
+    assert "closes when the audits are settled" in get_error("ledger", "export", log.directory, "--to-step", 7)
+    log.append_entry(entries.RunFinished())
+    rows = export_rows(log, "--since", "2027-01-22", "--before", "2028-01-01")
+    assert [(row["payable"], row["pending"], row["unverified"]) for row in rows] == [(6, 0, 2), (7, 0, 0), (7, 0, 0)]
+
+
+@pytest.mark.parametrize("covers_payouts", [False, True])
+def test_restore_changes_no_closed_period_and_never_pays_twice(log, covers_payouts):
+    expected = export_rows(log, "--to-step", 6)
+    log.append_entry(entries.RunRestored(100, covers_payouts))
+    log.save_step()
+    assert export_rows(log, "--to-step", 6) == expected
+    assert "skipped by a restore" in get_error("ledger", "export", log.directory, "--to-step", 50)
+    rows = export_rows(log, "--from-step", 100)
+    assert {(row["payable"], row["unverified"]) for row in rows} == {(7, 0) if covers_payouts else (0, 7)}

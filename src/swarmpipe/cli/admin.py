@@ -12,6 +12,7 @@ from swarmpipe.cli.arguments import (
     parse_index,
     parse_positive_number,
 )
+from swarmpipe.cli.ledger import add_compensate_command
 from swarmpipe.runtime.errors import UserError
 
 LIST_TIMEOUT_S = 120.0
@@ -47,6 +48,8 @@ def add_commands(subparsers: Subparsers) -> None:
     parsers["evidence"].add_argument("--output", metavar="FILE", type=Path, help="(default: evidence-NODE.bin)")
     parsers["overturn"].add_argument("node_id", metavar="NODE", type=parse_index)
     parsers["backup"].add_argument("--output-directory", metavar="DIR", type=Path, required=True)
+
+    add_compensate_command(commands)
 
     parser = add_command(commands, "replay", "replay an evidence file; needs no credentials")
     parser.add_argument("path", metavar="FILE", type=Path)

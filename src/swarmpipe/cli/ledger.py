@@ -144,7 +144,9 @@ def run_compensate(arguments: argparse.Namespace) -> None:
     node_ids = set(state.nodes if arguments.all else select_node_ids(state, arguments.account, arguments.node))
     rows = [row for row in list_unverified_rows(state) if row.node_id in node_ids and row.compensation < row.unverified]
     if not rows:
-        raise UserError("no unverified credit of these nodes is without compensation; see `swarmpipe ledger unverified`")
+        raise UserError(
+            "no unverified credit of these nodes is without compensation; see `swarmpipe ledger unverified`"
+        )
     entry = CreditCompensated({row.node_id: row.unverified for row in rows}, arguments.reason)
     live.execute(lambda client: client.commit_entry(entry))
     amount = sum(row.unverified - row.compensation for row in rows)

@@ -4,7 +4,7 @@ The index is a cache in the archive, written with each snapshot of the state. It
 each entry that affects credit, and a frame of all nodes whenever enough of those have accumulated.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 
 import msgspec
 

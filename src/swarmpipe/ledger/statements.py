@@ -2,7 +2,6 @@
 
 import bisect
 import functools
-from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from datetime import UTC, datetime
 
@@ -139,7 +138,9 @@ def compute_node_rows(archive: Archive, period: Period) -> list[NodeRow]:
 
 def create_node_rows(state: RunState) -> list[NodeRow]:
     """Return the rows of the whole run."""
-    return _create_rows(state, {}, {node_id: compute_totals(state.ledger.get_balance(node_id)) for node_id in state.nodes})
+    return _create_rows(
+        state, {}, {node_id: compute_totals(state.ledger.get_balance(node_id)) for node_id in state.nodes}
+    )
 
 
 def _create_rows(state: RunState, opening: Mapping[int, Totals], closing: Mapping[int, Totals]) -> list[NodeRow]:

@@ -2,9 +2,11 @@
 
 import asyncio
 import bisect
+import contextlib
 import itertools
 from collections.abc import Callable, Iterator, Sequence
 
+from swarmpipe.ledger.index import LedgerIndex, create_frame
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode, encode
@@ -20,6 +22,7 @@ from swarmpipe.storage.archive import Archive
 READ_LIMIT = 256
 SEARCH_READ_LIMIT = 8
 SNAPSHOT_ENTRIES = 1000
+SNAPSHOT_UPDATES = 50_000  # saved local updates, which take about 0.3 s to replay
 
 Listener = Callable[[Entry, Sequence[StageRecord]], None]
 
@@ -81,17 +84,42 @@ def apply_entry(state: RunState | None, entry: Entry, records: Sequence[StageRec
     return state
 
 
+class Replay:
+    """The state and the ledger's index after an archive's last entry. The snapshot that it starts from is a cache."""
+
+    def __init__(self, archive: Archive) -> None:
+        self.state: RunState | None = None
+        if (snapshot := archive.load_snapshot()) and archive.find_index_row("saves", snapshot[0]):
+            with contextlib.suppress(ProtocolError):  # written by a release with other fields
+                self.state = decode(snapshot[1], RunState)
+        self.index = LedgerIndex(archive, self.state.entry_count if self.state else 0)
+        self._update_count = 0  # since the snapshot
+        for entry, records in iterate_entries(archive, self.index.stored_count):
+            self.apply_entry(entry, records)
+
+    @property
+    def is_snapshot_due(self) -> bool:
+        entry_count = self.state.entry_count - self.index.stored_count if self.state else 0
+        return entry_count >= SNAPSHOT_ENTRIES or self._update_count >= SNAPSHOT_UPDATES
+
+    def apply_entry(self, entry: Entry, records: Sequence[StageRecord]) -> RunState:
+        self.state = apply_entry(self.state, entry, records)
+        self._update_count += sum(len(work.updates) for record in records for work in record.work)
+        if frame := create_frame(self.state, entry):
+            self.index.recent_frames.append(frame)
+        return self.state
+
+    def save_snapshot(self, data: bytes) -> None:
+        """data is the encoded state. Blocking; no entry may be applied meanwhile."""
+        assert self.state is not None
+        archive, entry_count = self.index.archive, self.state.entry_count
+        archive.save_snapshot(entry_count, data, list(self.index.create_rows(entry_count)))
+        self.index, self._update_count = LedgerIndex(archive, entry_count), 0
+
+
 def load_state(archive: Archive) -> RunState | None:
-    """Return the state after the archive's last entry, or None if it is empty. The snapshot is only a cache."""
-    state = None
-    if snapshot := archive.load_snapshot():
-        try:
-            state = decode(snapshot[1], RunState)
-        except ProtocolError:
-            state = None  # written by a release with other fields
-    for entry, records in iterate_entries(archive, state.entry_count if state else 0):
-        state = apply_entry(state, entry, records)
-    return state
+    """Return the state after the archive's last entry, or None if it is empty."""
+    return Replay(archive).state
 
 
 class LogReplica:
@@ -99,7 +127,8 @@ class LogReplica:
 
     def __init__(self, archive: Archive, client: CoordinatorClient) -> None:
         self.archive = archive
-        self.state = load_state(archive)
+        self._replay = Replay(archive)
+        self.state = self._replay.state
         check_wire_version(self.state.config.min_wire_version if self.state else 0)
         self.listeners: list[Listener] = []
         self._client = client
@@ -120,15 +149,14 @@ class LogReplica:
                 if isinstance(entry, StepSaved):
                     await self._fetch_blobs(entry.record_digests)
             await asyncio.to_thread(self.archive.append_entries, self.entry_count, encoded_entries)
-            snapshot_index = self.entry_count // SNAPSHOT_ENTRIES
             for entry in new_entries:
                 records = read_records(self.archive, entry)
-                self.state = apply_entry(self.state, entry, records)
+                self.state = self._replay.apply_entry(entry, records)
                 check_wire_version(self.state.config.min_wire_version)
                 for listener in self.listeners:
                     listener(entry, records)
-            if self.entry_count // SNAPSHOT_ENTRIES > snapshot_index:
-                await asyncio.to_thread(self.archive.save_snapshot, self.entry_count, encode(self.state))
+            if self._replay.is_snapshot_due:
+                await asyncio.to_thread(self._replay.save_snapshot, encode(self.state))
 
     async def pull_entries(self) -> int:
         """Copy what any reachable coordinator has archived beyond this copy. Return the number of new entries."""

@@ -225,7 +225,8 @@ class Worker:
                 priority = REPLY_PRIORITIES.get(message_type, Priority.CONTROL)
                 self.endpoint.register(message_type, self._dispatch, roles, priority)
         self._refresh_enabled()
-        self._replica_task = self._tasks.spawn_service(self.replica.run(settings.is_audit_only))
+        self.replica.is_audit_only = settings.is_audit_only
+        self._replica_task = self._tasks.spawn_service(self.replica.run())
         self._tasks.spawn(self._leave_when_finished(context))
 
     async def _leave_when_finished(self, context: ReplicaContext) -> None:

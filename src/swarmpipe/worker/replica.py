@@ -46,6 +46,7 @@ class Replica:
         self.saver = self.saver_class(context, self.saved, self.averager)
         self.auditor = self.auditor_class(context, self.trainer, self.saver.checkpoints)
         self.is_enabled = True  # False while the volunteer pauses or drains
+        self.is_audit_only = False  # it serves evidence, but follows no step
         self.base_step = -1  # of the local weights
         self._applied_view: StageView | None = None
         self._cleanup_step: float = context.saved_step + 2
@@ -60,10 +61,10 @@ class Replica:
     def has_unsaved_work(self) -> bool:
         return bool(self.pipeline.state.open_hops or self.trainer.hops or self.trainer.updates)
 
-    async def run(self, is_audit_only: bool = False) -> None:
+    async def run(self) -> None:
         tasks = self.context.tasks
         tasks.spawn_service(self.auditor.run())
-        for coroutine in () if is_audit_only else (self.saver.run(), self._follow_view(), self._close_updates()):
+        for coroutine in () if self.is_audit_only else (self.saver.run(), self._follow_view(), self._close_updates()):
             tasks.spawn_service(coroutine)
         try:
             await tasks.run()

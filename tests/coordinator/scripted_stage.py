@@ -159,7 +159,9 @@ class ScriptedStage:
         member, step = self.context.members.get(node_id), self.state.step
         if member and not member.submitted and step >= 0:
             self.state.batches.open_lease(step, batch_ids := self.state.batches.select_batches(1))
-            header = UpdateHeader(1, step, step, batch_ids, pack_ids([UPSTREAM_ID, node_id]), b"", b"")
+            header = UpdateHeader(
+                1, step, step, batch_ids, pack_ids([UPSTREAM_ID, node_id]), b"", b"", CONFIG.arithmetic
+            )
             member.submitted[step] = SubmittedUpdate(node_id, hash_bytes(encode(header)), header)
 
     def _deliver_message(self, node_id, message: msgspec.Struct):

@@ -10,8 +10,10 @@ from swarmpipe.coordinator.audit import rechecks as audit_rechecks
 from swarmpipe.coordinator.audit import sampling, transitions
 from swarmpipe.coordinator.stage_context import SubmittedUpdate
 from swarmpipe.protocol.audit_messages import (
+    Attestation,
     AuditReport,
     Outcome,
+    ReceiptTask,
     RecheckTask,
     ScreenTask,
     TileTask,
@@ -334,6 +336,28 @@ def test_alarm_holds_the_save_for_a_bounded_time_and_then_excludes():
     assert not harness.audits.is_blocking() and harness.audits.excluded_ids == {SUBJECT_ID}
 
 
+@pytest.mark.parametrize(("outcome", "expected_ids"), [("passed", set()), ("failed", {SUBJECT_ID})])
+def test_another_peer_decides_whether_a_suspect_works_while_the_referee_is_late(outcome, expected_ids):
+    harness = Harness(audit_rate=1.0)
+    harness.submit()
+    reporter_id, _ = harness.report("failed")
+    dispute = harness.pop_task()
+    harness.advance(5)
+    assert harness.report(outcome)[0] not in (reporter_id, REFEREE_ID)
+    assert harness.audits.excluded_ids == expected_ids and not harness.audits.get_outcomes().passes
+    harness.report("passed", dispute)
+    assert [item.auditor_id for item in harness.audits.get_outcomes().passes] == [REFEREE_ID]
+
+
+def test_screener_is_not_blamed_for_a_forged_receipt_in_its_subjects_record():
+    harness = Harness(screening=True, audit_rate=0.0)
+    start_screened_round(harness)
+    verifier_id, assignment = harness.pop_task()
+    forged = ReceiptTask(101, harness.signers[SUBJECT_ID].sign(Attestation(0, b"", b"", b"")), b"")
+    harness.audits.handle(verifier_id, AuditReport(assignment.task_id, 1, Verdict("passed", neighbour_tasks=[forged])))
+    assert not harness.audits.is_blocking() and not harness.sent
+
+
 def test_alarms_cannot_hold_one_step_without_end():
     harness = Harness(screening=True, audit_rate=0.0)
     blocking_counts = []
@@ -478,6 +502,7 @@ def test_reopened_audit_goes_to_a_peer():
 def report_missing_step(harness):
     for _ in range(5):
         assert not harness.audits.get_outcomes().unverified_ids, "the holder may serve the step to a later attempt"
+        harness.sent = [item for item in harness.sent if item[0] == REFEREE_ID]
         harness.report("missing_step")
         harness.advance(100)
 

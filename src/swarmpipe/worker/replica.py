@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import shutil
 import time
 from collections.abc import Iterator
 
@@ -13,6 +12,7 @@ from swarmpipe.protocol.session_messages import Heartbeat, StageView
 from swarmpipe.replication.download import select_chunks
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.storage.files import delete_directory
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.worker.audit.auditor import Auditor
 from swarmpipe.worker.averaging.averager import Averager
@@ -182,7 +182,7 @@ class Replica:
     def _remove_other_stages(self) -> None:
         """A worker that moved keeps its former stage's copy until later steps have replaced it."""
         for path in set(self.context.directory.parent.glob("stage-*")) - {self.context.directory}:
-            shutil.rmtree(path, ignore_errors=True)
+            delete_directory(path)
 
     async def _close_updates(self) -> None:
         context = self.context

@@ -1,4 +1,4 @@
-"""A supervisor's record of one audit, screen, spot check or recheck."""
+"""A supervisor's record of one task."""
 
 from dataclasses import dataclass, field
 
@@ -34,6 +34,9 @@ class OpenTask:
     reporter_id: int = 0
     disputed_step: int = 0  # the latest saved step at the dispute
     is_alarm: bool = False  # the dispute comes from a screen or a statistic, not from an exact replay
+    disputed_s: float = 0.0
+    has_second_opinion: bool = False  # requested, whatever its result
+    is_suspicion_lifted: bool = False
 
     @property
     def holder_id(self) -> int:

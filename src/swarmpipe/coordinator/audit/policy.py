@@ -15,7 +15,13 @@ QUEUE_DELAY_S = 0.2
 PEER_ATTEMPT_COUNT = 2
 REFEREE_ATTEMPT_COUNT = 5
 # By kind: its group, and how many tasks of that group one holder serves at a time.
-UPLINK_GROUPS = {"audit": ("audit", 2), "recheck": ("audit", 2), "spot_check": ("spot", 2), "screen": ("screen", 4)}
+UPLINK_GROUPS = {
+    "audit": ("audit", 2),
+    "recheck": ("audit", 2),
+    "spot_check": ("spot", 2),
+    "screen": ("screen", 4),
+    "second_opinion": ("screen", 4),
+}
 MAX_SCREEN_FOLLOW_UPS = 2  # open spot checks of one holder, beyond which an unanswered screen adds none
 MAX_TASK_COUNT = 1024  # beyond it, only audits and disputes are opened
 UNPINNED_EVIDENCE_STEPS = 3  # for how long a worker certainly keeps evidence that no RetainEvidence lists
@@ -44,6 +50,10 @@ def get_timeout_s(entry: OpenTask, step_interval_s: float) -> float:
 
 def get_retry_delay_s(entry: OpenTask) -> float:
     return RETRY_DELAY_S * (1 << min(entry.referee_attempt_count, MAX_RETRY_DOUBLINGS))
+
+
+def get_hold_s(step_interval_s: float) -> float:
+    return max(MIN_HOLD_S, HOLD_STEPS * step_interval_s)
 
 
 def get_settlement_deadline_s(step_interval_s: float) -> float:

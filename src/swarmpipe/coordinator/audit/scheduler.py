@@ -1,5 +1,6 @@
 """A stage supervisor's audit decisions: which tasks are opened, who is excluded, and when a save must wait."""
 
+import contextlib
 import math
 import statistics
 from collections import defaultdict, deque
@@ -134,7 +135,7 @@ class AuditScheduler:
         self._screen_deadline_s = stage.now + max(policy.MIN_SCREEN_WAIT_S, policy.SCREEN_WAIT_SHARE * interval_s)
         if self._hold_count < policy.MAX_HOLDS_PER_STEP:
             self._hold_count += 1
-            self._hold_deadline_s = self._screen_deadline_s + max(policy.MIN_HOLD_S, policy.HOLD_STEPS * interval_s)
+            self._hold_deadline_s = self._screen_deadline_s + policy.get_hold_s(interval_s)
         # A node whose own updates are refused still feeds those of its neighbours.
         latest = (member.submitted[max(member.submitted)] for member in stage.members.values() if member.submitted)
         updates = [update for update in latest if update.update_id != self._node_states[update.node_id].screened_id]
@@ -208,7 +209,8 @@ class AuditScheduler:
             return True
         first_step = self._stage.state.step - policy.MAX_HELD_STEPS + 1
         return now < self._hold_deadline_s and any(
-            entry.verifier_id and entry.disputed_step >= first_step for entry in tracker.disputes.values()
+            entry.verifier_id and entry.disputed_step >= first_step and not entry.is_suspicion_lifted
+            for entry in tracker.disputes.values()
         )
 
     def get_outcomes(self) -> AuditOutcomes:
@@ -329,8 +331,9 @@ class AuditScheduler:
             self._receipt_sample_count += 1
             task = self._stage.random.choice(tasks)
             if node := self._stage.state.nodes.get(task.node_id):
-                task.receipt.verify(Receipt, node.public_key)
-                self._stage.send(REFEREE_ID, SampledReceipt(node.stage_index, task))
+                with contextlib.suppress(ProtocolError):  # a screener copies it from its subject, and lacks the key
+                    task.receipt.verify(Receipt, node.public_key)
+                    self._stage.send(REFEREE_ID, SampledReceipt(node.stage_index, task))
 
     def _check_unsubmitted_receipts(self) -> None:
         """Check sampled passes that their signer has put in no update, since no sample would ever cover them."""
@@ -365,8 +368,8 @@ class AuditScheduler:
         excluded_ids |= tracker.list_overdue_ids()
         reporter_ids: set[int] = set()
         for entry in tracker.disputes.values():
-            is_suspect = not entry.is_alarm or self._stage.now - entry.opened_s >= policy.MIN_HOLD_S
-            if is_suspect and entry.reporter_id not in reporter_ids:
+            is_suspect = not entry.is_alarm or self._stage.now - entry.disputed_s >= policy.get_hold_s(interval_s)
+            if is_suspect and not entry.is_suspicion_lifted and entry.reporter_id not in reporter_ids:
                 reporter_ids.add(entry.reporter_id)
                 excluded_ids.add(entry.disputed_id)
         self.excluded_ids = excluded_ids

@@ -26,6 +26,8 @@ from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.runlog.entries import AuditMismatch, AuditPass, AuditProgress
 from swarmpipe.verification.tolerances import REFUTATION_SEVERITY, TOLERANCES, get_severity
 
+OPINION_SUFFIX = b"/opinion"  # of the id of a second opinion, after that of its dispute
+
 
 class Cause(NamedTuple):
     """What an event tells its actions."""
@@ -126,6 +128,10 @@ class TaskTracker:
                     self._assign(entry)
             elif entry.due_s <= stage.now or (entry.state == "peer" and entry.verifier_id not in stage.members):
                 self.apply_verdict(entry, Verdict("deferred", reason="no report"), "timeout")
+        late_s = stage.now - policy.get_hold_s(stage.state.step_interval_s)
+        for entry in list(self.disputes.values()):
+            if entry.disputed_s <= late_s and not entry.has_second_opinion:
+                self.apply_event(entry, "referee_late")
         self.open_rechecks()
 
     def open_rechecks(self) -> None:
@@ -259,7 +265,7 @@ class TaskTracker:
             contacts=[stage.members[node_id].contact for node_id in entry.holder_ids if node_id in stage.members],
             public_keys={node_id: nodes[node_id].public_key for node_id in signer_ids if node_id in nodes},
             timeout_s=timeout_s,
-            is_urgent=entry.kind == "screen" or bool(entry.disputed_id),
+            is_urgent=entry.kind in ("screen", "second_opinion") or bool(entry.disputed_id),
             entry_count=stage.state.entry_count,
         )
         stage.send(entry.verifier_id, assignment)
@@ -289,9 +295,22 @@ class TaskTracker:
 
     def _open_dispute(self, entry: OpenTask, cause: Cause) -> None:
         entry.disputed_id, entry.reporter_id = cause.verdict.node_id or entry.task.node_id, cause.node_id
-        entry.disputed_step = self._stage.state.step
+        entry.disputed_step, entry.disputed_s = self._stage.state.step, self._stage.now
         self.disputes[entry.task_id] = entry
         self._node_states[cause.node_id].open_dispute_count += 1
+
+    def _request_second_opinion(self, entry: OpenTask, cause: Cause) -> None:
+        entry.has_second_opinion = True
+        task_id, stage = entry.task_id + OPINION_SUFFIX, self._stage
+        opinion = OpenTask(
+            "second_opinion", task_id, entry.task, entry.seed, stage.now, entry.opened_step, entry.holder_ids
+        )
+        opinion.update, opinion.first_sequence = entry.update, entry.first_sequence
+        self.open_task(opinion)
+
+    def _lift_suspicion(self, entry: OpenTask, cause: Cause) -> None:
+        if dispute := self.disputes.get(entry.task_id.removesuffix(OPINION_SUFFIX)):
+            dispute.is_suspicion_lifted = True
 
     def _raise_alarm(self, entry: OpenTask, cause: Cause) -> None:
         """Only the errors that the screener measured narrow the dispute to one pass or one hop."""

@@ -11,7 +11,7 @@ from typing import Literal, NamedTuple
 from swarmpipe.protocol.audit_messages import Outcome
 
 # An "audit" is of a sampled update, and holds its node's credit until it is closed. The others lapse.
-Kind = Literal["audit", "screen", "spot_check", "recheck"]
+Kind = Literal["audit", "screen", "spot_check", "recheck", "second_opinion"]
 State = Literal["queued", "peer", "escalated", "referee", "closed"]
 Event = (
     Outcome
@@ -24,6 +24,7 @@ Event = (
         "holder_busy",  # its uplink serves other tasks
         "alarm",  # a screen or a statistic disputes the work
         "referee_restarted",
+        "referee_late",  # a dispute has outlasted the time for which it may hold a save
         "lapsed",  # the evidence is too old, or the attempts are used up
         "invalid",  # the referee repeatedly found that the evidence is no valid task
         "unverifiable",  # the referee lacks a step, and repeatedly could not get it from the holder
@@ -43,6 +44,8 @@ Action = Literal[
     "count_missing",
     "open_dispute",
     "raise_alarm",
+    "request_second_opinion",
+    "lift_suspicion",
     "check_screened_update",
     "record_screen",
     "record_pass",
@@ -77,9 +80,10 @@ AUDIT: tuple[Kind, ...] = ("audit",)
 SCREEN: tuple[Kind, ...] = ("screen",)
 RECHECK: tuple[Kind, ...] = ("recheck",)
 SPOT_CHECK: tuple[Kind, ...] = ("spot_check",)
+OPINION: tuple[Kind, ...] = ("second_opinion",)
 UNSAMPLED = SPOT_CHECK + RECHECK
 EXACT = AUDIT + UNSAMPLED
-ALL = EXACT + SCREEN
+ALL = EXACT + SCREEN + OPINION
 
 QUEUED: tuple[State, ...] = ("queued",)
 PEER: tuple[State, ...] = ("peer",)
@@ -92,7 +96,7 @@ OPEN = WAITING + ASSIGNED
 RULES = (
     # Assignment
     Rule(ALL, QUEUED, ("peer_selected",), "peer", ("send_assignment",)),
-    Rule(ALL, WAITING, ("referee_selected",), "referee", ("send_assignment",)),
+    Rule(EXACT + SCREEN, WAITING, ("referee_selected",), "referee", ("send_assignment",)),
     Rule(EXACT, WAITING, ("holder_absent", "holder_busy"), None, ("wait_for_holder",)),
     Rule(ALL, OPEN, ("dismissed",), "closed"),
     # A screen is approximate, and is tried once. Whatever prevents it on the subject's side brings an exact check.
@@ -126,6 +130,12 @@ RULES = (
     Rule(EXACT, ESCALATED, ("referee_restarted",), None, ("retry_now",)),
     Rule(AUDIT, REFEREE, ("missing_step",), "escalated", ("count_missing", "mark_delayed", "delay_retry")),
     Rule(UNSAMPLED, REFEREE, ("missing_step",), "closed"),
+    # While the referee is late, another peer's replay lets a suspect work again. The dispute stays open.
+    Rule(EXACT, ESCALATED + REFEREE, ("referee_late",), None, ("request_second_opinion",)),
+    Rule(OPINION, WAITING, ("referee_selected", "holder_absent", "holder_busy"), "closed"),
+    Rule(OPINION, ASSIGNED, ("passed",), "closed", ("lift_suspicion",)),
+    Rule(OPINION, ASSIGNED, ("failed", "mismatch", "unanswered", "withheld", "unable"), "closed"),
+    Rule(OPINION, ASSIGNED, ("deferred", "missing_step", "timeout"), "closed"),
     # Limits
     Rule(UNSAMPLED, WAITING, ("lapsed",), "closed", ("penalize_overdue",)),
     Rule(AUDIT, WAITING, ("invalid",), "closed", ("forfeit_credit",)),

@@ -1,23 +1,23 @@
 """The operator's manual on a real run, from a mistyped learning rate to the payout."""
 
 import json
+import math
+import shutil
+import signal
 
 import pytest
+from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
+from tensorboard.util.tensor_util import make_ndarray
 
 from swarmpipe.operations.runs import locate_run
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.replica import iterate_entries, load_state
-from tests.cli.commands import get_error, run_command
+from tests.cli.commands import capture_command, get_error, run_command
 from tests.cli.deployment import Deployment
 
 pytestmark = pytest.mark.swarm
 
 SETTINGS = "snapshot_steps = 2\nmicrobatch_size = 4\n"
-
-
-def read_events(directory, event):
-    records = (json.loads(line) for path in directory.glob("**/events.jsonl") for line in path.read_text().splitlines())
-    return [record for record in records if record["event"] == event]
 
 
 def export_weights(run, step):
@@ -52,12 +52,40 @@ def check_update(run):
     run.wait_for_steps(4)
 
 
+def check_key_rotation(run):
+    old_admin = shutil.copytree(run.lab / "admin", run.directory / "old-admin")
+    assert "still uses its first key" in get_error("admin", "retire-keys", run.lab, "--node=referee")
+    for name in ("admin", "referee"):
+        directory = run.directory / f"new-{name}"
+        run_command("admin", "new-key", run.lab / "coordinator-0", "--node", name, "--output-directory", directory)
+        shutil.copytree(directory, run.lab / name, dirs_exist_ok=True)
+    run_command("status", old_admin)
+    run.stop_process("referee", signal.SIGTERM)
+    run.start_lab("referee")
+    for name in ("admin", "referee"):
+        run.wait_until(lambda name=name: capture_command("admin", "retire-keys", run.lab, "--node", name)[0] == 0)
+    assert "is retired" in get_error("admin", "pause", old_admin)
+
+
+def check_curves(directory):
+    events = EventAccumulator(str(directory), size_guidance={"tensors": 0}).Reload()
+    curves = {
+        tag: {e.step: make_ndarray(e.tensor_proto).item() for e in events.Tensors(tag)}
+        for tag in events.Tags()["tensors"]
+    }
+    assert max(curves["run/learning_rate"].values()) == pytest.approx(0.9)
+    assert curves["loss/heldout"][0] == pytest.approx(math.log(256), abs=0.2) and curves["loss/training"]
+    for name in ("gradient_norm", "update_norm", "weight_norm"):
+        assert all(max(curves[f"{name}/stage_0{index}"].values()) > 0 for index in range(2))
+
+
 def test_run_is_rolled_back_updated_and_finished(tmp_path, dataset):
     with Deployment(tmp_path, dataset, settings=SETTINGS) as run:
         run.start_lab("coordinator-0", "referee", "relay-0")
         run.start_lab_workers()
         run.wait_for_status(lambda status: status["step"] >= 4)
         check_divergence_and_rollback(run)
+        check_key_rotation(run)
         check_update(run)
         assert "The run finished" in run_command("admin", "finish", run.lab)
         assert [run.wait_for_exit(f"worker-{index}") for index in range(6)] == [0] * 6
@@ -68,6 +96,7 @@ def test_run_is_rolled_back_updated_and_finished(tmp_path, dataset):
         ]
         run.check_logs()
 
+    check_curves(run.lab / "referee/tensorboard")
     assert {hop["state"] for hop in hops} == {"final"}
     assert len({(hop["epoch"], hop["batch_index"], hop["stage_index"]) for hop in hops}) == len(hops)
     archive = locate_run(str(run.lab)).open_stored_archive()

@@ -6,6 +6,7 @@ import pytest
 from swarmpipe.coordinator.leader.decisions import MIN_LAST_STEP_TIMEOUT_S, Leader
 from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
 from swarmpipe.operations.backup import get_unused_step
+from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.replication.retention import list_milestones
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.divergence import find_divergence
@@ -169,3 +170,38 @@ def test_milestones_are_few_and_include_an_old_step():
         assert len(milestones) <= 7 and milestones <= previous | {step}
         assert step < 256 or any(128 <= step - milestone < 256 for milestone in milestones)
         previous = milestones
+
+
+def test_new_sequence_length_applies_from_a_saved_step_and_no_work_crosses_it():
+    state = create_state()
+    state.apply_entry(entries.SettingsChanged({"sequence_length": 256, "total_steps": 100}))
+    assert (state.config.sequence_length, state.config.total_steps) == (128, 100)
+    save_step(state, [0], [0])
+    assert [state.get_config(version).sequence_length for version in (0, 1)] == [128, 256]
+    assert state.token_count == CONFIG.microbatch_tokens
+    assert (state.batches.select_batches(1), state.batches.skipped_count) == ([4], 3)
+    assert (state.data_phases[-1].first_batch_id, state.data_phases[-1].sequence_length) == (4, 256)
+    state.apply_entry(entries.BatchesLeased([4], b""))
+    assert "stale" in state.find_record_fault(create_record(state, 0, [4], version=0))
+    assert decode(encode(state), RunState) == state
+
+
+@pytest.mark.parametrize(
+    ("values", "expected"),
+    [
+        ({"total_steps": 2000}, ""),
+        ({"total_steps": 30, "decay_start_step": 20}, ""),
+        ({"total_steps": 22}, "jump by a factor"),
+        ({"total_steps": 10}, "ends the run now"),
+        ({"learning_rate": 0.9}, "needs --yes"),
+        ({"decay_start_step": 1000}, "must be below total_steps"),
+        ({"sequence_length": 100}, "must be a multiple"),
+        ({"width": 128, "seed": 1}, "seed, width cannot change"),
+        ({"min_wire_version": 99}, "upgrade the lab first"),
+    ],
+)
+def test_settings_are_checked_against_the_run(values, expected):
+    state = create_state(total_steps=1000)
+    measure_losses(state, [3.0] * 20)
+    rejection = find_operator_rejection(state, entries.SettingsChanged(values), False)
+    assert expected in rejection and bool(rejection) == bool(expected)

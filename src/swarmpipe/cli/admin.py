@@ -32,6 +32,7 @@ def add_commands(subparsers: Subparsers) -> None:
         ("flags", "list the flagged nodes", run_flags),
         ("evidence", "download the evidence for a flag and replay it on this machine", run_evidence),
         ("overturn", "remove a flag and restore the credit that it voided", run_overturn),
+        ("retire-keys", "refuse every key of a lab node that is older than the one that it runs with", run_retire_keys),
         ("backup", "copy the log and the latest saved step to a directory", run_backup),
     ]:
         parsers[name] = add_command(commands, name, summary)
@@ -50,6 +51,15 @@ def add_commands(subparsers: Subparsers) -> None:
     parsers["backup"].add_argument("--output-directory", metavar="DIR", type=Path, required=True)
 
     add_compensate_command(commands)
+
+    parser = add_command(commands, "new-key", "issue a new key for a lab node; the old one works until `retire-keys`")
+    parser.add_argument("coordinator", metavar="COORDINATOR", type=Path, help="the directory of any coordinator")
+    parser.add_argument("--output-directory", metavar="DIR", type=Path, required=True)
+    parser.set_defaults(run=run_new_key)
+    for key_parser in (parser, parsers["retire-keys"]):
+        key_parser.add_argument(
+            "--node", metavar="NAME", required=True, help="admin, referee, coordinator-N or relay-N"
+        )
 
     parser = add_command(commands, "replay", "replay an evidence file; needs no credentials")
     parser.add_argument("path", metavar="FILE", type=Path)
@@ -194,6 +204,25 @@ def run_overturn(arguments: argparse.Namespace) -> None:
         lambda client: client.commit_entry(FlagOverturned(arguments.node_id))
     )
     print(f"Node {arguments.node_id} is no longer flagged. Its voided credit is pending again, and it may rejoin.")
+
+
+def run_new_key(arguments: argparse.Namespace) -> None:
+    from swarmpipe.operations.keys import write_new_key
+
+    name, directory = arguments.node, arguments.output_directory
+    write_new_key(arguments.coordinator, name, directory)
+    print(
+        f"Created {directory}. Copy its files into the directory of {name}, restart its process if it has one, and run:"
+    )
+    print(f"  swarmpipe admin retire-keys RUN --node {name}")
+
+
+def run_retire_keys(arguments: argparse.Namespace) -> None:
+    from swarmpipe.operations.keys import retire_old_keys
+
+    live = get_run_location(arguments).require_live()
+    live.execute(lambda client: retire_old_keys(client, live.admin.description, arguments.node))
+    print(f"The earlier keys of {arguments.node} are refused; workers learn of it with the next step.")
 
 
 def run_backup(arguments: argparse.Namespace) -> None:

@@ -148,6 +148,7 @@ class Coordinator:
         self.state = self.replica.state
         if self.state.dataset_digest != dataset.digest:
             raise UserError("the dataset differs from the one that this run was created with")
+        self.endpoint.retire_keys(self.state.key_generations)
         self.events.emit("caught_up", step=self.state.step)
 
     async def _serve(self, dataset: Dataset) -> None:
@@ -181,6 +182,8 @@ class Coordinator:
             self.endpoint.send(self.lab.description.referee, LogAdvanced())
         elif isinstance(entry, entries.HeldoutMeasured) and entry.pause_reason:
             self.events.emit("diverged", step=entry.step, reason=entry.pause_reason)
+        elif isinstance(entry, entries.KeysRetired):
+            self.endpoint.retire_keys(self.state.key_generations)
         elif isinstance(entry, entries.NodesFlagged):
             for flag in entry.flags:
                 self.events.emit("flagged", flagged_id=flag.node_id, reason=flag.reason)

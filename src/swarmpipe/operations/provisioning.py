@@ -3,6 +3,7 @@
 import secrets
 import shutil
 import tempfile
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -16,6 +17,7 @@ from swarmpipe.operations.etcd_files import (
     write_etcd_files,
 )
 from swarmpipe.operations.run_file import RunFile
+from swarmpipe.protocol.contact import Contact, Role
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.runlog.lab_directories import (
     AUTHORITY_DIRECTORY_NAME,
@@ -77,6 +79,14 @@ def describe_startup(lab_directory: Path) -> str:
     return "\n".join([*lines, f"Then invite volunteers: swarmpipe invite create {lab_directory} --account NAME"])
 
 
+def issue_credentials(coordinator: LabDirectory, contact: Contact, role: Role, directory: Path) -> None:
+    """The generation is the time, so a new key needs no access to the log and outranks every retired one."""
+    authority, seed = coordinator.load_authority(), secrets.token_bytes(32)
+    public_key = Signer(contact.node_id, seed).public_key
+    certificate_pem = authority.issue(public_key, contact.node_id, role, generation=time.time_ns() // 10**6)
+    Credentials.save(directory, seed, certificate_pem, authority.certificate_pem)
+
+
 async def replace_coordinator(survivor_directory: Path, index: int, output_directory: Path) -> None:
     """Write an empty coordinator with the address of coordinator index, and give it a new etcd member id.
 
@@ -90,10 +100,8 @@ async def replace_coordinator(survivor_directory: Path, index: int, output_direc
         raise UserError(f"index={index} must be from 0 to {len(contacts) - 1} and not that of {survivor_directory}")
     contact = contacts[index]
     with create_output_directory(output_directory) as directory:
-        authority, seed = survivor.load_authority(), secrets.token_bytes(32)
-        certificate_pem = authority.issue(Signer(contact.node_id, seed).public_key, contact.node_id, "coordinator")
-        Credentials.save(directory, seed, certificate_pem, authority.certificate_pem)
-        authority.save(directory / AUTHORITY_DIRECTORY_NAME)
+        issue_credentials(survivor, contact, "coordinator", directory)
+        survivor.load_authority().save(directory / AUTHORITY_DIRECTORY_NAME)
         for name in (DESCRIPTION_FILE_NAME, SECRET_FILE_NAME):
             write_durably(directory / name, [(survivor_directory / name).read_bytes()], private=True)
         LabDirectory.open(directory).write_log_marker()

@@ -65,6 +65,7 @@ class StageView(Message, frozen=True):
     min_version: int = 0  # after a rollback or new settings, older work is stale, whatever max_staleness is
     phase: RunPhase = "training"
     settings_step: int = 0  # when it changes, the receiver registers again to get the new configuration
+    key_generations: dict[int, int] = {}  # by the id of a lab node: the oldest that is accepted
 
 
 class Welcome(Message, frozen=True):

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections import defaultdict, deque
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -25,6 +26,7 @@ from swarmpipe.protocol.referee_messages import (
     SampledReceipt,
     ScoreUpdates,
 )
+from swarmpipe.referee.metrics import MetricsWriter, measure_norms
 from swarmpipe.referee.scoring import Scorer
 from swarmpipe.referee.stages import AccountedThread, StageCopy
 from swarmpipe.referee.verdicts import VerdictService
@@ -32,6 +34,7 @@ from swarmpipe.replication.download import select_chunks
 from swarmpipe.replication.retention import list_return_steps
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.divergence import is_loss_elevated
+from swarmpipe.runlog.entries import Entry, StageRecord
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
 from swarmpipe.runlog.messages import CountEntries, ListSteps, LogAdvanced, ReportLoss
 from swarmpipe.runlog.replica import LogReplica
@@ -62,6 +65,7 @@ class RefereeSettings:
     thread_count: int = 1
     device: str = "cpu"  # of replays
     retained_steps: int | None = None  # besides those that open audits need; None follows audit_deadline_s
+    writes_tensorboard: bool = True
     is_verbose: bool = False
 
 
@@ -95,6 +99,9 @@ class Referee:
             self.endpoint = Endpoint(self.lab.credentials, link=self.link, max_connections=MAX_CONNECTIONS)
             self._client = CoordinatorClient(self.endpoint, description.coordinators)
             self._replica = LogReplica(archive, self._client)
+            self._metrics = MetricsWriter(settings.directory) if settings.writes_tensorboard else None
+            self._replica.listeners.append(self._handle_entry)
+            self.endpoint.retire_keys(self._replica.state.key_generations if self._replica.state else {})
             self._tasks, self._changes, self._log_hints = TaskSet(), Notifier(), asyncio.Event()
             # Verdicts have a thread of their own, so that neither scoring nor evaluation delays them.
             threads = [AccountedThread(self._cpu_seconds) for _ in range(3)]
@@ -107,6 +114,8 @@ class Referee:
                 for thread in threads:
                     thread.stop()
                 await self.endpoint.close()
+                if self._metrics:
+                    self._metrics.close()
 
     async def _serve(self, verdicts: AccountedThread, scoring: AccountedThread, evaluation: AccountedThread) -> None:
         settings, endpoint = self.settings, self.endpoint
@@ -162,6 +171,12 @@ class Referee:
         while True:
             await asyncio.sleep(USAGE_INTERVAL_S)
             self._emit_usage()
+
+    def _handle_entry(self, entry: Entry, records: Sequence[StageRecord]) -> None:
+        assert self._replica.state is not None
+        self.endpoint.retire_keys(self._replica.state.key_generations)
+        if self._metrics:
+            self._metrics.write_entry(self._replica.state, entry)
 
     def _handle_task(self, connection: Connection, assignment: AuditAssignment) -> None:
         """A task that a new supervisor assigns again is not repeated. Its verdict goes to that supervisor."""
@@ -260,6 +275,10 @@ class Referee:
             tokens = self._dataset.read_heldout(config, "report", sequence_count)
             return compute_heldout_loss(config, lambda index: stages[index].read_weights(step), tokens, "fp32")
 
+        def measure() -> dict[str, float]:
+            tokens = self._dataset.read_heldout(config, "report", config.microbatch_size)
+            return measure_norms(stages, step, tokens, has_parent=step > 0 and step not in self._state.rollbacks)
+
         step = -1
         while True:
             step = await self._wait_for_step(step + 1)
@@ -270,6 +289,9 @@ class Referee:
                 self._heldout_losses.append((step, loss))
                 self._send_report()
                 self._tasks.spawn(self._client.call(ReportLoss(step, loss), type(None)))
+                if self._metrics:
+                    self._metrics.write_scalars(step, {"loss/heldout": loss})
+                    self._metrics.write_scalars(step, await thread.run("heldout", measure))
                 if is_loss_elevated(self._state, loss):
                     continue  # the next measurements decide whether the run pauses
             await asyncio.sleep(EVALUATION_IDLE_RATIO * (time.monotonic() - start_time))

@@ -216,6 +216,7 @@ class StepSaved(BaseEntry, frozen=True, rename={"cutoff_delay_s": "cut_delay_s"}
     next_learning_rate: float
     worker_count: int = 0  # connected; for the dashboard, like round_trip_s
     round_trip_s: float = 0.0  # of a microbatch
+    training_loss: float = 0.0  # as the last stage reports it, smoothed; 0 if unknown
 
 
 class NodesFlagged(BaseEntry, frozen=True):
@@ -269,6 +270,13 @@ class SettingsChanged(BaseEntry, frozen=True):
 
     values: dict[str, Any]
     datasets: list[DatasetRecord] = []  # none keeps the mix
+
+
+class KeysRetired(BaseEntry, frozen=True):
+    """Every node refuses the certificates of this lab node that are older than generation."""
+
+    node_id: int
+    generation: int
 
 
 class HeldoutMeasured(BaseEntry, frozen=True):
@@ -325,6 +333,7 @@ OperatorEntry = (
     | PauseChanged
     | LearningRateChanged
     | SettingsChanged
+    | KeysRetired
     | RollbackRequested
     | RollbackCancelled
     | FinishRequested

@@ -70,6 +70,7 @@ class RunState(msgspec.Struct):
     min_version: int = 0
     restored_step: int = 0  # the first step number of the latest restore
     skipped_step_count: int = 0  # by all restores
+    key_generations: dict[int, int] = {}  # by the id of a lab node: the oldest that is accepted
     data_phases: list[DataPhase] = []
     file_learning_rate: float = 0.0  # of the latest SettingsChanged; config.learning_rate stays the initial rate
     pending_values: dict[str, Any] = {}  # of PASS_KEYS, until the next step is saved
@@ -253,6 +254,8 @@ class RunState(msgspec.Struct):
                 self._set_base_rate(entry.learning_rate)
             case entries.SettingsChanged():
                 self._apply_settings(entry)
+            case entries.KeysRetired():
+                self.key_generations[entry.node_id] = max(entry.generation, self.key_generations.get(entry.node_id, 0))
             case entries.HeldoutMeasured():
                 self.heldout_losses.append((entry.step, entry.loss))
                 del self.heldout_losses[:-MAX_HELDOUT_LOSS_COUNT]
@@ -265,7 +268,7 @@ class RunState(msgspec.Struct):
                 self.rollback = None
             case entries.RunRestored():
                 self.skipped_step_count += entry.next_step - self.next_step
-                self.restored_step = entry.next_step
+                self.restored_step, self.key_generations = entry.next_step, {}
                 self.ledger.apply_restore(self.step, entry.covers_payouts)
             case entries.FinishRequested() if self.phase == "training":
                 self.phase, self.last_step = "finishing", self.next_step

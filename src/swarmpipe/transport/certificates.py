@@ -31,6 +31,7 @@ class Peer(msgspec.Struct, frozen=True):
     role: Role
     public_key: bytes
     account: str
+    generation: int = 0  # of a lab node's key; each rotation raises it
 
 
 ANONYMOUS_PEER = Peer(ANONYMOUS_ID, "anonymous", b"", "")
@@ -44,6 +45,7 @@ def read_peer(certificate: x509.Certificate) -> Peer:
         "node_id": subject.get(NameOID.SERIAL_NUMBER),
         "role": subject.get(NameOID.TITLE),
         "account": subject.get(NameOID.USER_ID, ""),
+        "generation": subject.get(NameOID.GENERATION_QUALIFIER, 0),
         "public_key": public_key.public_bytes_raw() if isinstance(public_key, Ed25519PublicKey) else None,
     }
     try:
@@ -115,11 +117,12 @@ class CertificateAuthority:
         write_durably(directory / AUTHORITY_KEY_FILE, [_encode_key(self._key)], private=True)
         write_durably(directory / AUTHORITY_FILE, [self.certificate_pem])
 
-    def issue(self, public_key: bytes, node_id: int, role: Role, account: str = "") -> bytes:
+    def issue(self, public_key: bytes, node_id: int, role: Role, account: str = "", generation: int = 0) -> bytes:
         """Return a PEM certificate. public_key may come from a peer, so an invalid one is a ProtocolError."""
         if len(public_key) != 32:
             raise ProtocolError(f"public_key has {len(public_key)} bytes; expected 32")
         fields = {NameOID.SERIAL_NUMBER: str(node_id), NameOID.TITLE: role, NameOID.USER_ID: account}
+        fields[NameOID.GENERATION_QUALIFIER] = str(generation or "")
         subject = x509.Name([x509.NameAttribute(oid, value) for oid, value in fields.items() if value])
         return _sign_certificate(subject, Ed25519PublicKey.from_public_bytes(public_key), self._name, self._key)
 

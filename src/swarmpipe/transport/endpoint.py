@@ -10,7 +10,7 @@ import ssl
 import sys
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable, Collection, Coroutine, Sequence
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Mapping, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -26,7 +26,7 @@ from swarmpipe.transport.certificates import (
 )
 from swarmpipe.transport.connection import DEFAULT_MAX_FRAME_BYTES, Connection, NodeState, Registration
 from swarmpipe.transport.errors import CallTimeoutError
-from swarmpipe.transport.frames import Priority
+from swarmpipe.transport.frames import Priority, Signal, encode_signal
 from swarmpipe.transport.handshake import HandshakeCallback, open_stream
 from swarmpipe.transport.link import Link, convert_mbps
 from swarmpipe.transport.pacing import SAMPLE_INTERVAL_S
@@ -75,6 +75,7 @@ class Endpoint:
         self._pacer = HandshakePacer()
         self._dials: dict[Contact, DialWaiters] = {}
         self._is_closed = False
+        self._min_generations: dict[int, int] = {}
         self._traversal = NatTraversal(self, credentials.peer.node_id)
         self.register(Introduction, self._traversal.answer_introduction, ["relay"])
         self.set_upload_mbps(upload_mbps)
@@ -117,6 +118,19 @@ class Endpoint:
         if upload_mbps is not None and not upload_mbps > 0:
             raise UserError(f"upload_mbps={upload_mbps} must be positive")
         self._node.scheduler.cap = convert_mbps(upload_mbps)
+
+    def retire_keys(self, generations: Mapping[int, int]) -> None:
+        """Refuse the certificates of these nodes below these generations, on open connections too. It is final."""
+        for node_id, generation in generations.items():
+            if generation > self._min_generations.get(node_id, 0):
+                self._min_generations[node_id] = generation
+                for connection in list(self._node.connections):
+                    if reason := self._find_retirement(connection.peer):
+                        connection.close(reason)
+
+    def _find_retirement(self, peer: Peer) -> str:
+        is_retired = peer.generation < self._min_generations.get(peer.node_id, 0)
+        return f"the key of {peer.role} {peer.node_id} with generation={peer.generation} is retired" * is_retired
 
     def get_connection(self, node_id: int) -> Connection | None:
         """Return a working connection to node_id, in either direction, without dialling."""
@@ -287,6 +301,9 @@ class Endpoint:
             peer = ANONYMOUS_PEER if certificate is None else read_peer(certificate)
         except ProtocolError as error:
             raise UnavailableError(str(error)) from error
+        if reason := self._find_retirement(peer):
+            stream.write_immediately(stream.encrypt(encode_signal(Signal.FAIL, reason.encode())))
+            raise UnavailableError(reason)
         if expected_node_id is not None and peer.node_id != expected_node_id:
             raise UnavailableError(f"its certificate has node_id={peer.node_id}; expected {expected_node_id}")
         connection = Connection(self._node, stream, peer, self._handle_close)

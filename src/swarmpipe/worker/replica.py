@@ -94,6 +94,7 @@ class Replica:
         if view.flagged_ids != context.view.flagged_ids or not context.flagged_ids:
             context.flagged_ids = frozenset(unpack_ids(view.flagged_ids))
         context.view = view
+        context.endpoint.retire_keys(view.key_generations)
         context.commit_times.setdefault(context.saved_step, time.monotonic())
         if len(context.commit_times) > context.config.max_staleness + 2:
             del context.commit_times[min(context.commit_times)]

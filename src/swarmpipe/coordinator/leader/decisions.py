@@ -191,7 +191,9 @@ class Leader:
         worker_count = sum(len(status.replicas) for status in self._statuses.values())
         round_trip_s = self._statuses[0].traffic.round_trip_s if 0 in self._statuses else 0.0
         schedule = unix_time, interval_s, cutoff_delay_s, learning_rate
-        return entries.StepSaved(state.next_step, digests, *schedule, worker_count, round_trip_s), blobs
+        last_status = self._statuses.get(config.stage_count - 1)
+        figures = worker_count, round_trip_s, last_status.training_loss if last_status else 0.0
+        return entries.StepSaved(state.next_step, digests, *schedule, *figures), blobs
 
     def _schedule_cutoff(self, now: float) -> tuple[float, float]:
         """Return the smoothed step interval, and the delay from a commit at now to the next cutoff.

@@ -29,7 +29,7 @@ def find_operator_rejection(state: RunState, entry: entries.OperatorEntry, is_co
             if state.next_step > state.step + 1:
                 return "a restored run must save its first step; `admin rollback --step` selects other weights"
             return "" if state.rollback else "no rollback is in progress"
-        case entries.InviteCreated():
+        case entries.KeysRetired() | entries.InviteCreated():
             return ""
     if state.has_training_ended:
         return f"training ended at step {state.step}; start a new run from an export of it with initial_weights"

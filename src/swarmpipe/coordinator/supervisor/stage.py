@@ -378,6 +378,7 @@ class Supervisor:
             min_version=state.min_version,
             phase=state.phase,
             settings_step=state.settings_step,
+            key_generations=state.key_generations,
         )
 
     def _create_status(self) -> StageStatus:

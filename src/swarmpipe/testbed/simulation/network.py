@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import inspect
 from collections import Counter, deque
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, cast
 
@@ -274,6 +274,9 @@ class SimulatedEndpoint:
         byte_count = len(body) + (count_extra_bytes(message) if count_extra_bytes else 0)
         self.sent_bytes[name] += round(byte_count)
         return (byte_count + FRAME_OVERHEAD_BYTES) / self.interface.upload_rate
+
+    def retire_keys(self, generations: Mapping[int, int]) -> None:
+        assert not generations, "the simulator does not rotate keys"
 
     def reject_message(self, connection: SimulatedConnection, reason: str) -> None:
         self.rejection_count += 1

@@ -72,7 +72,7 @@ async def run_node(world: World, machine: NodeMachine) -> None:
     if node.role == "coordinator":
         await Coordinator(CoordinatorSettings(directory=machine.directory, is_verbose=True)).run()
     elif node.role == "referee":
-        await Referee(RefereeSettings(directory=machine.directory, is_verbose=True)).run()
+        await Referee(RefereeSettings(directory=machine.directory, writes_tensorboard=False, is_verbose=True)).run()
     else:
         await asyncio.sleep(world.random.uniform(0.0, 0.5))
         coordinators = [

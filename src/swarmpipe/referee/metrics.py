@@ -1,0 +1,77 @@
+"""Training curves as TensorBoard events."""
+
+import contextlib
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+import numpy as np
+
+from swarmpipe.model.stage import StageExecutor
+from swarmpipe.referee.stages import StageCopy
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.arrays import Floats, Tokens
+
+TENSORBOARD_DIRECTORY_NAME = "tensorboard"
+
+
+class MetricsWriter:
+    def __init__(self, referee_directory: Path) -> None:
+        from tensorboard.summary import Writer  # not at the top: every node of the testbed imports this module
+
+        self._writer = Writer(str(referee_directory / TENSORBOARD_DIRECTORY_NAME))
+
+    def write_entry(self, state: RunState, entry: entries.Entry) -> None:
+        """state includes entry."""
+        if isinstance(entry, entries.StepSaved):
+            scalars = {"run/tokens": state.token_count, "run/workers": entry.worker_count}
+            if (summary := state.stages[0].history[-1]).update_root:
+                scalars["run/learning_rate"] = summary.learning_rate
+                scalars |= {"loss/training": entry.training_loss} if entry.training_loss else {}
+            self.write_scalars(entry.step, scalars, entry.unix_time)
+
+    def write_scalars(self, step: int, scalars: Mapping[str, float], unix_time: float | None = None) -> None:
+        with contextlib.suppress(OSError):  # a full disk must not stop the verdicts
+            for tag, value in scalars.items():
+                self._writer.add_scalar(tag, float(value), step, wall_time=unix_time)
+            self._writer.flush()
+
+    def close(self) -> None:
+        with contextlib.suppress(OSError):
+            self._writer.close()
+
+
+def measure_norms(stages: Sequence[StageCopy], step: int, tokens: Tokens, has_parent: bool) -> dict[str, float]:
+    """Return each stage's L2 norms of its weights, of their change in this step, and of the gradient on tokens.
+
+    Workers rescale gradients at every stage, so only this backward pass shows their true size. One stage is resident.
+    """
+    norms: dict[str, float] = {}
+
+    def record_norm(name: str, stage: StageCopy, values: Floats) -> None:
+        squares = (np.square(values[tile.start : tile.stop], dtype=np.float64).sum() for tile in stage.layout.tiles)
+        norms[f"{name}/stage_{stage.layout.stage_index:02d}"] = float(np.sqrt(sum(squares)))
+
+    def load_stage(stage: StageCopy, weights: Floats) -> StageExecutor:
+        executor = StageExecutor(stage.layout, "fp32")
+        executor.load_weights(weights)
+        return executor
+
+    inputs: list[Floats | Tokens] = [tokens[:, :-1]]
+    for stage in stages[:-1]:
+        inputs.append(load_stage(stage, stage.read_weights(step)).forward(inputs[-1]))
+    gradient = None
+    for stage in reversed(stages):
+        values = stage.read_weights(step)
+        executor = load_stage(stage, values)
+        record_norm("weight_norm", stage, values)
+        if has_parent:
+            values -= stage.read_weights(step - 1)
+            record_norm("update_norm", stage, values)
+        values.fill(0)
+        if gradient is None:
+            gradient, _ = executor.backward_loss(np.asarray(inputs.pop(), np.float32), tokens[:, 1:], values)
+        else:
+            gradient = executor.backward(inputs.pop(), gradient, values)
+        record_norm("gradient_norm", stage, values)
+    return norms

@@ -1,0 +1,71 @@
+from collections import Counter
+
+import msgspec
+import numpy as np
+import pytest
+
+from swarmpipe.config.run import create_config
+from swarmpipe.data import sample_order
+from swarmpipe.data.dataset import Dataset
+from swarmpipe.data.manifest import Manifest, Shard, compute_digest
+from swarmpipe.data.mix_records import DataPhase, DatasetRecord
+from swarmpipe.data.mixture import Mixture
+from swarmpipe.runtime.errors import UserError
+
+CONFIG = create_config({"model": "tiny", "stage_count": 2, "sequence_length": 32, "microbatch_size": 2})
+SHARD_TOKEN_COUNT = 1025
+DATASET_TOKEN_COUNT = 32 * SHARD_TOKEN_COUNT
+
+
+def write_dataset(directory, index):
+    """Every token of every dataset is unique."""
+    directory.mkdir(exist_ok=True)
+    shards = []
+    for tokens in (np.arange(DATASET_TOKEN_COUNT) + index * DATASET_TOKEN_COUNT).reshape(-1, SHARD_TOKEN_COUNT):
+        content = tokens.astype("<u4").tobytes()
+        shards.append(Shard(compute_digest(content), SHARD_TOKEN_COUNT))
+        (directory / shards[-1].name).write_bytes(content)
+    (directory / "manifest.json").write_bytes(msgspec.json.encode(Manifest(1, 1 << 20, None, "0" * 64, shards)))
+    return Dataset.open(str(directory))
+
+
+@pytest.fixture
+def create_mixture(tmp_path, monkeypatch):
+    monkeypatch.setattr(sample_order, "WINDOW_SHARD_COUNT", 2)
+    datasets = [write_dataset(tmp_path / str(index), index) for index in range(2)]
+
+    def create(*phases):
+        def list_records(weights):
+            return [DatasetRecord(str(tmp_path / str(i)), datasets[i].digest, w) for i, w in enumerate(weights)]
+
+        return Mixture(datasets[0], CONFIG, [DataPhase(*shape, list_records(weights)) for *shape, weights in phases])
+
+    return create
+
+
+def test_one_dataset_keeps_its_order(create_mixture):
+    mixture = create_mixture((0, 32, 2, [1.0]))
+    for batch_id in (0, 7, 511, 512, 25_000):
+        assert np.array_equal(mixture.read_batch(batch_id), mixture.first.read_batch(CONFIG, batch_id))
+
+
+def test_no_token_repeats_across_changes_of_the_mix_and_the_shape(create_mixture):
+    phases = [(0, 32, 2, [1]), (50, 32, 2, [1, 3]), (130, 32, 3, [0, 1]), (140, 64, 1, [2, 1]), (200, 128, 1, [1, 1])]
+    batches = list(map(create_mixture(*phases).read_batch, range(240)))
+    targets = np.concatenate([batch[:, 1:].ravel() for batch in batches])
+    assert len(np.unique(targets)) == len(targets)
+    assert [batches[index].shape for index in (129, 130, 140, 239)] == [(2, 33), (3, 33), (1, 65), (1, 129)]
+    assert Counter(batch[0, 0] // DATASET_TOKEN_COUNT for batch in batches[50:130]) == {0: 20, 1: 60}
+    assert np.array_equal(create_mixture(*phases).read_batch(233), batches[233])  # as after a failover
+
+
+def test_change_of_the_mix_skips_no_batch(create_mixture):
+    mixture = create_mixture((0, 32, 2, [1]), (5, 32, 2, [0, 1]), (9, 32, 2, [1, 0]))
+    assert np.array_equal(mixture.read_batch(9), mixture.first.read_batch(CONFIG, 5))
+
+
+def test_replaced_dataset_is_refused(create_mixture, tmp_path):
+    mixture = create_mixture((0, 32, 2, [0, 1]))
+    write_dataset(tmp_path / "1", 2)
+    with pytest.raises(UserError, match="has changed since it was added"):
+        mixture.read_batch(0)

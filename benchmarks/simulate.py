@@ -31,6 +31,8 @@ from swarmpipe.testbed.simulation.run import Simulation, SimulationError, Simula
 from swarmpipe.testbed.simulation.search import create_pool, try_simulation
 from swarmpipe.testbed.simulation.settings import SimulationSettings, sample_settings
 
+PRINTED_FAILURE_COUNT = 3
+
 
 def format_percentiles(values: list[float]) -> str:
     return "p50={:.1f} p99={:.1f} max={:.1f}".format(*np.percentile(values, [50, 99, 100]))
@@ -49,7 +51,7 @@ def print_results(results: list[SimulationResult]) -> None:
 
 
 def run_seeds(arguments: argparse.Namespace) -> int:
-    """Print the first failure of each kind at once, and the seeds of all kinds at the end."""
+    """Print the first failures of each kind at once, and the seeds of all kinds at the end."""
     results, failures = [], defaultdict(list)
     with create_pool(arguments.processes) as pool:
         seeds = range(arguments.seed, arguments.seed + arguments.count)
@@ -58,7 +60,7 @@ def run_seeds(arguments: argparse.Namespace) -> int:
                 seed, description = re.match(r"seed=(\d+).*? s: (.*)", outcome).groups()
                 kind = re.sub(r"[0-9][0-9a-f.]*", "N", description.partition("; ")[0])[:200]
                 failures[kind].append(int(seed))
-                if len(failures[kind]) == 1:
+                if len(failures[kind]) <= PRINTED_FAILURE_COUNT:
                     print(outcome[:400], flush=True)
             else:
                 results.append(outcome)

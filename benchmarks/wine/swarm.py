@@ -1,7 +1,8 @@
 """Two Windows workers under Wine earn audited credit in a Linux swarm. Wine is not Windows: see docs/volunteering.md.
 
-benchmarks/wine/install.sh /tmp/wine && python -m benchmarks.wine.swarm /tmp/wine/python
+benchmarks/wine/install.sh /tmp/wine && python -m benchmarks.wine.swarm /tmp/wine/python 2>&1 | cat
 
+The pipe is needed because Python under Wine 8 cannot use a file as a standard stream.
 One worker accepts connections. The other listens on an address that nobody dials, so it needs NAT traversal.
 """
 

@@ -3,6 +3,7 @@
 import argparse
 from pathlib import Path
 
+from swarmpipe.cli import appeals
 from swarmpipe.cli.arguments import (
     Subparsers,
     add_command,
@@ -60,6 +61,8 @@ def add_commands(subparsers: Subparsers) -> None:
         key_parser.add_argument(
             "--node", metavar="NAME", required=True, help="admin, referee, coordinator-N or relay-N"
         )
+
+    appeals.add_admin_commands(commands)
 
     parser = add_command(commands, "replay", "replay an evidence file; needs no credentials")
     parser.add_argument("path", metavar="FILE", type=Path)

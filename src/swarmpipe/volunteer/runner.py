@@ -11,7 +11,7 @@ from datetime import datetime
 from swarmpipe.protocol.session_messages import Credit
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.formatting import escape_text
-from swarmpipe.storage.files import lock_directory, write_atomically
+from swarmpipe.storage.files import write_atomically
 from swarmpipe.transport.certificates import Credentials
 from swarmpipe.volunteer.limits import Limits, Suspension
 from swarmpipe.volunteer.progress import ProgressDisplay, describe_activity, describe_progress
@@ -48,8 +48,7 @@ class VolunteerRunner:
 
     async def run(self) -> None:
         """Return after a drain request. Cancellation leaves the run at once, which forfeits only unsaved hops."""
-        self.files.create_directory()
-        with lock_directory(self.files.directory):
+        with self.files.acquire_lock():
             self.files.drain_request.unlink(missing_ok=True)
             failure = ""
             try:

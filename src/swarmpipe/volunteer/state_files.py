@@ -2,8 +2,10 @@
 
 import contextlib
 import os
+import time
 from datetime import datetime
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
 
@@ -11,6 +13,7 @@ from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import check_format_version, lock_directory, write_durably
 
 TRAFFIC_FORMAT_VERSION = 1
+LOCK_RETRY_DELAY_S = 0.13
 
 
 class VolunteerFiles:
@@ -27,6 +30,14 @@ class VolunteerFiles:
     def create_directory(self) -> None:
         self.directory.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         self.directory.mkdir(exist_ok=True)
+
+    def acquire_lock(self) -> BinaryIO:
+        """is_running holds the lock for an instant, so only a second failure means that a worker runs."""
+        self.create_directory()
+        with contextlib.suppress(UserError):
+            return lock_directory(self.directory)
+        time.sleep(LOCK_RETRY_DELAY_S)
+        return lock_directory(self.directory)
 
     def is_running(self) -> bool:
         if not self.directory.is_dir():

@@ -5,6 +5,7 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.optimization.schedule import get_rate_factor
 from swarmpipe.protocol.versions import WIRE_VERSION
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.appeals import find_answer_rejection
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 
@@ -19,6 +20,8 @@ def find_operator_rejection(state: RunState, entry: entries.OperatorEntry, is_co
             return "" if entry.node_id in state.flags else f"node {entry.node_id} is not flagged"
         case entries.CreditCompensated():
             return find_compensation_rejection(state, entry)
+        case entries.AppealAnswered():
+            return find_answer_rejection(state.appeals, entry.node_id, entry.answer)
         case entries.InviteRevoked():
             return "" if entry.invite_id in state.invites else f"no invite has id {entry.invite_id.hex()}"
         case entries.FinishRequested():
@@ -29,7 +32,7 @@ def find_operator_rejection(state: RunState, entry: entries.OperatorEntry, is_co
             if state.next_step > state.step + 1:
                 return "a restored run must save its first step; `admin rollback --step` selects other weights"
             return "" if state.rollback else "no rollback is in progress"
-        case entries.KeysRetired() | entries.InviteCreated():
+        case entries.KeysRetired() | entries.InviteCreated() | entries.InvitesImported():
             return ""
     if state.has_training_ended:
         return f"training ended at step {state.step}; start a new run from an export of it with initial_weights"

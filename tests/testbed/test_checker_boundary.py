@@ -314,6 +314,27 @@ def test_rollback_that_repeats_a_batch(run):
     assert_violation(run, Promise.AT_MOST_ONCE, "reissues batch 0")
 
 
+def test_change_of_the_batch_shape_closes_leases_and_skips_their_batches(run):
+    run.lease_batches(1)
+    run.compute_batch(1)
+    run.log.append(entries.SettingsChanged({"sequence_length": 256}))
+    run.train_batch(2)
+    run.train_batch(3)
+    assert_clean(run)
+    run.submit_update(run.path[0], 1, version=1)
+    run.save_step()
+    assert_violation(run, Promise.STALENESS, "or new settings")
+
+
+def test_step_after_total_steps(run):
+    run.log.append(entries.SettingsChanged({"total_steps": 2}))
+    for batch_id in (1, 2):
+        assert_clean(run)
+        run.train_batch(batch_id)
+        set_prices(run, [100, 150])
+    assert_violation(run, Promise.DURABILITY, "after total_steps=2")
+
+
 def test_restore_that_reuses_a_step_number(run):
     run.log.append(entries.RunRestored(next_step=10, covers_payouts=True))
     run.train_batch(1)

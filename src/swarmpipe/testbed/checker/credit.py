@@ -1,5 +1,6 @@
 """Compares the exported ledger with the saved steps, audit outcomes and flags in the log."""
 
+import functools
 import itertools
 import math
 import operator
@@ -16,6 +17,7 @@ from swarmpipe.model.layout import create_layout, get_block_indices
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import PRICE_SCALE, AuditOutcomes, AuditPass, AuditWaiver, StageRecord
 from swarmpipe.testbed.checker.findings import Findings, Promise, Rule
+from swarmpipe.testbed.checker.log_position import LogPosition
 
 PAID_SHARE = 0.5
 MAX_PRICE_SPREAD = 1.5  # between stages, of the price of one product; the last stage recomputes nothing
@@ -58,6 +60,7 @@ def hash_hops(batch_ids: Sequence[int], stage_index: int, step: int) -> int:
     return sum([hash((batch_id, stage_index, step)) for batch_id in batch_ids])
 
 
+@functools.cache
 def count_products(config: RunConfig, stage_index: int) -> int:
     """Return the multiplications of one token's forward pass."""
     attention_count = len(get_block_indices(config, stage_index)) * config.sequence_length * config.width
@@ -72,10 +75,12 @@ class CreditRules:
         self._findings = findings
         self._step = -1
         self._is_settled = self._is_priced = False
-        self._costs = [count_products(run.config, stage_index) for stage_index in range(run.config.stage_count)]
+        self._position = LogPosition(run.config, findings)
         self._nodes: defaultdict[int, NodeHistory] = defaultdict(NodeHistory)
 
     def check_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
+        if isinstance(entry, entries.StepSaved | entries.SettingsChanged):
+            self._position.follow_entry(entry)
         if isinstance(entry, entries.NodesFlagged):
             for flag in entry.flags:
                 self._nodes[flag.node_id].flag_step = self._step
@@ -133,8 +138,9 @@ class CreditRules:
 
     def _check_prices(self, records: Sequence[StageRecord]) -> None:
         self._is_priced |= any(record.audits.hop_price for record in records)
-        prices = [record.audits.hop_price / self._costs[record.stage_index] for record in records if record.has_work]
-        if self._is_priced and prices and not 0 < max(prices) <= MAX_PRICE_SPREAD * min(prices):
+        config, has_new_costs = self._position.config, self._position.closing_step == self._step
+        prices = [r.audits.hop_price / count_products(config, r.stage_index) for r in records if r.has_work]
+        if self._is_priced and not has_new_costs and prices and not 0 < max(prices) <= MAX_PRICE_SPREAD * min(prices):
             values = [record.audits.hop_price for record in records]
             self._report(f"the hop prices {values} of step {self._step} do not follow the costs of the stages")
 

@@ -8,11 +8,12 @@ from swarmpipe.testbed.checker.findings import Findings, Promise
 
 
 class LifecycleRules:
-    def __init__(self, findings: Findings) -> None:
+    def __init__(self, total_steps: int, findings: Findings) -> None:
         self.step = -1
         self._findings = findings
         self._weights_hashes: dict[int, int] = {}  # of all stages, by step
-        self._next_step = 0
+        self._total_steps = total_steps
+        self._next_step = self._skipped_count = 0
         self._requested_step: int | None = None  # of a rollback that is not saved yet
         self._remaining_counts: dict[str, int] = {}  # the training steps that may still be saved, by cause
 
@@ -25,7 +26,10 @@ class LifecycleRules:
             case entries.RollbackCancelled():
                 self._requested_step = None
             case entries.RunRestored():
+                self._skipped_count += max(entry.next_step - self._next_step, 0)
                 self._next_step = max(self._next_step, entry.next_step)
+            case entries.SettingsChanged():
+                self._total_steps = entry.values.get("total_steps", self._total_steps)
             case entries.PauseChanged(is_paused=True):
                 self._remaining_counts.setdefault("a pause", 1)  # the step in progress
             case entries.PauseChanged():
@@ -65,9 +69,13 @@ class LifecycleRules:
     def _check_training_step(self, records: Sequence[StageRecord]) -> None:
         if not all(record.update_root for record in records):
             self._report(f"step {self.step} replaces the weights without a request for a rollback")
-        is_priced = any(record.audits.hop_price for record in records)  # 0.2.0 had no prices, and saved empty steps
+        is_priced = any(
+            record.audits.hop_price for record in records
+        )  # 0.2.0 had no prices, saved empty steps and never ended
         if is_priced and not any(record.has_work for record in records):
             self._report(f"step {self.step} has no work")
+        if is_priced and 0 < self._total_steps < self.step - self._skipped_count:
+            self._report(f"step {self.step} is saved after total_steps={self._total_steps}")
         for cause, count in self._remaining_counts.items():
             if count <= 0:
                 self._report(f"step {self.step} is saved after {cause}")

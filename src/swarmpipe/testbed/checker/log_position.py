@@ -2,6 +2,7 @@
 
 from collections.abc import Collection
 
+from swarmpipe.config.changes import PASS_KEYS, apply_changes
 from swarmpipe.config.run import RunConfig
 from swarmpipe.runlog import entries
 from swarmpipe.testbed.checker.findings import Findings, Promise
@@ -11,12 +12,14 @@ class LogPosition:
     def __init__(self, config: RunConfig, findings: Findings) -> None:
         self.config = config
         self.step = self.parent_step = -1
-        self.rollback_step = 0  # the latest saved step that has earlier weights
+        self.closing_step = 0  # the latest step that closed all leases: a rollback, or a change of PASS_KEYS
         self.leader_index = -1
         self.flagged_ids: set[int] = set()
         self.lease_steps: dict[int, int] = {}  # batch id -> the step of its latest lease
         self._findings = findings
         self._is_rolling_back = False
+        self._pending_values: dict[str, object] = {}
+        self._min_version = 0
 
     def follow_entry(self, entry: entries.Entry) -> None:
         match entry:
@@ -30,17 +33,22 @@ class LogPosition:
                 self.lease_steps.update(dict.fromkeys(entry.batch_ids, self.step))
             case entries.RollbackRequested() | entries.RollbackCancelled():
                 self._is_rolling_back = isinstance(entry, entries.RollbackRequested)
+            case entries.SettingsChanged():
+                self._pending_values.update({key: entry.values[key] for key in PASS_KEYS if key in entry.values})
             case entries.StepSaved():
                 self.parent_step, self.step = self.step, entry.step
-                if self._is_rolling_back:
-                    self.rollback_step, self._is_rolling_back = entry.step, False
+                self._min_version = self.closing_step
+                if self._is_rolling_back or self._pending_values:
+                    self.closing_step, self.config = entry.step, apply_changes(self.config, self._pending_values)
+                    self._is_rolling_back, self._pending_values = False, {}
 
     def check_version(self, subject: str, version: int) -> None:
         """Verify the version of a gradient in the latest step."""
         staleness = self.parent_step - version
-        if version < self.rollback_step:
+        if version < self._min_version:
             self._findings.add_violation(
-                Promise.STALENESS, f"step {self.step} contains {subject} with version={version}, from before a rollback"
+                Promise.STALENESS,
+                f"step {self.step} contains {subject} with version={version}, from before a rollback or new settings",
             )
         elif not 0 <= staleness <= self.config.max_staleness:
             self._findings.add_violation(

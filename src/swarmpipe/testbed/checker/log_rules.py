@@ -32,7 +32,7 @@ class LogRules(LogPosition):
     def __init__(self, config: RunConfig, host_ids: Mapping[int, str], findings: Findings) -> None:
         super().__init__(config, findings)
         self._host_ids = host_ids
-        self._lifecycle = LifecycleRules(findings)
+        self._lifecycle = LifecycleRules(config.total_steps, findings)
         self._optimizer = OptimizerRules(findings)
         self._trusted_invite_ids: set[bytes] = set()
         self._owners: dict[int, str | int] = {}  # the account, or the node id if the operator vouches for its host
@@ -51,15 +51,18 @@ class LogRules(LogPosition):
                 )
         elif isinstance(entry, entries.BatchesLeased):
             self._check_lease(entry.batch_ids)
+        batch_shape = self.config.microbatch_size, self.config.sequence_length
         self.follow_entry(entry)
         if isinstance(entry, entries.StepSaved):
             self._check_step(entry.step, records)
+        if batch_shape != (self.config.microbatch_size, self.config.sequence_length):
+            self._unsaved_steps.clear()  # batches of the former shape cannot be reissued
 
     def _check_lease(self, batch_ids: Sequence[int]) -> None:
         def report(message: str) -> None:
             self._findings.add_violation(Promise.AT_MOST_ONCE, f"a lease at step {self.step} {message}")
 
-        oldest_fresh_step = max(self.step - self.config.max_staleness, self.rollback_step)
+        oldest_fresh_step = max(self.step - self.config.max_staleness, self.closing_step)
         has_new_batch = False
         for batch_id in batch_ids:
             earlier_step = self.lease_steps.get(batch_id)

@@ -11,6 +11,7 @@ from swarmpipe.dashboard.status import RunStatus
 from swarmpipe.dashboard.text import render_status
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.appeals import Appeal
 from swarmpipe.runlog.progress import MAX_POINT_COUNT, LossPoint, append_point
 from swarmpipe.runlog.replica import load_state
 from swarmpipe.runtime.errors import UserError
@@ -117,3 +118,11 @@ def test_server_explains_a_missing_status_and_a_used_port(run):
 
     run.is_reachable = False
     asyncio.run(request_pages())
+
+
+def test_open_appeal_is_counted_and_shown_with_its_node(tmp_path):
+    run = SyntheticRun(tmp_path, stage_count=2, replica_count=8)
+    run.log.append_entry(entries.AppealFiled(Appeal(100, "my memory was faulty", 0.0, 12, "")))
+    assert run.get_status().open_appeal_count == 1
+    [account] = asyncio.run(run.find_accounts("100")).accounts
+    assert "appeal at step 12: my memory was faulty" in account.nodes[0].reasons

@@ -59,6 +59,13 @@ def create_flag_row(state: RunState, node_id: int) -> FlagRow:
     )
 
 
+def _describe_appeal(state: RunState, node_id: int) -> list[str]:
+    if (appeal := state.appeals.get(node_id)) is None:
+        return []
+    answer = appeal.answer or f"none yet; reply with swarmpipe admin answer RUN {node_id} TEXT"
+    return [f"appeal at step {appeal.step}: {appeal.message}", f"answer: {answer}"]
+
+
 def _get_credit(state: RunState, node_id: int) -> dict[str, int]:
     credit = state.ledger.get_credit(node_id)
     refused = sum(credit.refused.values())
@@ -72,6 +79,6 @@ def _describe_node(state: RunState, node_id: int, conditions: Mapping[int, str])
         stage_index=state.nodes[node_id].stage_index,
         condition="flagged" if is_flagged else conditions.get(node_id, "offline"),
         credit=_get_credit(state, node_id),
-        reasons=list_balance_reasons(state, node_id),
+        reasons=list_balance_reasons(state, node_id) + _describe_appeal(state, node_id),
         flag=create_flag_row(state, node_id) if is_flagged else None,
     )

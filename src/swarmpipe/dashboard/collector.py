@@ -67,6 +67,7 @@ class StatusCollector:
             ],
             stages=stages,
             flag_count=len(state.flags),
+            open_appeal_count=sum(not appeal.answer for appeal in state.appeals.values()),
             flags=[
                 create_flag_row(state, node_id) for node_id in itertools.islice(reversed(state.flags), MAX_TABLE_ROWS)
             ],

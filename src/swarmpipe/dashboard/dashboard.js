@@ -89,6 +89,8 @@ function renderOperatorPanels(status) {
   renderTable("path-scores", [["Node", (row) => row.node_id], account, ...score], status.path_scores, "No path has been scored yet.");
   renderChanged("flags", status.flags, () =>
     status.flags.length ? status.flags.map((flag) => createFlag(flag, false)) : [createElement("span", "muted", "No node is flagged.")]);
+  getElement("appeals").textContent =
+    status.open_appeal_count ? `Open appeals: ${status.open_appeal_count}. List them with swarmpipe admin appeals RUN.` : "";
   getElement("flag-count").textContent =
     status.flag_count > status.flags.length ? `the latest ${status.flags.length} of ${status.flag_count}; search for the others` : "";
 }

@@ -127,6 +127,7 @@ class RunStatus(msgspec.Struct, kw_only=True):
     coordinators: list[CoordinatorRow]
     stages: list[StageRow]
     flag_count: int
+    open_appeal_count: int
     flags: list[FlagRow]  # the latest, newest first
     path_scores: list[PathScoreRow]  # the worst
     leaderboard: list[LeaderboardRow]

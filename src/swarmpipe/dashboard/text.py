@@ -28,7 +28,7 @@ def render_status(status: RunStatus) -> str:
         ("workers", f"{status.worker_count:,} connected, {status.admitted_node_count:,} admitted"),
         ("credit", ", ".join(f"{amount:,} {state}" for state, amount in status.credit.items())),
         ("coordinators", ", ".join(coordinators)),
-        ("flags", f"{status.flag_count:,}"),
+        ("flags", f"{status.flag_count:,}; open appeals: {status.open_appeal_count:,}"),
         *(
             ("", escape_text(f"node {flag.node_id} of {flag.account}: {flag.reason}"))
             for flag in status.flags[:MAX_LISTED_ROWS]

@@ -1,0 +1,45 @@
+# Emulating the 20B run
+
+## Problem
+
+Every workload tuned for 0.2.0 had 4 stages and was upload-bound. The target swarm has 24 stages and is compute-bound, and
+there a step lasts one microbatch round trip. `scale_model.toml` approximates it with `slowdown`, which multiplies the CPU
+time of `tiny`. That time is mostly Python's overhead, so splitting a pass into four chunks would look four times as
+expensive as it is, and averaging would look free.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Scale `time.monotonic` in each node, so that production code sees the real 20B durations and timeouts | Not built. At 60x, a 1.5 s timeout is 25 ms of real time, which the scheduler of a shared machine exceeds |
+| Multiply each job's CPU time, as `slowdown` does | Charges overhead instead of arithmetic; see above |
+| **Charge each call of the executor by its tokens** | Chosen. A chunk, a recomputation or an audit costs what its FLOP cost, however the pipeline schedules it |
+| Pad messages to the emulated size | 16 MB a hop at 800 hops a second is 13 GB/s through TLS |
+| One link rate, divided by one size ratio | An activation is about 1,500 times larger at `20b`, a tile 16,000 times, and a receipt not at all |
+| **A weight for each frame in the uplink's scheduler** | Chosen. Priorities, fragments and the backlog estimate work unchanged |
+
+Fragments shrink with the weight, to 64 bytes. At the usual minimum of 1,400 bytes, one fragment of a tile would hold a
+heartbeat for 4.6 emulated seconds.
+
+## Costs
+
+From `benchmarks/real_stage.py` on a `20b` middle stage of 0.2.0, one core, fp32, in core-seconds. A forward pass takes 21.3
+and a backward pass with its recomputation 66.2, so a hop is four equal passes. Loading the local weights takes 5.4, encoding
+an update about 2.5, and a replica's part of averaging, saving and snapshots 11.4. `testbed/emulation/costs.py` has today's values.
+They are shares of a hop, which assumes that they use a desktop's cores as well as the passes do.
+
+## Check
+
+0.2.0's pipeline (commit 24c517a) on `emulated_20b.toml` without churn and cheaters, 192 workers on three 6-core machines,
+one run, against the two earlier models of the same swarm:
+
+| | Emulated, measured | Queueing model | Roofline |
+|---|---|---|---|
+| Median round trip, emulated seconds | 1,632 | 1,671 | 1,700 |
+| Tokens/s, scaled to 167 replicas a stage and 2,048 tokens | 20,900 | 21,900 | 24,400 at most |
+
+## What failed
+
+The first run with churn and cheaters used three worker machines. Each machine is one host, so a stage that lost its last
+replica on one of them could not save: gaps of up to 59 s, 2,199 tokens/s and a loss of 1.544. That measures the layout and not
+the system. Later runs use nine worker machines.

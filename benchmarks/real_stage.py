@@ -24,6 +24,7 @@ import psutil
 
 from benchmarks.stage_peers import Peers
 from benchmarks.stage_rate import STAGE_INDICES, count_flops, measure_peak_flops
+from swarmpipe.compression.segments import get_positions
 from swarmpipe.config.run import create_config
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import configure_process, select_precision
@@ -50,15 +51,36 @@ class SkippingTrainer(Trainer):
     sample_noise = None
 
     def compute_forward(self, hop, inputs):
-        return self.sample_noise() if self.is_skipping else super().compute_forward(hop, inputs)
+        return self._sample_segment() if self.is_skipping else super().compute_forward(hop, inputs)
 
-    def compute_backward(self, hop, inputs, gradient):
+    def compute_traces(self, hop, inputs, targets):
         if not self.is_skipping:
-            return super().compute_backward(hop, inputs, gradient)
+            super().compute_traces(hop, inputs, targets)
+
+    def compute_backward(self, hop, gradient):
+        if not self.is_skipping:
+            return super().compute_backward(hop, gradient)
+        return None if self.layout.is_first else self._sample_segment()
+
+    def finish_pass(self, hop, stage_pass):
+        if not self.is_skipping:
+            return super().finish_pass(hop, stage_pass)
         noise = self.sample_noise()
         for tile in () if self.hops else self.layout.tiles:
             self.accumulator[tile.start : tile.stop] = np.resize(noise.ravel()[hop.batch_id :][: tile.size], tile.size)
-        return None if self.layout.is_first else noise, 1.0
+        return [], 1.0
+
+    def run_whole_forward(self, hop):
+        for index in range(self.config.sequence_chunk_count):
+            self.run_forward(hop, index)
+
+    def run_whole_backward(self, hop):
+        for index in reversed(range(self.config.sequence_chunk_count)):
+            self.run_backward(hop, index)
+        self.add_weight_gradients(self.deferred_job_count)
+
+    def _sample_segment(self):
+        return self.sample_noise()[:, get_positions(self.config, 0)]
 
 
 class SkippingReplica(Replica):
@@ -103,13 +125,13 @@ class Benchmark:
     async def open_hop(self, name):
         hop = self.peers.create_hop()
         if not self.layout.is_last:
-            await self.compute(name, self.trainer.run_forward, hop)
+            await self.compute(name, self.trainer.run_whole_forward, hop)
             self.context.evidence.retain_hop(hop)
         return hop
 
     async def finish_hop(self, name, hop):
         self.peers.return_gradient(hop)
-        await self.compute(name, self.trainer.run_backward, hop)
+        await self.compute(name, self.trainer.run_whole_backward, hop)
 
     async def skip_hops(self):
         for _ in range(self.arguments.hop_count // self.config.local_steps):

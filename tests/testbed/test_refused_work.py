@@ -1,6 +1,7 @@
 """Rebuilds every saved step of a real swarm from its parent and the admitted updates, bit for bit."""
 
 import asyncio
+import dataclasses
 import itertools
 from collections import Counter
 from contextlib import closing
@@ -20,6 +21,7 @@ from swarmpipe.optimization.published import apply_published_tile
 from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.encoding import merge_ids, pack_ids
 from swarmpipe.protocol.invite import Invite
+from swarmpipe.protocol.work import Grant
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory, create_lab_directories
@@ -77,6 +79,12 @@ class Swarm:
             return replace(header, batch_ids=[*header.batch_ids[-8:], header.batch_ids[-1]])
         return replace(header, dependencies=merge_ids([header.dependencies, pack_ids([self.flagged_id])]))
 
+    def create_grants(self, node_id, header):
+        """Return grants that agree with a spoiled header, so that it is admission that has to refuse it."""
+        secret = LabDirectory.open(self.directory / "coordinator-0").load_secret()
+        path = pack_ids([node_id, node_id]) + header.dependencies
+        return [secret.sign_grant(Grant(batch_id, header.version, path, b"")).body for batch_id in header.batch_ids]
+
     def create_worker(self, invite, index):
         swarm = self
 
@@ -89,6 +97,10 @@ class Swarm:
 
             def submit_update(self, update):
                 swarm.updates[update.update_id] = update
+                if (self.context.node_id, update.header.sequence) in swarm.spoiled_reasons:
+                    update = dataclasses.replace(
+                        update, grants=swarm.create_grants(self.context.node_id, update.header)
+                    )
                 super().submit_update(update)
 
         class RecordingWorker(Worker):

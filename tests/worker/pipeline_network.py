@@ -20,7 +20,7 @@ from swarmpipe.protocol.audit_messages import UpdateTask
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode, encode, pack_ids
-from swarmpipe.protocol.peer_messages import Chunks, Forward, Repair
+from swarmpipe.protocol.peer_messages import Chunks, Forward, GetLoad, Repair
 from swarmpipe.protocol.secret import RunSecret
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.work import Lease, WiringPermit, encode_tokens
@@ -34,7 +34,7 @@ from swarmpipe.verification.evidence import LocalReplayer
 from swarmpipe.verification.materials import ChunkFetcher, Materials
 from swarmpipe.verification.verifier import verify_task
 from swarmpipe.worker.audit.evidence import EvidenceStore
-from swarmpipe.worker.pipeline.effects import Call, Emit, JobResult, Reply, RunJob, Send
+from swarmpipe.worker.pipeline.effects import Call, Emit, JobResult, ReleasePass, Reply, RunJob, Send
 from swarmpipe.worker.pipeline.machine import PipelineMachine
 from swarmpipe.worker.pipeline.trainer import Trainer
 
@@ -89,7 +89,7 @@ class Node:
             if isinstance(error, ProtocolError):
                 self.apply_effects(self.machine.handle_rejection(sender.node_id, str(error), now))
             return answer(UnavailableError(str(error)))
-        if not isinstance(message, Forward | Repair):
+        if not isinstance(message, Forward | Repair | GetLoad):
             answer(None)
         self.apply_effects(effects)
 
@@ -101,6 +101,8 @@ class Node:
                     self.events.emit(effect.event, **effect.fields)
                 case Reply():
                     effect.request(effect.result)
+                case ReleasePass():
+                    self.trainer.release_pass(effect.hop)
                 case Send():
                     self._transmit(effect.contact, effect.message, lambda result: None)
                 case Call():
@@ -147,8 +149,10 @@ class Node:
             self.apply_effects(self.machine.complete(effect, result, self.network.now))
 
     def _finish_job(self, job):
+        self.network.jobs.append((self.node_id, job.kind, job.open_hop and job.open_hop.batch_id, self.network.now))
         try:
-            result = JobResult(0.0, JOB_S, JOB_S, getattr(self.trainer, f"run_{job.kind}")(job.open_hop.hop) or 0.0)
+            output = self.trainer.run_job(job.kind, job.open_hop and job.open_hop.hop, job.segment_index, job.chunks)
+            result = JobResult(0.0, JOB_S, JOB_S, self.trainer.deferred_job_count, output)
         except (UnavailableError, ProtocolError, FloatingPointError) as error:
             result = error
         self._complete(job, result)
@@ -178,7 +182,7 @@ class Network:
         self.directory, self.now = directory, 0.0
         values = {**MINIMAL_MODEL, "stage_count": len(replica_counts), "probe_rate": 0.0, **settings}
         self.config = create_config(values)
-        self.events, self.message_counts = defaultdict(list), Counter()
+        self.events, self.message_counts, self.jobs = defaultdict(list), Counter(), []
         self._queue, self._numbers, self._batch_ids = [], itertools.count(), list(range(batch_count))
         self.stages = [
             [Node(self, 100 * (stage_index + 1) + index, stage_index) for index in range(count)]

@@ -14,7 +14,7 @@ def add_until_full(passes, get_executor):
     """Return the executor of each pass that fitted."""
     executors = []
     while passes.has_capacity(executor := get_executor()):
-        passes.add(len(executors), KeptPass(executor, None, None, []))
+        passes.add(len(executors), KeptPass(executor, None, None))
         executors.append(executor)
     return executors
 

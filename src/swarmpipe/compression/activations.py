@@ -59,12 +59,15 @@ def measure_tensor_excess(config: RunConfig, chunks: Sequence[Payload], exact: F
     return fixed_rate.measure_excess(chunks, rows, int(config.activation_bits))
 
 
-def normalize_gradient(gradient: Floats) -> None:
-    """Scale a finite gradient to unit RMS in place. Zero stays zero."""
+def normalize_gradient(gradient: Floats) -> float:
+    """Scale a finite gradient to unit RMS in place, and return its former RMS. Zero stays zero."""
     magnitude = max(gradient.max(), -gradient.min())
-    if magnitude > 0:
-        gradient /= magnitude  # keeps the squares within the range of float32
-        gradient *= 1 / measure_rms(_flatten_rows(gradient))
+    if magnitude == 0:
+        return 0.0
+    gradient /= magnitude  # keeps the squares within the range of float32
+    rms = measure_rms(_flatten_rows(gradient))
+    gradient *= 1 / rms
+    return float(magnitude) * rms
 
 
 def _get_bits(config: RunConfig, is_gradient: bool) -> float:

@@ -25,13 +25,33 @@ class PipelineConfig(ModelConfig, frozen=True, kw_only=True):
     # tokens better. Lower it when tokens are scarcer than time; journal/token-efficiency.md.
     max_window_size: Count = 512
     kept_activation_mib: Annotated[int, Meta(ge=0, le=1 << 20)] = 0  # of each replica; passes beyond it are recomputed
+    # The next three shorten the round trip where a pass takes much longer than a link's delay. Elsewhere they only add
+    # jobs and messages, so only the 20b preset turns them on; journal/round-trip.md.
+    sequence_chunk_count: Annotated[int, Meta(ge=1, le=64)] = 1  # parts of a sequence that follow each other on a path
+    weight_gradient_slice_count: Annotated[int, Meta(ge=0, le=64)] = 0  # jobs in idle time; 0 does not defer it
+    notice_stage_count: Annotated[int, Meta(ge=0, le=16)] = 0  # recomputation starts when a gradient is this near
+    max_open_pass_count: Annotated[int, Meta(ge=1, le=64)] = 3  # recomputed passes and deferred gradients in memory
 
     def __post_init__(self) -> None:
         super().__post_init__()
         if self.sequence_length % ACTIVATION_CHUNK_ROWS:
             raise ValueError(f"sequence_length={self.sequence_length} must be a multiple of {ACTIVATION_CHUNK_ROWS}")
+        if self.sequence_length % (self.sequence_chunk_count * ACTIVATION_CHUNK_ROWS):
+            raise ValueError(
+                f"sequence_chunk_count={self.sequence_chunk_count} must divide sequence_length={self.sequence_length} "
+                f"into multiples of {ACTIVATION_CHUNK_ROWS}"
+            )
         if not self.entropy_coding and self.activation_bits % 1:
             raise ValueError(f"activation_bits={self.activation_bits} must be an integer with entropy_coding=false")
+
+    @property
+    def has_long_passes(self) -> bool:
+        return self.sequence_chunk_count > 1 or self.weight_gradient_slice_count > 1 or self.notice_stage_count > 0
+
+    @property
+    def holds_passes(self) -> bool:
+        """Whether a backward pass occupies memory between jobs."""
+        return self.has_long_passes or self.weight_gradient_slice_count > 0
 
     @property
     def microbatch_tokens(self) -> int:

@@ -56,7 +56,10 @@ PRESETS: dict[str, dict[str, Any]] = {
         "sequence_length": 2048,
         "tile_rows": 128,
         "microbatch_size": 1,
-        "step_interval_s": 600.0,
+        "sequence_chunk_count": 4,
+        "weight_gradient_slice_count": 8,
+        "notice_stage_count": 4,
+        "step_interval_s": 150.0,
         "learning_rate": 4e-4,
         "local_learning_rate": 1.4e-5,
         "heartbeat_timeout_s": 15.0,  # a round lasts minutes, and a session that ends leaves it

@@ -5,13 +5,28 @@ from typing import Annotated
 import msgspec
 
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.protocol.work import Count, Digest, Ticket
+from swarmpipe.protocol.work import Count, Digest, Path, Ticket
 
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e6)]
 
 
 class Message(msgspec.Struct, frozen=True, array_like=True):
     """The base class of wire messages."""
+
+
+Permits = Annotated[list[Signed], msgspec.Meta(min_length=1, max_length=2)]  # of the sender, then its predecessor
+
+
+class ForwardSegment(Message, frozen=True):
+    """A segment of an activation that is still being computed. One-way. A Forward brings the last one."""
+
+    ticket: Ticket
+    tokens: bytes
+    path: Path
+    version: Count
+    chunks: list[bytes]
+    permits: Permits
+    segment_index: Count
 
 
 class Forward(Message, frozen=True):
@@ -21,13 +36,34 @@ class Forward(Message, frozen=True):
     tokens: bytes
     receipt: Signed
     chunks: list[bytes]
-    permits: Annotated[list[Signed], msgspec.Meta(min_length=1, max_length=2)]  # of the sender, then its predecessor
+    permits: Permits
+    segment_index: Count = 0  # the number of segments that were sent before, and that chunks omits
+
+
+class GetLoad(Message, frozen=True):
+    """Asks a successor for its state before an activation is routed. Reply: ForwardAck."""
 
 
 class ForwardAck(Message, frozen=True):
     is_accepted: bool  # False: the receiver has no free slot, and the sender keeps the microbatch
     open_count: Count  # microbatches that await a pass on the receiver
     service_s: Seconds  # the receiver's time for one hop, on its compute or its uplink, whichever is longer
+    wait_s: Seconds = 0.0  # of the work that is ahead of a new microbatch
+
+
+class ExpectGradient(Message, frozen=True):
+    """Tells the predecessor that it may recompute its pass. One-way."""
+
+    batch_id: Count
+    stage_count: Annotated[int, msgspec.Meta(ge=1, le=1024)]  # the backward passes before its own
+
+
+class BackwardSegment(Message, frozen=True):
+    """A segment of a gradient, numbered from the last positions. One-way. A Backward brings the last one."""
+
+    batch_id: Count
+    chunks: list[bytes]
+    segment_index: Count
 
 
 class Backward(Message, frozen=True):
@@ -36,6 +72,7 @@ class Backward(Message, frozen=True):
     grant: Signed
     receipt: Signed
     chunks: list[bytes]
+    segment_index: Count = 0  # as in Forward
 
 
 class Repair(Message, frozen=True):
@@ -52,7 +89,7 @@ class CheckHop(Message, frozen=True):
 
 
 class Abort(Message, frozen=True):
-    """Tells the predecessor that no gradient will return. One-way."""
+    """Tells the predecessor that no gradient will return, or the successor that no further segment will. One-way."""
 
     batch_id: Count
     is_failure: bool  # False for a probe, a lost claim or a stale microbatch

@@ -88,6 +88,7 @@ class PipelineReport(Message, frozen=True):
 
     queue_s: Seconds = 0.0  # a hop's waits at this replica
     busy_s: Seconds = 0.0  # a hop's time on its core or its uplink, whichever is longer
+    utilization: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0  # of the busier of those two
     round_trip_s: Seconds = 0.0  # first stage only, like window_size
     open_count: Count = 0
     window_size: Annotated[float, msgspec.Meta(ge=0, le=1e6)] = 0.0

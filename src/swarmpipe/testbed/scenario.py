@@ -19,6 +19,10 @@ MAX_WORKER_COUNT = 100_000
 EMULATED_VOCABULARY_SIZE = 49_152
 # The settings that decide what is sent and stored. An emulation takes them from the emulated preset.
 EMULATED_KEYS = (
+    "sequence_chunk_count",
+    "weight_gradient_slice_count",
+    "notice_stage_count",
+    "max_open_pass_count",
     "activation_bits",
     "gradient_bits",
     "update_bits",

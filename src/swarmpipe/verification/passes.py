@@ -5,7 +5,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from swarmpipe.compression.activations import decode_tensor, encode_tensor, normalize_gradient
+from swarmpipe.compression.activations import decode_tensor, encode_tensor
+from swarmpipe.compression.segments import scale_gradient
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Arithmetic, Precision
@@ -57,7 +58,7 @@ def run_pass(
         output, loss = executor.backward_loss(activation, inputs.tokens[:, 1:], accumulator)
     else:
         gradient = inputs.decode_tensor(config, inputs.gradient_chunks)
-        normalize_gradient(gradient)
+        scale_gradient(config, gradient)
         output = executor.backward(stage_input, gradient, accumulator)
     return None if output is None else output.reshape(-1, config.width), loss
 

@@ -167,7 +167,8 @@ class Replica:
     async def _rebase(self, view: StageView, step: int) -> None:
         context, was_able = self.context, self._is_able()
         self._applied_view = view
-        await self.compute.run(Urgency.UPDATE, "update", self.trainer.rebase, step, view.resolved_sequence)
+        async with self.pipeline.pause_passes():
+            await self.compute.run(Urgency.UPDATE, "update", self.trainer.rebase, step, view.resolved_sequence)
         if self.base_step < 0:
             context.events.emit("synced", step=step, stage_index=context.stage_index)
         self.base_step = step
@@ -212,4 +213,5 @@ class Replica:
                 loop.call_soon_threadsafe(self.submit_update, closed[0])
                 self.trainer.load_local_weights()
 
-        await self.compute.run(Urgency.UPDATE, "update", close_and_load)
+        async with self.pipeline.pause_passes():
+            await self.compute.run(Urgency.UPDATE, "update", close_and_load)

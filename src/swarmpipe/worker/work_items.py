@@ -1,6 +1,7 @@
 """A replica's records of its own work. Holding one keeps the blobs that an audit of it needs."""
 
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.session_messages import SubmitUpdate
@@ -42,6 +43,15 @@ class Pass:
     signed_receipt: Signed
     weights: LocalWeights
     output: Blob | None  # None for the first stage's backward pass
+
+
+class JobOutput(NamedTuple):
+    """The result of one job of a pass."""
+
+    chunks: list[bytes] = []  # the encoded output segment
+    version: int = 0  # of that segment
+    is_kept: bool = False  # the backward pass will need no recomputation
+    loss: float = 0.0  # of a probe
 
 
 @dataclass(slots=True)

@@ -75,7 +75,7 @@ class BlackHole(Dishonest, Pipeline):
     _dropped_id = -1
 
     def execute_effect(self, effect: Effect) -> None:
-        if isinstance(effect, RunJob) and not effect.open_hop.hop.forward:
+        if isinstance(effect, RunJob) and effect.open_hop and not (effect.open_hop.hop.forward or effect.segment_index):
             if self.try_cheat(batch_id=effect.open_hop.batch_id):
                 self._dropped_id = effect.open_hop.batch_id
                 return self.apply_effects(self.machine.complete(effect, UnavailableError("dropped"), self.state.now))

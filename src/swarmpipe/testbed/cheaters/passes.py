@@ -1,8 +1,14 @@
 """Trainers that falsify forward or backward passes. Those that skip work really save its compute."""
 
+from typing import Any
+from weakref import WeakKeyDictionary
+
 import numpy as np
 
+from swarmpipe.model.layers import GradientSlice
+from swarmpipe.model.stage_pass import StagePass
 from swarmpipe.protocol.blobs import Blob
+from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.runtime.arrays import Floats, Tokens
 from swarmpipe.testbed.cheaters.base import Dishonest
 from swarmpipe.verification.screens import read_embeddings
@@ -11,18 +17,30 @@ from swarmpipe.worker.pipeline.trainer import Trainer
 from swarmpipe.worker.work_items import Hop
 
 Inputs = Floats | Tokens
-BackwardResult = tuple[Floats | None, float]
 
 
-class FalseForward(Dishonest, Trainer):
+class FalsePass(Dishonest, Trainer):
+    def __init__(self, *arguments: Any) -> None:
+        super().__init__(*arguments)
+        self._decisions: WeakKeyDictionary[StagePass, bool] = WeakKeyDictionary()
+
     @property
     def activation_shape(self) -> tuple[int, int, int]:
-        return self.config.microbatch_size, self.config.sequence_length, self.config.width
+        """Of one segment."""
+        config = self.config
+        return config.microbatch_size, config.sequence_length // config.sequence_chunk_count, config.width
 
+    def is_forged(self, hop: Hop) -> bool:
+        """Decide once for each pass, since its segments depend on each other."""
+        stage_pass = self.get_pass(hop).stage_pass
+        if stage_pass not in self._decisions:
+            self._decisions[stage_pass] = self.try_cheat(batch_id=hop.batch_id)
+        return self._decisions[stage_pass]
+
+
+class FalseForward(FalsePass):
     def compute_forward(self, hop: Hop, inputs: Inputs) -> Floats:
-        if self.try_cheat(batch_id=hop.batch_id):
-            return self.forge_output(hop, inputs)
-        return super().compute_forward(hop, inputs)
+        return self.forge_output(hop, inputs) if self.is_forged(hop) else super().compute_forward(hop, inputs)
 
     def forge_output(self, hop: Hop, inputs: Inputs) -> Floats:
         return np.zeros(self.activation_shape, np.float32)
@@ -37,7 +55,7 @@ class ScaledActivation(FalseForward):
     scale = 1.05
 
     def forge_output(self, hop: Hop, inputs: Inputs) -> Floats:
-        return self.executor.forward(inputs) * np.float32(self.scale)
+        return Trainer.compute_forward(self, hop, inputs) * np.float32(self.scale)
 
 
 class UnderTolerance(ScaledActivation):
@@ -48,7 +66,7 @@ class UnderTolerance(ScaledActivation):
 
 class CorruptToken(FalseForward):
     def forge_output(self, hop: Hop, inputs: Inputs) -> Floats:
-        output = self.executor.forward(inputs)
+        output = Trainer.compute_forward(self, hop, inputs)
         output[self.generator.integers(len(output)), self.generator.integers(output.shape[1])] *= -1
         return output
 
@@ -63,11 +81,13 @@ class FrameNeighbour(FalseForward):
         return rows * np.float32(10.0 ** self.generator.integers(-6, 9))
 
 
-class CachedOutput(Dishonest, Trainer):
+class CachedOutput(FalsePass):
     _cached: Floats | None = None
 
     def compute_forward(self, hop: Hop, inputs: Inputs) -> Floats:
-        if self._cached is None or not self.try_cheat(batch_id=hop.batch_id):
+        if self._cached is None:
+            self._decisions[self.get_pass(hop).stage_pass] = False
+        if self._cached is None or not self.is_forged(hop):
             self._cached = super().compute_forward(hop, inputs)
         return self._cached
 
@@ -82,62 +102,68 @@ class SkipLayers(FalseForward):
         tokens = inputs.reshape(-1).astype(np.int64)
         return read_embeddings(self.layout, lambda tile: self.saved.read_tile(tile, step), tokens)
 
-    def compute_backward(self, hop: Hop, inputs: Inputs, gradient: Floats | None) -> BackwardResult:
-        if gradient is None and self.try_cheat(batch_id=hop.batch_id):
-            return np.zeros(self.activation_shape, np.float32), 1.0
-        return super().compute_backward(hop, inputs, gradient)
+    def compute_traces(self, hop: Hop, inputs: Inputs, targets: Tokens | None) -> None:
+        if not self._is_skipped(hop):
+            super().compute_traces(hop, inputs, targets)
+
+    def compute_backward(self, hop: Hop, gradient: Floats | None) -> Floats | None:
+        if self._is_skipped(hop):
+            return np.zeros(self.activation_shape, np.float32)
+        return super().compute_backward(hop, gradient)
+
+    def finish_pass(self, hop: Hop, stage_pass: StagePass) -> tuple[list[GradientSlice], float]:
+        return ([], 1.0) if self._is_skipped(hop) else super().finish_pass(hop, stage_pass)
+
+    def _is_skipped(self, hop: Hop) -> bool:
+        return self.layout.is_last and self.is_forged(hop)
 
 
-class CollusionPartner(Dishonest, Trainer):
+class CollusionPartner(FalsePass):
     """Adds a pattern that its partners know. It removes the pattern from a partner's activation instead."""
 
-    def create_pattern(self, hop: Hop, values: Floats) -> Floats:
-        return np.float32(0.5) * np.random.default_rng(hop.batch_id).standard_normal(values.shape, np.float32)
+    def create_pattern(self, hop: Hop) -> Floats:
+        return np.float32(0.5) * np.random.default_rng(hop.batch_id).standard_normal(self.activation_shape, np.float32)
 
     def is_from_partner(self, hop: Hop) -> bool:
-        return hop.upstream is not None and hop.upstream.signer_id in self.plan.get_partner_ids()
+        return not self.layout.is_first and unpack_ids(hop.path)[-2] in self.plan.get_partner_ids()
 
     def compute_forward(self, hop: Hop, inputs: Inputs) -> Floats:
-        if not self.try_cheat(batch_id=hop.batch_id):
+        if not self.is_forged(hop):
             return super().compute_forward(hop, inputs)
         if self.is_from_partner(hop):
-            activation = np.asarray(inputs, np.float32)
-            return super().compute_forward(hop, activation - self.create_pattern(hop, activation))
-        output = super().compute_forward(hop, inputs)
-        return output + self.create_pattern(hop, output)
+            return super().compute_forward(hop, np.asarray(inputs, np.float32) - self.create_pattern(hop))
+        return super().compute_forward(hop, inputs) + self.create_pattern(hop)
 
-    def compute_backward(self, hop: Hop, inputs: Inputs, gradient: Floats | None) -> BackwardResult:
-        if self.layout.is_last and self.try_cheat(batch_id=hop.batch_id):
-            activation = np.asarray(inputs, np.float32)
-            inputs = activation - self.create_pattern(hop, activation)
-        return super().compute_backward(hop, inputs, gradient)
+    def compute_traces(self, hop: Hop, inputs: Inputs, targets: Tokens | None) -> None:
+        if self.layout.is_last and self.is_forged(hop):
+            inputs = np.asarray(inputs, np.float32) - self.create_pattern(hop)
+        super().compute_traces(hop, inputs, targets)
 
 
-class FlipGradient(Dishonest, Trainer):
-    def compute_backward(self, hop: Hop, inputs: Inputs, gradient: Floats | None) -> BackwardResult:
-        if not self.try_cheat(batch_id=hop.batch_id):
-            return super().compute_backward(hop, inputs, gradient)
+class FlipGradient(FalsePass):
+    def compute_backward(self, hop: Hop, gradient: Floats | None) -> Floats | None:
+        if not self.is_forged(hop):
+            return super().compute_backward(hop, gradient)
         if gradient is not None:
-            return super().compute_backward(hop, inputs, -gradient)
-        input_gradient, loss = super().compute_backward(hop, inputs, None)
+            return super().compute_backward(hop, -gradient)
+        input_gradient = super().compute_backward(hop, None)
         assert input_gradient is not None
-        return -input_gradient, loss
+        return -input_gradient
 
 
-class LabelFlip(Dishonest, Trainer):
+class LabelFlip(FalsePass):
     """Probes use the true labels, because the last stage can tell them from training traffic."""
 
-    def compute_backward(self, hop: Hop, inputs: Inputs, gradient: Floats | None) -> BackwardResult:
-        if gradient is None and self.try_cheat(batch_id=hop.batch_id):
-            targets = self.config.vocabulary_size - 1 - self.decode_targets(hop)
-            return self.executor.backward_loss(np.asarray(inputs, np.float32), targets, self.accumulator)
-        return super().compute_backward(hop, inputs, gradient)
+    def compute_traces(self, hop: Hop, inputs: Inputs, targets: Tokens | None) -> None:
+        if targets is not None and self.is_forged(hop):
+            targets = self.config.vocabulary_size - 1 - targets
+        super().compute_traces(hop, inputs, targets)
 
 
-class FalseLoss(Dishonest, Trainer):
-    def compute_backward(self, hop: Hop, inputs: Inputs, gradient: Floats | None) -> BackwardResult:
-        input_gradient, loss = super().compute_backward(hop, inputs, gradient)
-        return input_gradient, 0.9 * loss if gradient is None and self.try_cheat(batch_id=hop.batch_id) else loss
+class FalseLoss(FalsePass):
+    def finish_pass(self, hop: Hop, stage_pass: StagePass) -> tuple[list[GradientSlice], float]:
+        slices, loss = super().finish_pass(hop, stage_pass)
+        return slices, 0.9 * loss if self.layout.is_last and self.is_forged(hop) else loss
 
 
 class StaleWeights(Dishonest, Trainer):
@@ -150,7 +176,7 @@ class StaleWeights(Dishonest, Trainer):
             self._loaded_step = step
             super().load_executor(step, offset, rate_factor)
 
-    def run_backward(self, hop: Hop) -> None:
-        super().run_backward(hop)
+    def finish_pass(self, hop: Hop, stage_pass: StagePass) -> tuple[list[GradientSlice], float]:
         if self.weights is not None and self.weights.step != self._loaded_step:
             self.record_cheat(batch_id=hop.batch_id)
+        return super().finish_pass(hop, stage_pass)

@@ -1,11 +1,14 @@
 """A trainer that saves compute on the weight gradient, which no neighbour sees."""
 
+import functools
 from typing import Any
 
 import numpy as np
 
 from swarmpipe.model.hardware import create_operations
+from swarmpipe.model.layers import GradientSlice
 from swarmpipe.model.stage import StageExecutor
+from swarmpipe.model.stage_pass import StagePass
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.testbed.cheaters.base import Dishonest
 from swarmpipe.worker.pipeline.trainer import Trainer
@@ -19,12 +22,10 @@ class PartialWeightGradient(Dishonest, Trainer):
 
     _is_skipping = False
 
-    def run_backward(self, hop: Hop) -> None:
-        self._is_skipping = self.try_cheat(batch_id=hop.batch_id)
-        try:
-            super().run_backward(hop)
-        finally:
-            self._is_skipping = False
+    def finish_pass(self, hop: Hop, stage_pass: StagePass) -> tuple[list[GradientSlice], float]:
+        slices, loss = super().finish_pass(hop, stage_pass)
+        start = functools.partial(setattr, self, "_is_skipping", self.try_cheat(batch_id=hop.batch_id))
+        return [start, *slices, functools.partial(setattr, self, "_is_skipping", False)], loss
 
     def _create_executor(self) -> StageExecutor:
         operations: Any = create_operations(self.context.precision, self.context.device)

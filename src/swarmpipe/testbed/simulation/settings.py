@@ -16,6 +16,13 @@ MINIMAL_MODEL = {
     "sequence_length": 32,
     "microbatch_size": 1,
 }
+LONG_PASSES = {
+    "sequence_length": 64,
+    "sequence_chunk_count": 2,
+    "weight_gradient_slice_count": 2,
+    "notice_stage_count": 1,
+    "max_open_pass_count": 2,
+}
 
 
 def get_polling_constants(tick_interval_s: float) -> dict[tuple[str, str], object]:
@@ -62,6 +69,8 @@ def sample_settings(seed: int) -> SimulationSettings:
         "screening": generator.random() < 0.5,
         "probe_rate": 0.05,
     }
+    if random.Random(f"passes {seed}").random() < 0.4:
+        run |= LONG_PASSES
     swarm = SwarmTable(
         replicas_per_stage=replica_counts, coordinator_count=generator.choice([1, 3, 3, 5]) if has_faults else 1
     )

@@ -1,13 +1,27 @@
 """Connects a replica's PipelineMachine to the network, the compute thread and the clock."""
 
 import asyncio
+import contextlib
 import math
 import random
 import time
+from collections.abc import AsyncIterator
 from typing import Any
 
 from swarmpipe.protocol.contact import COORDINATORS, WORKERS
-from swarmpipe.protocol.peer_messages import Abort, Backward, CheckHop, Forward, ForwardAck, Message, Repair
+from swarmpipe.protocol.peer_messages import (
+    Abort,
+    Backward,
+    BackwardSegment,
+    CheckHop,
+    ExpectGradient,
+    Forward,
+    ForwardAck,
+    ForwardSegment,
+    GetLoad,
+    Message,
+    Repair,
+)
 from swarmpipe.protocol.session_messages import FlowControl, Wiring
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.transport.endpoint import Connection, Priority
@@ -18,6 +32,7 @@ from swarmpipe.worker.pipeline.machine import PipelineMachine
 from swarmpipe.worker.pipeline.open_hop import OpenHop
 from swarmpipe.worker.pipeline.trainer import Trainer
 
+TENSOR_MESSAGE_TYPES = (Forward, ForwardSegment, Backward, BackwardSegment, Repair)
 MIN_TICK_DELAY_S = 0.001  # the event loop rounds its timers to this
 
 
@@ -28,13 +43,15 @@ class Pipeline:
         self.machine = PipelineMachine(context, random.Random(), time.monotonic())
         self.state = self.machine.state
         self.handlers: Handlers = {
-            **dict.fromkeys((Forward, Repair), (self.handle_activation, WORKERS)),
+            **dict.fromkeys((Forward, Repair, GetLoad), (self.handle_request, WORKERS)),
             **dict.fromkeys((Backward, Abort, CheckHop), (self.handle_message, WORKERS)),
+            **dict.fromkeys((ForwardSegment, BackwardSegment, ExpectGradient), (self.handle_message, WORKERS)),
             **dict.fromkeys((Wiring, FlowControl), (self.handle_message, COORDINATORS)),
         }
         self._timer: asyncio.TimerHandle | None = None
         self._timer_time = math.inf
         self._is_stopped = False
+        self._pause_lock = asyncio.Lock()
 
     def handle_message(self, connection: Connection, message: Message, request: object = None) -> None:
         peer = connection.peer
@@ -42,10 +59,10 @@ class Pipeline:
             self.machine.handle_message(peer.node_id, peer.public_key, message, time.monotonic(), request)
         )
 
-    def handle_activation(self, connection: Connection, message: Forward | Repair) -> asyncio.Future[ForwardAck]:
+    def handle_request(self, connection: Connection, message: Message) -> ForwardAck | asyncio.Future[ForwardAck]:
         reply: asyncio.Future[ForwardAck] = asyncio.get_running_loop().create_future()
         self.handle_message(connection, message, reply)
-        return reply
+        return reply.result() if reply.done() else reply
 
     def handle_rejection(self, sender_id: int, reason: str) -> None:
         self.apply_effects(self.machine.handle_rejection(sender_id, reason, time.monotonic()))
@@ -54,6 +71,19 @@ class Pipeline:
         if is_accepting != self.state.is_accepting:
             self.state.is_accepting = is_accepting
             self._tick()
+
+    @contextlib.asynccontextmanager
+    async def pause_passes(self) -> AsyncIterator[None]:
+        """Within this context the weights may change. A pass that is a single job needs no such protection."""
+        async with self._pause_lock:
+            try:
+                if self.context.config.has_long_passes:
+                    reply = asyncio.get_running_loop().create_future()
+                    self.apply_effects(self.machine.request_pause(reply, time.monotonic()))
+                    await reply
+                yield
+            finally:
+                self.apply_effects(self.machine.resume(self.trainer.deferred_job_count, time.monotonic()))
 
     def stop(self) -> None:
         """Return the unanswered microbatches to their senders, and execute no further effect."""
@@ -87,11 +117,11 @@ class Pipeline:
             case Reply(request=asyncio.Future() as future) if not future.done():
                 future.set_result(effect.result)
             case Send():
-                context.endpoint.send(effect.contact, effect.message)
+                context.endpoint.send(effect.contact, effect.message, _get_priority(effect.message))
             case Connect():
                 context.tasks.spawn(context.endpoint.connect(effect.contact))
             case ReleasePass():
-                self.trainer.kept_passes.remove(effect.batch_id)
+                self.trainer.release_pass(effect.hop)
 
     def _handle_timer(self) -> None:
         async def tick() -> None:  # a task, so that an exception terminates the process
@@ -109,31 +139,34 @@ class Pipeline:
             if call.contact is None:
                 result = await self.context.session.call(call.message, call.reply_type, call.timeout_s)
             else:
-                priority = Priority.CONTROL if isinstance(call.message, CheckHop) else Priority.TENSOR
                 result = await self.context.endpoint.call(
-                    call.contact, call.message, call.reply_type, call.timeout_s, priority
+                    call.contact, call.message, call.reply_type, call.timeout_s, _get_priority(call.message)
                 )
         except UnavailableError as error:
             result = error.with_traceback(None)
         self.apply_effects(self.machine.complete(call, result, time.monotonic()))
 
     async def _run_job(self, job: RunJob) -> None:
-        hop, trainer = job.open_hop.hop, self.trainer
-        function = {"forward": trainer.run_forward, "backward": trainer.run_backward, "probe": trainer.run_probe}
+        trainer, open_hop = self.trainer, job.open_hop
+        arguments = job.kind, open_hop and open_hop.hop, job.segment_index, job.chunks
+        kind = "backward" if job.kind in ("recompute", "accumulate") else job.kind
         result: JobResult | Exception
         try:
-            loss, times = await self.context.compute.run_timed(Urgency.PASS, job.kind, function[job.kind], hop)
+            output, times = await self.context.compute.run_timed(Urgency.PASS, kind, trainer.run_job, *arguments)
         except (UnavailableError, ProtocolError, FloatingPointError, OSError) as error:
             result = error.with_traceback(None)
         else:
-            result = JobResult(*times, loss or 0.0)
-            if job.kind == "forward" or (job.kind == "backward" and hop.forward is None):
-                self.context.evidence.retain_hop(hop)
-            self._emit_pass(job.kind, job.open_hop)
+            result = JobResult(*times, trainer.deferred_job_count, output)
+            if open_hop and job.kind in ("forward", "backward"):
+                self._record_pass(job.kind, open_hop)
         self.apply_effects(self.machine.complete(job, result, time.monotonic()))
 
-    def _emit_pass(self, event: str, open_hop: OpenHop) -> None:
-        result = open_hop.hop.backward or open_hop.hop.forward
+    def _record_pass(self, event: str, open_hop: OpenHop) -> None:
+        """A pass has a result after its last segment."""
+        hop = open_hop.hop
+        result = hop.forward if event == "forward" else hop.backward
+        if result and result is (hop.forward or hop.backward):
+            self.context.evidence.retain_hop(hop)
         if result and self.context.events.is_verbose:
             receipt = result.receipt
             self.context.events.emit(
@@ -145,3 +178,7 @@ class Pipeline:
                 lease_step=open_hop.ticket.lease_step,
                 path=receipt.path,
             )
+
+
+def _get_priority(message: Message) -> Priority:
+    return Priority.TENSOR if isinstance(message, TENSOR_MESSAGE_TYPES) else Priority.CONTROL

@@ -7,8 +7,9 @@ from typing import Any, Literal, NamedTuple
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import ForwardAck, Message
 from swarmpipe.worker.pipeline.open_hop import OpenHop
+from swarmpipe.worker.work_items import Hop, JobOutput
 
-JobKind = Literal["forward", "backward", "probe"]
+JobKind = Literal["forward", "recompute", "backward", "accumulate", "probe"]
 
 
 @dataclass(frozen=True, slots=True)
@@ -35,17 +36,18 @@ class Connect:
 
 @dataclass(frozen=True, slots=True)
 class Reply:
-    """Answers the request that was passed to PipelineMachine.handle_message."""
+    """Answers the request that was passed to PipelineMachine.handle_message or request_pause."""
 
     request: object
-    result: ForwardAck
+    result: ForwardAck | None
 
 
 class JobResult(NamedTuple):
     queue_s: float
     run_s: float
     cpu_s: float  # less than run_s when other processes share the core
-    loss: float = 0.0  # of a probe
+    deferred_job_count: int  # of the weight gradients that remain
+    output: JobOutput
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,15 +55,17 @@ class RunJob:
     """on_result gets a JobResult or the job's exception."""
 
     kind: JobKind
-    open_hop: OpenHop
+    open_hop: OpenHop | None  # None for "accumulate"
+    segment_index: int  # in the order of positions
+    chunks: list[bytes] | None  # the input segment, unless the hop has the whole tensor
     on_result: Callable[[JobResult | Exception], None]
 
 
 @dataclass(frozen=True, slots=True)
 class ReleasePass:
-    """Frees what the trainer keeps of a hop that was dropped."""
+    """Frees what the trainer keeps of a pass that was dropped or starts again."""
 
-    batch_id: int
+    hop: Hop
 
 
 @dataclass(frozen=True, slots=True)

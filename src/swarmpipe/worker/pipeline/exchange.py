@@ -2,12 +2,23 @@
 
 from functools import partial
 
+from swarmpipe.compression.segments import get_segment
 from swarmpipe.protocol.contact import Contact
-from swarmpipe.protocol.peer_messages import Abort, Backward, CheckHop, Forward, ForwardAck, Repair
+from swarmpipe.protocol.peer_messages import (
+    Abort,
+    Backward,
+    BackwardSegment,
+    CheckHop,
+    Forward,
+    ForwardAck,
+    ForwardSegment,
+    GetLoad,
+    Repair,
+)
 from swarmpipe.protocol.session_messages import Wiring
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.runtime.errors import UnavailableError
-from swarmpipe.worker.pipeline.effects import Call, Connect
+from swarmpipe.worker.pipeline.effects import Call, Connect, Send
 from swarmpipe.worker.pipeline.open_hop import EXCHANGE_PHASES, OpenHop, Phase
 from swarmpipe.worker.pipeline.routing import MIN_TIMEOUT_S, Successor
 from swarmpipe.worker.pipeline.state import PipelineState
@@ -32,9 +43,46 @@ class Exchange:
         self._router.set_successors(message.successors)
         self._permit = message.permit
 
+    def request_loads(self) -> None:
+        """When passes are long, a successor's last acknowledgement is too old to route by."""
+        state = self._state
+
+        def handle_reply(successor: Successor, reply: ForwardAck | UnavailableError) -> None:
+            successor.is_queried = False
+            if isinstance(reply, UnavailableError):
+                self._router.record_failure(successor, state.now)
+            else:
+                self._router.record_load(successor, reply, state.now)
+
+        for successor in self._router.successors.values():
+            if not successor.is_queried and state.now >= successor.avoid_until:
+                successor.is_queried, on_result = True, partial(handle_reply, successor)
+                state.effects.append(Call(successor.contact, GetLoad(), ForwardAck, MIN_TIMEOUT_S, on_result))
+
+    def stream_activation(self, open_hop: OpenHop, version: int) -> None:
+        """Send the latest output segment. If no successor takes the first, the whole activation is routed later."""
+        state, hop, outputs = self._state, open_hop.hop, open_hop.forward.outputs
+        can_route = len(outputs) == 1 and not open_hop.stream_permit and not state.replica.has_session_expired
+        if can_route and (successor := self._router.choose_successor(state.now, state.replica.flagged_ids)):
+            self._assign_successor(open_hop, successor)
+            open_hop.stream_permit = self._permit
+        if open_hop.stream_permit:
+            permits = self._list_permits(open_hop)
+            message = ForwardSegment(
+                open_hop.ticket, hop.tokens, hop.path, version, outputs[-1], permits, len(outputs) - 1
+            )
+            state.effects.append(Send(open_hop.successors[-1].contact, message))
+
     def send_activation(self, open_hop: OpenHop) -> None:
         self._extend_deadline(open_hop)
         self._queue_for_routing(open_hop)
+        if open_hop.stream_permit:
+            self._send_hop(open_hop)
+
+    def stream_gradient(self, open_hop: OpenHop) -> None:
+        outputs = open_hop.backward.outputs
+        message = BackwardSegment(open_hop.batch_id, outputs[-1], len(outputs) - 1)
+        self._state.effects.append(Send(open_hop.return_contacts[0], message))
 
     def handle_orphan(self, open_hop: OpenHop, message: Backward) -> None:
         if not open_hop.is_repaired:
@@ -43,15 +91,17 @@ class Exchange:
 
     def handle_abort(self, sender_id: int, message: Abort) -> None:
         open_hop = self._state.open_hops.get(message.batch_id)
-        if open_hop and open_hop.successors and open_hop.successors[-1].contact.node_id == sender_id:
+        if open_hop and open_hop.is_partial and open_hop.return_contacts[0].node_id == sender_id:
+            self._state.drop_hop(open_hop, "dropped_upstream")
+        elif open_hop and open_hop.successor_id == sender_id:
             open_hop.abort = message
             self._resolve_hop(open_hop)
 
-    def record_gradient(self, open_hop: OpenHop, sender_id: int, is_aged: bool) -> None:
-        """is_aged means that later stages lowered the version. That counts as a loss, since it can cause one."""
+    def record_gradient(self, open_hop: OpenHop, sender_id: int, is_harmful: bool) -> None:
+        """is_harmful means that later stages lowered the version or sent a false notice, which counts as a loss."""
         for successor in open_hop.successors:
             if successor.contact.node_id == sender_id and not open_hop.is_repaired:
-                self._router.record_gradient(successor, self._state.now - open_hop.send_time, is_aged)
+                self._router.record_gradient(successor, self._state.now - open_hop.send_time, is_harmful)
                 return
 
     def route_hops(self) -> None:
@@ -66,12 +116,13 @@ class Exchange:
                     state.request_tick(state.now + ROUTING_POLL_S)
                     continue
                 open_hop.queue_s += state.now - routing_time
-                self._send_hop(open_hop, successor)
+                self._assign_successor(open_hop, successor)
+                self._send_hop(open_hop)
             del self._routing_times[open_hop]
 
     def expire_hops(self) -> None:
         state, router = self._state, self._router
-        for open_hop in [open_hop for open_hop in state.open_hops.values() if open_hop.phase in EXCHANGE_PHASES]:
+        for open_hop in [item for item in state.open_hops.values() if item.phase in EXCHANGE_PHASES]:
             if state.now < open_hop.deadline:
                 state.request_tick(open_hop.deadline)
             elif open_hop.phase is Phase.ROUTING:
@@ -88,20 +139,24 @@ class Exchange:
         state.set_phase(open_hop, Phase.RETURNING)
         state.statistics.gradient_size.add(hop.backward.output.byte_count)
         message = Backward(hop.grant, hop.backward.signed_receipt, list(map(bytes, hop.backward.output.chunks)))
-        self._send_gradient(open_hop, message, open_hop.return_contacts)
+        attempts = [(contact, message) for contact in open_hop.return_contacts]
+        if index := state.config.sequence_chunk_count - 1:
+            last_segment = Backward(message.grant, message.receipt, get_segment(state.config, message.chunks, 0), index)
+            attempts.insert(0, (open_hop.return_contacts[0], last_segment))
+        self._send_gradient(open_hop, attempts)
 
-    def _send_gradient(self, open_hop: OpenHop, message: Backward, contacts: list[Contact]) -> None:
+    def _send_gradient(self, open_hop: OpenHop, attempts: list[tuple[Contact, Backward]]) -> None:
         state, send_time = self._state, self._state.now
 
         def handle_reply(reply: UnavailableError | None) -> None:
             if reply is None:
                 self._return_latency.add(state.now - send_time)
-            elif len(contacts) > 1:
-                return self._send_gradient(open_hop, message, contacts[1:])
+            elif len(attempts) > 1:
+                return self._send_gradient(open_hop, attempts[1:])
             state.close_hop(open_hop)
 
         timeout_s = max(MIN_TIMEOUT_S, 5 * self._return_latency.value) + state.replica.get_upload_backlog_s()
-        state.effects.append(Call(contacts[0], message, type(None), timeout_s, handle_reply))
+        state.effects.append(Call(*attempts[0], type(None), timeout_s, handle_reply))
 
     def _extend_deadline(self, open_hop: OpenHop) -> None:
         """Giving up on a gradient that could still be fresh would turn a burst of queueing into lost work."""
@@ -115,24 +170,30 @@ class Exchange:
         self._state.request_tick(open_hop.deadline)
         self._routing_times[open_hop] = self._state.now
 
-    def _create_forward(self, open_hop: OpenHop) -> Forward:
-        result = open_hop.hop.forward
-        assert result is not None and result.output is not None and self._permit is not None
-        self._state.statistics.activation_size.add(result.output.byte_count)
-        permits = [self._permit, *filter(None, [open_hop.predecessor_permit])]
-        chunks = list(map(bytes, result.output.chunks))
-        return Forward(open_hop.ticket, open_hop.hop.tokens, result.signed_receipt, chunks, permits)
+    def _list_permits(self, open_hop: OpenHop) -> list[Signed]:
+        return list(filter(None, [open_hop.stream_permit or self._permit, open_hop.predecessor_permit]))
 
-    def _send_hop(self, open_hop: OpenHop, successor: Successor) -> None:
-        state, backlog_s = self._state, self._state.replica.get_upload_backlog_s()
-        state.set_phase(open_hop, Phase.SENDING)
+    def _create_forward(self, open_hop: OpenHop) -> Forward:
+        config, hop, result = self._state.config, open_hop.hop, open_hop.hop.forward
+        assert result is not None and result.output is not None
+        self._state.statistics.activation_size.add(result.output.byte_count)
+        index = config.sequence_chunk_count - 1 if open_hop.stream_permit else 0
+        chunks = list(map(bytes, get_segment(config, result.output.chunks, index) if index else result.output.chunks))
+        return Forward(open_hop.ticket, hop.tokens, result.signed_receipt, chunks, self._list_permits(open_hop), index)
+
+    def _assign_successor(self, open_hop: OpenHop, successor: Successor) -> None:
+        state = self._state
         state.emit("routed", True, batch_id=open_hop.batch_id, successor_id=successor.contact.node_id)
-        open_hop.queue_s += backlog_s
+        open_hop.queue_s += state.replica.get_upload_backlog_s()
         open_hop.send_time, open_hop.abort = state.now, None
         open_hop.successors.append(successor)
-        successor.own_open_count += 1
+        self._router.record_assignment(successor)
+
+    def _send_hop(self, open_hop: OpenHop) -> None:
+        state, successor, backlog_s = self._state, open_hop.successors[-1], self._state.replica.get_upload_backlog_s()
+        state.set_phase(open_hop, Phase.SENDING)
         successor.send_times.append(state.now)
-        forward = self._create_forward(open_hop)
+        forward, open_hop.stream_permit = self._create_forward(open_hop), None
         message = Repair(forward, open_hop.orphan) if open_hop.is_repaired and open_hop.orphan else forward
         on_result = partial(self._handle_ack, open_hop, successor, state.now)
         state.effects.append(Call(successor.contact, message, ForwardAck, successor.timeout_s + backlog_s, on_result))

@@ -12,7 +12,7 @@ from swarmpipe.protocol import hop_rules
 from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import unpack_ids
-from swarmpipe.protocol.peer_messages import Backward, Forward
+from swarmpipe.protocol.peer_messages import Backward, BackwardSegment, Forward, ForwardSegment
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import PERMIT_LIFETIME_STEPS, Grant, Receipt, WiringPermit
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
@@ -39,15 +39,40 @@ def read_permits(replica: ReplicaView, sender_id: int, signed_permits: list[Sign
 
 
 def read_forward(replica: ReplicaView, contacts: list[Contact], public_key: bytes, message: Forward) -> Hop:
-    """contacts is the result of read_permits, and public_key that of the sender."""
-    receipt, token_digest = message.receipt.verify(Receipt, public_key), hash_bytes(message.tokens)
-    hop_rules.validate_forward_receipt(receipt, message.receipt.signer_id, replica.layout.stage_index, token_digest)
+    """message has the whole tensor. contacts is the result of read_permits, and public_key that of the sender."""
+    receipt = message.receipt.verify(Receipt, public_key)
+    hop = _create_hop(replica, contacts, message, receipt, message.receipt.signer_id)
+    hop.upstream, hop.input = message.receipt, read_tensor(replica.config, message.chunks, receipt)
+    return hop
+
+
+def read_first_segment(replica: ReplicaView, contacts: list[Contact], message: ForwardSegment) -> Hop:
+    """Apply the rules to the receipt that the segment announces."""
+    identity = message.ticket.batch_id, replica.layout.stage_index - 1, False, message.version, message.path
+    receipt = Receipt(*identity, hash_bytes(message.tokens), message.version, b"", b"", b"", b"")
+    return _create_hop(replica, contacts, message, receipt, contacts[0].node_id)
+
+
+def validate_segment(
+    config: RunConfig, message: Forward | ForwardSegment | Backward | BackwardSegment, index: int
+) -> None:
+    """Only the signed message may bring the last segment, and only the last."""
+    is_gradient, is_signed = isinstance(message, Backward | BackwardSegment), isinstance(message, Forward | Backward)
+    if is_signed != (index == config.sequence_chunk_count - 1):
+        raise ProtocolError(f"{type(message).__name__} cannot carry segment {index} of {config.sequence_chunk_count}")
+    _validate_size(config, message.chunks, is_gradient, config.sequence_chunk_count)
+
+
+def _create_hop(
+    replica: ReplicaView, contacts: list[Contact], message: Forward | ForwardSegment, receipt: Receipt, signer_id: int
+) -> Hop:
+    token_digest = hash_bytes(message.tokens)
+    hop_rules.validate_forward_receipt(receipt, signer_id, replica.layout.stage_index, token_digest)
     hop_rules.verify_ticket(message.ticket, receipt, replica.grant_public_key)
     if unpack_ids(receipt.path)[:-3:-1] != tuple(contact.node_id for contact in contacts):
         raise ProtocolError(f"the path of batch {receipt.batch_id} does not end in its senders")
-    activation = read_tensor(replica.config, message.chunks, receipt)
     path = hop_rules.extend_path(receipt.path, replica.node_id)
-    return Hop(receipt.batch_id, message.tokens, token_digest, receipt.version, path, message.receipt, activation)
+    return Hop(receipt.batch_id, message.tokens, token_digest, receipt.version, path)
 
 
 def read_gradient(replica: ReplicaView, message: Backward, receipt: Receipt) -> tuple[Grant, Blob]:
@@ -70,14 +95,17 @@ def attach_gradient(hop: Hop, signed_grant: Signed, signed_receipt: Signed, grad
 
 def read_tensor(config: RunConfig, chunks: list[bytes], receipt: Receipt) -> Blob:
     """The pass that decodes the chunks rejects malformed ones before it signs anything."""
-    expected_count = config.microbatch_tokens // ACTIVATION_CHUNK_ROWS
-    max_size = get_max_tensor_size(config, is_gradient=receipt.is_backward)
-    if len(chunks) != expected_count or sum(map(len, chunks)) > max_size:
-        raise ProtocolError(
-            f"the tensor of batch {receipt.batch_id} has the wrong size; "
-            f"expected {expected_count} chunks of at most {max_size} bytes in total"
-        )
+    _validate_size(config, chunks, receipt.is_backward, 1)
     blob = Blob(chunks)
     if blob.root != receipt.output_root:
         raise ProtocolError(f"the tensor of batch {receipt.batch_id} does not match its receipt")
     return blob
+
+
+def _validate_size(config: RunConfig, chunks: list[bytes], is_gradient: bool, part_count: int) -> None:
+    expected_count = config.microbatch_tokens // ACTIVATION_CHUNK_ROWS // part_count
+    max_size = get_max_tensor_size(config, is_gradient=is_gradient) // part_count
+    if len(chunks) != expected_count or sum(map(len, chunks)) > max_size:
+        raise ProtocolError(
+            f"a tensor has the wrong size; expected {expected_count} chunks of at most {max_size} bytes"
+        )

@@ -3,18 +3,23 @@
 from collections.abc import Callable
 from functools import partial
 
+import msgspec
+
 from swarmpipe.protocol import hop_rules
 from swarmpipe.protocol.blobs import Blob
-from swarmpipe.protocol.peer_messages import Abort, Backward, Forward, Repair
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.peer_messages import Abort, Backward, Forward, ForwardSegment, Repair
 from swarmpipe.protocol.session_messages import Claim, ClaimRepair, ClaimReply
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import Grant, Receipt
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.worker.pipeline import hop_inputs
-from swarmpipe.worker.pipeline.effects import Call, JobKind, JobResult, Reply, RunJob, Send
+from swarmpipe.worker.pipeline.effects import Call, JobKind, JobResult, Reply, Send
 from swarmpipe.worker.pipeline.exchange import Exchange
-from swarmpipe.worker.pipeline.open_hop import EXCHANGE_PHASES, OpenHop, Phase
+from swarmpipe.worker.pipeline.open_hop import EXCHANGE_PHASES, OpenHop, PassProgress, Phase
+from swarmpipe.worker.pipeline.scheduler import Scheduler
 from swarmpipe.worker.pipeline.state import PipelineState
+from swarmpipe.worker.pipeline.streams import Streams
 
 MAX_QUEUED_COUNT = 24
 MAX_OPEN_COUNT = 1024
@@ -25,18 +30,49 @@ CLAIM_TIMEOUT_S = 5.0
 class HopLifeCycle:
     """on_invalid_tensor gets the signer of a tensor that cannot be decoded, and the reason."""
 
-    def __init__(self, state: PipelineState, exchange: Exchange, on_invalid_tensor: Callable[[int, str], None]) -> None:
+    def __init__(
+        self,
+        state: PipelineState,
+        exchange: Exchange,
+        scheduler: Scheduler,
+        on_invalid_tensor: Callable[[int, str], None],
+    ) -> None:
         self.losses: list[tuple[int, float]] = []  # by batch id, until the next heartbeat
         self.predecessor_permits: dict[int, Signed] = {}  # the latest valid one of each sender
+        self.streams = Streams(state, scheduler)
         self._state = state
         self._exchange = exchange
+        self._scheduler = scheduler
         self._on_invalid_tensor = on_invalid_tensor
         # Of recent batches. A replayed one would enter an update twice, for which admission refuses all its hops.
         self._lease_steps: dict[int, int] = {}
 
+    @property
+    def has_free_slot(self) -> bool:
+        state = self._state
+        is_full = len(state.queued_hops) >= MAX_QUEUED_COUNT or len(state.open_hops) >= MAX_OPEN_COUNT
+        return state.is_accepting and not is_full and not state.replica.has_session_expired
+
+    def handle_forward_segment(self, sender_id: int, message: ForwardSegment) -> None:
+        state = self._state
+        if open_hop := self.streams.find_partial_hop(sender_id, message):
+            self.streams.add_segment(open_hop.forward, message)
+        elif message.segment_index == 0 and self.streams.accepts_segments(sender_id):
+            contacts = self._read_permits(sender_id, message)
+            if self.has_free_slot:
+                hop = hop_inputs.read_first_segment(state.replica, contacts, message)
+                open_hop = OpenHop(hop, message.ticket, state.now, contacts, message.permits[0])
+                self.streams.add_segment(open_hop.forward, message)
+                self.start_hop(open_hop)
+
     def handle_forward(self, sender_id: int, public_key: bytes, message: Forward, request: object) -> None:
-        if open_hop := self._read_hop(sender_id, public_key, message, request):
-            self.start_hop(open_hop)
+        if not message.segment_index:
+            if open_hop := self._read_hop(sender_id, public_key, message, request):
+                self.start_hop(open_hop)
+        elif open_hop := self.streams.find_partial_hop(sender_id, message):
+            self._complete_activation(open_hop, public_key, message, request)
+        else:
+            self._state.effects.append(Reply(request, self._state.create_ack(False)))
 
     def handle_repair(self, sender_id: int, public_key: bytes, message: Repair, request: object) -> None:
         """This replica lacks the key of the gradient's signer, so its supervisor verifies that signature."""
@@ -56,7 +92,10 @@ class HopLifeCycle:
         state, receipt = self._state, message.receipt.verify(Receipt, public_key)
         if message.receipt.signer_id != sender_id:
             raise ProtocolError(f"node {sender_id} sent the gradient of node {message.receipt.signer_id}")
-        grant, gradient = hop_inputs.read_gradient(state.replica, message, receipt)
+        whole = Backward(
+            message.grant, message.receipt, self.streams.join_gradient(sender_id, receipt.batch_id, message)
+        )
+        grant, gradient = hop_inputs.read_gradient(state.replica, whole, receipt)
         open_hop, distance = self.get_open_hop(receipt.batch_id), receipt.stage_index - state.layout.stage_index
         if (forward := open_hop.hop.forward) is None or distance not in (1, 2):
             raise UnavailableError(f"batch {receipt.batch_id} awaits no gradient of stage {receipt.stage_index} here")
@@ -68,8 +107,11 @@ class HopLifeCycle:
         if open_hop.phase not in EXCHANGE_PHASES:
             return
         if distance == 2:
-            return self._exchange.handle_orphan(open_hop, message)
-        self._exchange.record_gradient(open_hop, sender_id, receipt.version < forward.receipt.version)
+            return self._exchange.handle_orphan(open_hop, whole)
+        if not message.segment_index:
+            self.streams.begin_gradient(open_hop)
+        is_harmful = receipt.version < forward.receipt.version or self.streams.is_notice_false(open_hop)
+        self._exchange.record_gradient(open_hop, sender_id, is_harmful)
         hop_inputs.attach_gradient(open_hop.hop, message.grant, message.receipt, gradient)
         self._start_backward(open_hop)
 
@@ -79,47 +121,99 @@ class HopLifeCycle:
         return open_hop
 
     def start_hop(self, open_hop: OpenHop) -> None:
+        state = self._state
         if not self._admit_hop(open_hop):
             return
-        if self._state.layout.is_last:
-            assert open_hop.hop.upstream is not None
-            claim = Claim(open_hop.ticket, open_hop.hop.upstream)
-            self._send_claim(open_hop, claim, partial(self._handle_grant, open_hop))
+        self._scheduler.add_hop(open_hop)
+        if not state.layout.is_last:
+            state.set_phase(open_hop, Phase.FORWARD)
+            if state.config.has_long_passes:
+                self._exchange.request_loads()
+        elif open_hop.is_partial:
+            state.set_phase(open_hop, Phase.RECEIVING)
         else:
-            self._state.set_phase(open_hop, Phase.FORWARD)
-            self._run_job("forward", open_hop, self._finish_forward)
+            self._claim_batch(open_hop)
+
+    def handle_closed_hop(self, open_hop: OpenHop, is_lost: bool) -> None:
+        self._scheduler.remove_hop(open_hop)
+        if open_hop.is_partial:
+            self.streams.record_activation(open_hop.return_contacts[0].node_id, is_abandoned=True)
+
+    def handle_job_result(self, kind: JobKind, open_hop: OpenHop, result: JobResult | Exception) -> None:
+        if isinstance(result, Exception):
+            return self._fail_job(open_hop, result)
+        progress = open_hop.forward if kind == "forward" else open_hop.backward
+        progress.run_s += result.run_s
+        open_hop.cpu_s += result.cpu_s
+        if kind == "recompute":
+            open_hop.recomputed_count += 1
+        elif kind == "probe":
+            self._record_loss(open_hop, result.output.loss)
+            self._state.drop_hop(open_hop, "probe")
+        else:
+            self._add_output(kind, open_hop, progress, result)
 
     def forget_stale_batches(self) -> None:
         oldest_step = self._state.replica.saved_step - self._state.config.max_staleness
         self._lease_steps = {batch_id: step for batch_id, step in self._lease_steps.items() if step >= oldest_step}
 
+    def _read_permits(self, sender_id: int, message: Forward | ForwardSegment) -> list[Contact]:
+        contacts = hop_inputs.read_permits(self._state.replica, sender_id, message.permits)
+        self.predecessor_permits[sender_id] = message.permits[0]
+        return contacts
+
     def _read_hop(self, sender_id: int, public_key: bytes, message: Forward, request: object) -> OpenHop | None:
         """Return None, with a refusal, if no slot is free."""
-        state = self._state
-        contacts = hop_inputs.read_permits(state.replica, sender_id, message.permits)
-        self.predecessor_permits[sender_id] = message.permits[0]
-        is_full = len(state.queued_hops) >= MAX_QUEUED_COUNT or len(state.open_hops) >= MAX_OPEN_COUNT
-        if is_full or not state.is_accepting or state.replica.has_session_expired:
+        state, contacts = self._state, self._read_permits(sender_id, message)
+        if not self.has_free_slot:
             state.effects.append(Reply(request, state.create_ack(False)))
             return None
         hop = hop_inputs.read_forward(state.replica, contacts, public_key, message)
         return OpenHop(hop, message.ticket, state.now, contacts, message.permits[0], request)
 
+    def _complete_activation(self, open_hop: OpenHop, public_key: bytes, message: Forward, request: object) -> None:
+        """The ticket fixes the tokens, and the segments were hashed into the root, so only the path can differ."""
+        hop, chunks = open_hop.hop, self.streams.join_activation(open_hop, message)
+        whole = msgspec.structs.replace(message, chunks=chunks)
+        valid = hop_inputs.read_forward(self._state.replica, open_hop.return_contacts, public_key, whole)
+        if (valid.path, valid.version) != (hop.path, hop.version):
+            raise UnavailableError(f"the activation of batch {hop.batch_id} continues another attempt")
+        hop.upstream, hop.input, open_hop.request = valid.upstream, valid.input, request
+        self._record_activation(open_hop)
+        if self._state.layout.is_last:
+            self._claim_batch(open_hop)
+
+    def _record_activation(self, open_hop: OpenHop) -> None:
+        open_hop.forward.inputs, open_hop.forward.input_count = [], self._state.config.sequence_chunk_count
+        self._lease_steps[open_hop.batch_id] = open_hop.ticket.lease_step
+        for contact in open_hop.return_contacts[:1]:
+            self.streams.record_activation(contact.node_id, is_abandoned=False)
+
     def _admit_hop(self, open_hop: OpenHop) -> bool:
         """An obsolete hop is acknowledged and aborted, since a failure would make its sender avoid this replica."""
-        state, hop, lease_step = self._state, open_hop.hop, open_hop.ticket.lease_step
+        state, hop = self._state, open_hop.hop
         earlier = state.open_hops.get(hop.batch_id)
-        if earlier or self._lease_steps.get(hop.batch_id, -1) >= lease_step:
+        if earlier and earlier.is_partial:  # its sender, or a node before that, has failed or started again
+            state.drop_hop(earlier, "dropped_upstream")
+        elif earlier or self._lease_steps.get(hop.batch_id, -1) >= open_hop.ticket.lease_step:
             state.answer_request(open_hop)
-            if open_hop.return_contacts and not (earlier and earlier.hop.upstream == hop.upstream):
+            if hop.upstream and not (earlier and earlier.hop.upstream == hop.upstream):
                 state.effects.append(Send(open_hop.return_contacts[0], Abort(hop.batch_id, False)))
             return False
-        state.open_hops[hop.batch_id], self._lease_steps[hop.batch_id] = open_hop, lease_step
+        state.open_hops[hop.batch_id] = open_hop
+        open_hop.forward.ready_time = open_hop.backward.ready_time = state.now
+        if not open_hop.is_partial:
+            self._record_activation(open_hop)
         if state.replica.depends_on_flagged(hop.path):
             state.drop_hop(open_hop, "flagged_dependency")
         elif not state.replica.will_be_fresh(hop.version):
             state.drop_hop(open_hop, "stale")
         return open_hop.phase is Phase.NEW
+
+    def _claim_batch(self, open_hop: OpenHop) -> None:
+        assert open_hop.hop.upstream is not None
+        self._send_claim(open_hop, Claim(open_hop.ticket, open_hop.hop.upstream), partial(self._handle_grant, open_hop))
+        self.streams.send_notice(open_hop, 1)
 
     def _send_claim(self, open_hop: OpenHop, claim: Claim | ClaimRepair, on_result: partial[None]) -> None:
         self._state.set_phase(open_hop, Phase.CLAIMING)
@@ -127,11 +221,14 @@ class HopLifeCycle:
         self._state.effects.append(Call(None, claim, ClaimReply, CLAIM_TIMEOUT_S, on_result))
 
     def _handle_grant(self, open_hop: OpenHop, reply: ClaimReply | UnavailableError) -> None:
+        if open_hop.phase is Phase.CLOSED:
+            return
+        open_hop.gradient_time = self._state.now
         if isinstance(reply, UnavailableError):
             self._state.drop_hop(open_hop, str(reply))
         elif reply.is_probe:
             self._state.set_phase(open_hop, Phase.BACKWARD)
-            self._run_job("probe", open_hop, self._finish_probe)
+            open_hop.is_probe = True
         elif reply.grant is None:
             self._state.drop_hop(open_hop, "claim_lost")
         else:
@@ -146,46 +243,49 @@ class HopLifeCycle:
             self._state.drop_hop(open_hop, "repair_refused", is_lost=True)
         else:
             hop_inputs.attach_gradient(open_hop.hop, reply.grant, signed_receipt, gradient)
+            self.streams.begin_gradient(open_hop)
             self._start_backward(open_hop)
 
     def _start_backward(self, open_hop: OpenHop) -> None:
         self._state.set_phase(open_hop, Phase.BACKWARD)
-        self._run_job("backward", open_hop, self._finish_backward)
-
-    def _run_job(self, kind: JobKind, open_hop: OpenHop, on_success: Callable[[OpenHop, JobResult], None]) -> None:
-        def handle_result(result: JobResult | Exception) -> None:
-            if isinstance(result, Exception):
-                return self._fail_job(open_hop, result)
-            # Waiting for a shared core counts as queueing: more microbatches in flight would only lengthen it.
-            open_hop.queue_s += result.queue_s + max(0.0, result.run_s - result.cpu_s)
-            open_hop.cpu_s += result.cpu_s
-            on_success(open_hop, result)
-
-        self._state.effects.append(RunJob(kind, open_hop, handle_result))
+        open_hop.backward.inputs, open_hop.backward.input_count = [], self._state.config.sequence_chunk_count
 
     def _fail_job(self, open_hop: OpenHop, error: Exception) -> None:
-        """A substitute decodes the tensors of two nodes at once, so it blames neither."""
+        """A substitute decodes the tensors of two nodes at once, and from a third, so it blames none."""
         hop = open_hop.hop
         if isinstance(error, ProtocolError) and (hop.forward or not hop.downstream):
-            source = hop.downstream or hop.upstream
-            assert source is not None
-            self._on_invalid_tensor(source.signer_id, str(error))
+            sender_id = hop.downstream.signer_id if hop.downstream else open_hop.gradient_sender_id
+            if sender_id := sender_id if hop.forward else open_hop.return_contacts[0].node_id:
+                self._on_invalid_tensor(sender_id, str(error))
         self._state.drop_hop(open_hop, str(error), is_lost=not isinstance(error, UnavailableError))
 
+    def _add_output(self, kind: JobKind, open_hop: OpenHop, progress: PassProgress, result: JobResult) -> None:
+        state = self._state
+        if not progress.outputs:
+            # Waiting for a shared core counts as queueing: more microbatches in flight would only lengthen it.
+            ready_time = progress.ready_time if kind == "forward" else open_hop.gradient_time
+            open_hop.queue_s += max(0.0, state.now - ready_time - result.cpu_s)
+        progress.outputs.append(result.output.chunks)
+        if len(progress.outputs) == state.config.sequence_chunk_count:
+            progress.outputs = []
+            self._scheduler.remove_hop(open_hop)
+            (self._finish_forward if kind == "forward" else self._finish_backward)(open_hop, result)
+        elif kind == "forward":
+            self._exchange.stream_activation(open_hop, result.output.version)
+        elif not state.layout.is_first:
+            self._exchange.stream_gradient(open_hop)
+
     def _finish_forward(self, open_hop: OpenHop, result: JobResult) -> None:
-        self._state.statistics.forward_time.add(result.run_s)
+        open_hop.is_kept = result.output.is_kept
+        self._state.statistics.forward_time.add(open_hop.forward.run_s)
         self._state.answer_request(open_hop)
         self._exchange.send_activation(open_hop)
-
-    def _finish_probe(self, open_hop: OpenHop, result: JobResult) -> None:
-        self._record_loss(open_hop, result.loss)
-        self._state.drop_hop(open_hop, "probe")
 
     def _finish_backward(self, open_hop: OpenHop, result: JobResult) -> None:
         state, backward = self._state, open_hop.hop.backward
         assert backward is not None
-        state.statistics.backward_time.add(result.run_s)
-        state.statistics.cpu_time.add(open_hop.cpu_s)
+        state.statistics.backward_time.add(open_hop.backward.run_s)
+        state.statistics.cpu_time.add(open_hop.cpu_s + state.statistics.accumulate_time.value)
         backlog_s = 0.0 if state.layout.is_first else state.replica.get_upload_backlog_s()
         state.statistics.queue_time.add(open_hop.queue_s + backlog_s)
         if state.layout.is_last:

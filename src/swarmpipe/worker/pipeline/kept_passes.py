@@ -5,7 +5,6 @@ from dataclasses import dataclass
 from swarmpipe.model.layout import StageLayout, get_kept_size_limit, get_trace_size
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.model.stage_pass import StagePass
-from swarmpipe.runtime.arrays import Floats, Tokens
 from swarmpipe.worker.work_items import LocalWeights
 
 
@@ -15,7 +14,6 @@ class KeptPass:
 
     executor: StageExecutor
     weights: LocalWeights
-    inputs: Floats | Tokens
     stage_pass: StagePass
 
 

@@ -4,13 +4,25 @@ import math
 import random
 from collections import Counter
 
-from swarmpipe.protocol.peer_messages import Abort, Backward, CheckHop, Forward, Message, Repair
+from swarmpipe.protocol.peer_messages import (
+    Abort,
+    Backward,
+    BackwardSegment,
+    CheckHop,
+    ExpectGradient,
+    Forward,
+    ForwardSegment,
+    GetLoad,
+    Message,
+    Repair,
+)
 from swarmpipe.protocol.session_messages import MAX_REPORTED_NEIGHBOURS, FlowControl, PipelineReport, Wiring
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.worker.pipeline.effects import Call, Effect, RunJob
+from swarmpipe.worker.pipeline.effects import Call, Effect, Reply, RunJob
 from swarmpipe.worker.pipeline.exchange import Exchange
 from swarmpipe.worker.pipeline.feeder import Feeder
 from swarmpipe.worker.pipeline.hops import HopLifeCycle
+from swarmpipe.worker.pipeline.scheduler import Scheduler
 from swarmpipe.worker.pipeline.state import PipelineState, ReplicaView
 
 
@@ -20,18 +32,28 @@ class PipelineMachine:
     def __init__(self, replica: ReplicaView, generator: random.Random, now: float) -> None:
         self.state = state = PipelineState(replica, generator, now)
         self.exchange = Exchange(state)
-        self.hops = HopLifeCycle(state, self.exchange, self._record_rejection)
+        self.scheduler = Scheduler(state)
+        self.hops = HopLifeCycle(state, self.exchange, self.scheduler, self._record_rejection)
         self.feeder = Feeder(state, self.hops) if state.layout.is_first else None
-        state.on_close = [self.feeder.handle_closed_hop] if self.feeder else []
+        self.scheduler.on_result, state.estimate_wait_s = self.hops.handle_job_result, self.scheduler.estimate_wait_s
+        state.on_close = [part.handle_closed_hop for part in (self.hops, self.feeder) if part]
         self._rejection_counts: Counter[int] = Counter()  # by sender id
         self._rejected_permits: dict[int, Signed] = {}  # until the next report
 
     def handle_message(
         self, sender_id: int, public_key: bytes, message: Message, now: float, request: object = None
     ) -> list[Effect]:
-        """A Reply effect answers Forward and Repair, and a return any other. An exception refuses the message."""
+        """A Reply effect answers Forward, Repair and GetLoad, and a return the others. An exception is a refusal."""
         self.state.now = now
         match message:
+            case ForwardSegment():
+                self.hops.handle_forward_segment(sender_id, message)
+            case BackwardSegment():
+                self.hops.streams.handle_gradient_segment(sender_id, message)
+            case ExpectGradient():
+                self.hops.streams.handle_notice(sender_id, message)
+            case GetLoad():
+                return [Reply(request, self.state.create_ack(self.hops.has_free_slot))]
             case Forward():
                 self.hops.handle_forward(sender_id, public_key, message, request)
             case Repair():
@@ -63,17 +85,31 @@ class PipelineMachine:
         """Also due after a change of state.is_accepting or of the replica's view."""
         self.state.now, self.state.wake_time = now, math.inf
         self.exchange.expire_hops()
+        self.hops.streams.expire_streams()
+        return self._advance()
+
+    def request_pause(self, request: object, now: float) -> list[Effect]:
+        """A Reply effect means that no pass needs the current weights. None starts until resume."""
+        self.state.now = now
+        self.scheduler.request_pause(request)
+        return self._advance()
+
+    def resume(self, deferred_job_count: int, now: float) -> list[Effect]:
+        self.state.now = now
+        self.scheduler.resume(deferred_job_count)
         return self._advance()
 
     def create_report(self, now: float) -> PipelineReport:
         state, feeder = self.state, self.feeder
         state.now = now
         state.router.recover_successors(now)
+        state.statistics.sample_utilization(now, state.upload_s)
         self.hops.forget_stale_batches()
         permits, self._rejected_permits = list(self._rejected_permits.values()), {}
         return PipelineReport(
             queue_s=state.statistics.queue_time.value,
             busy_s=state.statistics.cpu_time.value and max(state.statistics.cpu_time.value, state.upload_s),
+            utilization=state.statistics.utilization.value,
             round_trip_s=feeder.round_trip.value if feeder else 0.0,
             open_count=len(state.open_hops),
             window_size=feeder.window_size if feeder else 0.0,
@@ -94,5 +130,6 @@ class PipelineMachine:
         self.exchange.route_hops()
         if self.feeder:
             self.feeder.feed_pipeline()
+        self.scheduler.start_jobs()
         effects, self.state.effects = self.state.effects, []
         return effects

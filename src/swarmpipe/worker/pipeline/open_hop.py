@@ -1,5 +1,6 @@
 """The state of a microbatch between its arrival at a replica and the return of its gradient."""
 
+import sys
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
@@ -13,20 +14,22 @@ from swarmpipe.worker.work_items import Hop
 
 class Phase(Enum):
     NEW = auto()
+    RECEIVING = auto()  # the last stage waits for the rest of the activation
     FORWARD = auto()  # its forward pass is queued or runs
     ROUTING = auto()  # it waits for an available successor or substitute
     SENDING = auto()  # it waits for that node's acknowledgement
     AWAITING = auto()  # it waits for the gradient
     CHECKING = auto()  # an orphan arrived, and the successor is asked whether it still holds the microbatch
     CLAIMING = auto()  # the last stage or a substitute waits for its grant
-    BACKWARD = auto()
+    BACKWARD = auto()  # its whole gradient is valid; the pass may have begun earlier, on the first segments
     RETURNING = auto()  # it waits for the acknowledgement of its gradient
     CLOSED = auto()
 
 
 EXCHANGE_PHASES = (Phase.ROUTING, Phase.SENDING, Phase.AWAITING, Phase.CHECKING)
 TRANSITIONS = {  # each phase may also end in CLOSED
-    Phase.NEW: (Phase.FORWARD, Phase.CLAIMING),
+    Phase.NEW: (Phase.FORWARD, Phase.RECEIVING, Phase.CLAIMING),
+    Phase.RECEIVING: (Phase.CLAIMING,),
     Phase.FORWARD: (Phase.ROUTING,),
     Phase.ROUTING: (Phase.SENDING, Phase.BACKWARD),
     Phase.SENDING: (Phase.ROUTING, Phase.AWAITING, Phase.BACKWARD),
@@ -39,6 +42,18 @@ TRANSITIONS = {  # each phase may also end in CLOSED
 }
 
 
+@dataclass(slots=True)
+class PassProgress:
+    """The segments of one direction, in the order in which they arrive."""
+
+    ready_time: float = 0.0
+    input_count: int = 0
+    inputs: list[list[bytes]] = field(default_factory=list)  # until the hop has the whole tensor
+    outputs: list[list[bytes]] = field(default_factory=list)  # until the pass ends
+    deadline: float = 0.0  # of the next segment, while inputs is not empty
+    run_s: float = 0.0
+
+
 @dataclass(eq=False, slots=True)
 class OpenHop:
     hop: Hop
@@ -49,6 +64,19 @@ class OpenHop:
     request: object | None = None  # the unanswered Forward or Repair
     phase: Phase = Phase.NEW
     deadline: float = 0.0  # of EXCHANGE_PHASES
+    forward: PassProgress = field(default_factory=PassProgress)
+    backward: PassProgress = field(default_factory=PassProgress)
+    recomputed_count: int = 0  # segments
+    generation: int = 0  # increases when a pass starts again
+    has_job: bool = False
+    is_kept: bool = False
+    is_probe: bool = False
+    notice_time: float | None = None  # of the first ExpectGradient
+    notice_stage_count: int = sys.maxsize  # of the latest one sent
+    gradient_time: float = 0.0  # of the first segment
+    gradient_sender_id: int | None = None  # of backward.inputs
+    gradient_stream_count: int = 0
+    stream_permit: Signed | None = None  # while the latest successor has only some segments
     queue_s: float = 0.0  # at this replica
     cpu_s: float = 0.0  # of this replica's passes
     send_time: float = 0.0  # of the latest attempt
@@ -63,9 +91,22 @@ class OpenHop:
         return self.hop.batch_id
 
     @property
+    def successor_id(self) -> int | None:
+        return self.successors[-1].contact.node_id if self.successors else None
+
+    @property
+    def is_partial(self) -> bool:
+        """Whether the rest of its activation is still to arrive."""
+        return bool(self.return_contacts) and self.hop.upstream is None
+
+    @property
     def is_queued(self) -> bool:
         """Whether it occupies one of the replica's slots, which a hop that only waits for a link does not."""
-        return self.phase in (Phase.FORWARD, Phase.BACKWARD if self.hop.forward is None else Phase.ROUTING)
+        return self.phase in (
+            Phase.FORWARD,
+            Phase.RECEIVING,
+            Phase.BACKWARD if self.hop.forward is None else Phase.ROUTING,
+        )
 
     def set_phase(self, phase: Phase) -> None:
         assert phase is Phase.CLOSED or phase in TRANSITIONS[self.phase], f"{self.phase} cannot become {phase}"

@@ -16,6 +16,8 @@ CHOICE_COUNT = 3
 MAX_AVOID_S = 60.0
 # Other predecessors act on the same report, so each unacknowledged microbatch stands for several (journal/routing.md).
 UNREPORTED_WEIGHT = 6
+OWN_WEIGHT = 1.0
+OPEN_WEIGHT = 4.0
 MAX_SHARE_RATIO = 2.0  # of the mean, for a successor whose observed round trip does not confirm its reports
 MIN_SUCCESS_RATE = 0.05
 SUSPECT_SUCCESS_RATIO = 0.65  # of the other successors' median: five more losses in a row than they have
@@ -31,7 +33,9 @@ class Successor:
     send_times: list[float] = field(default_factory=list)  # of the unacknowledged microbatches
     open_count: int = 0  # as it reported, like service_s
     service_s: float = 0.0
+    wait_s: float = 0.0
     report_time: float = 0.0
+    is_queried: bool = False  # a GetLoad is unanswered
     own_open_count: int = 0  # this replica's microbatches that have not returned from it
     delay: MovingAverage = field(default_factory=lambda: MovingAverage(0.0, 0.2))  # its round trips minus the mean
     success_rate: float = 1.0  # of gradients returning
@@ -55,10 +59,17 @@ class Router:
     Those two are the successor's own word. Observed losses and round trips bound what a false report can attract.
     """
 
-    def __init__(self, generator: random.Random, initial_latency_s: float, initial_round_trip_s: float) -> None:
+    def __init__(
+        self,
+        generator: random.Random,
+        initial_latency_s: float,
+        initial_round_trip_s: float,
+        is_load_queried: bool = False,
+    ) -> None:
         self.successors: dict[int, Successor] = {}
         self.round_trip = MovingAverage(initial_round_trip_s)  # from sending an activation to its gradient
         self._random = generator
+        self._is_load_queried = is_load_queried
         self._initial_latency_s = initial_latency_s
         self._recovery_time: float | None = None
 
@@ -89,28 +100,49 @@ class Router:
         reported = [successor.service_s for successor in self.successors.values() if successor.service_s]
         typical_service_s = statistics.median(reported) if reported else 1.0
 
+        mean_open_count = max(1.0, statistics.fmean(successor.open_count for successor in self.successors.values()))
+
+        def estimate_delay(successor: Successor) -> float:
+            """The wait and the pass now, plus the backward passes that its open microbatches will bring."""
+            pass_s = max(successor.service_s or typical_service_s, typical_service_s / 4) / 4
+            pass_count = (
+                OWN_WEIGHT + OPEN_WEIGHT * max(successor.open_count, successor.own_open_count) / mean_open_count
+            )
+            delay_s = successor.wait_s + pass_count * pass_s + successor.is_queried * typical_service_s
+            return delay_s * self._get_penalty(successor)
+
+        if self._is_load_queried:
+            return min(candidates, key=estimate_delay)
+
         def estimate_load(successor: Successor) -> float:
             service_s = max(successor.service_s or typical_service_s, typical_service_s / 4)
             reported_count = successor.open_count * math.exp((successor.report_time - now) / self.round_trip.value)
             count = max(reported_count, successor.own_open_count) + UNREPORTED_WEIGHT * len(successor.send_times) + 1
-            delay_ratio = 1 + max(0.0, successor.delay.value) / self.round_trip.value
-            return count * service_s * (delay_ratio / successor.success_rate) ** 2
+            return count * service_s * self._get_penalty(successor)
 
         return min(self._random.sample(candidates, min(CHOICE_COUNT, len(candidates))), key=estimate_load)
 
-    def record_ack(self, successor: Successor, ack: ForwardAck, send_time: float, now: float) -> None:
-        successor.open_count, successor.service_s, successor.report_time = ack.open_count, ack.service_s, now
-        if ack.is_accepted:
-            successor.latency.add(now - send_time)
-        else:
+    def record_assignment(self, successor: Successor) -> None:
+        successor.own_open_count += 1
+        successor.wait_s += successor.service_s / 4
+
+    def record_load(self, successor: Successor, ack: ForwardAck, now: float) -> None:
+        successor.open_count, successor.service_s, successor.wait_s = ack.open_count, ack.service_s, ack.wait_s
+        successor.report_time = now
+        if not ack.is_accepted:
             successor.avoid_until = now + max(0.3, 4 * min(ack.service_s, successor.latency.value))
 
-    def record_gradient(self, successor: Successor, round_trip_s: float, is_aged: bool = False) -> None:
+    def record_ack(self, successor: Successor, ack: ForwardAck, send_time: float, now: float) -> None:
+        self.record_load(successor, ack, now)
+        if ack.is_accepted:
+            successor.latency.add(now - send_time)
+
+    def record_gradient(self, successor: Successor, round_trip_s: float, is_harmful: bool = False) -> None:
         if self.round_trip.sample_count:
             successor.delay.add(round_trip_s - self.round_trip.value)
         self.round_trip.add(round_trip_s)
         successor.failure_count = 0
-        if is_aged:
+        if is_harmful:
             self.record_loss(successor)
         else:
             successor.success_rate += 0.1 * (1 - successor.success_rate)
@@ -156,3 +188,6 @@ class Router:
             if successor.success_rate < SUSPECT_SUCCESS_RATIO * success_rate
             or (successor.delay.sample_count >= MIN_DELAY_SAMPLE_COUNT and successor.delay.value > max_delay_s)
         ]
+
+    def _get_penalty(self, successor: Successor) -> float:
+        return ((1 + max(0.0, successor.delay.value) / self.round_trip.value) / successor.success_rate) ** 2

@@ -2,7 +2,7 @@
 
 import math
 import random
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from typing import Protocol
 
 from swarmpipe.config.run import RunConfig
@@ -51,12 +51,13 @@ class PipelineState:
         self.open_hops: dict[int, OpenHop] = {}  # by batch id
         self.queued_hops: set[OpenHop] = set()
         self.is_accepting = False
-        self.statistics = HopStatistics(self.layout)
+        self.statistics = HopStatistics(self.layout, now)
         self.initial_latency_s = max(0.6, config.step_interval_s / 20)
         remaining_stage_count = config.stage_count - 1 - self.layout.stage_index
         initial_round_trip_s = max(config.step_interval_s, 0.4 * remaining_stage_count)
-        self.router = Router(generator, self.initial_latency_s, initial_round_trip_s)
-        self.on_close: Collection[Callable[[OpenHop, bool], None]] = ()  # with whether a node's failure lost the hop
+        self.router = Router(generator, self.initial_latency_s, initial_round_trip_s, config.has_long_passes)
+        self.on_close: list[Callable[[OpenHop, bool], None]] = []  # with whether a node's failure lost the hop
+        self.estimate_wait_s: Callable[[], float] = float
 
     @property
     def upload_s(self) -> float:
@@ -67,6 +68,10 @@ class PipelineState:
         """The time of one hop on the busier of the compute thread and the uplink; 0 before the first."""
         compute_s = self.statistics.compute_s
         return compute_s and max(compute_s, self.upload_s)
+
+    @property
+    def segment_timeout_s(self) -> float:
+        return max(self.service_s, 0.1 * self.replica.view.step_interval_s)
 
     def emit(self, event: str, is_verbose: bool = False, **fields: object) -> None:
         self.effects.append(Emit(event, fields, is_verbose))
@@ -82,7 +87,8 @@ class PipelineState:
             self.queued_hops.discard(open_hop)
 
     def create_ack(self, is_accepted: bool) -> ForwardAck:
-        return ForwardAck(is_accepted, len(self.open_hops), self.service_s)
+        wait_s = self.estimate_wait_s() + self.replica.get_upload_backlog_s() if self.config.has_long_passes else 0.0
+        return ForwardAck(is_accepted, len(self.open_hops), self.service_s, min(wait_s, 1e6))
 
     def answer_request(self, open_hop: OpenHop) -> None:
         """Acknowledge the message that brought the hop, once."""
@@ -101,8 +107,10 @@ class PipelineState:
 
     def drop_hop(self, open_hop: OpenHop, reason: str, is_lost: bool = False) -> None:
         """is_lost means that a node failed, as opposed to the gradient being stale or not needed."""
-        self.effects.append(ReleasePass(open_hop.batch_id))
+        self.effects.append(ReleasePass(open_hop.hop))
         self.emit("hop_dropped", batch_id=open_hop.batch_id, reason=reason[:80])
         self.close_hop(open_hop, is_lost)
-        for contact in open_hop.return_contacts[:1]:
+        # The sender of a partial activation routes it again when its Forward is refused.
+        contacts = [] if open_hop.is_partial else open_hop.return_contacts[:1]
+        for contact in contacts + ([open_hop.successors[-1].contact] if open_hop.stream_permit else []):
             self.effects.append(Send(contact, Abort(open_hop.batch_id, is_lost)))

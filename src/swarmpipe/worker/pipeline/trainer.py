@@ -1,13 +1,18 @@
 """The passes and local updates of one replica. Every method runs on the compute thread."""
 
+from collections import deque
 from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
 from typing import cast
 
 import numpy as np
 
-from swarmpipe.compression.activations import decode_tensor, encode_tensor, normalize_gradient
+from swarmpipe.compression.activations import decode_tensor, encode_tensor
+from swarmpipe.compression.segments import GradientScaler, get_positions, get_segment, join_segments
+from swarmpipe.model.layers import GradientSlice
 from swarmpipe.model.layout import Tile
 from swarmpipe.model.stage import StageExecutor
+from swarmpipe.model.stage_pass import StagePass
 from swarmpipe.optimization.local import combine_updates, compute_local_tile, encode_local_update
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.encoding import encode, encode_blob, merge_ids
@@ -25,8 +30,25 @@ from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.computed_chunks import ComputedChunks
 from swarmpipe.storage.spill import collect_blob
 from swarmpipe.worker.context import ReplicaContext
+from swarmpipe.worker.pipeline.effects import JobKind
 from swarmpipe.worker.pipeline.kept_passes import KeptPass, KeptPasses
-from swarmpipe.worker.work_items import Hop, LocalUpdate, LocalWeights, Pass
+from swarmpipe.worker.work_items import Hop, JobOutput, LocalUpdate, LocalWeights, Pass
+
+Chunks = list[bytes] | None
+
+
+@dataclass(slots=True)
+class OpenPass:
+    """A pass between its jobs."""
+
+    hop: Hop
+    stage_pass: StagePass
+    weights: LocalWeights
+    keeps_traces: bool
+    is_kept: bool = False  # it has its own copy of the weights
+    traced_count: int = 0  # segments of a forward pass
+    outputs: list[list[bytes]] = field(default_factory=list)  # in the order of positions
+    scaler: GradientScaler = field(default_factory=GradientScaler)
 
 
 class Trainer:
@@ -40,65 +62,120 @@ class Trainer:
         self.executor = self._create_executor()
         self.kept_passes = KeptPasses(self.layout)
         self.accumulator: Floats = np.zeros(self.layout.parameter_count, np.float32)
-        self.hops: list[Hop] = []  # those in the accumulator
+        self.hops: list[Hop] = []  # those in the accumulator and its deferred jobs
         self.updates: tuple[LocalUpdate, ...] = ()
         self.weights: LocalWeights | None = None
         self._sequences = sequences
+        self._passes: dict[int, OpenPass] = {}  # by id(hop)
+        self._deferred_jobs: deque[list[GradientSlice]] = deque()
 
-    def run_forward(self, hop: Hop) -> None:
-        weights = self._get_weights()
-        hop.input = self._register_input(hop.input)
-        output = self.compute_forward(hop, self.decode_inputs(hop))
-        hop.forward = self._sign_pass(hop, weights, output, is_backward=False)
+    @property
+    def deferred_job_count(self) -> int:
+        return len(self._deferred_jobs)
 
-    def run_backward(self, hop: Hop) -> None:
-        """Accumulate the hop. Raises UnavailableError, without accumulating, if a promise would refuse it."""
-        kept = self.kept_passes.get(hop.batch_id)
-        weights = kept.weights if kept else self._get_weights()
+    def run_job(self, kind: JobKind, hop: Hop | None, index: int, chunks: Chunks) -> JobOutput:
+        if hop is None:
+            self.add_weight_gradients(1)
+            return JobOutput()
+        if kind == "probe":
+            return JobOutput(loss=self.run_probe(hop))
+        run = {"forward": self.run_forward, "recompute": self.run_recompute, "backward": self.run_backward}[kind]
+        return run(hop, index, chunks) or JobOutput()
+
+    def run_forward(self, hop: Hop, index: int = 0, chunks: Chunks = None) -> JobOutput:
+        """Compute segment index, from chunks or else from the hop's input. The last segment signs the pass."""
+        if index == 0:
+            self._open_pass(hop, keeps_traces=self.kept_passes.has_capacity(self.executor))
+        current = self.get_pass(hop)
+        output = self.compute_forward(hop, self.decode_inputs(hop, index, chunks))
+        current.outputs.append(encoded := encode_tensor(self.config, output, is_gradient=False))
+        is_kept = current.keeps_traces and current.traced_count == self.config.sequence_chunk_count
+        if len(current.outputs) == self.config.sequence_chunk_count:
+            hop.input = self._register_input(hop.input)
+            hop.forward = self._sign_pass(hop, current.weights, current.outputs, is_backward=False)
+            self.release_pass(hop)
+            if is_kept:
+                self.kept_passes.add(hop.batch_id, KeptPass(self.executor, current.weights, current.stage_pass))
+        return JobOutput(encoded, min(hop.version, current.weights.step), is_kept)
+
+    def run_recompute(self, hop: Hop, index: int, chunks: Chunks = None) -> None:
+        """Compute what the backward pass needs of segment index. On the last stage, that includes its loss."""
+        if index == 0:
+            self._open_pass(hop, keeps_traces=True)
+        targets = self.decode_targets(hop)[:, get_positions(self.config, index)] if self.layout.is_last else None
+        self.compute_traces(hop, self.decode_inputs(hop, index, chunks), targets)
+
+    def run_backward(self, hop: Hop, index: int = 0, chunks: Chunks = None) -> JobOutput:
+        """Differentiate segment index; they come in reverse order. Segment 0 adds the hop to the next update.
+
+        Raises UnavailableError, without accumulating, if a promise would refuse the hop.
+        """
+        config = self.config
+        if kept := self.kept_passes.get(hop.batch_id):
+            self._passes.setdefault(id(hop), OpenPass(hop, kept.stage_pass, kept.weights, True, is_kept=True))
+        begun = self._passes.get(id(hop))
+        weights = begun.weights if begun else self._get_weights()
         if not self.context.will_be_fresh(min(hop.version, weights.step)):
             raise UnavailableError("stale")
         if self.context.depends_on_flagged(hop.path):
             raise UnavailableError("flagged_dependency")
         if len(self.hops) >= MAX_UPDATE_HOPS:
             raise UnavailableError("too_many_unsaved")
-        hop.gradient = self._register_input(hop.gradient)
-        if hop.forward is None:
-            hop.input = self._register_input(hop.input)
-        inputs = kept.inputs if kept else self.decode_inputs(hop)
-        gradient = None if self.layout.is_last else self._decode_gradient(hop)
-        try:
-            input_gradient, loss = self.compute_backward(hop, inputs, gradient)
-            hop.backward = self._sign_pass(hop, weights, input_gradient, is_backward=True, loss=loss)
-        except Exception:  # the accumulator may hold a gradient that no receipt accounts for
-            self._drop_accumulator("pass_failed")
-            raise
-        self.hops.append(hop)
+        if begun is None and index == config.sequence_chunk_count - 1:
+            for recomputed_index in range(config.sequence_chunk_count):
+                self.run_recompute(hop, recomputed_index)
+        current, gradient = self.get_pass(hop), None
+        if not self.layout.is_last:
+            current.scaler.scale_segment(gradient := self._decode_segment(hop.gradient, index, chunks))
+        input_gradient = self.compute_backward(hop, gradient)
+        if input_gradient is not None:
+            current.outputs.insert(0, encode_tensor(config, input_gradient, is_gradient=True))
+        if index == 0:
+            self._finish_backward(hop, current)
+        return JobOutput(current.outputs[0] if current.outputs else [])
 
     def run_probe(self, hop: Hop) -> float:
         self._get_weights()
-        return float(self.executor.compute_loss(cast(Floats, self.decode_inputs(hop)), self.decode_targets(hop)).mean())
+        self.release_pass(hop)
+        inputs = np.hstack([self.decode_inputs(hop, index) for index in range(self.config.sequence_chunk_count)])
+        return float(self.executor.compute_loss(cast(Floats, inputs), self.decode_targets(hop)).mean())
+
+    def add_weight_gradients(self, job_count: int) -> None:
+        """Run the oldest deferred jobs. Their order is that of hops, as a replay's is."""
+        for _ in range(min(job_count, len(self._deferred_jobs))):
+            for add_slice in self._deferred_jobs.popleft():
+                add_slice()
+
+    def release_pass(self, hop: Hop) -> None:
+        """Any thread may call this."""
+        self._passes.pop(id(hop), None)
+        self.kept_passes.remove(hop.batch_id)
+
+    def get_pass(self, hop: Hop) -> OpenPass:
+        current = self._passes.get(id(hop))
+        if current is None or not (current.is_kept or current.weights is self.weights):
+            raise UnavailableError("pass_interrupted")
+        return current
 
     def compute_forward(self, hop: Hop, inputs: Floats | Tokens) -> Floats:
-        if not self.kept_passes.has_capacity(self.executor):
-            return self.executor.forward(inputs)
-        stage_pass = self.executor.start_pass(inputs.shape[1], keeps_traces=True)
-        output = stage_pass.forward(inputs)
-        self.kept_passes.add(hop.batch_id, KeptPass(self.executor, self._get_weights(), inputs, stage_pass))
-        return output
+        current = self.get_pass(hop)
+        current.traced_count += 1
+        return current.stage_pass.forward(inputs)
 
-    def compute_backward(
-        self, hop: Hop, inputs: Floats | Tokens, gradient: Floats | None
-    ) -> tuple[Floats | None, float]:
-        """Add the weight gradient to the accumulator. Return the input gradient and, on the last stage, the loss."""
-        if gradient is None:
-            return self.executor.backward_loss(cast(Floats, inputs), self.decode_targets(hop), self.accumulator)
-        if kept := self.kept_passes.get(hop.batch_id):
-            self.kept_passes.remove(hop.batch_id)
-            input_gradient = kept.stage_pass.backward(gradient)
-            for add_slice in kept.stage_pass.list_gradient_slices(self.accumulator):
-                add_slice()
-            return input_gradient, 0.0
-        return self.executor.backward(inputs, gradient, self.accumulator), 0.0
+    def compute_traces(self, hop: Hop, inputs: Floats | Tokens, targets: Tokens | None) -> None:
+        stage_pass = self.get_pass(hop).stage_pass
+        if targets is None:
+            stage_pass.recompute(inputs)
+        else:
+            stage_pass.forward_loss(cast(Floats, inputs), targets)
+
+    def compute_backward(self, hop: Hop, gradient: Floats | None) -> Floats | None:
+        """gradient is None on the last stage, and the result on the first."""
+        return self.get_pass(hop).stage_pass.backward(gradient)
+
+    def finish_pass(self, hop: Hop, stage_pass: StagePass) -> tuple[list[GradientSlice], float]:
+        """Return the functions that add the weight gradient and, on the last stage, the loss."""
+        return stage_pass.list_gradient_slices(self.accumulator), stage_pass.get_loss() if self.layout.is_last else 0.0
 
     def encode_update(self) -> Iterator[bytes]:
         return encode_local_update(self.layout, self.accumulator)
@@ -110,6 +187,7 @@ class Trainer:
         """
         if not self.hops or len(self.updates) >= self.config.max_unsaved_updates:
             return None
+        self.add_weight_gradients(self.deferred_job_count)
         register = self.context.evidence.register
         try:
             tiles = register(collect_blob(self.encode_update(), self.context.spill_directory))
@@ -191,8 +269,10 @@ class Trainer:
             values = compute_local_tile(self.config, tile, self.saved.read_tile(tile, step), payload, rate_factor)
             self.executor.load_tile(tile, values)
 
-    def decode_inputs(self, hop: Hop) -> Floats | Tokens:
-        return decode_tokens(self.config, hop.tokens)[:, :-1] if hop.input is None else self._decode_tensor(hop.input)
+    def decode_inputs(self, hop: Hop, index: int, chunks: Chunks = None) -> Floats | Tokens:
+        if self.layout.is_first:
+            return decode_tokens(self.config, hop.tokens)[:, get_positions(self.config, index)]
+        return self._decode_segment(hop.input, index, chunks)
 
     def decode_targets(self, hop: Hop) -> Tokens:
         return decode_tokens(self.config, hop.tokens)[:, 1:]
@@ -209,16 +289,28 @@ class Trainer:
     def _register_input(self, blob: Blob | None) -> Blob | None:
         return blob and self.context.evidence.register_tensor(cast(list[bytes], blob.chunks))
 
-    def _decode_gradient(self, hop: Hop) -> Floats:
-        assert hop.gradient is not None
-        gradient = self._decode_tensor(hop.gradient)
-        normalize_gradient(gradient)
-        return gradient
-
-    def _decode_tensor(self, blob: Blob) -> Floats:
+    def _decode_segment(self, blob: Blob | None, index: int, chunks: Chunks) -> Floats:
         config = self.config
-        values = decode_tensor(config, blob.chunks)
-        return values.reshape(config.microbatch_size, config.sequence_length, config.width)
+        values = decode_tensor(config, chunks or get_segment(config, cast(Blob, blob).chunks, index))
+        return values.reshape(config.microbatch_size, -1, config.width)
+
+    def _open_pass(self, hop: Hop, keeps_traces: bool) -> None:
+        stage_pass = self.executor.start_pass(self.config.sequence_length, keeps_traces=keeps_traces)
+        self._passes[id(hop)] = OpenPass(hop, stage_pass, self._get_weights(), keeps_traces)
+
+    def _finish_backward(self, hop: Hop, current: OpenPass) -> None:
+        """The accumulator changes only after the receipt is signed, so a failed pass costs no other hop."""
+        slices, loss = self.finish_pass(hop, current.stage_pass)
+        hop.gradient = self._register_input(hop.gradient)
+        if hop.forward is None:
+            hop.input = self._register_input(hop.input)
+        hop.backward = self._sign_pass(hop, current.weights, current.outputs, is_backward=True, loss=loss)
+        self.release_pass(hop)
+        self.hops.append(hop)
+        count = max(1, self.config.weight_gradient_slice_count)
+        self._deferred_jobs += (slices[i * len(slices) // count : (i + 1) * len(slices) // count] for i in range(count))
+        if not self.config.weight_gradient_slice_count:
+            self.add_weight_gradients(1)
 
     def _get_weights(self) -> LocalWeights:
         if self.weights is None:
@@ -226,12 +318,9 @@ class Trainer:
         return self.weights
 
     def _sign_pass(
-        self, hop: Hop, weights: LocalWeights, output: Floats | None, is_backward: bool, loss: float = 0.0
+        self, hop: Hop, weights: LocalWeights, segments: list[list[bytes]], is_backward: bool, loss: float = 0.0
     ) -> Pass:
-        blob = None
-        if output is not None:
-            chunks = encode_tensor(self.config, output, is_gradient=is_backward)
-            blob = self.context.evidence.register_tensor(chunks)
+        blob = self.context.evidence.register_tensor(join_segments(self.config, segments)) if segments else None
         hop.version = min(hop.version, weights.step)
         receipt = Receipt(
             hop.batch_id,
@@ -253,4 +342,5 @@ class Trainer:
         for hop in self.hops:
             self.context.events.emit("hop_dropped", batch_id=hop.batch_id, reason=reason)
         self.hops = []
+        self._deferred_jobs.clear()
         self.accumulator.fill(0)

@@ -1,0 +1,190 @@
+"""Chooses the compute thread's next job. Work that another stage waits for goes first; journal/round-trip.md."""
+
+import math
+from collections.abc import Callable
+from functools import partial
+from typing import NamedTuple
+
+from swarmpipe.worker.pipeline.effects import JobKind, JobResult, ReleasePass, Reply, RunJob
+from swarmpipe.worker.pipeline.open_hop import OpenHop, PassProgress, Phase
+from swarmpipe.worker.pipeline.state import PipelineState
+
+MAX_SHORT_JOB_COUNT = 64  # in the compute thread's queue, which then never waits for the event loop
+MAX_FORWARD_PASS_COUNT = 3  # that hold keys and values between their segments
+CRITICAL, EARLY = 0, 1
+
+JobListener = Callable[[JobKind, OpenHop, JobResult | Exception], None]
+
+
+class Candidate(NamedTuple):
+    urgency: int
+    ready_time: float
+    kind: JobKind
+    open_hop: OpenHop
+
+
+class Scheduler:
+    """A backward pass holds one of max_open_pass_count buffers from its recomputation to its weight gradient.
+
+    All segments of a pass must use the same weights, so a pause lets the begun passes end before the weights change.
+    """
+
+    def __init__(self, state: PipelineState) -> None:
+        self.on_result: JobListener = lambda *_: None
+        self._state = state
+        self._config = config = state.config
+        self._hops: dict[OpenHop, None] = {}  # those with a pass to run or to continue
+        self._job_count = 0
+        self._max_job_count = 1 if config.has_long_passes else MAX_SHORT_JOB_COUNT
+        self._deferred_job_count = 0  # of weight gradients
+        self._is_accumulating = False
+        self._pause_request: object | None = None
+        self._pause_deadline = math.inf
+        self._is_paused = False
+
+    def add_hop(self, open_hop: OpenHop) -> None:
+        self._hops[open_hop] = None
+
+    def remove_hop(self, open_hop: OpenHop) -> None:
+        self._hops.pop(open_hop, None)
+
+    def restart_pass(self, open_hop: OpenHop) -> None:
+        """Discard what was computed of the hop's current pass. Its inputs remain."""
+        is_forward = open_hop.phase is Phase.FORWARD
+        progress = open_hop.forward if is_forward else open_hop.backward
+        open_hop.is_kept &= not (progress.outputs or open_hop.has_job)
+        open_hop.generation += 1
+        open_hop.recomputed_count, progress.outputs = 0, []
+        if not open_hop.is_kept:
+            self._state.effects.append(ReleasePass(open_hop.hop))
+
+    def request_pause(self, request: object) -> None:
+        """A Reply to request allows the weights to change, until resume. A pass that ends too late starts again."""
+        self._pause_request = request
+        self._pause_deadline = self._state.now + self._state.segment_timeout_s
+
+    def resume(self, deferred_job_count: int) -> None:
+        self._pause_request, self._is_paused, self._deferred_job_count = None, False, deferred_job_count
+
+    def estimate_wait_s(self) -> float:
+        """Return the time of the work that is known to compete with a new microbatch."""
+        count, pass_count = self._config.sequence_chunk_count, 0.0
+        for open_hop in self._hops:
+            if open_hop.phase is Phase.FORWARD:
+                pass_count += 1 - len(open_hop.forward.outputs) / count
+            else:
+                recomputed_count = count if open_hop.is_kept else open_hop.recomputed_count
+                pass_count += 2 - (recomputed_count + len(open_hop.backward.outputs)) / count
+        pass_count += 0.5 * self._deferred_job_count / max(1, self._config.weight_gradient_slice_count)
+        return pass_count * self._state.statistics.compute_s / 4
+
+    def start_jobs(self) -> None:
+        while not self._is_paused and self._job_count < self._max_job_count and self._start_next_job():
+            pass
+        if self._pause_request is not None and not self._is_paused:
+            self._try_pause()
+        self._state.statistics.set_busy(self._state.now, self._is_paused or self._job_count > 0)
+
+    def _start_next_job(self) -> bool:
+        candidates = filter(None, map(self._find_candidate, self._hops))
+        for candidate in sorted(candidates, key=lambda candidate: candidate[:2]):
+            open_hop = candidate.open_hop
+            if not self._has_begun(open_hop):
+                if self._pause_request is not None:
+                    continue
+                if candidate.kind == "forward":
+                    if self._count_forward_passes() >= MAX_FORWARD_PASS_COUNT:
+                        continue
+                elif self._count_buffers() >= self._config.max_open_pass_count and self._config.holds_passes:
+                    if self._deferred_job_count:
+                        return self._start_accumulation()
+                    if candidate.urgency != CRITICAL or not self._evict_early_pass():
+                        continue
+            self._start_pass_job(candidate.kind, open_hop)
+            return True
+        return not self._job_count and self._start_accumulation()
+
+    def _find_candidate(self, open_hop: OpenHop) -> Candidate | None:
+        forward, backward, count = open_hop.forward, open_hop.backward, self._config.sequence_chunk_count
+        if open_hop.has_job:
+            return None
+        if open_hop.phase is Phase.FORWARD:
+            is_ready = len(forward.outputs) < forward.input_count
+            return Candidate(CRITICAL, forward.ready_time, "forward", open_hop) if is_ready else None
+        if open_hop.is_probe:
+            return Candidate(CRITICAL, backward.ready_time, "probe", open_hop)
+        # A backward job of a single segment includes the recomputation.
+        if not open_hop.is_kept and open_hop.recomputed_count < forward.input_count:
+            if count > 1 and (backward.input_count or self._state.layout.is_last):
+                return Candidate(CRITICAL, backward.ready_time, "recompute", open_hop)
+            if open_hop.notice_time is not None and not backward.input_count:
+                return Candidate(EARLY, open_hop.notice_time, "recompute", open_hop)
+        is_ready = len(backward.outputs) < backward.input_count
+        return Candidate(CRITICAL, backward.ready_time, "backward", open_hop) if is_ready else None
+
+    def _has_begun(self, open_hop: OpenHop) -> bool:
+        progress = open_hop.forward if open_hop.phase is Phase.FORWARD else open_hop.backward
+        return bool(open_hop.has_job or open_hop.recomputed_count or progress.outputs)
+
+    def _is_early(self, open_hop: OpenHop) -> bool:
+        return open_hop.phase is not Phase.FORWARD and not (open_hop.backward.input_count or self._state.layout.is_last)
+
+    def _count_forward_passes(self) -> int:
+        return sum(item.phase is Phase.FORWARD and bool(item.forward.outputs) for item in self._hops)
+
+    def _count_buffers(self) -> int:
+        deferred_count = math.ceil(self._deferred_job_count / max(1, self._config.weight_gradient_slice_count))
+        return deferred_count + sum(item.phase is not Phase.FORWARD and self._has_begun(item) for item in self._hops)
+
+    def _evict_early_pass(self) -> bool:
+        early_hops = [item for item in self._hops if self._is_early(item) and item.recomputed_count]
+        if early_hops:
+            self.restart_pass(min(early_hops, key=lambda item: item.recomputed_count))
+        return bool(early_hops)
+
+    def _try_pause(self) -> None:
+        state = self._state
+        begun_hops = [open_hop for open_hop in self._hops if self._has_begun(open_hop)]
+        if state.now < self._pause_deadline and not all(map(self._is_early, begun_hops)):
+            state.request_tick(self._pause_deadline)
+        elif not self._job_count:
+            for open_hop in begun_hops:
+                self.restart_pass(open_hop)
+            self._is_paused = True
+            state.effects.append(Reply(self._pause_request, None))
+
+    def _start_pass_job(self, kind: JobKind, open_hop: OpenHop) -> None:
+        progress: PassProgress = open_hop.backward if kind == "backward" else open_hop.forward
+        position = open_hop.recomputed_count if kind == "recompute" else len(progress.outputs)
+        index = self._config.sequence_chunk_count - 1 - position if kind == "backward" else position
+        chunks = progress.inputs[position] if position < len(progress.inputs) else None
+        open_hop.has_job = True
+        self._job_count += 1
+        on_result = partial(self._finish_pass_job, kind, open_hop, open_hop.generation)
+        self._state.effects.append(RunJob(kind, open_hop, index, chunks, on_result))
+
+    def _finish_pass_job(
+        self, kind: JobKind, open_hop: OpenHop, generation: int, result: JobResult | Exception
+    ) -> None:
+        open_hop.has_job = False
+        self._job_count -= 1
+        if isinstance(result, JobResult):
+            self._deferred_job_count = result.deferred_job_count
+        if open_hop.phase is Phase.CLOSED or generation != open_hop.generation:
+            self._state.effects.append(ReleasePass(open_hop.hop))
+        else:
+            self.on_result(kind, open_hop, result)
+
+    def _start_accumulation(self) -> bool:
+        if self._is_accumulating or not self._deferred_job_count:
+            return False
+        self._is_accumulating = True
+        self._job_count += 1
+        self._state.effects.append(RunJob("accumulate", None, 0, None, self._finish_accumulation))
+        return True
+
+    def _finish_accumulation(self, result: JobResult | Exception) -> None:
+        assert isinstance(result, JobResult), f"a weight gradient failed: {result!r}"
+        self._is_accumulating, self._deferred_job_count = False, result.deferred_job_count
+        self._job_count -= 1
+        self._state.statistics.accumulate_time.add(result.run_s * self._config.weight_gradient_slice_count)

@@ -1,0 +1,163 @@
+"""Sequence chunks, deferred weight gradients and early recomputation, on the production state machines."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from swarmpipe.compression.segments import MAX_SEGMENT_RMS, get_segment, join_segments, scale_gradient
+from swarmpipe.config.run import create_config
+from swarmpipe.protocol.peer_messages import Backward, BackwardSegment, ExpectGradient, Forward, ForwardSegment
+from swarmpipe.runtime.errors import UserError
+from swarmpipe.worker.pipeline.open_hop import Phase
+from tests.worker.pipeline_network import Network
+
+CHUNKS = {"sequence_length": 128, "sequence_chunk_count": 4}
+DEFERRED = {"weight_gradient_slice_count": 4}
+NOTICES = {"notice_stage_count": 2}
+ALL = CHUNKS | DEFERRED | NOTICES
+
+
+def list_jobs(network, node_id):
+    return [kind for job_node_id, kind, *_ in network.jobs if job_node_id == node_id]
+
+
+def assert_no_open_pass(network):
+    for node in network.nodes.values():
+        assert not node.is_alive or not (node.machine.state.open_hops or node.trainer._passes), node.node_id
+
+
+@pytest.mark.parametrize(
+    "settings", [CHUNKS, DEFERRED, NOTICES, ALL, ALL | {"microbatch_size": 2}, ALL | {"kept_activation_mib": 1}]
+)
+def test_every_update_replays_exactly_within_the_memory_bound(tmp_path, settings):
+    network, buffer_counts = Network(tmp_path, [1, 2, 1, 1], 8, max_open_pass_count=2, **settings), set()
+    trainer, slice_count = network.nodes[300].trainer, settings.get("weight_gradient_slice_count", 1)
+
+    def count_buffers():
+        pass_count = sum(bool(item.hop.forward) for item in trainer._passes.values())
+        buffer_counts.add(pass_count - (-trainer.deferred_job_count // slice_count))
+
+    network.run_until(count_buffers)
+    assert network.list_saved_batches() == [list(range(8))] * 4
+    assert max(buffer_counts) <= 2 and not network.events["hop_dropped"]
+    assert_no_open_pass(network)
+
+
+def test_stages_overlap_and_only_the_input_gradient_is_on_the_critical_path(tmp_path):
+    network = Network(tmp_path, [1, 1, 1], 1, **ALL)
+    network.run_until(lambda: network.nodes[100].machine.state.open_hops and network.message_counts["ForwardSegment"])
+    assert list_jobs(network, 100) == ["forward"]
+    network.run_until(
+        lambda: network.nodes[100].trainer.deferred_job_count or network.message_counts["BackwardSegment"] > 3
+    )
+    assert list_jobs(network, 100) == ["forward"] * 4 + ["recompute"] * 4
+    network.run_until()
+    assert list_jobs(network, 200) == ["forward"] * 4 + ["recompute"] * 4 + ["backward"] * 4 + ["accumulate"] * 4
+
+
+@pytest.mark.parametrize("message_type", [ForwardSegment, BackwardSegment])
+@pytest.mark.parametrize("segment_index", [0, 2])
+def test_lost_segment_is_repeated_in_the_whole_tensor(tmp_path, message_type, segment_index):
+    network = Network(tmp_path, [1, 1, 1, 1], 1, **ALL)
+    network.nodes[200 if message_type is ForwardSegment else 300].intercept = lambda _, message: (
+        None if isinstance(message, message_type) and message.segment_index == segment_index else message
+    )
+    network.run_until()
+    assert network.list_saved_batches() == [[0]] * 4 and network.list_rejected_ids() == []
+    assert_no_open_pass(network)
+
+
+@pytest.mark.parametrize("message_type", [ForwardSegment, BackwardSegment])
+def test_microbatch_survives_a_failure_between_segments(tmp_path, message_type):
+    network = Network(tmp_path, [1, 1, 2, 1], 1, **ALL)
+    for node in network.stages[2]:
+
+        def fail_once(contact, message, node=node):
+            is_due = isinstance(message, message_type) and message.segment_index == 1
+            if is_due and all(item.is_alive for item in network.stages[2]):
+                network.kill_node(node)
+            return message
+
+        node.intercept = fail_once
+    network.run_until(timeout_s=60.0)
+    # The failed node had acknowledged the whole gradient, so no other node holds it.
+    assert network.list_saved_batches() == ([[0]] * 4 if message_type is ForwardSegment else [[], [], [], [0]])
+    assert_no_open_pass(network)
+
+
+@pytest.mark.parametrize("message_type", [ForwardSegment, BackwardSegment])
+def test_segment_that_the_receipt_does_not_cover_is_never_signed_for(tmp_path, message_type):
+    network, sent = Network(tmp_path, [1, 1, 1], 1, **ALL), []
+
+    def repeat_first_segment(contact, message):
+        if isinstance(message, message_type):
+            sent.append(message)
+            return replace(message, chunks=sent[0].chunks)
+        return None if isinstance(message, Forward | Backward) and sent and not message.segment_index else message
+
+    network.nodes[200].intercept = repeat_first_segment
+    network.run_until(timeout_s=60.0)
+    assert network.list_rejected_ids() == [200]
+    assert network.nodes[300 if message_type is ForwardSegment else 100].close_update() == []
+
+
+def test_weights_change_only_between_passes(tmp_path):
+    network = Network(tmp_path, [1, 1, 1], 12, **ALL)
+    node, batch_ids, pending = network.nodes[200], [], []
+
+    def update_weights(_):
+        batch_ids.extend(node.close_update())
+        node.trainer.load_local_weights()
+        node.apply_effects(node.machine.resume(node.trainer.deferred_job_count, network.now))
+        pending.clear()
+
+    for _ in range(8):
+        network.run_until(timeout_s=0.23)
+        pending.append(True)
+        node.apply_effects(node.machine.request_pause(lambda _: network.schedule(0, update_weights, None), network.now))
+        network.run_until(lambda: not pending)
+    network.run_until()
+    assert len(node.trainer.updates) > 2 and sorted(batch_ids + node.close_update()) == list(range(12))
+
+
+def test_false_notice_costs_one_recomputation_and_its_sender_s_traffic(tmp_path):
+    network = Network(tmp_path, [1, 1], 2, max_window_size=1, **ALL)
+    first, cheater = network.nodes.values()
+    network.run_until(lambda: first.trainer.hops)
+    cheater.intercept = lambda contact, message: (
+        network.schedule(1.0, first.receive, cheater, message)
+        if isinstance(message, BackwardSegment | Backward)
+        else message
+    )
+    network.run_until(lambda: [item.phase for item in first.machine.state.open_hops.values()] == [Phase.AWAITING])
+    for _ in range(5):
+        first.receive(cheater, ExpectGradient(1, 1))
+    network.run_until()
+    assert list_jobs(network, 100).count("recompute") == 2 * 4
+    assert first.machine.state.router.successors[200].success_rate < 1
+
+
+def test_predecessor_that_abandons_activations_must_send_whole_ones(tmp_path):
+    network = Network(tmp_path, [1, 1], 12, max_window_size=1, **ALL)
+    network.nodes[100].intercept = lambda _, message: (
+        None if isinstance(message, ForwardSegment) and message.segment_index else message
+    )
+    network.run_until(timeout_s=60.0)
+    assert network.list_saved_batches() == [list(range(12))] * 2
+    assert len(network.events["hop_dropped"]) < 12
+
+
+def test_segments_join_to_the_tensor_and_keep_their_relative_scale():
+    config = create_config({"model": "tiny", "stage_count": 2, "microbatch_size": 2, "sequence_chunk_count": 2})
+    segments = [get_segment(config, range(8), index) for index in range(2)]
+    assert segments == [[0, 1, 4, 5], [2, 3, 6, 7]] and join_segments(config, segments) == list(range(8))
+    for ratio in (0.5, 3.0, 100.0):
+        gradient = np.full((2, 128, 64), 1e-9, np.float32)
+        gradient[:, :64] *= ratio
+        scale_gradient(config, gradient)
+        assert (gradient[0, 0, 0], gradient[1, -1, 0]) == pytest.approx((min(ratio, MAX_SEGMENT_RMS), 1.0))
+
+
+def test_chunk_count_must_divide_the_sequence():
+    with pytest.raises(UserError, match="sequence_chunk_count=3 must divide sequence_length=128"):
+        create_config({"model": "tiny", "stage_count": 2, "sequence_chunk_count": 3})

@@ -203,3 +203,12 @@ def test_price_follows_the_arithmetic_of_a_stage(vocabulary_size, expected_price
     assert [compute_hop_price(create_layout(config, index)) for index in range(3)] == pytest.approx(
         expected_prices, 0.01
     )
+
+
+def test_audit_credit_of_a_flagged_node_joins_its_last_update_as_in_release_0_2_0(log):
+    log.save_step(log.create_work(100, [1] * 4))
+    log.flag_node(100)
+    log.save_step(passes=[AuditPass(101, 1, 100, 5)])
+    log.append_entry(FlagOverturned(100))
+    log.save_step()
+    assert log.get_amounts(100) == (0, 9, 0)

@@ -9,6 +9,7 @@ from msgspec.structs import astuple
 from swarmpipe.coordinator.audit import rechecks as audit_rechecks
 from swarmpipe.coordinator.audit import sampling, transitions
 from swarmpipe.coordinator.stage_context import SubmittedUpdate
+from swarmpipe.coordinator.supervisor.admission import admit_updates
 from swarmpipe.protocol.audit_messages import (
     Attestation,
     AuditReport,
@@ -448,6 +449,16 @@ def test_withheld_evidence_voids_the_escrow_and_unsaved_work_and_repeats_cost_mo
         harness.start_scheduler()
     assert until_steps == [2, 4, 8]
     assert (harness.get_credit().final, harness.get_credit().pending, harness.get_credit().void) == (0, 0, 5)
+
+
+def test_forfeited_update_is_neither_audited_again_nor_admitted():
+    harness = Harness(node_count=3, audit_rate=1.0)
+    update = harness.submit()
+    harness.report("withheld")
+    harness.save_step(has_work=False)
+    assert not harness.audits.on_submitted(update) and not harness.count_tasks()
+    admission = admit_updates(harness.stage.state, 1, harness.stage.members.values())[SUBJECT_ID]
+    assert (admission.admitted, admission.refused_hops) == ([], {"forfeited": 1})
 
 
 def test_failover_neither_restarts_nor_shortens_the_deadline():

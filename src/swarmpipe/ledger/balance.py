@@ -88,7 +88,9 @@ class Balance(msgspec.Struct, array_like=True):
             self.stake += lot.credit
 
     def add_audit_credit(self, credit: int) -> None:
-        if self.is_flagged or self.matured_count == len(self.pending_lots):
+        if flagged_lots := self.void_lots.get("flagged"):
+            flagged_lots[-1].audit_credit += credit
+        elif self.matured_count == len(self.pending_lots):
             self.add_lot(Lot(self.resolved_sequence, 0, 0, credit))
         else:
             self.pending_lots[-1].audit_credit += credit
@@ -132,6 +134,9 @@ class Balance(msgspec.Struct, array_like=True):
                 self.stake = sum_credit(escrow)
                 return credit
         return 0
+
+    def is_forfeited(self, sequence: int) -> bool:
+        return self.forfeiture is not None and sequence <= self.forfeiture[0]
 
     def find_early_result(self, sequence: int, update_id: bytes) -> EarlyResult | None:
         result = self.early_results.get(sequence)

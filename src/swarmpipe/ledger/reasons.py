@@ -6,6 +6,7 @@ REFUSAL_DESCRIPTIONS = {
     "unleased_batch": "the batch's lease had expired",
     "flagged_dependency": "computed from a flagged node's output",
     "wrong_arithmetic": "not computed in the run's arithmetic; a GPU needs the operator's permission",
+    "forfeited": "submitted before an audit voided the escrow",
     "undelivered": "under half was uploaded in time",
 }
 VOID_DESCRIPTIONS = {

@@ -13,7 +13,9 @@ from swarmpipe.runtime.errors import ProtocolError, UserError
 LOG_FORMAT_VERSION = 1
 PRICE_SCALE = 100  # a hop price of this value is one credit
 
-RefusalReason = Literal["stale", "duplicate_batch", "unleased_batch", "flagged_dependency", "wrong_arithmetic"]
+RefusalReason = Literal[
+    "stale", "duplicate_batch", "unleased_batch", "flagged_dependency", "wrong_arithmetic", "forfeited"
+]
 Duty = Literal["aggregate", "hold", "audit", "wire", "base_rate"]  # a node without "base_rate" is audited more often
 
 

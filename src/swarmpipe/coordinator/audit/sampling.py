@@ -70,10 +70,10 @@ class Sampler:
     def _count_unsaved_hops(self, node_id: int) -> int:
         """Count the submitted hops that the next step may credit, since a forfeiture would void them too."""
         stage, batch_ids = self._stage, set[int]()
-        void_sequence, _ = stage.state.ledger.get_balance(node_id).forfeiture or (-1, None)
+        balance = stage.state.ledger.get_balance(node_id)
         for sequence, update in stage.members[node_id].submitted.items():
             header = update.header
-            if sequence > void_sequence and not stage.state.find_refusal(
+            if not balance.is_forfeited(sequence) and not stage.state.find_refusal(
                 stage.stage_index, header.version, header.batch_ids, batch_ids
             ):
                 batch_ids.update(header.batch_ids)

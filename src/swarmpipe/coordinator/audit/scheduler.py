@@ -113,7 +113,9 @@ class AuditScheduler:
         node_state.latest_sequence = max(node_state.latest_sequence, header.sequence)
         if sampled_id is not None:
             return True
-        if self.sampler.is_cleared(update.update_id, clearance):
+        balance = stage.state.ledger.get_balance(update.node_id)
+        is_void = balance.is_forfeited(header.sequence) or self._unsaved.is_closed(update.node_id, header.sequence)
+        if is_void or self.sampler.is_cleared(update.update_id, clearance):
             return False
         if self.sampler.sample_update(update):
             self._unsaved.samples[update.node_id, header.sequence] = sample = self._describe_update(update)

@@ -1,6 +1,7 @@
 """Export, backup and restore of a stopped run whose disks are damaged."""
 
 import contextlib
+import os
 import shutil
 
 import numpy as np
@@ -15,9 +16,9 @@ from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
 from swarmpipe.replication.saved_weights import SavedWeights
-from swarmpipe.runlog.entries import StepSaved
+from swarmpipe.runlog.entries import LearningRateChanged, StepSaved
 from swarmpipe.runlog.lab_directories import create_lab_directories
-from swarmpipe.runlog.replica import iterate_entries, read_records
+from swarmpipe.runlog.replica import iterate_entries, load_state, read_records
 from swarmpipe.storage.archive import Archive
 from tests.cli.commands import capture_command, get_error, run_command
 from tests.cli.deployment import reserve_ports
@@ -106,3 +107,28 @@ def test_restore_refuses_another_configuration(run, tmp_path):
     assert "seed=7; the backup has 0" in get_error(
         "admin", "restore", run, path, "--output-directory", tmp_path / "lab"
     )
+
+
+@pytest.mark.parametrize("is_log_lost", [False, True])
+def test_restore_continues_the_longest_log_with_unused_step_numbers(run, tmp_path, is_log_lost):
+    run_command("admin", "backup", run, "--output-directory", tmp_path / "backup")
+    with contextlib.closing(Archive(run / "coordinator-0/archive.sqlite")) as archive:
+        archive.append_entries(archive.count_entries(), [encode(LearningRateChanged(0.001))])
+    if is_log_lost:
+        shutil.rmtree(run)
+    command = ["admin", "restore", tmp_path / "backup", tmp_path / "run.toml", "--output-directory", tmp_path / "lab"]
+    assert "holds no log that continues" in get_error(*command, "--log", tmp_path / "absent")
+    assert ("credit is void" in run_command(*command)) == is_log_lost
+    with contextlib.closing(Archive(tmp_path / "lab/coordinator-0/archive.sqlite")) as archive:
+        state = load_state(archive)
+    assert state.rollback.step == 1 and state.next_step > 2
+    assert (state.base_learning_rate == 0.001) != is_log_lost
+
+
+def test_backup_in_a_directory_without_write_access_opens_unchanged(run, tmp_path, monkeypatch):
+    backup = tmp_path / "backup"
+    run_command("admin", "backup", run, "--output-directory", backup)
+    paths = set(backup.rglob("*"))
+    monkeypatch.setattr(os, "access", lambda path, mode: False)  # permissions do not restrict root
+    assert "step 1" in run_command("export", backup, "--output-directory", tmp_path / "model")
+    assert set(backup.rglob("*")) == paths

@@ -128,9 +128,10 @@ def test_resume_accepts_a_diverged_loss_and_a_rollback_ends_the_pause():
     assert find_divergence(state, state.step - 1, math.inf) == state.stop_reason == ""
 
 
-def test_run_ends_at_total_steps_once_every_stage_is_settled():
+def test_run_ends_at_total_steps_once_every_stage_is_settled_and_the_referee_has_the_weights():
     state = create_state(total_steps=3)
-    measure_losses(state, [3.0] * 3)
+    measure_losses(state, [3.0] * 2)
+    save_step(state)
     assert "training ended" in state.find_record_fault(create_record(state, 0))
     leader = Leader(state, {}, 0.0)
     state.apply_entry(propose_entry(leader))
@@ -140,6 +141,8 @@ def test_run_ends_at_total_steps_once_every_stage_is_settled():
         entry = entries.AuditsRecorded(index, entries.AuditOutcomes(), True)
         leader.pending_audits = RecordAudits(entry, state.entry_count)
         state.apply_entry(propose_entry(leader))
+    assert propose_entry(leader) is None and "the referee must copy" in state.stop_reason
+    state.apply_entry(entries.HeldoutMeasured(3, 3.0))
     state.apply_entry(propose_entry(leader))
     assert state.phase == "finished" and propose_entry(leader) is None
     assert "training ended" in find_operator_rejection(state, entries.RollbackRequested(1), True)

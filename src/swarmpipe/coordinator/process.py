@@ -93,7 +93,10 @@ class Coordinator:
         stop_reason, statuses = self.state.stop_reason, sorted(self.stage_statuses.items())
         reasons = [stop_reason] if stop_reason else []
         if not stop_reason or self.state.rollback:
-            reasons += [f"stage {index}: {status.pause_reason}" for index, status in statuses if status.pause_reason]
+            ignored = ("", self.state.divergence)  # a status from before the rollback
+            reasons += [
+                f"stage {i}: {status.pause_reason}" for i, status in statuses if status.pause_reason not in ignored
+            ]
         if not reasons and is_step_empty(self.state, self.stage_statuses):
             reasons.append(f"no stage has work for step {self.state.next_step} yet")
         if self.is_leader and self.log.append_error:
@@ -176,6 +179,8 @@ class Coordinator:
     def _record_entry(self, entry: entries.Entry, records: Sequence[entries.StageRecord]) -> None:
         if isinstance(entry, entries.StepSaved):
             self.events.emit("step_saved", step=entry.step, token_count=self.state.token_count)
+            if entry.step and entry.step == self.state.settings_step:
+                self.events.emit("settings_changed", skipped_batch_count=self.state.batches.skipped_count)
             if self.is_leader:
                 self.endpoint.send(self.lab.description.referee, LogAdvanced())
         elif isinstance(entry, entries.RollbackRequested) and self.is_leader:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections import defaultdict, deque
 from collections.abc import Sequence
@@ -288,7 +289,7 @@ class Referee:
                 self.events.emit("heldout_loss", step=step, loss=loss)
                 self._heldout_losses.append((step, loss))
                 self._send_report()
-                self._tasks.spawn(self._client.call(ReportLoss(step, loss), type(None)))
+                self._tasks.spawn(self._client.call(ReportLoss(step, loss), type(None), math.inf))
                 if self._metrics:
                     self._metrics.write_scalars(step, {"loss/heldout": loss})
                     self._metrics.write_scalars(step, await thread.run("heldout", measure))

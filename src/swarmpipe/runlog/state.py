@@ -113,6 +113,11 @@ class RunState(msgspec.Struct):
         return self.phase in ("settling", "finished")
 
     @property
+    def is_step_evaluated(self) -> bool:
+        """Whether the referee has the latest step. Workers exit only then, since they hold its only other copies."""
+        return (self.heldout_losses[-1][0] if self.heldout_losses else -1) == self.step
+
+    @property
     def stop_reason(self) -> str:
         """Why no batch is leased and no training step is saved, or ""."""
         if self.phase == "finished":
@@ -120,7 +125,8 @@ class RunState(msgspec.Struct):
         if self.rollback:
             return f"rolling back to the weights of step {self.rollback.step}"
         if self.has_training_ended or self.has_last_step:
-            return f"training ended at step {self.step}; the last audits are in progress"
+            task = "the last audits are in progress" if self.is_step_evaluated else "the referee must copy that step"
+            return f"training ended at step {self.step}; {task}"
         return self.divergence or ("the operator paused the run" if self.is_paused else "")
 
     @property

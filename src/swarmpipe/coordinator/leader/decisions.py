@@ -147,7 +147,7 @@ class Leader:
         """A requested finish forgoes its last step if that step has no work or cannot be saved."""
         state, stage_count = self.state, self.state.config.stage_count
         if state.has_training_ended:
-            is_settled = len(state.settled_stages) == stage_count and not self.pending_flags
+            is_settled = len(state.settled_stages) == stage_count and state.is_step_evaluated and not self.pending_flags
             return entries.RunFinished() if is_settled and state.phase == "settling" else None
         if state.rollback:
             return None

@@ -629,6 +629,40 @@ def test_settlement_waits_for_the_referee_but_not_long_for_an_absent_node():
     assert [astuple(harness.get_credit(node_id))[:3] for node_id in (SUBJECT_ID, 101)] == [(1, 0, 0), (0, 0, 1)]
 
 
+def test_node_that_stalls_every_verifier_delays_the_settlement_by_a_bounded_time():
+    harness = Harness(audit_rate=1.0)
+    for _ in range(20):
+        harness.submit()
+    harness.save_step()
+    harness.stage.state.apply_entry(TrainingEnded())
+    harness.audits.on_training_ended()
+    assignments = []
+    for second in range(80):
+        new_assignments = [harness.pop_task() for _ in range(harness.count_tasks())]
+        assignments += [(second + item[1].timeout_s, item) for item in new_assignments]
+        for _, assignment in (item for item in assignments if item[0] == second):
+            harness.report("unanswered", assignment)
+        harness.advance(1)
+    assert harness.audits.get_outcomes().unverified_ids == [SUBJECT_ID]
+
+
+def test_report_of_an_auditor_that_has_just_left_counts():
+    harness = Harness(audit_rate=1.0)
+    harness.submit()
+    assignment = harness.pop_task()
+    del harness.stage.members[assignment[0]]
+    harness.report("passed", assignment)
+    assert harness.audits.get_outcomes().passes
+
+
+def test_subject_that_serves_only_the_referee_cannot_discredit_its_screeners():
+    harness = Harness(node_count=4, screening=True, screen_interval_hops=10**9, audit_rate=0.0)
+    for _ in range(10):
+        start_screened_round(harness)
+        assert harness.report("withheld")[0] == 103
+        harness.report("passed")
+
+
 def test_transition_table_has_one_row_for_each_report_and_no_unused_action():
     keys = [key for key, _ in transitions.expand_rules()]
     assert len(keys) == len(set(keys))

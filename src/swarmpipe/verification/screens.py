@@ -113,6 +113,7 @@ class Screen:
             signed, tokens = record.forward, record.tokens
         else:
             return
+        context.latest_pass = latest  # until it has passed, so that any fault in it is disputed there
         receipt = signed.read(Receipt)
         inputs, output_chunks = await self._fetch_prefixes(receipt, tokens)
         if receipt.is_backward or output_chunks is None:
@@ -122,9 +123,8 @@ class Screen:
             return {"screen_activation": _screen_forward(executor, read_tile, inputs, output_chunks)}
 
         errors = await self._measure_errors(receipt, measure_errors)
-        if get_severity(errors) > 1:
-            context.latest_pass = latest
         await context.check_errors(self._task.node_id, f"batch {receipt.batch_id}", errors)
+        context.latest_pass = None
 
     async def _check_backward(self) -> None:
         context, task, tile = self._context, self._task, self._tile

@@ -22,6 +22,7 @@ class OpenTask:
     blame_until_step: float = float("inf")  # after it, an honest holder may have released the evidence
     state: State = "queued"
     verifier_id: int = 0  # 0 while unassigned
+    assigned_s: float = 0.0
     due_s: float = 0.0  # of the report, or of the next assignment
     tried_ids: set[int] = field(default_factory=set)
     referee_attempt_count: int = 0
@@ -32,6 +33,7 @@ class OpenTask:
     was_delayed: bool = False
     disputed_id: int = 0
     reporter_id: int = 0
+    is_refutable: bool = True  # a pass by the referee shows that the reporter erred
     disputed_step: int = 0  # the latest saved step at the dispute
     is_alarm: bool = False  # the dispute comes from a screen or a statistic, not from an exact replay
     disputed_s: float = 0.0

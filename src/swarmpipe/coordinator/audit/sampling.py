@@ -71,7 +71,8 @@ class Sampler:
         """Count the submitted hops that the next step may credit, since a forfeiture would void them too."""
         stage, batch_ids = self._stage, set[int]()
         balance = stage.state.ledger.get_balance(node_id)
-        for sequence, update in stage.members[node_id].submitted.items():
+        member = stage.members.get(node_id)  # an auditor's report can arrive after its session has ended
+        for sequence, update in member.submitted.items() if member else ():
             header = update.header
             if not balance.is_forfeited(sequence) and not stage.state.find_refusal(
                 stage.stage_index, header.version, header.batch_ids, batch_ids

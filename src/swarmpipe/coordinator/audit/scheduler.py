@@ -75,6 +75,7 @@ class AuditScheduler:
         self._screen_ids: set[bytes] = set()  # the tasks of this step's screens
         self._screen_deadline_s = 0.0
         self._hold_deadline_s = 0.0
+        self._settlement_deadline_s = math.inf  # of the checks that hold no credit
         self._hold_count = 0
         self._tile_alarm_count = 0
         self._receipt_sample_count = 0
@@ -165,7 +166,9 @@ class AuditScheduler:
             is_suspect = is_decidable and statistics.median(cosines) <= MIN_AGREEMENT
             if is_suspect and self._tile_alarm_count < MAX_TILE_ALARMS_PER_STEP:
                 self._tile_alarm_count += 1
-                self._tracker.open_alarm(self._create_tile_check(self._aggregates[tile_index]), reporter_id=0)
+                self._tracker.open_alarm(
+                    self._create_tile_check(self._aggregates[tile_index]), reporter_id=0, is_refutable=False
+                )
 
     def on_loss(self, ticket: Ticket, path: bytes, loss: float, probe_index: int | None) -> None:
         self._losses.append(PathLoss(ticket.lease_step, path, loss, probe_index))
@@ -195,14 +198,23 @@ class AuditScheduler:
 
     def on_training_ended(self) -> None:
         """Every update in escrow was sampled at a rate that deters cheating before an exit, so none is added."""
+        stage = self._stage
+        self._settlement_deadline_s = stage.now + policy.get_settlement_deadline_s(stage.state.step_interval_s)
         self._follow_ledger()
 
     def is_settled(self) -> bool:
         """Return whether nothing remains that could change this stage's credit."""
-        tasks = self._tracker.tasks.values()
-        checks = (entry for entry in tasks if entry.update or entry.disputed_id)
-        is_open = any(entry.kind == "audit" or entry.holder_id in self._stage.members for entry in checks)
-        return not (is_open or self._unsaved or self._tracker.rechecks.waiting)
+        tracker, is_late = self._tracker, self._stage.now > self._settlement_deadline_s
+
+        def is_awaited(entry: OpenTask) -> bool:
+            if entry.kind == "audit" or entry.holder_id not in self._stage.members:
+                return entry.kind == "audit"
+            return (
+                bool(entry.disputed_id and not entry.overdue_id) if is_late else bool(entry.update or entry.disputed_id)
+            )
+
+        has_rechecks = tracker.rechecks.waiting and not is_late
+        return not (self._unsaved or has_rechecks or any(map(is_awaited, tracker.tasks.values())))
 
     def is_blocking(self) -> bool:
         """Return whether a screen of this round or a dispute is undecided, within bounded waits."""

@@ -66,12 +66,12 @@ class TaskTracker:
             if not entry.is_alarm:
                 self._assign(entry)
 
-    def open_alarm(self, entry: OpenTask, reporter_id: int) -> None:
-        """Have the referee check entry at once."""
+    def open_alarm(self, entry: OpenTask, reporter_id: int, is_refutable: bool) -> None:
+        """Have the referee check entry at once. A pass does not refute that its subject withheld data from a peer."""
         entry.is_alarm = True
         self.open_task(entry)
         if not (entry := self.tasks[entry.task_id]).disputed_id:
-            entry.is_alarm = True
+            entry.is_alarm, entry.is_refutable = True, is_refutable
             self.apply_event(entry, "alarm", Cause(reporter_id))
 
     def apply_event(self, entry: OpenTask, event: Event, cause: Cause = NO_CAUSE) -> None:
@@ -207,7 +207,8 @@ class TaskTracker:
         """A peer would use the holder's uplink before it finds that it lacks an old step, and cause a backlog."""
         stage, step = self._stage, entry.update.step if entry.update else entry.opened_step
         is_too_old = stage.state.step - step > stage.config.revertible_step_count
-        if entry.state == "escalated" or is_too_old or len(entry.tried_ids) >= policy.PEER_ATTEMPT_COUNT:
+        attempt_count = 1 if stage.state.has_training_ended else policy.PEER_ATTEMPT_COUNT
+        if entry.state == "escalated" or is_too_old or len(entry.tried_ids) >= attempt_count:
             return REFEREE_ID
         disputed_ids = {other.disputed_id for other in self.disputes.values()}
         return self._node_states.select_auditor(
@@ -254,6 +255,7 @@ class TaskTracker:
         stage, nodes = self._stage, self._stage.state.nodes
         timeout_s = policy.get_timeout_s(entry, stage.state.step_interval_s)
         entry.verifier_id, entry.due_s = cause.node_id, stage.now + timeout_s + policy.REPORT_DELAY_S
+        entry.assigned_s = stage.now
         self._node_states[entry.verifier_id].open_task_count += 1
         dependency_ids = unpack_ids(update.dependencies) if (update := entry.pinned_update) else ()
         signer_ids = () if entry.verifier_id == REFEREE_ID else (*entry.holder_ids, *dependency_ids)
@@ -323,7 +325,7 @@ class TaskTracker:
             is_tile_fault = verdict.errors.get("screen_update", 0.0) > TOLERANCES["screen_update"]
             is_hop_fault = verdict.outcome == "failed" and not is_tile_fault
             dispute = self._create_update_check(entry, entry.task.hop_index if is_hop_fault else None)
-        self.open_alarm(dispute, cause.node_id)
+        self.open_alarm(dispute, cause.node_id, is_refutable=verdict.outcome == "failed")
 
     def _check_screened_update(self, entry: OpenTask, cause: Cause) -> None:
         others = self.list_tasks(entry.holder_id)
@@ -362,12 +364,14 @@ class TaskTracker:
 
     def _refute_dispute(self, entry: OpenTask, cause: Cause) -> None:
         is_peer = entry.reporter_id not in (0, REFEREE_ID)
-        if is_peer and get_severity(cause.verdict.errors) < REFUTATION_SEVERITY:
+        if is_peer and entry.is_refutable and get_severity(cause.verdict.errors) < REFUTATION_SEVERITY:
             self._node_states.record_refutation(entry.reporter_id, entry.is_alarm)
 
     def _mark_overdue(self, entry: OpenTask, cause: Cause) -> None:
         entry.overdue_id = cause.verdict.node_id or entry.holder_id
         self.overdue[entry.task_id] = entry
+        if self._stage.state.has_training_ended:  # the run waits, so this attempt counts too
+            entry.unanswered_s = max(entry.unanswered_s, self._stage.now - entry.assigned_s)
 
     def _mark_delayed(self, entry: OpenTask, cause: Cause) -> None:
         entry.was_delayed |= entry.holder_id in self._stage.members

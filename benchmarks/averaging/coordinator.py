@@ -23,7 +23,7 @@ from benchmarks.averaging.protocol import (
 )
 from swarmpipe.config.run import RunConfig
 from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
-from swarmpipe.coordinator.supervisor.round import Round
+from swarmpipe.coordinator.supervisor.round import Round, RoundTiming
 from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, WORKERS, Contact
 from swarmpipe.protocol.encoding import unpack_ids
@@ -152,7 +152,7 @@ class Driver:
                 update.header = msgspec.structs.replace(update.header, version=parent_step)
         stage.now = time.monotonic()
         self.observations = observations = Observations(stage.now)
-        self.round = current = Round(stage, list(stage.members.values()), ())
+        self.round = current = Round(stage, list(stage.members.values()), (), RoundTiming())
         replica_count, departure_times_s = len(stage.members), sorted(self.experiment.departure_times_s)
         while not current.failure and current.replicas.keys() - observations.list_finished_ids():
             await asyncio.sleep(TICK_S)

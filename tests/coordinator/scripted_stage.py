@@ -81,6 +81,9 @@ class ScriptedMember:
                 self.roots.add(statement.state_root)
                 self.send_backup(self.stage.members[tile.backup_target.node_id], statement.state_root)
 
+    def handle_tiles_due(self):
+        pass
+
     def send_backup(self, target, root):
         target.hold_backup(root)
 
@@ -169,6 +172,8 @@ class ScriptedStage:
             self.record = message.record
         elif isinstance(message, messages.RoundPlan):
             self.members[node_id].handle_plan(message)
+        elif isinstance(message, messages.TilesDue):
+            self.members[node_id].handle_tiles_due()
         elif isinstance(message, messages.RoundResult):
             self.members[node_id].handle_result(message)
         elif isinstance(message, messages.StorageChallenge):

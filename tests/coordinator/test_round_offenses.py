@@ -168,3 +168,19 @@ def test_independent_hosts_differ_in_network_and_account(keys, expected_count):
 def test_addresses_of_one_machine_are_one_network():
     assert get_network("2001:db8:0:1::1") == get_network("2001:db8:0:1:ffff::2") != get_network("2001:db8:0:2::1")
     assert get_network("::ffff:192.0.2.1") == get_network("2002:c000:201:7::1") == get_network("192.0.2.1")
+
+
+def test_aggregator_without_a_quorum_is_told_to_close_before_its_deadline(stage):
+    member, plans = stage.members[101], []
+    handle_plan, member.handle_plan = member.handle_plan, plans.append
+    member.handle_tiles_due = lambda: handle_plan(plans[-1])
+    assert 101 in list_aggregator_ids(stage.save_steps()[0])
+    assert stage.list_offenses() == set()
+
+
+def test_grace_period_shrinks_to_the_duration_of_rounds(stage):
+    stage.save_steps(12)
+    stage.members[CHEATER_ID].handle_plan = lambda plan: None
+    start_time = stage.context.now
+    stage.save_steps()
+    assert stage.context.now - start_time < 0.5

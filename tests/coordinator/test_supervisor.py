@@ -7,7 +7,7 @@ from swarmpipe.config.run import create_config
 from swarmpipe.coordinator.leader.decisions import RECORD_LIFETIME_S, Leader
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.coordinator.supervisor.leases import LeasePool
-from swarmpipe.coordinator.supervisor.round import MAX_TIMEOUT_SCALE, TIMEOUT_BACKOFF, Round
+from swarmpipe.coordinator.supervisor.round import MAX_TIMEOUT_SCALE, TIMEOUT_BACKOFF, Round, RoundTiming
 from swarmpipe.coordinator.supervisor.stage import Supervisor
 from swarmpipe.model.layout import create_initial_weights, create_layout
 from swarmpipe.protocol import session_messages as messages
@@ -211,11 +211,11 @@ def test_round_timeout_grows_while_rounds_time_out():
 
 def test_round_timeout_shrinks_after_a_fast_round():
     stage = Stage()
-    current = Round(stage.context, list(stage.context.members.values()), (), timeout_scale=8.0)
+    current = Round(stage.context, list(stage.context.members.values()), (), RoundTiming(8.0))
     stage.context.now += 1
-    assert current.get_next_timeout_scale() == 1.0
+    assert current.get_next_timing().timeout_scale == 1.0
     stage.context.now += 9
-    assert 3 < current.get_next_timeout_scale() < 4
+    assert 3 < current.get_next_timing().timeout_scale < 4
 
 
 def test_step_interval_follows_the_first_round_trips_at_once():

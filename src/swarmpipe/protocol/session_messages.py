@@ -209,6 +209,12 @@ class ContributorLost(Message, frozen=True):
     node_id: int
 
 
+class TilesDue(Message, frozen=True):
+    """Tells an aggregator to stop waiting for contributions, because its report is about to be too late."""
+
+    round_id: bytes
+
+
 class TilesAggregated(Message, frozen=True):
     round_id: Digest
     statements: list[Signed]  # AggregateStatement, by tile index; a tile without its parent state is left out

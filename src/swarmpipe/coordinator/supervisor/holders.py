@@ -74,9 +74,9 @@ class HolderTally:
                 self._challenge_holders()
 
     def attribute_timeout(self) -> None:
-        """Penalize the replicas that kept the step from being stored, unless most of the stage was too slow."""
+        """Penalize the replicas that stayed silent or contradicted the others, unless most were too slow."""
         root = self.weights_root or self._get_leading_root()[0]
-        failed_ids = {node_id for node_id in self._replicas if not root or self._reported_roots.get(node_id) != root}
+        failed_ids = {node_id for node_id in self._replicas if self._reported_roots.get(node_id) not in (root, b"")}
         failed_ids |= self._list_overdue_ids()
         if 2 * len(failed_ids) <= len(self._replicas):
             for node_id in sorted(failed_ids):

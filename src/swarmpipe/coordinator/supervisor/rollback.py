@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import msgspec
 
 from swarmpipe.coordinator.stage_context import Member, StageContext
-from swarmpipe.coordinator.supervisor.round import BASE_TIMEOUT_S, SLOW_LINK_RATE, Round
+from swarmpipe.coordinator.supervisor.round import BASE_TIMEOUT_S, SLOW_LINK_RATE, Round, RoundTiming
 from swarmpipe.protocol.hosts import select_independent
 from swarmpipe.protocol.session_messages import RestoreWeights
 from swarmpipe.runlog.entries import AuditOutcomes, StageRecord, TileRecord
@@ -18,8 +18,8 @@ SEED_COUNT = 8
 class RollbackRound(Round):
     """It admits no update, and its record names no optimizer state. A replica needs no earlier step to take part."""
 
-    def __init__(self, stage: StageContext, replicas: Sequence[Member], timeout_scale: float) -> None:
-        super().__init__(stage, replicas, {member.node_id for member in replicas}, timeout_scale)
+    def __init__(self, stage: StageContext, replicas: Sequence[Member], timing: RoundTiming) -> None:
+        super().__init__(stage, replicas, {member.node_id for member in replicas}, timing)
 
     def resend_plan(self, node_id: int) -> None:
         if node_id in self.replicas:

@@ -1,8 +1,10 @@
 """One attempt of one stage to prepare the next step: admission, averaging, then proof of storage."""
 
+import math
 import statistics
 from collections import Counter
 from collections.abc import Collection, Sequence
+from dataclasses import dataclass
 
 import msgspec
 
@@ -29,6 +31,7 @@ from swarmpipe.protocol.session_messages import (
     StorageProof,
     TileDuty,
     TilesAggregated,
+    TilesDue,
     TilesMissing,
 )
 from swarmpipe.protocol.signing import Signed
@@ -39,18 +42,31 @@ from swarmpipe.verification.round_rules import EMPTY_DIGEST, validate_aggregate
 
 SLOW_LINK_RATE = 1.25e6  # bytes a second; a round on links this slow still meets its timeout
 BASE_TIMEOUT_S = 5.0
-GRACE_S = 0.8  # for a contribution or a published tile; an aggregator, which waits for those, gets twice as long
+# A late contribution or published tile gets a grace period, and an aggregator, which waits for those, twice as long.
+MIN_GRACE_S = 0.15
+MAX_GRACE_S = 0.8  # beyond it, waits grow with the time that the other replicas take
+GRACE_SMOOTHING = 0.2
+DUE_FRACTION = 0.6  # of an aggregator's grace period; it is then told to close its tiles
+LATE_FRACTION = 0.8
 MAX_SOURCE_COUNT = 16
 TIMEOUT_BACKOFF = 1.5
 MAX_TIMEOUT_SCALE = 16.0
 RETRY_TIMEOUT_SCALE = 2.0  # two rounds in a row have timed out
 
 
+@dataclass(frozen=True)
+class RoundTiming:
+    """What one round learns for the next."""
+
+    timeout_scale: float = 1.0
+    grace_s: float = MAX_GRACE_S
+
+
 class Round:
     """`failure` names why the round must be redone. create_record succeeds once enough holders are proven."""
 
     def __init__(
-        self, stage: StageContext, replicas: Sequence[Member], excluded_ids: Collection[int], timeout_scale: float = 1.0
+        self, stage: StageContext, replicas: Sequence[Member], excluded_ids: Collection[int], timing: RoundTiming
     ) -> None:
         self.stage = stage
         self.step = stage.state.next_step
@@ -66,11 +82,12 @@ class Round:
         self.round_id = hash_bytes(encode((stage.stage_index, self.step, stage.random.randbytes(16), update_ids)))
         config, layout = stage.config, stage.layout
         round_bytes = layout.parameter_count * (config.contribution_bits + config.published_bits) / 8
-        self._timeout_scale = timeout_scale
-        self._timeout_s = timeout_scale * (BASE_TIMEOUT_S + round_bytes / SLOW_LINK_RATE)
+        self._timeout_scale, self._grace_s = timing.timeout_scale, timing.grace_s
+        self._timeout_s = timing.timeout_scale * (BASE_TIMEOUT_S + round_bytes / SLOW_LINK_RATE)
         self._has_timed_out = False
         self._start_time = stage.now
         self._deadline = stage.now + self._timeout_s
+        self._due_time = math.inf
         self._lineage = stage.state.stages[stage.stage_index].optimizer
         self._previous_tiles = self._lineage.list_tiles(len(layout.tiles))
         self._assignments: list[TileAssignment] = []
@@ -93,11 +110,22 @@ class Round:
         reported_ids = {self._get_owner_id(index) for index in self._statements}
         return self.admitted.keys() | self._awaited_ids | reported_ids
 
-    def get_next_timeout_scale(self) -> float:
-        """Timeouts grow until a slow round fits, and shrink to twice the duration of a round that succeeds."""
+    def get_next_timing(self) -> RoundTiming:
+        """Timeouts grow until a slow round fits, and shrink to twice the duration of a round that succeeds.
+
+        The grace period follows twice the time of the median aggregator, and doubles when it was too short for someone.
+        """
         if self.failure:
-            return min(MAX_TIMEOUT_SCALE, self._timeout_scale * (TIMEOUT_BACKOFF if self._has_timed_out else 1.0))
-        return max(1.0, self._timeout_scale * min(1.0, 2 * (self.stage.now - self._start_time) / self._timeout_s))
+            scale = self._timeout_scale * (TIMEOUT_BACKOFF if self._has_timed_out else 1.0)
+            return RoundTiming(min(MAX_TIMEOUT_SCALE, scale))
+        scale = self._timeout_scale * min(1.0, 2 * (self.stage.now - self._start_time) / self._timeout_s)
+        grace_s = self._grace_s
+        if any(self._list_omitted_ids().values()):
+            grace_s *= 2
+        elif self._report_times:
+            typical_s = statistics.median_low(self._report_times.values()) - self._start_time
+            grace_s += GRACE_SMOOTHING * (2 * typical_s - grace_s)
+        return RoundTiming(max(1.0, scale), min(MAX_GRACE_S, max(MIN_GRACE_S, grace_s)))
 
     def list_dependencies(self) -> bytes:
         paths = [update.header.dependencies for updates in self.admitted.values() for update in updates]
@@ -186,6 +214,10 @@ class Round:
         if self.holders is None:
             if self._has_timed_out:
                 self._announce_result()
+            elif self.stage.now >= self._due_time:
+                self._due_time = math.inf
+                for node_id in sorted(self._awaited_ids):
+                    self.stage.send(node_id, TilesDue(self.round_id))
             return
         self.holders.advance()
         if not self.holders.is_proven:
@@ -196,24 +228,26 @@ class Round:
                 self.holders.attribute_timeout()
 
     def attribute_failures(self, monitor: DutyMonitor) -> None:
-        """Score the replicas' duties, once this round's step is saved."""
+        """Score the replicas' duties, once this round has failed or its step is saved."""
         if self.holders is None or not self._statements:
             return
+        if self.failure:  # an uncorroborated report of missing tiles counts against both sides
+            reporter_ids = set().union(*self._missing_reporters.values())
+            monitor.record_round("storing", "missed_storage", reporter_ids, reporter_ids)
+            monitor.record_round("publishing", "missed_aggregate", self._missing_reporters, self._missing_reporters)
+            return
         self.holders.attribute_failures(monitor)
-        contributor_ids = self.admitted.keys() & self.replicas.keys()
-        omitted_ids: dict[int, set[int]] = {}
-        backups = []
-        for index, statement in self._statements.items():
-            owner_id, target = self._get_owner_id(index), self._assignments[index].backup_target
-            omitted_ids.setdefault(owner_id, set()).update(contributor_ids - set(unpack_ids(statement.contributor_ids)))
-            if target:
-                backups.append(BackupRequest(statement.state_root, owner_id, target.node_id))
-        monitor.record_omissions(contributor_ids, omitted_ids)
+        monitor.record_omissions(self.admitted.keys() & self.replicas.keys(), self._list_omitted_ids())
+        backups = [
+            BackupRequest(statement.state_root, self._get_owner_id(index), target.node_id)
+            for index, statement in self._statements.items()
+            if (target := self._assignments[index].backup_target)
+        ]
         monitor.record_backups(backups)
         counts = Counter(node_id for node_ids in self._late_ids.values() for node_id in node_ids)
         late_ids = {node_id for node_id, count in counts.items() if is_corroborated(count, len(self._late_ids))}
         typical_time = statistics.median_low(self._report_times.values())
-        late_time = typical_time + self._get_aggregator_grace_s(typical_time) / 2
+        late_time = typical_time + LATE_FRACTION * self._get_aggregator_grace_s(typical_time)
         late_ids |= {node_id for node_id, report_time in self._report_times.items() if report_time > late_time}
         monitor.record_round("aggregating in time", "missed_aggregate", self._report_times, late_ids)
 
@@ -272,7 +306,7 @@ class Round:
                 tile_owners,
                 AggregatorDuty(duties[member], contributors, replica_contacts) if member in duties else None,
                 self._timeout_s,
-                GRACE_S,
+                self._grace_s,
                 backup_indices.get(member, []),
                 sorted(member.state_roots & named_roots),
             )
@@ -282,6 +316,15 @@ class Round:
 
     def _get_owner_id(self, tile_index: int) -> int:
         return self._assignments[tile_index].owner.node_id
+
+    def _list_omitted_ids(self) -> dict[int, set[int]]:
+        """Return, for each aggregator, the remaining contributors that some of its tiles lack."""
+        contributor_ids = self.admitted.keys() & self.replicas.keys()
+        omitted_ids: dict[int, set[int]] = {}
+        for index, statement in self._statements.items():
+            missing_ids = contributor_ids.difference(unpack_ids(statement.contributor_ids))
+            omitted_ids.setdefault(self._get_owner_id(index), set()).update(missing_ids)
+        return omitted_ids
 
     def _read_statement(self, node_id: int, signed: Signed) -> AggregateStatement:
         statement = signed.verify(AggregateStatement, self.stage.state.nodes[node_id].public_key)
@@ -295,14 +338,16 @@ class Round:
         return statement
 
     def _get_aggregator_grace_s(self, typical_time: float) -> float:
-        return max(2 * GRACE_S, (typical_time - self._start_time) / 2)
+        return max(2 * self._grace_s, (typical_time - self._start_time) / 2)
 
     def _stop_awaiting(self, node_id: int) -> None:
         self._awaited_ids.remove(node_id)
         if not self._awaited_ids:
             self._announce_result()
         elif 2 * len(self._statements) >= len(self._assignments) and len(self._report_times) > 1:
-            self._deadline = min(self._deadline, self.stage.now + self._get_aggregator_grace_s(self.stage.now))
+            now, grace_s = self.stage.now, self._get_aggregator_grace_s(self.stage.now)
+            if now + grace_s < self._deadline:
+                self._deadline, self._due_time = now + grace_s, now + DUE_FRACTION * grace_s
 
     def _open_tally(self, plurality_time: float) -> HolderTally:
         self._revision += 1

@@ -13,7 +13,7 @@ from swarmpipe.coordinator.supervisor.flow_control import FlowController
 from swarmpipe.coordinator.supervisor.grants import GrantTable
 from swarmpipe.coordinator.supervisor.holders import count_hosts
 from swarmpipe.coordinator.supervisor.rollback import RollbackRound
-from swarmpipe.coordinator.supervisor.round import Round
+from swarmpipe.coordinator.supervisor.round import Round, RoundTiming
 from swarmpipe.coordinator.supervisor.settlement import Settlement
 from swarmpipe.coordinator.supervisor.stage_status import describe_replicas, describe_traffic, get_median_return_s
 from swarmpipe.coordinator.supervisor.stage_wiring import StageWiring
@@ -77,7 +77,7 @@ class Supervisor:
         self._wiring = StageWiring(stage)
         self._failure = ""
         self._stop_reason = stage.state.stop_reason
-        self._timeout_scale = 1.0
+        self._timing = RoundTiming()
         self._training_loss = 0.0
         # After a failover, an empty roster must not unwire the stage or produce an empty step.
         inherited = statuses.get(stage.stage_index)
@@ -325,16 +325,17 @@ class Supervisor:
     def _start_round(self) -> None:
         stage = self.stage
         if stage.state.rollback:
-            self.round = RollbackRound(stage, self._list_replicas(), self._timeout_scale)
+            self.round = RollbackRound(stage, self._list_replicas(), self._timing)
         else:
-            self.round = Round(stage, self._list_replicas(), self.audits.excluded_ids, self._timeout_scale)
+            self.round = Round(stage, self._list_replicas(), self.audits.excluded_ids, self._timing)
         stage.emit("round_started", step=self.round.step, round_id=self.round.round_id)
         self.audits.on_round_started(self.round.round_id, self.round.admitted)
 
     def _advance_round(self, current: Round) -> None:
         stage = self.stage
         if current.failure:
-            self._timeout_scale = current.get_next_timeout_scale()
+            self._timing = current.get_next_timing()
+            current.attribute_failures(self._duty_monitor)
             return self._redo_round(current.failure)
         if self._record is None:
             if not (current.holders and current.holders.is_proven) or self.audits.is_blocking():
@@ -342,7 +343,7 @@ class Supervisor:
             if not current.participant_ids.isdisjoint(self.audits.excluded_ids):
                 return self._redo_round("the round contains a suspect")
             self._record, self._record_send_time = current.create_record(self.audits.get_outcomes()), 0.0
-            self._timeout_scale = current.get_next_timeout_scale()
+            self._timing = current.get_next_timing()
             self._is_roster_changed |= self._is_record_empty()
             stage.emit("round_prepared", step=current.step)
         if not self._record_send_time or stage.now >= self._record_send_time + RESEND_INTERVAL_S:

@@ -68,6 +68,10 @@ class Aggregator:
         self._window.stop_awaiting(node_id, time.monotonic())
         self._input_changes.notify()
 
+    def close_window(self) -> None:
+        self._window.expire(time.monotonic())
+        self._input_changes.notify()
+
     async def run(self) -> None:
         context, plan = self._context, self._state.plan
         parents = await self._load_parent_states()

@@ -11,7 +11,7 @@ from swarmpipe.optimization.state import decode_state
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.contact import COORDINATORS, WORKERS
 from swarmpipe.protocol.peer_messages import BackUpState, Chunks, Contribute, FetchPublished, Publish
-from swarmpipe.protocol.session_messages import ContributorLost, RoundPlan, StatesHeld
+from swarmpipe.protocol.session_messages import ContributorLost, RoundPlan, StatesHeld, TilesDue
 from swarmpipe.protocol.work import AggregateInput, ContributionStatement
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.runtime.tasks import Notifier
@@ -40,6 +40,7 @@ class Averager:
         self.handlers: Handlers = {
             RoundPlan: (self.handle_plan, COORDINATORS),
             ContributorLost: (self.handle_contributor_lost, COORDINATORS),
+            TilesDue: (self.handle_tiles_due, COORDINATORS),
             Contribute: (self.handle_contribution, WORKERS),
             Publish: (self.handle_publication, WORKERS),
             FetchPublished: (self.handle_fetch, WORKERS),
@@ -84,14 +85,23 @@ class Averager:
             if self._aggregator:
                 self._aggregator.stop_awaiting(message.node_id)
 
+    def handle_tiles_due(self, connection: Connection, message: TilesDue) -> None:
+        if self._aggregator and self.round and self.round.plan.round_id == message.round_id:
+            self._aggregator.close_window()
+
     async def handle_contribution(self, connection: Connection, message: Contribute) -> None:
-        statement = message.statement.verify(ContributionStatement, connection.peer.public_key)
-        if message.statement.signer_id != connection.peer.node_id:
-            raise ProtocolError(f"node {connection.peer.node_id} sent another node's contribution")
-        await self._wait_for_round(statement.round_id)
-        if self._aggregator is None:
-            raise ProtocolError(f"tile {statement.tile_index} has another aggregator in the admission plan")
-        self._aggregator.add_input(statement.tile_index, message)
+        try:
+            statement = message.statement.verify(ContributionStatement, connection.peer.public_key)
+            if message.statement.signer_id != connection.peer.node_id:
+                raise ProtocolError(f"node {connection.peer.node_id} sent another node's contribution")
+            await self._wait_for_round(statement.round_id)
+            if self._aggregator is None:
+                raise ProtocolError(f"tile {statement.tile_index} has another aggregator in the admission plan")
+            self._aggregator.add_input(statement.tile_index, message)
+        except ProtocolError:
+            if self._aggregator:
+                self._aggregator.stop_awaiting(connection.peer.node_id)
+            raise
 
     async def handle_publication(self, connection: Connection, message: Publish) -> None:
         state = await self._wait_for_round(message.round_id)

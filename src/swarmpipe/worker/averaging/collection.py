@@ -13,7 +13,9 @@ SILENCE_FRACTION = 0.1
 AGGREGATOR_SILENCE_COUNT = 2  # one aggregator may be silent for this many timeouts while others deliver
 # A tile with few copies spreads from replica to replica, so it is reported only after this many silence timeouts.
 FETCH_SILENCE_COUNT = 3
-LATE_FRACTION = 0.25  # of the typical aggregator's time; one that is later by this much is reported
+# An aggregator is reported if it is later than the typical one by more than a late contributor can make it.
+LATE_GRACE_COUNT = 1.25
+LATE_FRACTION = 0.5  # of the typical aggregator's time
 
 
 @dataclass(frozen=True)
@@ -61,5 +63,7 @@ class TileCollection:
         if not self._completion_times:
             return []
         typical_time = statistics.median_low(self._completion_times.values())
-        margin_s = max(self._state.plan.grace_s / 2, LATE_FRACTION * (typical_time - self._state.start_time))
+        margin_s = max(
+            LATE_GRACE_COUNT * self._state.plan.grace_s, LATE_FRACTION * (typical_time - self._state.start_time)
+        )
         return [node_id for node_id, time_s in self._completion_times.items() if time_s > typical_time + margin_s]

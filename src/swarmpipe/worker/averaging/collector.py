@@ -15,7 +15,6 @@ from swarmpipe.worker.averaging.round_state import RoundState
 from swarmpipe.worker.context import ReplicaContext
 
 RETRY_DELAY_FRACTION = 0.25  # of the plan's grace_s
-FETCH_TIMEOUT_SILENCE_COUNT = 2
 VALIDATION_BATCH_SIZE = 1 << 24  # parameters; a larger stage is validated while its other tiles arrive
 
 
@@ -57,18 +56,21 @@ class Collector:
             self._context.session.send(TilesMissing(self._result.round_id, indices, self._result.revision))
 
     async def _fetch_tile(self, index: int) -> None:
+        """Ask the sources in turn, and the aggregator last, since it has not sent the tile by itself."""
         state, digest = self._state, self.collection.digests[index]
-        timeout_s = FETCH_TIMEOUT_SILENCE_COUNT * self.collection.silence_s
-        while digest not in state.published:
-            if not (sources := [contact for contact in self._sources if contact.node_id not in state.lost_ids]):
-                return
+        sources = random.sample(self._sources, len(self._sources))
+        sources.sort(key=lambda contact: contact.node_id == state.get_aggregator_id(index))
+        while sources := [contact for contact in sources if contact.node_id not in state.lost_ids]:
+            sources.append(contact := sources.pop(0))
             with contextlib.suppress(UnavailableError):
                 reply = await self._context.endpoint.call(
-                    random.choice(sources), FetchPublished(digest), Chunks, timeout_s
+                    contact, FetchPublished(digest), Chunks, self.collection.silence_s
                 )
                 if reply.chunks and hash_bytes(reply.chunks[0]) == digest:
                     state.published[digest] = reply.chunks[0]
-                    return state.changes.notify()
+                    state.changes.notify()
+            if digest in state.published:
+                return
             await asyncio.sleep(RETRY_DELAY_FRACTION * state.plan.grace_s)
 
     async def _validate_tiles(self, indices: list[int]) -> None:

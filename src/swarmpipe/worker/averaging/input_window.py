@@ -31,10 +31,10 @@ class InputWindow:
         node_id, admitted = statement.signer_id, self._contributors.get(statement.signer_id, ())
         if tile_index not in self._positions:
             raise ProtocolError(f"tile {tile_index} has another aggregator in the admission plan")
-        if (inputs := self._inputs.get(tile_index)) is None:
-            raise UnavailableError(f"tile {tile_index} is closed")
         item = AggregateInput(statement, [hop_count for _, hop_count in admitted], payload)
         validate_contribution(self._layout.config, self._layout.tiles[tile_index], self._plan.round_id, admitted, item)
+        if (inputs := self._inputs.get(tile_index)) is None:
+            raise UnavailableError(f"tile {tile_index} is closed")
         if inputs.setdefault(node_id, item) is item:
             if self._awaited_counts.get(node_id, 0) > 1:
                 self._awaited_counts[node_id] -= 1
@@ -45,6 +45,9 @@ class InputWindow:
         self._awaited_counts.pop(node_id, None)
         if self._quorum_time is None and len(self._awaited_counts) <= (1 - QUORUM_FRACTION) * len(self._contributors):
             self._quorum_time = now
+
+    def expire(self, now: float) -> None:
+        self.deadline = min(self.deadline, now)
 
     def get_close_time(self, tile_index: int) -> float:
         """Earlier tiles get less grace, so they are published while later ones wait."""

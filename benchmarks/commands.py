@@ -31,9 +31,12 @@ STEPS_PER_DAY = 432
 IDENTITIES_PER_WORKER = 10  # the others have left
 
 
-def time_command(*arguments):
+def time_command(*arguments, output_path=None):
+    """output_path is deleted before each repetition."""
     durations_s = []
     for _ in range(REPEAT_COUNT):
+        if output_path:
+            output_path.unlink(missing_ok=True)
         start_time = time.perf_counter()
         subprocess.run([sys.executable, "-m", "swarmpipe", *map(str, arguments)], stdout=subprocess.DEVNULL, check=True)
         durations_s.append(time.perf_counter() - start_time)

@@ -117,11 +117,11 @@ def measure_operation_rate(config: RunConfig, thread_count: int, device: str) ->
     layout = create_layout(msgspec.structs.replace(config, stage_count=3, kept_activation_mib=0), 1)
     executor = StageExecutor(layout, select_precision(device), device)
     generator = np.random.default_rng(0)
-    executor.load_weights(0.02 * generator.standard_normal(layout.parameter_count, np.float32))
+    executor.load_weights(np.resize(0.02 * generator.standard_normal(100_003, np.float32), layout.parameter_count))
     inputs = generator.standard_normal((config.microbatch_size, config.sequence_length, config.width), np.float32)
     accumulator = np.zeros(layout.parameter_count, np.float32)
     durations_s: list[float] = []
-    while len(durations_s) < 3 or sum(durations_s) < BENCHMARK_DURATION_S:
+    while len(durations_s) < 2 or sum(durations_s[1:]) < BENCHMARK_DURATION_S:
         start_time = time.perf_counter()
         executor.backward(inputs, executor.forward(inputs), accumulator)
         durations_s.append(time.perf_counter() - start_time)

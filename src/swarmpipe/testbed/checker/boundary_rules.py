@@ -13,7 +13,14 @@ from swarmpipe.testbed.checker.truth import TIME_TOLERANCE_S, GroundTruth
 from swarmpipe.testbed.plan import REFEREE_NAME
 
 # A screen recognizes any one operation of these.
-GROSS_STRATEGIES = ("zero_activation", "noise_activation", "skip_layers", "random_update", "false_heartbeat")
+GROSS_STRATEGIES = (
+    "zero_activation",
+    "noise_activation",
+    "skip_layers",
+    "random_update",
+    "false_heartbeat",
+    "mutate_and_forge",
+)
 # An audit that replays only operations of these must fail.
 AUDITABLE_STRATEGIES = (*GROSS_STRATEGIES, "scaled_activation", "zero_update", "partial_weight_gradient")
 # Their victims can prove or observe each operation.

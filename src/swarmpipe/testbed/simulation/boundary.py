@@ -1,7 +1,7 @@
 """Oracles for the rules at the trust boundary that hold for any strategy. The checker adds those of known ones."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import AuditOutcomes, StageRecord
@@ -44,7 +44,7 @@ class BoundaryOracle:
         if (
             self._world.settings.scenario.run.get("max_window_size") == 1
         ):  # routing then needs only the nearest replicas
-            workers = [machine for machine in workers if machine.node.stage_index == 0]
+            workers = [machine for machine in workers if self._get_stage_index(machine) == 0]
         return [machine.name for machine in workers if self.work_times.get(machine.name, 0.0) <= start_time]
 
     def check_rejections(self) -> None:
@@ -61,13 +61,28 @@ class BoundaryOracle:
         assert state is not None
         for node_id in state.nodes:
             machine, credit = self._get_machine(node_id), state.ledger.get_credit(node_id)
-            if credit.void and not (machine.node.cheat or machine.has_departed or machine.has_lost_writes):
+            if credit.void and not (machine.node.cheat or machine.may_lose_evidence):
                 message = f"the honest node {node_id} ({machine.name}) has {credit.void} void credits"
                 self._findings.add_violation(Rule.LAB_FAILURES_COST_NO_PAY, message)
+
+    def check_optimizer_state(self, affected_names: Collection[str]) -> None:
+        """Promise 1: the state has a backup, so it survives the faults of any one worker."""
+        state, settings = self._oracle.state, self._world.settings
+        assert state is not None
+        is_disturbed = settings.scenario.cheaters or settings.message_fault_rate or settings.reset_rate
+        reset_count = sum(stage.optimizer.reset_count for stage in state.stages)
+        if reset_count and len(affected_names) <= 1 and not is_disturbed:
+            message = f"{reset_count} tiles lost their optimizer state, with faults only at {sorted(affected_names)}"
+            self._findings.add_violation(Promise.DURABILITY, message)
 
     def _get_machine(self, node_id: int) -> NodeMachine:
         assert self._oracle.state is not None
         return self._world.machines[self._oracle.state.nodes[node_id].account]
+
+    def _get_stage_index(self, machine: NodeMachine) -> int:
+        assert self._oracle.state is not None
+        nodes = reversed(self._oracle.state.nodes.values())
+        return next((node.stage_index for node in nodes if node.account == machine.name), 0)
 
     def _report_framing(self, message: str) -> None:
         self._findings.add_violation(Promise.CREDIT_AND_EXCLUSION, message)

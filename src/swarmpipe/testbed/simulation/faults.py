@@ -4,9 +4,10 @@ import functools
 import itertools
 from collections import Counter
 from collections.abc import Callable
+from typing import Any
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
-from swarmpipe.runlog.entries import PauseChanged, RollbackRequested
+from swarmpipe.runlog.entries import PauseChanged, RollbackRequested, SettingsChanged
 from swarmpipe.testbed.history import append_history
 from swarmpipe.testbed.node.conditions import Fault
 from swarmpipe.testbed.node.injection import drop_unsynced_writes, wipe_disk
@@ -49,6 +50,8 @@ PHASES = (
     "NodesFlagged committed",
     "RolesAssigned committed",
 )
+SETTINGS_CHANGES: list[dict[str, Any]] = [{"local_steps": 3}, {"step_interval_s": 1.5}, {"activation_bits": 6}]
+SAMPLE_SYNC_S = 0.5  # from a submission until the evidence of a sampled update is durable
 DURATIONS_S = (0.2, 1.0, 2.0, 4.0, 10.0)
 PHASE_TIMEOUT_S = 4.0  # a fault whose phase does not occur is then injected anyway
 
@@ -63,6 +66,8 @@ class FaultInjector:
         self._oracle = oracle
         self._environment = world.scheduler.environment
         self._random = world.random
+        self.affected_names: set[str] = set()  # of the machines whose process or link had a fault
+        self._fault_count = 0
         self._is_active = False
         self._recoveries: list[Callable[[], object]] = []
         self._fault_indices = itertools.count()
@@ -81,6 +86,8 @@ class FaultInjector:
             "freeze_leader": lambda machine: self._freeze_machine(self._get_leader()),
             "partition": lambda machine: self._partition_network(self._choose_target(machine)),
             "partition_leader": lambda machine: self._partition_network(self._get_leader()),
+            "stop_worker": self._stop_worker,
+            "change_settings": self._change_settings,
             "rollback": self._request_rollback,
             "pause_run": self._pause_run,
             "lost_commit_reply": lambda machine: setattr(world.log, "is_next_reply_lost", True),
@@ -117,10 +124,10 @@ class FaultInjector:
             world.start_machine(world.machines[name])
         if not planned.joiner_names:
             machine = self._random.choice([worker for worker in world.workers if not worker.has_departed])
-            machine.has_departed = True
-            if planned.event.action == "leave" and machine.leave and machine.process:
+            machine.has_departed = machine.may_lose_evidence = True
+            if planned.event.action == "leave" and machine.worker and machine.process:
                 append_history(world.directory, "leaving", name=machine.name)
-                machine.process.call_soon(machine.leave)
+                machine.process.call_soon(machine.worker.leave, True)
             else:
                 world.kill_machine(machine, is_silent=True)
 
@@ -134,6 +141,7 @@ class FaultInjector:
 
         def inject_fault(machine: NodeMachine, reached_phase: str = phase) -> None:
             if self._is_active:
+                self._fault_count += 1
                 self.counts.update([name, reached_phase])
                 append_history(self._world.directory, "fault", kind=name, phase=reached_phase, name=machine.name)
                 self.actions[name](machine)
@@ -168,11 +176,35 @@ class FaultInjector:
     def _crash_machines(self, machines: list[NodeMachine], is_power_cut: bool = False) -> None:
         world, is_silent = self._world, is_power_cut or self._random.random() < 0.3
         for machine in machines:
+            self.affected_names.add(machine.name)
             world.kill_machine(machine, is_silent)
             if is_power_cut:
-                machine.has_lost_writes, file_count = True, drop_unsynced_writes(machine.directory)
+                file_count = drop_unsynced_writes(machine.directory)
+                machine.may_lose_evidence |= self._may_have_unsynced_sample(machine)
                 append_history(world.directory, "power_cut", name=machine.name, truncated_file_count=file_count)
             self._schedule_recovery(functools.partial(world.start_machine, machine))
+
+    def _may_have_unsynced_sample(self, machine: NodeMachine) -> bool:
+        """An earlier fault can have delayed the notice of a sample, or its fsync."""
+        settings, has_earlier_fault = self._world.settings, self._fault_count > 1
+        is_recent = self._world.scheduler.now < machine.submit_time + SAMPLE_SYNC_S
+        return bool(is_recent or has_earlier_fault or settings.message_fault_rate or settings.reset_rate)
+
+    def _stop_worker(self, machine: NodeMachine) -> None:
+        """The volunteer stops or pauses it, and later continues."""
+        target = self._choose_target(machine)
+        if (worker := target.worker) and (process := target.process):
+            self.affected_names.add(target.name)
+            if self._random.random() < 0.5:
+                append_history(self._world.directory, "leaving", name=target.name)
+                process.call_soon(worker.leave, self._random.random() < 0.5)
+            else:
+                process.call_soon(worker.set_paused, True)
+                self._schedule_recovery(lambda: process.call_soon(worker.set_paused, False))
+
+    def _change_settings(self, machine: NodeMachine) -> None:
+        values = self._random.choice(SETTINGS_CHANGES)
+        self._environment.create_task(operate_run(self._world, SettingsChanged(values)))
 
     def _crash_stage(self, machine: NodeMachine) -> None:
         stage_index = self._random.choice(self._world.workers).node.stage_index
@@ -187,6 +219,7 @@ class FaultInjector:
             append_history(self._world.directory, "paused", name=machine.name)
             process = machine.process
             process.is_frozen = True
+            self.affected_names.add(machine.name)
             self._schedule_recovery(resume_process)
 
     def _request_rollback(self, machine: NodeMachine) -> None:
@@ -216,6 +249,7 @@ class FaultInjector:
             del conditions.faults[index]
             apply_conditions("event_ended")
 
+        self.affected_names.add(target.name)
         conditions.faults[index] = Fault(event, {target.name})
         apply_conditions("event_started")
         self._schedule_recovery(remove_condition)
@@ -229,6 +263,7 @@ class FaultInjector:
         cuts = [Partition(inside, outside), Partition(outside, inside)]
         cuts = self._random.sample(cuts, self._random.choice([1, 2]))
         world.network.partitions += cuts
+        self.affected_names.update(machine.name for machine in inside)
         names, index = [machine.name for machine in inside], next(self._fault_indices)
         direction = "both" if len(cuts) == 2 else "outbound" if cuts[0].senders is inside else "inbound"
         fields = {"event_index": index, "action": "partition", "names": names, "direction": direction}
@@ -251,5 +286,5 @@ class FaultInjector:
             return
         self._crash_machines([target])
         wipe_disk(world.directory, target.node)
-        target.has_lost_writes = True
+        target.may_lose_evidence = True
         append_history(world.directory, "wiped", name=target.name)

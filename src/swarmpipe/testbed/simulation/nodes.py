@@ -1,9 +1,9 @@
 """Creates a simulation's run directory, and runs the production process of each machine in it."""
 
 import asyncio
-import functools
 import math
 import random
+from dataclasses import replace
 from pathlib import Path
 
 from swarmpipe.config.run import RunConfig
@@ -27,7 +27,6 @@ from swarmpipe.testbed.simulation.world import NodeMachine, World
 from swarmpipe.worker.settings import WorkerSettings
 
 INVITE_TOKEN = b"simulation"
-INVITE = InviteCreated(InviteRecord(hash_bytes(INVITE_TOKEN), "simulation", max_node_count=1 << 30, is_trusted=True))
 LAB_PORT = 9000
 VOCABULARY_SIZE = 32
 DOCUMENT_COUNT = 100
@@ -67,6 +66,14 @@ async def operate_run(world: World, entry: OperatorEntry) -> str:
     return (await client.call(Operate(entry), OperateReply, math.inf)).rejection
 
 
+async def create_invites(world: World) -> None:
+    """Without a trusted invite, each worker has its own, and the run observes its host and chooses its stage."""
+    invites = [InviteRecord(hash_bytes(name.encode()), name, 1 << 30) for name in world.plan.get_names("worker")]
+    if world.settings.has_trusted_invite:
+        invites = [InviteRecord(hash_bytes(INVITE_TOKEN), "simulation", 1 << 30, is_trusted=True)]
+    await asyncio.gather(*(operate_run(world, InviteCreated(invite)) for invite in invites))
+
+
 async def run_node(world: World, machine: NodeMachine) -> None:
     node = machine.node
     if node.role == "coordinator":
@@ -79,14 +86,11 @@ async def run_node(world: World, machine: NodeMachine) -> None:
             Contact(FIRST_COORDINATOR_ID + index, world.network.interfaces[coordinator].address, LAB_PORT)
             for index, coordinator in enumerate(world.coordinators)
         ]
-        settings = WorkerSettings(
-            directory=machine.directory,
-            invite=Invite(coordinators, b"", INVITE_TOKEN),
-            account=node.name,
-            host_id=node.host_id,
-            stage_index=node.stage_index,
-            is_verbose=True,
-        )
-        worker = create_worker_class(world.plan, node.name, machine.injector)(settings)
-        machine.leave = functools.partial(worker.leave, True)
+        is_trusted = world.settings.has_trusted_invite
+        invite = Invite(coordinators, b"", INVITE_TOKEN if is_trusted else node.name.encode())
+        settings = WorkerSettings(directory=machine.directory, invite=invite, is_verbose=True)
+        if is_trusted:
+            settings = replace(settings, account=node.name, host_id=node.host_id, stage_index=node.stage_index)
+        machine.worker = worker = create_worker_class(world.plan, node.name, machine.injector)(settings)
         await worker.run()
+        machine.has_departed |= worker.is_run_finished

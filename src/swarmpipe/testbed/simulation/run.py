@@ -16,7 +16,7 @@ from swarmpipe.testbed.checker.findings import Findings
 from swarmpipe.testbed.simulation.boundary import BoundaryOracle
 from swarmpipe.testbed.simulation.environment import replace_environment
 from swarmpipe.testbed.simulation.faults import FaultInjector
-from swarmpipe.testbed.simulation.nodes import INVITE, operate_run, prepare_directory, run_node
+from swarmpipe.testbed.simulation.nodes import create_invites, operate_run, prepare_directory, run_node
 from swarmpipe.testbed.simulation.oracle import Oracle
 from swarmpipe.testbed.simulation.settings import SimulationSettings
 from swarmpipe.testbed.simulation.world import World
@@ -97,6 +97,7 @@ class Simulation:
             scheduler.environment.create_task(operate_run(world, FinishRequested()))
             self._wait_until(lambda: oracle.entry_counts["RunFinished"], lambda: "the end of the run")
         self.boundary.check_credit()
+        self.boundary.check_optimizer_state(self.faults.affected_names)
         self._advance_time()
         history.append_history(world.directory, "stopped", seconds=scheduler.now - start_time)
         findings = examine_run(world.directory)
@@ -129,7 +130,7 @@ class Simulation:
         for machine in world.machines.values():
             if machine.node.role != "worker":
                 world.start_machine(machine)
-        invitation = world.scheduler.environment.create_task(operate_run(world, INVITE))
+        invitation = world.scheduler.environment.create_task(create_invites(world))
         self._wait_until(invitation.done, lambda: "the invite")
         invitation.result()
         for machine in world.workers:

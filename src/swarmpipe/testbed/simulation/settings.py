@@ -40,6 +40,7 @@ class SimulationSettings:
     scenario: Scenario  # its duration_s is that of the faults
     recovery_timeout_s: float = 120.0  # for step 0, and for progress after the faults
     job_s: float = 0.1  # the mean duration of a job on a compute thread
+    has_trusted_invite: bool = True  # False lets the run observe hosts and choose stages
     finishes_run: bool = False  # ends with `admin finish`, which settles all credit
     fault_interval_s: float | None = None  # the mean; None injects no faults
     message_fault_rate: float = 0.0  # of delay spikes, and four times that of lost and late replies of the log
@@ -71,15 +72,19 @@ def sample_settings(seed: int) -> SimulationSettings:
     }
     if random.Random(f"passes {seed}").random() < 0.4:
         run |= LONG_PASSES
+    has_trusted_invite = bool(cheaters) or generator.random() < 0.6
     swarm = SwarmTable(
-        replicas_per_stage=replica_counts, coordinator_count=generator.choice([1, 3, 3, 5]) if has_faults else 1
+        replicas_per_stage=replica_counts,
+        host_count=generator.choice([None, 3]) if has_trusted_invite and not cheaters else None,
+        coordinator_count=generator.choice([1, 3, 3, 5]) if has_faults else 1,
     )
     retained_entry_count = generator.choice([4, 1000])
     return SimulationSettings(
         scenario=Scenario(seed=seed, duration_s=14.0, run=run, swarm=swarm, cheaters=cheaters),
+        has_trusted_invite=has_trusted_invite,
         finishes_run=generator.random() < 0.3,
-        fault_interval_s=generator.choice([1.5, 3.0, 6.0]) if has_faults else None,
-        message_fault_rate=generator.choice([0.0, 0.005, 0.02]) * has_faults,
+        fault_interval_s=generator.choice([1.5, 3.0, 8.0]) if has_faults else None,
+        message_fault_rate=generator.choice([0.0, 0.0, 0.005, 0.02]) * has_faults,
         reset_rate=generator.choice([0.0, 0.0, 0.002]) * has_faults,
         constants={
             **get_polling_constants(0.1),

@@ -16,6 +16,7 @@ from swarmpipe.testbed.simulation.log import ModelLog
 from swarmpipe.testbed.simulation.network import Interface, Network
 from swarmpipe.testbed.simulation.scheduler import Machine, Process, Scheduler
 from swarmpipe.testbed.simulation.settings import SimulationSettings
+from swarmpipe.worker.process import Worker
 
 RESTART_DELAY_S = 2.0  # of the service manager
 
@@ -37,11 +38,12 @@ class NodeMachine(Machine):
         self.node = node
         self.slowdown = node.slowdown
         self.directory = get_node_directory(world.directory, node.name)
-        self.injector = PhaseInjector(world.directory, node.name, world.reach_phase)
+        self.injector = PhaseInjector(world.directory, node.name, self._reach_phase)
         self.injector.apply_conditions(world.conditions)
-        self.leave: Callable[[], None] | None = None  # of a running worker
+        self.worker: Worker | None = None
         self.has_departed = not node.is_initial
-        self.has_lost_writes = False
+        self.may_lose_evidence = False  # by a fault that no protocol survives
+        self.submit_time = 0.0  # of its latest update
         self._world = world
 
     def handle_crash(self, error: BaseException) -> None:
@@ -60,6 +62,11 @@ class NodeMachine(Machine):
             wipe_disk(world.directory, self.node)
             append_history(world.directory, "wiped", name=self.name)
         world.scheduler.environment.call_later(RESTART_DELAY_S, world.start_machine, self)
+
+    def _reach_phase(self, phase: str) -> None:
+        if phase == "update_lodged":
+            self.submit_time = self._world.scheduler.now
+        self._world.reach_phase(phase)
 
 
 class World:
@@ -98,8 +105,8 @@ class World:
             except Exception as error:
                 process.call_soon(machine.handle_crash, error)
             else:
-                machine.has_departed = True
                 self.kill_machine(machine, is_silent=False)
+                self.scheduler.environment.call_later(RESTART_DELAY_S, self.start_machine, machine)
 
         if machine.process is None and not machine.has_departed:
             append_history(self.directory, "started", name=machine.name)
@@ -109,7 +116,7 @@ class World:
     def kill_machine(self, machine: NodeMachine, is_silent: bool) -> None:
         if process := machine.process:
             append_history(self.directory, "killed", name=machine.name)
-            machine.process = machine.leave = None
+            machine.process = machine.worker = None
             process.kill()
             self.network.remove_endpoints(machine, is_silent)
 

@@ -50,7 +50,7 @@ PHASES = (
     "NodesFlagged committed",
     "RolesAssigned committed",
 )
-SETTINGS_CHANGES: list[dict[str, Any]] = [{"local_steps": 3}, {"step_interval_s": 1.5}, {"activation_bits": 6}]
+SETTINGS_CHANGES: list[dict[str, Any]] = [{"microbatch_size": 2}, {"arithmetic": "fp32"}, {"learning_rate": 0.005}]
 SAMPLE_SYNC_S = 0.5  # from a submission until the evidence of a sampled update is durable
 DURATIONS_S = (0.2, 1.0, 2.0, 4.0, 10.0)
 PHASE_TIMEOUT_S = 4.0  # a fault whose phase does not occur is then injected anyway

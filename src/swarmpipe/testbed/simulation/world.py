@@ -2,6 +2,7 @@
 
 import math
 import random
+import traceback
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
@@ -51,7 +52,8 @@ class NodeMachine(Machine):
         world = self._world
         is_disk_error = isinstance(error, UserError) and world.conditions.find_events("fill_disk", self.name)
         if not (self.node.cheat or is_disk_error):
-            error.add_note(f"in {self.name}")
+            frame = traceback.extract_tb(error.__traceback__)[-1]
+            error.__notes__ = [f"in {frame.name} of {self.name}"]
             raise error
         append_history(world.directory, "exited", name=self.name, reason=repr(error), is_crash=False)
         world.kill_machine(self, is_silent=False)

@@ -14,10 +14,11 @@ from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import configure_process, select_precision
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.identity_messages import SEQUENCE_BITS, ConfirmRunning
-from swarmpipe.protocol.peer_messages import FetchChunks, FetchPublished
+from swarmpipe.protocol.peer_messages import Chunks, FetchChunks, FetchPublished
 from swarmpipe.protocol.session_messages import Credit, GetCredit, Heartbeat, Leave, Welcome
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.versions import check_wire_version
+from swarmpipe.replication.download import select_chunks
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import TaskSet
@@ -146,6 +147,7 @@ class Worker:
         self._sequences = itertools.count(identity.incarnation << SEQUENCE_BITS)
         self._compute = self.replica_class.compute_class()
         self._evidence = EvidenceStore(settings.directory / "evidence", settings.syncs_evidence)
+        self.endpoint.register(FetchChunks, self._serve_evidence, ["worker", "referee"], REPLY_PRIORITIES[FetchChunks])
         try:
             port = await self.endpoint.listen(settings.listen_host, settings.listen_port)
 
@@ -170,6 +172,10 @@ class Worker:
             self._emit_usage()
             self._compute.stop()
             await self.endpoint.close()
+
+    def _serve_evidence(self, connection: Connection, request: FetchChunks) -> Chunks:
+        """Answer until the first replica does. An audit can overtake the Welcome, and a refusal forfeits credit."""
+        return select_chunks(self._evidence.get(request.root), request)
 
     def _record_start_error(self, error: str) -> None:
         self._start_error = error

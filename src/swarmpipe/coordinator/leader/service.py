@@ -182,8 +182,10 @@ class LeaderService:
     async def _handle_operation(self, connection: Connection, message: Operate) -> OperateReply:
         entry, rejection = message.entry, ""
         self._get_leader()
-        if isinstance(entry, entries.RollbackRequested) and 0 <= entry.step <= self._state.step:
-            if rejection := await self._find_retention_fault(entry.step):
+        if isinstance(entry, entries.RollbackRequested):
+            # A step that is saved only while this request waits for the log would pass below, without its roots.
+            rejection = find_operator_rejection(self._state, entry, message.is_confirmed)
+            if rejection := rejection or await self._find_retention_fault(entry.step):
                 return OperateReply(rejection)
             entry = await asyncio.to_thread(create_rollback, self._log.replica.archive, entry.step)
 

@@ -54,18 +54,18 @@ class Simulation:
         self.faults = FaultInjector(self.world, self.oracle)
 
     def run(self) -> SimulationResult:
-        with self._enter_environment():
+        with self.enter_environment():
             return self._check_recovery(*self._run_scenario())
 
     def run_unchecked(self) -> None:
         """Stop at the end of the scenario, which leaves the directory for a report."""
         self.oracle.listeners.remove(self.boundary.check_entry)
-        with self._enter_environment():
+        with self.enter_environment():
             start_time, stop_time = self._run_scenario()
             history.append_history(self.world.directory, "stopped", seconds=stop_time - start_time)
 
     @contextlib.contextmanager
-    def _enter_environment(self) -> Iterator[None]:
+    def enter_environment(self) -> Iterator[None]:
         scheduler = self.world.scheduler
         with replace_environment(self.world):
             try:
@@ -81,7 +81,7 @@ class Simulation:
     def _run_scenario(self) -> tuple[float, float]:
         """Return its start and its end."""
         scheduler = self.world.scheduler
-        self._start_swarm()
+        self.start_swarm()
         scheduler.environment.call_soon(self.faults.start_faults)
         start_time = scheduler.now
         while scheduler.now < start_time + self.settings.scenario.duration_s:
@@ -95,7 +95,7 @@ class Simulation:
         self._wait_for_training(stop_time)
         if self.settings.finishes_run:
             scheduler.environment.create_task(operate_run(world, FinishRequested()))
-            self._wait_until(lambda: oracle.entry_counts["RunFinished"], lambda: "the end of the run")
+            self.wait_until(lambda: oracle.entry_counts["RunFinished"], lambda: "the end of the run")
         self.boundary.check_credit()
         self.boundary.check_optimizer_state(self.faults.affected_names)
         self._advance_time()
@@ -119,23 +119,23 @@ class Simulation:
         """The cheaters continue meanwhile."""
         oracle, boundary = self.oracle, self.boundary
         save_count = len(oracle.save_times)
-        self._wait_until(lambda: len(oracle.save_times) > save_count, lambda: f"a step after step {oracle.step}")
-        self._wait_until(lambda: boundary.is_training(self.faults.last_time), lambda: "a useful rate of honest work")
+        self.wait_until(lambda: len(oracle.save_times) > save_count, lambda: f"a step after step {oracle.step}")
+        self.wait_until(lambda: boundary.is_training(self.faults.last_time), lambda: "a useful rate of honest work")
         idle_names = functools.partial(boundary.list_idle_names, max(self.faults.last_time, stop_time - WORK_WINDOW_S))
-        self._wait_until(lambda: not idle_names(), lambda: f"saved work of {idle_names()}")
+        self.wait_until(lambda: not idle_names(), lambda: f"saved work of {idle_names()}")
 
-    def _start_swarm(self) -> None:
+    def start_swarm(self) -> None:
         world = self.world
         prepare_directory(world)
         for machine in world.machines.values():
             if machine.node.role != "worker":
                 world.start_machine(machine)
         invitation = world.scheduler.environment.create_task(create_invites(world))
-        self._wait_until(invitation.done, lambda: "the invite")
+        self.wait_until(invitation.done, lambda: "the invite")
         invitation.result()
         for machine in world.workers:
             world.start_machine(machine)
-        self._wait_until(lambda: self.oracle.step >= 0, lambda: "step 0")
+        self.wait_until(lambda: self.oracle.step >= 0, lambda: "step 0")
         assert self.oracle.state is not None
         world.conditions.coalition_ids = {node.account: node.node_id for node in self.oracle.state.nodes.values()}
         world.conditions.origin_time = history.get_true_time()
@@ -151,7 +151,7 @@ class Simulation:
         if violations := findings.list_violations():
             raise AssertionError("; ".join(violations))
 
-    def _wait_until(self, is_done: Callable[[], object], describe_subject: Callable[[], str]) -> None:
+    def wait_until(self, is_done: Callable[[], object], describe_subject: Callable[[], str]) -> None:
         timeout_s = self.settings.recovery_timeout_s
         deadline = self.world.scheduler.now + timeout_s
         while not is_done():

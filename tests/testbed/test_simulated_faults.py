@@ -1,0 +1,65 @@
+"""Faults that the seeded search has found, each reproduced without the chance that it needed."""
+
+import pytest
+
+from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
+from swarmpipe.runlog.entries import RollbackRequested
+from swarmpipe.runtime.events import EVENTS_FILE_NAME
+from swarmpipe.testbed.history import iterate_records
+from swarmpipe.testbed.plan import REFEREE_NAME
+from swarmpipe.testbed.scenario import Scenario, SwarmTable
+from swarmpipe.testbed.simulation.network import Partition
+from swarmpipe.testbed.simulation.nodes import operate_run
+from swarmpipe.testbed.simulation.run import Simulation
+from swarmpipe.testbed.simulation.settings import MINIMAL_MODEL, SimulationSettings
+
+
+@pytest.fixture
+def simulation(tmp_path):
+    run = {**MINIMAL_MODEL, "stage_count": 2, "step_interval_s": 2.0, "max_window_size": 1}
+    scenario = Scenario(duration_s=100, run=run, swarm=SwarmTable(replicas_per_stage=3))
+    simulation = Simulation(SimulationSettings(scenario=scenario), tmp_path)
+    with simulation.enter_environment():
+        simulation.start_swarm()
+        yield simulation
+
+
+def wait_for_task(simulation, task):
+    simulation.wait_until(task.done, lambda: "the task")
+    return task.result()
+
+
+def test_restarted_worker_serves_evidence_before_its_welcome(simulation):
+    world, killed = simulation.world, []
+
+    def restart_without_coordinator(machine):
+        killed.append(machine)
+        world.kill_machine(machine, is_silent=False)
+        world.network.partitions.append(Partition(world.coordinators, [machine]))
+        world.start_machine(machine)
+
+    world.phase_actions["update_lodged"] = restart_without_coordinator
+    simulation.wait_until(lambda: killed and world.network.endpoints.get(killed[0]), lambda: "the restart")
+    (worker,), referee = world.network.endpoints[killed[0]], world.machines[REFEREE_NAME]
+    events = iterate_records(killed[0].directory / EVENTS_FILE_NAME)
+    update_id = next(bytes.fromhex(event["update_id"]) for event in events if event["event"] == "update_lodged")
+    address = next(address for address, endpoint in world.network.listeners.items() if endpoint is worker)
+    connection = world.network.endpoints[referee][0].dial_address(*address)
+    call = referee.process.create_task(connection.call(FetchChunks(update_id, 0, 1, False), Chunks, 5.0))
+    assert len(wait_for_task(simulation, call).chunks) == 1
+    assert killed[0].worker.replica is None
+
+
+def test_rollback_to_a_step_that_is_being_saved_is_refused(simulation):
+    world, requests = simulation.world, []
+    environment = world.scheduler.environment
+
+    def request_rollback(machine):
+        world.log.lost_reply_rate = 1.0  # the leader then learns of its own commit a second later
+        requests.append(environment.create_task(operate_run(world, RollbackRequested(1))))
+        environment.call_later(0.5, setattr, world.log, "lost_reply_rate", 0.0)
+
+    world.phase_actions["step_proposed"] = request_rollback
+    simulation.wait_until(lambda: requests, lambda: "step 1")
+    assert "step 1 is not saved" in wait_for_task(simulation, requests[0])
+    simulation.wait_until(lambda: simulation.oracle.step >= 2, lambda: "step 2")

@@ -8,6 +8,7 @@ from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.history import iterate_records
 from swarmpipe.testbed.plan import REFEREE_NAME
 from swarmpipe.testbed.scenario import Scenario, SwarmTable
+from swarmpipe.testbed.simulation import log
 from swarmpipe.testbed.simulation.network import Partition
 from swarmpipe.testbed.simulation.nodes import operate_run
 from swarmpipe.testbed.simulation.run import Simulation
@@ -30,7 +31,7 @@ def wait_for_task(simulation, task):
 
 
 def test_restarted_worker_serves_evidence_before_its_welcome(simulation):
-    world, killed = simulation.world, []
+    world, killed, listener_count = simulation.world, [], len(simulation.world.network.listeners)
 
     def restart_without_coordinator(machine):
         killed.append(machine)
@@ -39,7 +40,7 @@ def test_restarted_worker_serves_evidence_before_its_welcome(simulation):
         world.start_machine(machine)
 
     world.phase_actions["update_lodged"] = restart_without_coordinator
-    simulation.wait_until(lambda: killed and world.network.endpoints.get(killed[0]), lambda: "the restart")
+    simulation.wait_until(lambda: killed and len(world.network.listeners) > listener_count, lambda: "the restart")
     (worker,), referee = world.network.endpoints[killed[0]], world.machines[REFEREE_NAME]
     events = iterate_records(killed[0].directory / EVENTS_FILE_NAME)
     update_id = next(bytes.fromhex(event["update_id"]) for event in events if event["event"] == "update_lodged")
@@ -50,14 +51,13 @@ def test_restarted_worker_serves_evidence_before_its_welcome(simulation):
     assert killed[0].worker.replica is None
 
 
-def test_rollback_to_a_step_that_is_being_saved_is_refused(simulation):
+def test_rollback_to_a_step_that_is_being_saved_is_refused(simulation, monkeypatch):
+    monkeypatch.setattr(log, "LATENCY_S", (0.5, 0.5))  # the request arrives during the commit
     world, requests = simulation.world, []
     environment = world.scheduler.environment
 
     def request_rollback(machine):
-        world.log.lost_reply_rate = 1.0  # the leader then learns of its own commit a second later
         requests.append(environment.create_task(operate_run(world, RollbackRequested(1))))
-        environment.call_later(0.5, setattr, world.log, "lost_reply_rate", 0.0)
 
     world.phase_actions["step_proposed"] = request_rollback
     simulation.wait_until(lambda: requests, lambda: "step 1")

@@ -31,17 +31,18 @@ def wait_for_task(simulation, task):
 
 
 def test_restarted_worker_serves_evidence_before_its_welcome(simulation):
-    world, killed, listener_count = simulation.world, [], len(simulation.world.network.listeners)
+    world, killed = simulation.world, []
 
-    def restart_without_coordinator(machine):
+    def restart_without_welcome(machine):
         killed.append(machine)
         world.kill_machine(machine, is_silent=False)
-        world.network.partitions.append(Partition(world.coordinators, [machine]))
+        cut = Partition(world.coordinators, [machine])
+        world.phase_actions["Register"] = lambda coordinator: world.network.partitions.append(cut)
         world.start_machine(machine)
 
-    world.phase_actions["update_lodged"] = restart_without_coordinator
-    simulation.wait_until(lambda: killed and len(world.network.listeners) > listener_count, lambda: "the restart")
-    (worker,), referee = world.network.endpoints[killed[0]], world.machines[REFEREE_NAME]
+    world.phase_actions["update_lodged"] = restart_without_welcome
+    simulation.wait_until(lambda: world.network.partitions, lambda: "the restart")
+    worker, referee = killed[0].worker.endpoint, world.machines[REFEREE_NAME]
     events = iterate_records(killed[0].directory / EVENTS_FILE_NAME)
     update_id = next(bytes.fromhex(event["update_id"]) for event in events if event["event"] == "update_lodged")
     address = next(address for address, endpoint in world.network.listeners.items() if endpoint is worker)

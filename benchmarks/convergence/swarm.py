@@ -29,7 +29,7 @@ CURVE_POINT_COUNT = 10
 class Replica:
     def __init__(self, layout: StageLayout, saved: Floats) -> None:
         self.layout, self.saved = layout, saved
-        self.executor = StageExecutor(layout, select_precision())
+        self.executor = StageExecutor(layout, select_precision("cpu", layout.config.arithmetic))
         self.accumulator = np.zeros(layout.parameter_count, np.float32)
         self.hop_count = 0
         self.updates: list[tuple[int, int, list[bytes]]] = []  # step, hop count, payloads

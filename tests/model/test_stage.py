@@ -3,19 +3,25 @@ import pytest
 import torch
 
 from swarmpipe.config.run import create_config
-from swarmpipe.model import layers, stage_pass, torch_operations
+from swarmpipe.model import stage_pass, torch_operations, weight_gradients
 from swarmpipe.model.evaluation import compute_heldout_loss
 from swarmpipe.model.hardware import select_precision
 from swarmpipe.runtime.errors import UserError
 from tests.model.reference import compute_reference
 from tests.model.stages import NEW_BLOCK, create_stage
 
-TOLERANCES = {"fp64": 5e-7, "fp32": 5e-6, "bf16": 4e-2}  # stage boundaries and the accumulator are always float32
+TOLERANCES = {
+    "fp64": 5e-7,
+    "fp32": 5e-6,
+    "bf16": 4e-2,
+    "int8": 0.15,
+}  # stage boundaries and the accumulator are always float32
 BACKENDS = [
-    ("cpu", "fp32"),  # test_exactness.py compares the other builds with these two
+    ("cpu", "fp32"),  # test_exactness.py compares the other builds with these three
     ("cpu", "bf16"),
-    *(("torch", precision) for precision in TOLERANCES),
-    *(("cuda", precision) for precision in TOLERANCES if torch.cuda.is_available()),
+    ("cpu", "int8"),
+    *(("torch", precision) for precision in ("fp64", "fp32", "bf16")),
+    *(("cuda", precision) for precision in ("fp32", "bf16") if torch.cuda.is_available()),
 ]
 SHAPES = {
     "tiny": ({}, 5, 128),
@@ -71,7 +77,7 @@ def test_pipeline_gradients_match_a_single_process_model(shape, backend, precisi
 @pytest.mark.parametrize(("backend", "precision"), BACKENDS)
 def test_banded_logits_and_weight_gradients_match_the_reference(monkeypatch, backend, precision):
     monkeypatch.setattr(stage_pass, "HEAD_BAND_ROWS", 30)
-    monkeypatch.setattr(layers, "MAX_SLICE_PARAMETERS", 64 * 40)
+    monkeypatch.setattr(weight_gradients, "MAX_SLICE_PARAMETERS", 64 * 40)
     monkeypatch.setattr(torch_operations, "_PRODUCT_BAND_SIZE", 64 * 50)
     check_pipeline(CONFIG, 2, 50, backend, precision)
 
@@ -90,7 +96,7 @@ def test_backward_adds_to_the_accumulator_and_accepts_read_only_arguments(backen
     np.testing.assert_array_equal([inputs, gradient], create_activations(2, 2, 32))
 
 
-@pytest.mark.parametrize(("backend", "precision"), BACKENDS[:2])
+@pytest.mark.parametrize(("backend", "precision"), BACKENDS[:3])
 def test_native_outputs_depend_only_on_the_sequence_prefix(backend, precision):
     stage, _ = create_stage(CONFIG, 1, backend, precision)
     inputs = create_activations(6, 128)

@@ -14,7 +14,7 @@ from tests.verification.test_verifier import verify_forged_header
 NEW_BLOCK = {"key_value_head_count": 1, "query_key_norm": True, "norm_gains": True}
 
 
-@pytest.mark.parametrize("precision", ["fp32", "bf16"])
+@pytest.mark.parametrize("precision", ["fp32", "bf16", "int8"])
 def test_portable_auditor_finds_no_differing_bit(tmp_path, monkeypatch, precision):
     swarm = Miniature(tmp_path, precision=precision, sequence_length=32, **NEW_BLOCK)
     updates = swarm.create_updates()

@@ -17,6 +17,8 @@ class ModelConfig(msgspec.Struct, frozen=True, kw_only=True):
     model: str
     stage_count: Annotated[int, Meta(ge=2, le=256)]
     seed: Index = 0
+    initial_weights: str | None = None  # a Hugging Face directory or Hub name
+    initial_weights_roots: tuple[str, ...] = ()  # of step 0, by stage, in hexadecimal; set when the run is created
     width: Count
     feed_forward_width: Count
     head_width: Count

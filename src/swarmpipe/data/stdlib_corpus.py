@@ -5,6 +5,7 @@ import sysconfig
 from pathlib import Path
 
 from swarmpipe.data.manifest import BYTE_VOCABULARY_SIZE
+from swarmpipe.data.tokenization import DocumentEncoder
 from swarmpipe.data.writer import write_dataset
 
 HELDOUT_FRACTION = 0.03  # about 50 files in each held-out split, or 20 without CPython's test package
@@ -19,12 +20,18 @@ def list_stdlib_files() -> list[Path]:
     return sorted(path for path in paths if path.is_file())
 
 
-def prepare_stdlib_corpus(output_directory: Path) -> None:
-    """Write the corpus into an absent or empty directory. Its content depends only on the Python installation."""
+def prepare_stdlib_corpus(output_directory: Path, encoder: DocumentEncoder | None = None) -> None:
+    """Write the corpus into an absent or empty directory. Its content depends only on the Python installation.
+
+    Without an encoder, the tokens are the bytes of the files.
+    """
+    documents = [path.read_bytes() for path in list_stdlib_files()]
+    if encoder is not None:
+        documents = encoder.encode_documents([document.decode(errors="replace") for document in documents])
     write_dataset(
         output_directory,
-        (path.read_bytes() for path in list_stdlib_files()),
-        vocabulary_size=BYTE_VOCABULARY_SIZE,
-        tokenizer_json=None,
+        documents,
+        vocabulary_size=encoder.vocabulary_size if encoder else BYTE_VOCABULARY_SIZE,
+        tokenizer_json=encoder.tokenizer_json if encoder else None,
         heldout_fraction=HELDOUT_FRACTION,
     )

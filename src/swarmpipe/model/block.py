@@ -5,9 +5,11 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from swarmpipe.config.model import ModelConfig
-from swarmpipe.model.layers import Layer, Linear, Norm, WeightGradients
+from swarmpipe.model.integer_linear import Linear, create_linear
+from swarmpipe.model.layers import Norm
 from swarmpipe.model.layout import Matrix
 from swarmpipe.model.operations import Array, Chunk, Operations
+from swarmpipe.model.weight_gradients import Layer, WeightGradients
 
 
 class Trace(NamedTuple):
@@ -34,8 +36,8 @@ class Block:
     ) -> None:
         """matrices are those of the stage, by name."""
 
-        def create_linear(*names: str) -> Linear:
-            return Linear(operations, [matrices[f"model.layers.{index}.{name}_proj.weight"] for name in names])
+        def create_projection(*names: str) -> Linear:
+            return create_linear(operations, [matrices[f"model.layers.{index}.{name}_proj.weight"] for name in names])
 
         def create_norm(name: str, width: int) -> Norm:
             return Norm(operations, matrices.get(f"model.layers.{index}.{name}.weight"), width, config.norm_epsilon)
@@ -44,11 +46,11 @@ class Block:
         self._config = config
         self._rotary = rotary
         self._attention_norm = create_norm("input_layernorm", config.width)
-        self._query_key_value = create_linear("self_attn.q", "self_attn.k", "self_attn.v")
-        self._output = create_linear("self_attn.o")
+        self._query_key_value = create_projection("self_attn.q", "self_attn.k", "self_attn.v")
+        self._output = create_projection("self_attn.o")
         self._feed_forward_norm = create_norm("post_attention_layernorm", config.width)
-        self._gate_up = create_linear("mlp.gate", "mlp.up")
-        self._down = create_linear("mlp.down")
+        self._gate_up = create_projection("mlp.gate", "mlp.up")
+        self._down = create_projection("mlp.down")
         self._rotated_columns = slice(config.width + config.key_value_width)
         head_columns = {"q": slice(config.width), "k": slice(config.width, self._rotated_columns.stop)}
         self._head_norms = [

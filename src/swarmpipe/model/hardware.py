@@ -67,5 +67,5 @@ def _import_torch_operations(device: str) -> "type[TorchOperations]":
     try:
         from swarmpipe.model.torch_operations import TorchOperations
     except ModuleNotFoundError as error:
-        raise UserError(f"device={device!r} needs torch: pip install torch==2.13.0") from error
+        raise UserError(f"device={device!r} needs torch: pip install 'swarmpipe[cuda]'") from error
     return TorchOperations

@@ -1,120 +1,102 @@
-"""The layers that own weights, and the operands of their weight gradients."""
+"""The layers that own weights, in floating point. Each implements weight_gradients.Layer."""
 
 import functools
-from collections.abc import Callable, Iterator, Sequence
-from typing import Protocol
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from swarmpipe.model.accumulator import Accumulator, get_gradient
 from swarmpipe.model.layout import Matrix
 from swarmpipe.model.operations import Array, Chunk, Indices, Operations
+from swarmpipe.model.weight_gradients import GradientSlice, GradientTerms, WeightGradients, split_rows
 from swarmpipe.runtime.arrays import Floats
 
-GradientSlice = Callable[[], None]
 
-MAX_SLICE_PARAMETERS = 1 << 26  # about 2% of a 20b hop
-
-
-class Layer(Protocol):
-    matrices: Sequence[Matrix]
-    weights: Array
-
-    def load_rows(self, matrix: Matrix, first_row: int, values: Floats) -> None: ...
-
-    def create_slices(
-        self, chunks: Sequence[tuple[Array, ...]], sequence_count: int, accumulator: Accumulator
-    ) -> Iterator[GradientSlice]:
-        """Yield functions that add the weight gradient of the operands that each chunk recorded."""
+def list_row_ranges(matrices: Sequence[Matrix]) -> dict[Matrix, slice]:
+    """Return the rows of each of some adjacent matrices in their concatenation."""
+    first_rows = {matrix: (matrix.start - matrices[0].start) // matrix.column_count for matrix in matrices}
+    return {matrix: slice(row, row + matrix.row_count) for matrix, row in first_rows.items()}
 
 
-class WeightGradients:
-    """Receives the operands of one pass's weight gradients. Without an accumulator it keeps them for list_slices."""
+class _FloatTerms:
+    """Keeps each chunk's operands as they are."""
 
-    def __init__(self, accumulator: Accumulator | None) -> None:
-        self._accumulator = accumulator
-        self._operands: dict[Layer, dict[Chunk, tuple[Array, ...]]] = {}
+    def __init__(self, operations: Operations) -> None:
+        self._operations = operations
+        self._chunks: dict[Chunk, tuple[Array, ...]] = {}
 
-    def record(self, layer: Layer, chunk: Chunk, *operands: Array) -> None:
-        """The caller must not modify operands afterwards."""
-        if self._accumulator is None:
-            self._operands.setdefault(layer, {})[chunk] = operands
-        else:
-            for add_slice in layer.create_slices([operands], chunk.sequence_count, self._accumulator):
-                add_slice()
+    def add_chunk(self, chunk: Chunk, *operands: Array) -> None:
+        self._chunks[chunk] = operands
 
-    def list_slices(self, accumulator: Accumulator) -> list[GradientSlice]:
-        slices: list[GradientSlice] = []
-        while self._operands:
-            layer, chunks = self._operands.popitem()
-            operands = [chunks[chunk] for chunk in sorted(chunks)]
-            functions = layer.create_slices(operands, next(iter(chunks)).sequence_count, accumulator)
-            slices += map(_release_after_call, functions)
-        return slices
+    def _join_operand(self, index: int, columns: slice = slice(None)) -> Array:
+        parts = [self._chunks[chunk][index][:, columns] for chunk in sorted(self._chunks)]
+        if len(parts) == 1:
+            return parts[0]
+        return self._operations.join_chunks(parts, next(iter(self._chunks)).sequence_count)
 
 
-class Linear:
-    """One or more matrices with the same input, applied as a single matrix."""
+class _ProductTerms(_FloatTerms):
+    """The operands are the gradient of the outputs, and the inputs."""
 
+    def __init__(self, operations: Operations, row_ranges: dict[Matrix, slice]) -> None:
+        super().__init__(operations)
+        self._row_ranges = row_ranges
+
+    def create_slices(self, matrix: Matrix, target: Floats) -> Iterator[GradientSlice]:
+        for row, rows in split_rows(target):
+            yield functools.partial(self._add_product, rows, self._row_ranges[matrix].start + row)
+
+    def _add_product(self, target: Floats, first_row: int) -> None:
+        gradient = self._join_operand(0, slice(first_row, first_row + len(target)))
+        self._operations.accumulate_product(target, gradient.T, self._join_operand(1))
+
+
+class _RowTerms(_FloatTerms):
+    """The operands are rows and, unless the matrix has a single row, their indices in it [sequences, tokens]."""
+
+    def create_slices(self, matrix: Matrix, target: Floats) -> Iterator[GradientSlice]:
+        yield functools.partial(self._add_rows, target)
+
+    def _add_rows(self, target: Floats) -> None:
+        rows = self._join_operand(0)
+        indices = [tokens for chunk in sorted(self._chunks) for tokens in self._chunks[chunk][1:]]
+        flat_indices = np.hstack(indices).reshape(-1) if indices else np.zeros(len(rows), np.int64)
+        self._operations.accumulate_rows(target, flat_indices, rows)
+
+
+class _FloatMatrices:
     def __init__(self, operations: Operations, matrices: Sequence[Matrix]) -> None:
         self.matrices = matrices
-        self.weights = operations.create_weights(sum(matrix.row_count for matrix in matrices), matrices[0].column_count)
         self._operations = operations
+        self._row_ranges = list_row_ranges(matrices)
+        self._weights = operations.create_weights(self._row_ranges[matrices[-1]].stop, matrices[0].column_count)
+
+    def count_weight_bytes(self) -> int:
+        return int(self._weights.nbytes)
 
     def load_rows(self, matrix: Matrix, first_row: int, values: Floats) -> None:
-        first_row += self._get_first_row(matrix)
-        self._operations.store_weights(self.weights[first_row : first_row + len(values)], values)
+        first_row += self._row_ranges[matrix].start
+        self._operations.store_weights(self._weights[first_row : first_row + len(values)], values)
+
+
+class FloatLinear(_FloatMatrices):
+    """One or more adjacent matrices with the same input, applied as a single matrix."""
 
     def forward(self, inputs: Array) -> Array:
-        return self._operations.multiply(inputs, self.weights.T)
+        return self._operations.multiply(inputs, self._weights.T)
 
     def compute_input_gradient(self, gradient: Array) -> Array:
-        return self._operations.multiply(gradient, self.weights)
+        return self._operations.multiply(gradient, self._weights)
 
-    def create_slices(
-        self, chunks: Sequence[tuple[Array, ...]], sequence_count: int, accumulator: Accumulator
-    ) -> Iterator[GradientSlice]:
-        """The operands are the gradient of the outputs, and the inputs."""
-
-        def add_rows(target: Floats, first_row: int) -> None:
-            rows = slice(first_row, first_row + len(target))
-            gradient = _join_chunks(self._operations, [chunk[0][:, rows] for chunk in chunks], sequence_count)
-            inputs = _join_chunks(self._operations, [chunk[1] for chunk in chunks], sequence_count)
-            self._operations.accumulate_product(target, gradient.T, inputs)
-
-        for matrix in self.matrices:
-            if (target := get_gradient(accumulator, matrix)) is not None:
-                slice_rows = max(1, MAX_SLICE_PARAMETERS // matrix.column_count)
-                for row in range(0, matrix.row_count, slice_rows):
-                    yield functools.partial(add_rows, target[row : row + slice_rows], self._get_first_row(matrix) + row)
-
-    def _get_first_row(self, matrix: Matrix) -> int:
-        return (matrix.start - self.matrices[0].start) // matrix.column_count
+    def create_terms(self, matrices: Sequence[Matrix], row_count: int) -> GradientTerms:
+        return _ProductTerms(self._operations, self._row_ranges)
 
 
-class Embedding:
-    def __init__(self, operations: Operations, matrix: Matrix) -> None:
-        self.matrices: Sequence[Matrix] = [matrix]
-        self.weights = operations.create_weights(matrix.row_count, matrix.column_count)
-        self._operations = operations
-
-    def load_rows(self, matrix: Matrix, first_row: int, values: Floats) -> None:
-        self._operations.store_weights(self.weights[first_row : first_row + len(values)], values)
-
+class Embedding(_FloatMatrices):
     def forward(self, indices: Indices) -> Array:
-        return self._operations.gather_rows(self.weights, indices)
+        return self._operations.gather_rows(self._weights, indices)
 
-    def create_slices(
-        self, chunks: Sequence[tuple[Array, ...]], sequence_count: int, accumulator: Accumulator
-    ) -> Iterator[GradientSlice]:
-        """The operands are the gradient of the outputs, and the tokens [sequences, tokens of the chunk]."""
-
-        def add_rows(target: Floats) -> None:
-            gradient = _join_chunks(self._operations, [chunk[0] for chunk in chunks], sequence_count)
-            self._operations.accumulate_rows(target, np.hstack([chunk[1] for chunk in chunks]).reshape(-1), gradient)
-
-        if (target := get_gradient(accumulator, self.matrices[0])) is not None:
-            yield functools.partial(add_rows, target)
+    def create_terms(self, matrices: Sequence[Matrix], row_count: int) -> GradientTerms:
+        return _RowTerms(self._operations)
 
 
 class Norm:
@@ -122,41 +104,25 @@ class Norm:
 
     def __init__(self, operations: Operations, matrix: Matrix | None, width: int, epsilon: float) -> None:
         self.matrices: Sequence[Matrix] = [matrix] if matrix else []
-        self.weights = operations.import_array(np.ones(width, np.float32))
         self._operations = operations
+        self._gains = operations.import_array(np.ones(width, np.float32))
         self._epsilon = epsilon
 
+    def count_weight_bytes(self) -> int:
+        return int(self._gains.nbytes)
+
     def load_rows(self, matrix: Matrix, first_row: int, values: Floats) -> None:
-        self.weights = self._operations.import_array(1 + values[0])
+        self._gains = self._operations.import_array(1 + values[0])
 
     def forward(self, inputs: Array, outputs: Array | None = None) -> Array:
-        return self._operations.normalize(inputs, self.weights, self._epsilon, outputs)
+        return self._operations.normalize(inputs, self._gains, self._epsilon, outputs)
 
     def backward(self, inputs: Array, gradient: Array, chunk: Chunk, gradients: WeightGradients) -> None:
         """Replace gradient by that of inputs."""
         is_learned = bool(self.matrices)
-        sums = self._operations.differentiate_norm(inputs, self.weights, self._epsilon, gradient, is_learned=is_learned)
+        sums = self._operations.differentiate_norm(inputs, self._gains, self._epsilon, gradient, is_learned=is_learned)
         if is_learned:
             gradients.record(self, chunk, sums)
 
-    def create_slices(
-        self, chunks: Sequence[tuple[Array, ...]], sequence_count: int, accumulator: Accumulator
-    ) -> Iterator[GradientSlice]:
-        """The operand is rows of partial sums."""
-
-        def add_rows(target: Floats) -> None:
-            sums = _join_chunks(self._operations, [chunk[0] for chunk in chunks], sequence_count)
-            self._operations.accumulate_rows(target, np.zeros(len(sums), np.int64), sums)
-
-        if (target := get_gradient(accumulator, self.matrices[0])) is not None:
-            yield functools.partial(add_rows, target)
-
-
-def _join_chunks(operations: Operations, chunks: Sequence[Array], sequence_count: int) -> Array:
-    return chunks[0] if len(chunks) == 1 else operations.join_chunks(chunks, sequence_count)
-
-
-def _release_after_call(function: GradientSlice) -> GradientSlice:
-    """The result frees the operands of function when called, even if the caller keeps it."""
-    functions = [function]
-    return lambda: functions.pop()()
+    def create_terms(self, matrices: Sequence[Matrix], row_count: int) -> GradientTerms:
+        return _RowTerms(self._operations)

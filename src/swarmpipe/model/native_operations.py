@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swarmpipe.config.types import Arithmetic, Precision
+from swarmpipe.model.integer_operands import IntegerOperand
 from swarmpipe.model.operations import Chunk, Indices
 from swarmpipe.model.threads import run_ranges
 from swarmpipe.runtime.arrays import Floats
@@ -25,7 +26,10 @@ def load_kernels(instruction_set: str) -> ModuleType:
 
 
 class NativeOperations:
-    """Implements Operations. Results depend on precision alone, not on instruction_set or thread_count."""
+    """Implements Operations. Results depend on precision alone, not on instruction_set or thread_count.
+
+    With "int8", linear layers use create_operand, and attention and the embedding remain in bfloat16.
+    """
 
     def __init__(self, precision: Precision, instruction_set: str, thread_count: int = 1) -> None:
         self.arithmetic: Arithmetic = precision
@@ -78,6 +82,9 @@ class NativeOperations:
 
     def accumulate_product(self, accumulator: Floats, left: Floats, right: Floats) -> None:
         self._multiply_into(accumulator, left, right, accumulate=True)
+
+    def create_operand(self, index_count: int, depth: int, *, is_right: bool = False) -> IntegerOperand:
+        return IntegerOperand(self._kernels, self._thread_count, index_count, depth, is_right=is_right)
 
     def normalize(self, inputs: Floats, gains: Floats, epsilon: float, outputs: Floats | None = None) -> Floats:
         outputs = np.empty(inputs.shape, np.float32) if outputs is None else outputs

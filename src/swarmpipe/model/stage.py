@@ -6,11 +6,13 @@ from swarmpipe.config.types import Precision
 from swarmpipe.model.accumulator import Accumulator
 from swarmpipe.model.block import Block
 from swarmpipe.model.hardware import configure_process, create_operations, select_precision
-from swarmpipe.model.layers import Embedding, Layer, Linear, Norm
+from swarmpipe.model.integer_linear import create_linear
+from swarmpipe.model.layers import Embedding, Norm
 from swarmpipe.model.layout import StageLayout, Tile, get_block_indices
 from swarmpipe.model.operations import Operations
 from swarmpipe.model.rotary import create_rotary_table
 from swarmpipe.model.stage_pass import StageModel, StagePass
+from swarmpipe.model.weight_gradients import Layer
 from swarmpipe.runtime.arrays import Floats, Tokens
 
 __all__ = ["StageExecutor", "configure_process", "select_precision"]
@@ -43,15 +45,16 @@ class StageExecutor:
         layers: list[Layer] = [layer for block in blocks for layer in block.layers]
         embedding = head = None
         if layout.is_first:
-            layers.append(embedding := Embedding(operations, layout.matrices[0]))
+            layers.append(embedding := Embedding(operations, layout.matrices[:1]))
         if layout.is_last:
             norm = Norm(operations, matrices.get("model.norm.weight"), config.width, config.norm_epsilon)
-            layers += (head := (norm, Linear(operations, layout.matrices[-1:])))
-        self.weight_bytes: int = sum(layer.weights.nbytes for layer in layers)
+            layers += (head := (norm, create_linear(operations, layout.matrices[-1:])))
+        self.weight_bytes: int = sum(layer.count_weight_bytes() for layer in layers)
         self._layers = {matrix: layer for layer in layers for matrix in layer.matrices}
         self._model = StageModel(layout, operations, embedding, blocks, head)
 
     def load_tile(self, tile: Tile, values: Floats) -> None:
+        """In int8, a load must cover every tile, in order."""
         matrix = self.layout.matrices[tile.matrix_index]
         first_row = (tile.start - matrix.start) // tile.column_count
         self._layers[matrix].load_rows(matrix, first_row, values.reshape(tile.row_count, tile.column_count))

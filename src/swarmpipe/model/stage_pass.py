@@ -8,13 +8,16 @@ import numpy as np
 
 from swarmpipe.model.accumulator import Accumulator
 from swarmpipe.model.block import AttentionState, Block, Trace
-from swarmpipe.model.layers import Embedding, GradientSlice, Linear, Norm, WeightGradients
+from swarmpipe.model.integer_linear import Linear
+from swarmpipe.model.integer_operands import BLOCK_DEPTH
+from swarmpipe.model.layers import Embedding, Norm
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.model.operations import Array, Chunk, Indices, Operations
+from swarmpipe.model.weight_gradients import GradientSlice, WeightGradients
 from swarmpipe.runtime.arrays import Floats, Tokens
 
 CHUNK_ALIGNMENT = 32  # tokens; the kernels' sums over tokens are defined in blocks of this size
-HEAD_BAND_ROWS = 512  # rows of logits that exist at one time, unless their gradient is deferred
+HEAD_BAND_ROWS = BLOCK_DEPTH  # rows of logits that exist at one time, unless their gradient is deferred
 
 
 @dataclass(frozen=True)

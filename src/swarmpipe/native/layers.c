@@ -1,6 +1,7 @@
 /* The kernels of a transformer stage. setup.py compiles this file once for each instruction set, as MODULE_NAME. */
 #include "attention.h"
 #include "cpu_features.h"
+#include "integer_matmul.h"
 
 #define GAIN_SUM_ROWS 32
 
@@ -149,4 +150,5 @@ KERNEL(convert_weights, "fB") {
 
 DEFINE_MODULE(MODULE_NAME, METHOD(multiply), METHOD(attend), METHOD(differentiate_attention), METHOD(rotate_heads),
               METHOD(normalize), METHOD(differentiate_norm), METHOD(apply_gate), METHOD(differentiate_gate),
-              METHOD(compute_cross_entropy), METHOD(add_rows), METHOD(convert_weights), METHOD(detect_features))
+              METHOD(compute_cross_entropy), METHOD(add_rows), METHOD(convert_weights), METHOD(detect_features),
+              METHOD(measure_operand), METHOD(quantize_operand), METHOD(multiply_integers))

@@ -19,6 +19,7 @@ from swarmpipe.operations.etcd_files import (
 from swarmpipe.operations.run_file import RunFile
 from swarmpipe.protocol.contact import Contact, Role
 from swarmpipe.protocol.signing import Signer
+from swarmpipe.replication.initial_step import store_initial_weights
 from swarmpipe.runlog.lab_directories import (
     AUTHORITY_DIRECTORY_NAME,
     DESCRIPTION_FILE_NAME,
@@ -55,7 +56,7 @@ def create_output_directory(path: Path) -> Iterator[Path]:
 def provision_lab(run_file: RunFile, directory: Path) -> None:
     create_lab_directories(
         directory,
-        run_file.config,
+        store_initial_weights(run_file.config, directory / "referee"),
         run_file.dataset,
         run_file.coordinators,
         run_file.referee,

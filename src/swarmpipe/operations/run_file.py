@@ -14,6 +14,7 @@ from swarmpipe.config.run import RunConfig, create_config
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.mixture import create_mix
 from swarmpipe.model.layout import create_layout
+from swarmpipe.model.pretrained import PretrainedModel, resolve_initial_weights
 from swarmpipe.optimization.state import get_state_size
 from swarmpipe.runlog.lab_directories import Address, format_address, parse_address
 from swarmpipe.runtime.errors import UserError
@@ -91,9 +92,9 @@ def parse_run_file(values: Mapping[str, Any], path: Path) -> RunFile:
     if not any(weights.values()):
         raise UserError("every dataset has weight=0")
     run_file = RunFile(
-        config=create_config(document.run),
+        config=create_config(resolve_initial_weights(document.run, path.parent)),
         dataset=dataset,
-        written_keys=frozenset(document.run),
+        written_keys=frozenset(document.run) - {"initial_weights"},  # which matters only for step 0
         weights=weights,
         coordinators=[parse_address(text) for text in lab.coordinators],
         referee=parse_address(lab.referee),
@@ -115,6 +116,8 @@ def check_dataset(run_file: RunFile) -> None:
             f"vocabulary_size={config.vocabulary_size} is below the {dataset.vocabulary_size} of dataset "
             f"{run_file.dataset}; set vocabulary_size = {dataset.vocabulary_size}"
         )
+    if config.initial_weights:
+        PretrainedModel(config.initial_weights).check_tokenizer(dataset.tokenizer_json)
     dataset.count_batches(config)
     create_mix(dataset, run_file.weights, config)
 

@@ -11,7 +11,7 @@ from swarmpipe.runtime.events import MAX_FILE_BYTES
 
 PROCESS_BYTES = 550e6  # the interpreter, torch, the connections, and up to 256 MiB of audit evidence
 LARGE_STAGE_BYTES = 2e9  # the tensors that a large stage keeps on the heap, and the gradients of an audit
-WEIGHT_BYTES: dict[Precision, int] = {"fp32": 4, "bf16": 2}
+WEIGHT_BYTES: dict[Precision, int] = {"fp32": 4, "bf16": 2, "int8": 2}
 RETAINED_SEGMENT_COUNT = 2  # each is a snapshot and the updates after it
 
 

@@ -120,13 +120,13 @@ class StageFollower:
         latest = history[-1]
         candidates = [s for s in reversed(history) if self.checkpoints.is_snapshot_step(s.step) or not s.update_root]
         if latest not in candidates:
-            is_seeded = bool(candidates) and candidates[0].step == 0
+            is_seeded = bool(candidates) and self._is_seeded(candidates[0])
             candidates.insert(len(candidates) if is_seeded or self._needs_earlier_steps else 0, latest)
         interrupted = [s for s in history if self._get_partial_path(s).exists()]
         for summary in interrupted + [summary for summary in candidates if summary not in interrupted]:
             self._prefetch_updates([later for later in history if later.step > summary.step])
             try:
-                if summary.step == 0:
+                if self._is_seeded(summary):
                     await asyncio.to_thread(self.checkpoints.create_initial_step, self.saved)
                 else:
                     await self._download_snapshot(summary)
@@ -134,6 +134,10 @@ class StageFollower:
             except UnavailableError as download_error:
                 error = download_error
         raise error
+
+    def _is_seeded(self, summary: StepSummary) -> bool:
+        """Return whether the step follows from the run's seed, so that it needs no download."""
+        return summary.step == 0 and self.saved.layout.config.initial_weights is None
 
     def _get_partial_path(self, summary: StepSummary) -> Path:
         return self.checkpoints.directory / f"partial-{summary.weights_root.hex()}"

@@ -95,6 +95,13 @@ class RunState(msgspec.Struct):
         return self.last_saved.step if self.last_saved else -1
 
     @property
+    def imposed_roots(self) -> list[bytes]:
+        """The weights root of each stage in the next step, if that is a rollback or has initial_weights."""
+        if self.rollback:
+            return self.rollback.weights_roots
+        return list(map(bytes.fromhex, self.config.initial_weights_roots)) if self.step < 0 else []
+
+    @property
     def next_step(self) -> int:
         return max(self.step + 1, self.restored_step)
 
@@ -191,9 +198,9 @@ class RunState(msgspec.Struct):
         """Return why record may not be part of the next step, or "". Every commit is conditional on this check."""
         if record.step != self.next_step:
             return f"step={record.step} does not follow the saved step {self.step}"
-        if self.rollback:
-            if record.update_root or record.weights_root != self.rollback.weights_roots[record.stage_index]:
-                return f"the record does not have the weights of step {self.rollback.step}"
+        if roots := self.imposed_roots:
+            if record.update_root or record.weights_root != roots[record.stage_index]:
+                return f"the record does not have the weights of step {self.rollback.step if self.rollback else 0}"
         elif self.has_training_ended or self.has_last_step or self.divergence:
             return self.stop_reason
         elif record.step and not record.update_root:

@@ -11,6 +11,7 @@ from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.config.presets import PRESETS
 from swarmpipe.config.run import RunConfig, create_config
 from swarmpipe.config.types import Count, Fraction, Index, Positive
+from swarmpipe.model.pretrained import resolve_initial_weights
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.testbed.cheaters.names import STRATEGIES
 
@@ -196,6 +197,7 @@ class Scenario(Table, frozen=True, kw_only=True):
 def read_scenario(path: Path) -> Scenario:
     try:
         scenario = msgspec.convert(tomllib.loads(path.read_text("utf-8-sig")), Scenario)
+        scenario = msgspec.structs.replace(scenario, run=resolve_initial_weights(scenario.run, path.parent))
         _validate_relations(scenario)
     except OSError as error:
         raise UserError(f"cannot read scenario {path}: {error.strerror}") from error

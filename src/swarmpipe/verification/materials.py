@@ -213,6 +213,12 @@ class Materials:
     precision: Precision
     is_referee: bool = False
     fetch_latest_pass: Callable[[], Awaitable[ReceiptTask | None]] | None = None  # of the subject, for screens
+
+    @property
+    def float_precision(self) -> Precision:
+        """For inexact work: the error of int8 exceeds the tolerances."""
+        return "bf16" if self.precision == "int8" else self.precision
+
     # Returns the layout that work of a version was computed with, or raises MissingWeightsError. None: layout.
     select_layout: Callable[[int], StageLayout] | None = None
 

@@ -168,7 +168,7 @@ class PassReplay:
         rows = slice(window.start * ACTIVATION_CHUNK_ROWS, window.stop * ACTIVATION_CHUNK_ROWS)
         root = receipt.output_root
         download = context.fetcher.fetch_range(self._node_id, root, chunk_count, window) if root else None
-        output, loss = await self.replay(context.materials.precision, accumulator)
+        output, loss = await self.replay(context.materials.float_precision, accumulator)
         if output is None or download is None:
             return
 

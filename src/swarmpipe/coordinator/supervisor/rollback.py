@@ -1,4 +1,4 @@
-"""The round of a rollback: replicas store the weights of an earlier step, and prove it as for any step."""
+"""The round of a rollback or of initial_weights: replicas store given weights, and prove it as for any step."""
 
 from collections.abc import Sequence
 
@@ -33,9 +33,8 @@ class RollbackRound(Round):
 
     def _send_plans(self, eligible: Sequence[Member]) -> None:
         stage = self.stage
-        assert stage.state.rollback is not None
         self._timeout_s = self._timeout_scale * (BASE_TIMEOUT_S + 4 * stage.layout.parameter_count / SLOW_LINK_RATE)
-        self._open_tally(stage.now).weights_root = stage.state.rollback.weights_roots[stage.stage_index]
+        self._open_tally(stage.now).weights_root = stage.state.imposed_roots[stage.stage_index]
         members = stage.random.sample(list(self.replicas.values()), len(self.replicas))
         one_per_host = select_independent(members, lambda member: member.host_key, SEED_COUNT)
         self._seed_ids = {member.node_id for member in list(dict.fromkeys([*one_per_host, *members]))[:SEED_COUNT]}

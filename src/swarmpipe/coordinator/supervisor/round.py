@@ -99,7 +99,7 @@ class Round:
         self._late_ids: dict[int, set[int]] = {}  # by reporter
         self._revision = -1
         self._update_root = b""
-        if self.step == 0:
+        if self.step == 0 and not stage.state.imposed_roots:
             self._announce_result()
         else:
             self._send_plans(eligible)

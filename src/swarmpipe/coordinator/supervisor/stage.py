@@ -324,7 +324,7 @@ class Supervisor:
 
     def _start_round(self) -> None:
         stage = self.stage
-        if stage.state.rollback:
+        if stage.state.imposed_roots:
             self.round = RollbackRound(stage, self._list_replicas(), self._timing)
         else:
             self.round = Round(stage, self._list_replicas(), self.audits.excluded_ids, self._timing)

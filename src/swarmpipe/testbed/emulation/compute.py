@@ -8,10 +8,10 @@ from typing import Any, TypeVar
 
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.model.accumulator import Accumulator
-from swarmpipe.model.layers import GradientSlice
 from swarmpipe.model.layout import StageLayout, Tile
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.model.stage_pass import StagePass
+from swarmpipe.model.weight_gradients import GradientSlice
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.testbed.emulation.costs import StageCosts, compute_stage_costs
 from swarmpipe.testbed.scenario import Scenario

@@ -12,14 +12,16 @@ import msgspec
 
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
+from swarmpipe.model.pretrained import PretrainedModel
 from swarmpipe.protocol.invite import Invite, format_invite
+from swarmpipe.replication.initial_step import store_initial_weights
 from swarmpipe.runlog.lab_directories import AUTHORITY_DIRECTORY_NAME, Address, LabDirectory, create_lab_directories
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.storage.files import create_directory, sync_directory, write_durably
 from swarmpipe.testbed import layout
 from swarmpipe.testbed.layout import Manifest
-from swarmpipe.testbed.plan import create_plan, get_coordinator_name
+from swarmpipe.testbed.plan import REFEREE_NAME, create_plan, get_coordinator_name
 from swarmpipe.testbed.scenario import Scenario
 from swarmpipe.transport.certificates import CertificateAuthority
 
@@ -93,7 +95,10 @@ def prepare_lab(
     if len(addresses) == 1:
         for port in ports:
             check_port(LOOPBACK, port)
+    if config.initial_weights and scenario.dataset:
+        PretrainedModel(config.initial_weights).check_tokenizer(Dataset.open(scenario.dataset).tokenizer_json)
     layout.create_empty_directory(directory)
+    config = store_initial_weights(config, layout.get_node_directory(directory, REFEREE_NAME))
     hosts = [addresses[node.machine_index] for node in plan.nodes.values() if node.role != "worker"]
     *coordinators, referee = zip(hosts, ports, strict=False)
     create_lab_directories(
@@ -138,7 +143,9 @@ def prepare_dataset(directory: Path, manifest: Manifest) -> None:
     """Write the default corpus if the scenario names no dataset and this machine runs a lab node."""
     scenario = manifest.scenario
     if scenario.dataset is None and manifest.machine_index <= scenario.swarm.coordinator_count:
-        prepare_stdlib_corpus(Path(layout.get_dataset_location(directory, scenario)))
+        location = scenario.run.get("initial_weights")
+        encoder = None if location is None else PretrainedModel(location).create_encoder()
+        prepare_stdlib_corpus(Path(layout.get_dataset_location(directory, scenario)), encoder)
 
 
 def redirect_events(directory: Path, manifest: Manifest, events_directory: Path) -> None:

@@ -1,0 +1,132 @@
+"""A linear layer whose three products are in int8."""
+
+import functools
+from collections.abc import Callable, Iterator, Sequence
+
+import numpy as np
+
+from swarmpipe.model.integer_operands import BLOCK_DEPTH, IntegerOperand
+from swarmpipe.model.layers import FloatLinear, list_row_ranges
+from swarmpipe.model.layout import Matrix
+from swarmpipe.model.native_operations import NativeOperations
+from swarmpipe.model.operations import Chunk, Operations
+from swarmpipe.model.weight_gradients import GradientSlice, GradientTerms, split_rows
+from swarmpipe.runtime.arrays import Floats
+
+
+class _RowBlocks:
+    """Collects row_count rows in any order, and calls store(first_row, rows) for each complete BLOCK_DEPTH of them."""
+
+    def __init__(self, row_count: int, store: Callable[[int, Floats], None]) -> None:
+        self._row_count = row_count
+        self._store = store
+        self._parts: dict[int, dict[int, Floats]] = {}  # by the first row of the block, then of the part
+
+    def add_rows(self, first_row: int, rows: Floats) -> None:
+        """Keeps a view of the rows of incomplete blocks."""
+        end_row = first_row + len(rows)
+        if first_row % BLOCK_DEPTH == 0 and (end_row % BLOCK_DEPTH == 0 or end_row == self._row_count):
+            self._store(first_row, rows)
+            return
+        for block_start in range(first_row - first_row % BLOCK_DEPTH, end_row, BLOCK_DEPTH):
+            start, block_stop = max(block_start, first_row), min(block_start + BLOCK_DEPTH, self._row_count)
+            parts = self._parts.setdefault(block_start, {})
+            parts[start] = rows[start - first_row : block_stop - first_row]
+            if sum(map(len, parts.values())) == block_stop - block_start:
+                del self._parts[block_start]
+                self._store(block_start, np.concatenate([parts[row] for row in sorted(parts)]))
+
+
+class _IntegerTerms:
+    """Quantizes the operands as their rows arrive, so a deferred gradient holds one byte a value."""
+
+    def __init__(self, operations: NativeOperations, row_ranges: dict[Matrix, slice], row_count: int) -> None:
+        inputs = operations.create_operand(next(iter(row_ranges)).column_count, row_count, is_right=True)
+        gradients = {matrix: operations.create_operand(matrix.row_count, row_count) for matrix in row_ranges}
+
+        def store_gradients(first_row: int, rows: Floats) -> None:
+            for matrix, columns in row_ranges.items():
+                gradients[matrix].store_values(rows[:, columns].T, first_depth=first_row)
+
+        self._inputs, self._gradients = inputs, gradients
+        self._blocks = (
+            _RowBlocks(row_count, store_gradients),
+            _RowBlocks(row_count, lambda first_row, rows: inputs.store_values(rows.T, first_depth=first_row)),
+        )
+
+    def add_chunk(self, chunk: Chunk, *operands: Floats) -> None:
+        """The operands are the gradient of the outputs, and the inputs."""
+        for blocks, rows in zip(self._blocks, operands, strict=True):
+            for index, part in enumerate([rows] if chunk.is_whole else np.split(rows, chunk.sequence_count)):
+                blocks.add_rows(index * chunk.token_count + chunk.start, part)
+
+    def create_slices(self, matrix: Matrix, target: Floats) -> Iterator[GradientSlice]:
+        for row, rows in split_rows(target):
+            yield functools.partial(self._gradients[matrix].multiply_into, rows, self._inputs, row, accumulate=True)
+
+
+class IntegerLinear:
+    """Has the methods of FloatLinear. It holds the weights twice, quantized along their rows and along their columns.
+
+    Quantization couples BLOCK_DEPTH rows, so every load must replace all of its matrices, from the first row on.
+    """
+
+    def __init__(self, operations: NativeOperations, matrices: Sequence[Matrix]) -> None:
+        self.matrices = matrices
+        self._operations = operations
+        self._row_ranges = list_row_ranges(matrices)
+        row_count, column_count = self._row_ranges[matrices[-1]].stop, matrices[0].column_count
+        self._rows = operations.create_operand(row_count, column_count, is_right=True)
+        self._columns = operations.create_operand(column_count, row_count, is_right=True)
+        self._loaded_row_count = 0
+        self._block = np.empty((0, column_count), np.float32)  # of the rows that are not quantized yet
+
+    def count_weight_bytes(self) -> int:
+        return self._rows.data.nbytes + self._columns.data.nbytes
+
+    def load_rows(self, matrix: Matrix, first_row: int, values: Floats) -> None:
+        first_row += self._row_ranges[matrix].start
+        if first_row not in (0, self._loaded_row_count):
+            raise ValueError(f"int8 weights load in order: got first_row={first_row}, not {self._loaded_row_count}")
+        row_count = self._rows.index_count
+        if first_row == 0:
+            self._block = np.empty((min(BLOCK_DEPTH, row_count), values.shape[1]), np.float32)
+        while len(values):
+            offset = first_row % BLOCK_DEPTH
+            part, values = values[: BLOCK_DEPTH - offset], values[BLOCK_DEPTH - offset :]
+            block = self._block[: offset + len(part)]
+            block[offset:] = part
+            if len(block) == BLOCK_DEPTH or first_row + len(part) == row_count:
+                self._rows.store_values(block, first_index=first_row - offset)
+                self._columns.store_values(block.T, first_depth=first_row - offset)
+            first_row += len(part)
+        self._loaded_row_count = first_row
+        if first_row == row_count:
+            self._block = np.empty((0, 0), np.float32)
+
+    def forward(self, inputs: Floats) -> Floats:
+        return self._multiply(inputs, self._rows)
+
+    def compute_input_gradient(self, gradient: Floats) -> Floats:
+        return self._multiply(gradient, self._columns)
+
+    def create_terms(self, matrices: Sequence[Matrix], row_count: int) -> GradientTerms:
+        return _IntegerTerms(self._operations, {matrix: self._row_ranges[matrix] for matrix in matrices}, row_count)
+
+    def _multiply(self, values: Floats, weights: IntegerOperand) -> Floats:
+        if self._loaded_row_count < self._rows.index_count:
+            raise ValueError(f"only {self._loaded_row_count} rows from {self.matrices[0].name} on are loaded")
+        left = self._operations.create_operand(*values.shape)
+        left.store_values(values)
+        product = np.empty((len(values), weights.index_count), np.float32)
+        left.multiply_into(product, weights, accumulate=False)
+        return product
+
+
+Linear = FloatLinear | IntegerLinear
+
+
+def create_linear(operations: Operations, matrices: Sequence[Matrix]) -> Linear:
+    if isinstance(operations, NativeOperations) and operations.arithmetic == "int8":
+        return IntegerLinear(operations, matrices)
+    return FloatLinear(operations, matrices)

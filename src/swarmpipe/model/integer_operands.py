@@ -1,0 +1,48 @@
+"""The operands and products of native/integer_operands.h and native/integer_matmul.h."""
+
+from types import ModuleType
+
+import numpy as np
+
+from swarmpipe.model.threads import run_ranges
+from swarmpipe.runtime.arrays import Floats
+
+BLOCK_DEPTH = 512  # a part of an operand must start at a multiple of this depth
+INDEX_ALIGNMENT = 64  # and at a multiple of this index
+COLUMN_ALIGNMENT = 96  # of a thread's part of a product: whole register tiles on every instruction set
+QUANTIZATION_WORK = 64  # the multiply-adds that take as long as quantizing one value
+CACHE_LINE_BYTES = 64
+
+
+class IntegerOperand:
+    """[index_count, depth] values in int8, as the left or the right operand of left @ right.T."""
+
+    def __init__(self, kernels: ModuleType, thread_count: int, index_count: int, depth: int, *, is_right: bool) -> None:
+        size = np.empty(1, np.int64)
+        kernels.measure_operand(size, index_count, depth)
+        allocation = np.empty(size[0] + CACHE_LINE_BYTES, np.uint8)
+        self.data = allocation[-allocation.ctypes.data % CACHE_LINE_BYTES :][: size[0]]
+        self.index_count = index_count
+        self.depth = depth
+        self._kernels = kernels
+        self._thread_count = thread_count
+        self._is_right = is_right
+
+    def store_values(self, values: Floats, first_index: int = 0, first_depth: int = 0) -> None:
+        """values[index, depth] must end at the operand's depth or at a multiple of BLOCK_DEPTH."""
+
+        def quantize_indices(start: int, stop: int) -> None:
+            position = (self.index_count, first_index + start, first_depth)
+            self._kernels.quantize_operand(values[start:stop], self.data, *position, self._is_right)
+
+        run_ranges(quantize_indices, len(values), QUANTIZATION_WORK * values.size, self._thread_count, INDEX_ALIGNMENT)
+
+    def multiply_into(self, target: Floats, right: "IntegerOperand", first_row: int = 0, *, accumulate: bool) -> None:
+        """target (+)= self[first_row : first_row + len(target)] @ right.T"""
+
+        def multiply_columns(start: int, stop: int) -> None:
+            shape = (self.index_count, right.index_count, self.depth)
+            band = target[:, start:stop]
+            self._kernels.multiply_integers(self.data, right.data, band, *shape, first_row, start, accumulate)
+
+        run_ranges(multiply_columns, right.index_count, target.size * self.depth, self._thread_count, COLUMN_ALIGNMENT)

@@ -1,0 +1,175 @@
+"""The shape, weights and vocabulary of a Hugging Face Llama or Qwen3 model, from which a run can start."""
+
+import contextlib
+import json
+import math
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Literal
+
+import msgspec
+import numpy as np
+
+from swarmpipe.config.types import Count
+from swarmpipe.data.manifest import BYTE_VOCABULARY_SIZE, TOKENIZER_NAME
+from swarmpipe.model.layout import StageLayout
+from swarmpipe.runtime.arrays import Floats
+from swarmpipe.runtime.errors import UserError
+
+if TYPE_CHECKING:  # every run file passes through this module, so the lab's libraries are imported on demand
+    from swarmpipe.data.tokenization import DocumentEncoder
+
+EMBEDDING_NAME = "model.embed_tokens.weight"
+HUB_FILE_PATTERNS = ["config.json", "tokenizer*.json", "model*.safetensors", "model.safetensors.index.json"]
+# A preset's rates and weight decay would erase what the model has learned. journal/initial-weights.md has the runs.
+RATE_PER_WEIGHT_RMS = 1e-3
+LOCAL_RATE_RATIO = 0.03
+PRETRAINED_DEFAULTS = {"weight_decay": 0.0, "warmup_steps": 4, "embedding_rate_ratio": 1.0, "activation_bits": 8}
+
+
+class _Rope(msgspec.Struct):
+    rope_type: Literal["default"] = "default"
+    type: Literal["default"] = "default"  # the name before transformers 4.43
+    rope_theta: float | None = None
+
+
+class _ModelFile(msgspec.Struct):
+    """config.json. Each Literal is the only value that the block implements."""
+
+    model_type: Literal["llama", "qwen3"]
+    vocab_size: Count
+    hidden_size: Count
+    intermediate_size: Count
+    num_hidden_layers: Count
+    num_attention_heads: Count
+    num_key_value_heads: Count | None = None
+    head_dim: Count | None = None
+    rms_norm_eps: float = 1e-6
+    rope_theta: float = 10_000.0
+    rope_scaling: _Rope | None = None
+    rope_parameters: _Rope | None = None
+    tie_word_embeddings: bool = False
+    hidden_act: Literal["silu"] = "silu"
+    attention_bias: bool = False
+    mlp_bias: bool = False
+    use_sliding_window: bool = False
+    quantization_config: None = None
+
+    def __post_init__(self) -> None:
+        if self.attention_bias or self.mlp_bias or self.use_sliding_window:
+            raise ValueError("attention_bias, mlp_bias and use_sliding_window must be false")
+        if self.head_dim is not None and self.head_dim * self.num_attention_heads != self.hidden_size:
+            raise ValueError(f"head_dim={self.head_dim} times num_attention_heads must equal hidden_size")
+
+
+class PretrainedModel:
+    """Its methods raise UserError for files that are missing, damaged or of another architecture."""
+
+    def __init__(self, location: str) -> None:
+        """location is a directory, or else the name of a Hub repository, which is then downloaded."""
+        self.location = location
+        with self._report_errors():
+            self.directory = Path(location) if Path(location).is_absolute() else _download_model(location)
+            self._file = msgspec.json.decode((self.directory / "config.json").read_text("utf-8-sig"), type=_ModelFile)
+            index_path = self.directory / "model.safetensors.index.json"
+            is_sharded = index_path.exists() and not (self.directory / "model.safetensors").exists()
+            self._file_names: dict[str, str] = json.loads(index_path.read_bytes())["weight_map"] if is_sharded else {}
+
+    def get_shape(self) -> dict[str, Any]:
+        """Return the run keys that the model determines."""
+        file = self._file
+        return {
+            "width": file.hidden_size,
+            "feed_forward_width": file.intermediate_size,
+            "head_width": file.hidden_size // file.num_attention_heads,
+            "key_value_head_count": file.num_key_value_heads or file.num_attention_heads,
+            "query_key_norm": file.model_type == "qwen3",
+            "norm_gains": True,
+            "norm_epsilon": file.rms_norm_eps,
+            "block_count": file.num_hidden_layers,
+            "vocabulary_size": file.vocab_size,
+        }
+
+    def get_defaults(self) -> dict[str, Any]:
+        """Return defaults of run keys. Updates have unit RMS, so the rates follow the RMS of the weights."""
+        file = self._file
+        weights = self._read_tensor(f"model.layers.{file.num_hidden_layers // 2}.mlp.up_proj.weight")
+        rate = float(f"{RATE_PER_WEIGHT_RMS * math.sqrt(np.square(weights).mean(dtype=np.float64)):.2g}")
+        theta = (file.rope_parameters and file.rope_parameters.rope_theta) or file.rope_theta
+        rates = {"learning_rate": rate, "local_learning_rate": float(f"{LOCAL_RATE_RATIO * rate:.2g}")}
+        return {**PRETRAINED_DEFAULTS, **rates, "rope_theta": theta}
+
+    def read_weights(self, layout: StageLayout) -> Floats:
+        """Return a stage's flat parameters. A tied head starts as a copy of the embedding, and then trains alone."""
+        weights, is_tied = np.empty(layout.parameter_count, np.float32), self._file.tie_word_embeddings
+        for matrix in layout.matrices:
+            values = self._read_tensor(EMBEDDING_NAME if is_tied and matrix.kind == "head" else matrix.name)
+            shape = (matrix.column_count,) if matrix.kind == "gain" else (matrix.row_count, matrix.column_count)
+            with self._report_errors():
+                if values.shape != shape or not np.isfinite(values).all():
+                    raise ValueError(f"{matrix.name} has shape={values.shape}; expected finite values of shape={shape}")
+            weights[matrix.start : matrix.stop] = values - 1 if matrix.kind == "gain" else values.reshape(-1)
+        return weights
+
+    def check_tokenizer(self, tokenizer_json: str | None) -> None:
+        """Raise UserError unless a dataset with this tokenizer gives each token the id that the model knows."""
+        actual = None if tokenizer_json is None else _parse_vocabulary(tokenizer_json)
+        if actual != self._read_vocabulary():
+            raise UserError(
+                f"the dataset does not have the tokenizer of initial_weights={self.location}; "
+                f"create it with `swarmpipe data prepare --tokenizer {self.location}`"
+            )
+
+    def create_encoder(self) -> "DocumentEncoder | None":
+        """Return None if the tokens are bytes."""
+        from swarmpipe.data.tokenization import create_encoder
+
+        return None if self._read_vocabulary() is None else create_encoder(str(self.directory))
+
+    def _read_vocabulary(self) -> dict[str, int] | None:
+        """Return None for the export of a run on bytes."""
+        with self._report_errors():
+            vocabulary = _parse_vocabulary((self.directory / TOKENIZER_NAME).read_text("utf-8-sig"))
+        return None if len(vocabulary) == BYTE_VOCABULARY_SIZE and vocabulary.get("A") == ord("A") else vocabulary
+
+    def _read_tensor(self, name: str) -> Floats:
+        import ml_dtypes  # noqa: F401  # gives numpy the type bfloat16
+        from safetensors import safe_open
+
+        path = self.directory / self._file_names.get(name, "model.safetensors")
+        with self._report_errors(), safe_open(path, "numpy") as file:
+            return np.asarray(file.get_tensor(name), np.float32)
+
+    @contextlib.contextmanager
+    def _report_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except Exception as error:  # tokenizers raises the base class
+            raise UserError(f"cannot use initial_weights={self.location}: {error}") from error
+
+
+def resolve_initial_weights(values: Mapping[str, Any], base_directory: Path) -> dict[str, Any]:
+    """Return the values of a [run] table, with the keys that follow from its initial_weights."""
+    if "initial_weights_roots" in values:
+        raise UserError("initial_weights_roots is computed from initial_weights; remove that key")
+    if not isinstance(location := values.get("initial_weights"), str):
+        return dict(values)
+    path = base_directory / Path(location).expanduser()
+    model = PretrainedModel(str(path.resolve()) if path.exists() or location.startswith((".", "~")) else location)
+    shape = model.get_shape()
+    for key in shape.keys() & values.keys():
+        if values[key] != shape[key]:
+            raise UserError(f"{key}={values[key]} contradicts the {shape[key]} of initial_weights; remove that key")
+    return {**model.get_defaults(), **values, **shape, "initial_weights": model.location}
+
+
+def _parse_vocabulary(tokenizer_json: str) -> dict[str, int]:
+    from tokenizers import Tokenizer
+
+    return dict(Tokenizer.from_str(tokenizer_json).get_vocab())
+
+
+def _download_model(name: str) -> Path:
+    from huggingface_hub import snapshot_download
+
+    return Path(snapshot_download(name, allow_patterns=HUB_FILE_PATTERNS))

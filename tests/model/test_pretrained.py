@@ -1,0 +1,110 @@
+import json
+
+import numpy as np
+import pytest
+import torch
+import transformers
+
+from swarmpipe.config.run import create_config
+from swarmpipe.data.tokenizer_export import export_tokenizer
+from swarmpipe.model.evaluation import compute_heldout_loss
+from swarmpipe.model.export import export_model
+from swarmpipe.model.layout import create_layout, get_block_indices
+from swarmpipe.model.pretrained import PretrainedModel, resolve_initial_weights
+from swarmpipe.runtime.errors import UserError
+from tests.testbed.local_runs import read_report, run_command, write_scenario
+
+SHAPE = {"vocab_size": 256, "hidden_size": 64, "intermediate_size": 96, "num_hidden_layers": 5, "head_dim": 16}
+SHAPE |= {"num_attention_heads": 4, "num_key_value_heads": 2, "initializer_range": 0.15}
+TOKENS = torch.arange(2 * 65).reshape(2, 65) ** 2 % 256
+
+
+def save_model(directory, architecture="Llama", dtype=torch.float32, max_shard_size="1GB", **overrides):
+    torch.manual_seed(0)
+    rope = {"rope_type": "default", "rope_theta": 1e5}
+    config = getattr(transformers, f"{architecture}Config")(**SHAPE, rope_parameters=rope, **overrides)
+    model = transformers.AutoModelForCausalLM.from_config(config)
+    for name, parameter in model.named_parameters():
+        if "norm" in name:
+            parameter.data.uniform_(0.1, 2)
+    model.to(dtype).save_pretrained(directory, max_shard_size=max_shard_size)
+    export_tokenizer(None, 128, directory)
+
+
+def compute_logits(directory):
+    with torch.no_grad():
+        return transformers.AutoModelForCausalLM.from_pretrained(directory, dtype=torch.float32)(TOKENS, labels=TOKENS)
+
+
+def resolve_config(base_directory, **values):
+    values = {"model": "tiny", "stage_count": 3, "initial_weights": "model", **values}
+    return create_config(resolve_initial_weights(values, base_directory))
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"tie_word_embeddings": True, "dtype": torch.bfloat16},
+        {"max_shard_size": "100KB", "dtype": torch.float16},
+        {"architecture": "Qwen3"},
+    ],
+)
+def test_step_0_and_its_export_match_transformers(tmp_path, options):
+    save_model(tmp_path / "model", **options)
+    config = resolve_config(tmp_path)
+    model, expected = PretrainedModel(config.initial_weights), compute_logits(tmp_path / "model")
+
+    def read_weights(stage_index):
+        return model.read_weights(create_layout(config, stage_index))
+
+    assert [len(get_block_indices(config, index)) for index in range(3)] == [2, 2, 1]
+    assert compute_heldout_loss(config, read_weights, TOKENS.numpy(), "fp32") == pytest.approx(
+        expected.loss.item(), abs=1e-5
+    )
+    export_model(config, read_weights, None, tmp_path / "export")
+    np.testing.assert_allclose(compute_logits(tmp_path / "export").logits, expected.logits, atol=1e-4)
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_message"),
+    [
+        ({"model_type": "gpt2"}, "model_type"),
+        ({"rope_scaling": {"rope_type": "llama3"}}, "llama3"),
+        ({"attention_bias": True}, "attention_bias"),
+        ({"head_dim": 32}, "head_dim=32"),
+        ({"intermediate_size": 112}, "gate_proj.weight has shape"),
+        ({"num_hidden_layers": 20}, "model.layers.10"),
+    ],
+)
+def test_other_architecture_is_refused_by_name(tmp_path, changes, expected_message):
+    save_model(tmp_path / "model")
+    path = tmp_path / "model" / "config.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | changes))
+    with pytest.raises(UserError, match=expected_message):
+        config = resolve_config(tmp_path)
+        PretrainedModel(config.initial_weights).read_weights(create_layout(config, 0))
+
+
+def test_contradicting_key_missing_directory_and_other_tokenizer_are_refused(tmp_path):
+    save_model(tmp_path / "model")
+    with pytest.raises(UserError, match="width=128 contradicts"):
+        resolve_config(tmp_path, width=128)
+    with pytest.raises(UserError, match=r"config\.json"):
+        resolve_config(tmp_path, initial_weights="./absent")
+    model = PretrainedModel(str(tmp_path / "model"))
+    model.check_tokenizer(None)
+    with pytest.raises(UserError, match="--tokenizer"):
+        model.check_tokenizer((tmp_path / "model" / "tokenizer.json").read_text().replace('"A": 65', '"AA": 65'))
+
+
+@pytest.mark.swarm
+def test_swarm_continues_the_model_and_exports_it_as_step_0(tmp_path):
+    save_model(tmp_path / "model", tie_word_embeddings=True)
+    path = write_scenario(tmp_path, 6, tables='[[events]]\nat_s = 1\naction = "join"')
+    path.write_text(path.read_text().replace("[run]\n", '[run]\ninitial_weights = "model"\nlearning_rate = 0.01\n'))
+    run_command("local", "--scenario", path, "--output-directory", tmp_path / "run")
+    losses = [point["loss"] for point in read_report(tmp_path / "run")["heldout_loss"]]
+    assert losses[-1] < losses[0]
+    run_command("export", tmp_path / "run", "--step", 0, "--output-directory", tmp_path / "export")
+    actual, expected = (compute_logits(tmp_path / name).logits for name in ("export", "model"))
+    np.testing.assert_allclose(actual, expected, atol=1e-4)

@@ -23,7 +23,7 @@ import numpy as np
 import psutil
 
 from benchmarks.stage_peers import Peers
-from benchmarks.stage_rate import STAGE_INDICES, count_flops, measure_peak_flops
+from benchmarks.stage_rate import STAGE_INDICES, count_flops
 from swarmpipe.compression.segments import get_positions
 from swarmpipe.config.run import create_config
 from swarmpipe.model.layout import create_layout
@@ -205,7 +205,6 @@ class Benchmark:
     def create_report(self, verdicts):
         hop_s = sum(self.seconds["forward"] + self.seconds["backward"])
         tokens_per_s = self.config.microbatch_tokens / hop_s
-        peak_flops = self.arguments.thread_count * max(measure_peak_flops(self.context.precision) for _ in range(20))
         step_bytes = self.written_bytes["step"][-1] + self.written_bytes["snapshot"][0] / self.config.snapshot_steps
         return {
             "stage": self.arguments.stage,
@@ -213,8 +212,7 @@ class Benchmark:
             "parameter_count": self.layout.parameter_count,
             "verdicts": verdicts,
             "tokens_per_s": round(tokens_per_s, 1),
-            "cpu_peak_gflops": round(peak_flops / 1e9),
-            "peak_share": round(tokens_per_s * count_flops(self.layout) / peak_flops, 2),
+            "gflops": round(tokens_per_s * count_flops(self.layout) / 1e9),
             "peak_anonymous_gb": round(self.peak_anonymous_bytes / 1e9, 2),
             "written_gb_per_day": round(step_bytes * 86400 / self.config.step_interval_s / 1e9),
             "median_seconds": {name: round(np.median(values), 2) for name, values in self.seconds.items() if values},
@@ -238,7 +236,7 @@ def main():
     parser.add_argument("--directory", type=Path, required=True, help="on a disk, not on tmpfs")
     parser.add_argument("--model", default="20b")
     parser.add_argument("--stage", choices=STAGE_INDICES, default="middle")
-    parser.add_argument("--precision", choices=["bf16", "fp32"], default=select_precision())
+    parser.add_argument("--precision", choices=["int8", "bf16", "fp32"], default=select_precision())
     parser.add_argument("--vocabulary-size", type=int, default=49152)
     parser.add_argument("--config", type=json.loads, default={}, help="JSON overrides of the preset")
     parser.add_argument("--replica-count", type=int, default=150)

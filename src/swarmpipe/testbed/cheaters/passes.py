@@ -5,8 +5,8 @@ from weakref import WeakKeyDictionary
 
 import numpy as np
 
-from swarmpipe.model.layers import GradientSlice
 from swarmpipe.model.stage_pass import StagePass
+from swarmpipe.model.weight_gradients import GradientSlice
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.runtime.arrays import Floats, Tokens

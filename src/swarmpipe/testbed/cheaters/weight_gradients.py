@@ -6,9 +6,9 @@ from typing import Any
 import numpy as np
 
 from swarmpipe.model.hardware import create_operations
-from swarmpipe.model.layers import GradientSlice
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.model.stage_pass import StagePass
+from swarmpipe.model.weight_gradients import GradientSlice
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.testbed.cheaters.base import Dishonest
 from swarmpipe.worker.pipeline.trainer import Trainer

@@ -9,10 +9,10 @@ import numpy as np
 
 from swarmpipe.compression.activations import decode_tensor, encode_tensor
 from swarmpipe.compression.segments import GradientScaler, get_positions, get_segment, join_segments
-from swarmpipe.model.layers import GradientSlice
 from swarmpipe.model.layout import Tile
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.model.stage_pass import StagePass
+from swarmpipe.model.weight_gradients import GradientSlice
 from swarmpipe.optimization.local import combine_updates, compute_local_tile, encode_local_update
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.encoding import encode, encode_blob, merge_ids

@@ -1,7 +1,7 @@
 # Checking the promises independently
 
 `swarmpipe check` was written with knowledge of the implementation, so it can share its blind spots. The checker in
-[benchmarks/independent_check](../benchmarks/independent_check) was written from the design's five promises, the manuals
+`benchmarks/independent_check` was written from the design's five promises, the manuals
 and the recorded files, in two checks by different authors. Implementation code was read to diagnose and fix findings. All
 figures are **measured** with real processes on a shared AMD EPYC VM, two to five cores a swarm, so every swarm was short
 of CPU.
@@ -153,3 +153,8 @@ In the first check:
 - Wiped holders may pause the run, and a status that says it may be out of date may be.
 - One planted violation was missed: deleting the drop events changes nothing, because the next step resolves the same
   updates. It was replaced by updates that stay held.
+
+## Later
+
+`swarmpipe check` took over these rules, and this checker was removed; see [one-checker.md](one-checker.md). Its code is in
+commit 894b915, and its scenarios are in `scenarios/stress/`.

@@ -268,7 +268,10 @@ def test_local_weights_that_keep_a_refused_update(run, cause, promise):
 
 def test_joiner_that_loads_an_earlier_step(run):
     run.emit(run.path[0], "started")
+    run.emit(run.path[0], "registered", coordinator_id=2)  # which has not applied step 1
     run.emit(run.path[0], "synced", step=0)
+    assert_clean(run)
+    run.find_events(run.path[0], "registered")[0]["coordinator_id"] = 1
     assert_violation(run, Promise.DURABILITY, "resumed from step 0")
 
 

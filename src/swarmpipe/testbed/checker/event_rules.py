@@ -41,8 +41,11 @@ class EventRules:
             self._findings.add_violation(
                 Promise.DURABILITY, f"nodes applied step {seen_step}, but the archives end at step {self._log.step}"
             )
-        for name, start_time, resumed_step in observations.resumptions:
-            save_time = observations.save_times.get(resumed_step + 1)
+        for name, start_time, resumed_step, supervisor_id in observations.resumptions:
+            if supervisor_id is None:
+                save_time = observations.save_times.get(resumed_step + 1)
+            else:
+                save_time = observations.apply_times.get((supervisor_id, resumed_step + 1))
             if save_time is not None and save_time + TIME_TOLERANCE_S < start_time:
                 self._findings.add_violation(
                     Promise.DURABILITY,

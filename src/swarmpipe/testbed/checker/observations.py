@@ -38,6 +38,7 @@ class Event(msgspec.Struct, gc=False):
     update_ids: list[str] = []
     weights_root: str = ""
     sequences: list[int] = []
+    coordinator_id: int = 0
     subject_id: int = 0
     verifier_id: int = 0
     task: str = ""
@@ -64,7 +65,9 @@ class Observations:
         self.withheld_times: dict[int, list[float]] = {}  # when the referee was refused a tile's evidence, by node id
         self.proposal_times: dict[tuple[str, int], float] = {}  # the first, by coordinator name and step
         self.save_times: dict[int, float] = {}  # when a coordinator first applied each step
-        self.resumptions: list[tuple[str, float, int]] = []  # node name, its start time, the step it reached
+        self.apply_times: dict[tuple[int, int], float] = {}  # the first, by coordinator id and step
+        # A node's name, its start time, the step that it reached, and a worker's supervisor, which may lag the log.
+        self.resumptions: list[tuple[str, float, int, int | None]] = []
         # Sampling kept an event, if it happened, when the value of its key is a multiple of its period.
         stride = truth.manifest.sampling_stride
         self.periods = {event: get_sampling_period(key, stride) for event, key in SAMPLING_KEYS.items()}
@@ -76,7 +79,7 @@ class Observations:
                 self._add_coordinator_events(name, events)
 
     def _add_worker_events(self, name: str, events: Iterator[Event], follows_weights: bool) -> None:
-        start_time, weights_step, local_events = 0.0, -1, list[Event]()
+        start_time, weights_step, supervisor_id, local_events = 0.0, -1, 0, list[Event]()
         for event in events:
             if event.event in LOCAL_WEIGHT_EVENTS or event.weights_step > weights_step:
                 weights_step = max(weights_step, event.weights_step)
@@ -98,8 +101,10 @@ class Observations:
                 cheats.sequences.add(event.sequence)
             elif event.event == "started":
                 start_time = event.time
+            elif event.event == "registered":
+                supervisor_id = event.coordinator_id
             elif event.event == "synced":
-                self.resumptions.append((name, start_time, event.step))
+                self.resumptions.append((name, start_time, event.step, supervisor_id))
         if follows_weights:
             self.local_events.append(local_events)
 
@@ -109,7 +114,7 @@ class Observations:
             if event.event == "started":
                 start_time = event.time
             elif event.event == "caught_up":
-                self.resumptions.append((name, start_time, event.step))
+                self.resumptions.append((name, start_time, event.step, None))
             elif event.event == "round_started":
                 self.round_times[event.round_id] = event.time
             elif (event.task, event.outcome, event.verifier_id) == ("TileTask", "withheld", REFEREE_ID):
@@ -117,6 +122,7 @@ class Observations:
             elif event.event == "step_proposed":
                 self.proposal_times.setdefault((name, event.step), event.time)
             elif event.event == "step_saved":
+                self.apply_times.setdefault((event.node_id, event.step), event.time)
                 self.save_times[event.step] = min(event.time, self.save_times.get(event.step, math.inf))
 
 

@@ -92,6 +92,13 @@ def test_rollback_reverts_only_a_raised_learning_rate(rate, expected_rate):
     assert state.next_learning_rate == expected_rate
 
 
+def test_learning_rate_warms_up_again_after_a_rollback():
+    state = create_state(warmup_steps=2)
+    measure_losses(state, [3.0] * 5)
+    save_rollback(state, 1)
+    assert state.next_learning_rate == pytest.approx(CONFIG.learning_rate / 3)
+
+
 @pytest.mark.parametrize(("factor", "is_plausible"), [(100, False), (3, False), (2, True), (0.2, True), (0.01, False)])
 def test_implausible_learning_rate_needs_a_confirmation(factor, is_plausible):
     state, entry = create_state(), entries.LearningRateChanged(factor * CONFIG.learning_rate)

@@ -11,9 +11,13 @@ HEAD_REFERENCE_VOCABULARY_SIZE = 256
 HEAD_RATE_EXPONENT = 0.75  # fitted at vocabulary sizes 256 and 1,024 only
 
 
+def get_warmup_factor(config: RunConfig, step: int) -> float:
+    return min(1.0, max(step, 1) / (config.warmup_steps + 1))
+
+
 def get_rate_factor(config: RunConfig, step: int, training_s: float = 0.0) -> float:
     """Return the fraction of the peak rate, in (0, 1], for the round that produces `step` after training_s."""
-    factor = min(1.0, max(step, 1) / (config.warmup_steps + 1))
+    factor = get_warmup_factor(config, step)
     if config.total_steps:
         decay_steps = config.decay_fraction * config.total_steps
         if config.decay_start_step:

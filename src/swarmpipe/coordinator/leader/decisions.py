@@ -13,7 +13,7 @@ from swarmpipe.coordinator.leader.placement import (
     place_joiner,
     plan_moves,
 )
-from swarmpipe.optimization.schedule import get_rate_factor
+from swarmpipe.optimization.schedule import get_rate_factor, get_warmup_factor
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.session_messages import JoinRequest
@@ -187,6 +187,8 @@ class Leader:
         learning_rate = state.base_learning_rate * get_rate_factor(
             config, state.next_step + 1 - state.skipped_step_count, state.training_s + interval_s
         )
+        if rollback_step := state.next_step if state.rollback else max(state.rollbacks, default=0):
+            learning_rate *= get_warmup_factor(config, state.next_step + 1 - rollback_step)  # it has no momentum yet
         digests = list(map(hash_bytes, blobs))
         worker_count = sum(len(status.replicas) for status in self._statuses.values())
         round_trip_s = self._statuses[0].traffic.round_trip_s if 0 in self._statuses else 0.0

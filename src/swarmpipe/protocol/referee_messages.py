@@ -54,7 +54,6 @@ class RiskScores(Message, frozen=True):
 class RefereeReport(Message, frozen=True):
     """To every coordinator, for the dashboard. Scores are z-scores; a large positive value is harmful."""
 
-    heldout_losses: list[tuple[int, float]]
     path_scores: dict[int, float]
 
 

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 import time
-from collections import defaultdict, deque
+from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -51,7 +51,6 @@ from swarmpipe.verification.materials import MissingWeightsError
 POLL_INTERVAL_S = 0.5
 USAGE_INTERVAL_S = 5.0
 MAX_CONNECTIONS = 4096
-MAX_REPORTED_LOSS_COUNT = 512
 MAX_EVALUATED_SEQUENCES = 256
 MIN_EVALUATED_SEQUENCES = 4
 EVALUATION_BUDGET = 2 * 10**12  # parameters times tokens
@@ -79,7 +78,6 @@ class Referee:
         self.link = link
         self.lab = LabDirectory.open(settings.directory, "referee")
         self._cpu_seconds: defaultdict[str, float] = defaultdict(float)
-        self._heldout_losses: deque[tuple[int, float]] = deque(maxlen=MAX_REPORTED_LOSS_COUNT)
         self._task_supervisors: dict[tuple[bytes, bytes], Contact] = {}  # by the id and content of each running task
         self._path_scores: dict[int, float] = {}
         self._audited_steps: dict[
@@ -287,7 +285,6 @@ class Referee:
             with contextlib.suppress(MissingWeightsError):
                 loss = await thread.run("heldout", evaluate)
                 self.events.emit("heldout_loss", step=step, loss=loss)
-                self._heldout_losses.append((step, loss))
                 self._send_report()
                 self._tasks.spawn(self._client.call(ReportLoss(step, loss), type(None), math.inf))
                 if self._metrics:
@@ -312,7 +309,7 @@ class Referee:
             self._send_report()
 
     def _send_report(self) -> None:
-        report = RefereeReport(list(self._heldout_losses), self._path_scores)
+        report = RefereeReport(self._path_scores)
         for contact in self.lab.description.coordinators:
             self.endpoint.send(contact, report)
 

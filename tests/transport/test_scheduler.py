@@ -92,7 +92,7 @@ def test_priorities_are_strict_but_bulk_gets_a_third(monkeypatch):
         simulation.submit_frame(simulation.create_outbox(), priority.name, priority, 1_000_000)
     simulation.run_until(10)
     frame_s = 1_000_000 * 1.037 / RATE
-    expected = {"CONTROL": 1, "AVERAGING": 2.5, "URGENT_FETCH": 4, "BULK": 4, "TENSOR": 5}
+    expected = {"CONTROL": 1, "URGENT_TENSOR": 2.5, "AVERAGING": 4, "BULK": 4, "URGENT_FETCH": 5, "TENSOR": 6}
     assert {name: at / frame_s for name, at in simulation.completions.items()} == pytest.approx(expected, abs=0.06)
 
 

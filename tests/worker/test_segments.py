@@ -158,6 +158,13 @@ def test_segments_join_to_the_tensor_and_keep_their_relative_scale():
         assert (gradient[0, 0, 0], gradient[1, -1, 0]) == pytest.approx((min(ratio, MAX_SEGMENT_RMS), 1.0))
 
 
+def test_first_positions_alone_get_unit_rms():
+    config = create_config({"model": "tiny", "stage_count": 2, "sequence_chunk_count": 4})
+    gradient = np.full((1, 32, 64), 5.0, np.float32)
+    scale_gradient(config, gradient)
+    assert (gradient == 1).all()
+
+
 def test_chunk_count_must_divide_the_sequence():
     with pytest.raises(UserError, match="sequence_chunk_count=3 must divide sequence_length=128"):
         create_config({"model": "tiny", "stage_count": 2, "sequence_chunk_count": 3})

@@ -63,5 +63,6 @@ def scale_gradient(config: RunConfig, gradient: Floats) -> None:
     for index in reversed(range(config.sequence_chunk_count)):
         positions = get_positions(config, index)
         segment = np.ascontiguousarray(gradient[:, positions])
-        scaler.scale_segment(segment)
-        gradient[:, positions] = segment
+        if segment.size:  # a screen has only the first positions
+            scaler.scale_segment(segment)
+            gradient[:, positions] = segment

@@ -10,6 +10,7 @@ from swarmpipe.runtime.errors import UserError
 
 # Only coordinators act on these, so they apply at once.
 IMMEDIATE_KEYS = (
+    "queue_factor",
     "learning_rate",
     "total_steps",
     "total_seconds",
@@ -18,7 +19,17 @@ IMMEDIATE_KEYS = (
     "pause_on_divergence",
 )
 # Passes depend on these. They change when a step is saved, and no work of an earlier version is accepted afterwards.
-PASS_KEYS = ("sequence_length", "microbatch_size", "arithmetic", "inexact_accounts", "min_wire_version")
+PASS_KEYS = (
+    "sequence_length",
+    "microbatch_size",
+    "arithmetic",
+    "inexact_accounts",
+    "min_wire_version",
+    "sequence_chunk_count",
+    "weight_gradient_slice_count",
+    "notice_stage_count",
+    "max_open_pass_count",
+)
 CHANGEABLE_KEYS = IMMEDIATE_KEYS + PASS_KEYS
 
 

@@ -20,7 +20,9 @@ class PipelineConfig(ModelConfig, frozen=True, kw_only=True):
     entropy_coding: bool = False
     max_staleness: Annotated[int, Meta(ge=1, le=16)] = 2
     successor_count: Annotated[int, Meta(ge=1, le=32)] = 6
-    queue_factor: Positive = 4.0  # target ratio of a microbatch's queueing time to its service time
+    # A fixed ratio of a microbatch's queueing time to its service time, in place of the one that the swarm chooses.
+    # 4 gives the highest goodput and takes up to three times as long to a loss; journal/operating-point.md.
+    queue_factor: Positive | None = None
     # Microbatches in flight for each first-stage replica. A low limit trades goodput for smaller steps, which use
     # tokens better. Lower it when tokens are scarcer than time; journal/token-efficiency.md.
     max_window_size: Count = 512

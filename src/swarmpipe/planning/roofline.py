@@ -149,7 +149,7 @@ class _Stage:
             hop_s, send_s = self.get_hop_seconds(machine), self.hop_bytes / machine.upload_rate
             weight = machine.fraction / max(hop_s, send_s)
             core_wait_s = hop_s / self.swarm.core_share - hop_s
-            queue_s = max(self.layout.config.queue_factor * max(hop_s, send_s), core_wait_s)
+            queue_s = max((self.layout.config.queue_factor or 4.0) * max(hop_s, send_s), core_wait_s)
             weighted_latency_s += weight * (hop_s + send_s + machine.rtt_s + has_queue * queue_s)
             weight_sum += weight
         return weighted_latency_s / weight_sum

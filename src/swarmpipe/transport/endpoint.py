@@ -111,8 +111,8 @@ class Endpoint:
     def get_upload_rate(self) -> float:
         return self._node.scheduler.get_upload_rate()
 
-    def get_upload_backlog_s(self) -> float:
-        return self._node.scheduler.get_backlog_s()
+    def get_upload_backlog_s(self, priority: Priority = Priority.TENSOR) -> float:
+        return self._node.scheduler.get_backlog_s(priority)
 
     def set_upload_mbps(self, upload_mbps: float | None) -> None:
         if upload_mbps is not None and not upload_mbps > 0:

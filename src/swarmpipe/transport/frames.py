@@ -30,10 +30,11 @@ MESSAGE, REQUEST, REPLY, REFUSAL = range(4)
 
 class Priority(IntEnum):
     CONTROL = 0
-    AVERAGING = 1
-    URGENT_FETCH = 2
-    TENSOR = 3  # activations and gradients, in order of arrival; journal/routing.md
-    BULK = 4
+    URGENT_TENSOR = 1  # of long passes, whose steps upload for minutes; journal/round-trip.md
+    AVERAGING = 2
+    URGENT_FETCH = 3
+    TENSOR = 4  # activations and gradients, in order of arrival; journal/routing.md
+    BULK = 5
 
 
 class Signal(IntEnum):

@@ -88,16 +88,16 @@ class Scheduler:
     def get_upload_rate(self) -> float:
         return (self.get_rate_limit() or self._rate_estimate) / (self._link.tensor_weight if self._link else 1.0)
 
-    def get_backlog_s(self) -> float:
-        """Return the wait of a new TENSOR frame. It does not queue behind BULK frames, so their bytes do not count.
+    def get_backlog_s(self, priority: Priority = Priority.TENSOR) -> float:
+        """Return the wait of a new frame, which does not queue behind those of a lower priority.
 
         With a known rate, a stalled stream indicates a slow peer, so its bytes do not count either.
         """
         rate = self.get_rate_limit()
-        frames = [frame for queue in self._queues[: Priority.BULK] for frame in queue]
+        frames = [frame for queue in self._queues[: priority + 1] for frame in queue]
         if rate is None:
             deferred = (frame for outbox in self.stalled_outboxes for frame in outbox.deferred_frames)
-            frames += [frame for frame in deferred if frame.priority != Priority.BULK]
+            frames += [frame for frame in deferred if frame.priority <= priority]
         byte_count = sum(frame.remaining_size for frame in frames)
         if rate is None:
             return byte_count / self._rate_estimate
@@ -216,10 +216,12 @@ class Scheduler:
                 self._queues[priority] = deque(frame for frame in self._queues[priority] if frame.outbox is not outbox)
 
     def _select_frame(self) -> Frame | None:
-        """Strict priority, except that BULK gets one byte for every two of AVERAGING, URGENT_FETCH and TENSOR."""
+        """Strict priority, except that BULK gets one byte for every two of the others but CONTROL."""
         while True:
-            control, averaging, fetch, tensor, bulk = self._queues
-            queue = control or (bulk if bulk and self._bulk_credit > 0 else averaging or fetch or tensor or bulk)
+            control, urgent_tensor, averaging, fetch, tensor, bulk = self._queues
+            queue = control or (
+                bulk if bulk and self._bulk_credit > 0 else urgent_tensor or averaging or fetch or tensor or bulk
+            )
             if not queue:
                 return None
             if queue[0].outbox.stream.is_writable:

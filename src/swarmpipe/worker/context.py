@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable, Collection
+from contextlib import AbstractAsyncContextManager, nullcontext
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -16,7 +17,7 @@ from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.work import is_fresh
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier, TaskSet
-from swarmpipe.transport.endpoint import Connection, Endpoint
+from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
 from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.compute import ComputeThread
 from swarmpipe.worker.session import Session
@@ -43,6 +44,7 @@ class ReplicaContext:
     flagged_ids: frozenset[int] = frozenset()
     last_submit_time: float = 0.0  # monotonic; an update submitted later misses the next cutoff
     commit_times: dict[int, float] = field(default_factory=dict)  # monotonic, when each recent step was announced
+    use_idle_time: Callable[[], AbstractAsyncContextManager[None]] = nullcontext  # around a long job that can wait
     tasks: TaskSet = field(default_factory=TaskSet)
     changes: Notifier = field(default_factory=Notifier)  # of the view, the held step or the local weights
 
@@ -71,11 +73,15 @@ class ReplicaContext:
     def supervisor_round_trip_s(self) -> float:
         return self.session.round_trip.value
 
+    @property
+    def tensor_priority(self) -> Priority:
+        return Priority.URGENT_TENSOR if self.config.has_long_passes else Priority.TENSOR
+
     def get_upload_rate(self) -> float:
         return self.endpoint.get_upload_rate()
 
     def get_upload_backlog_s(self) -> float:
-        return self.endpoint.get_upload_backlog_s()
+        return self.endpoint.get_upload_backlog_s(self.tensor_priority)
 
     def depends_on_flagged(self, path: bytes) -> bool:
         return bool(self.flagged_ids) and not self.flagged_ids.isdisjoint(unpack_ids(path))

@@ -25,6 +25,8 @@ from swarmpipe.worker.saver import Saver
 from swarmpipe.worker.work_items import LocalUpdate
 
 RETRY_DELAY_S = 0.5
+CLOSE_MARGIN = 1.1
+CLOSE_DURATION_DECAY = 0.93
 
 
 class Replica:
@@ -49,6 +51,7 @@ class Replica:
         self.is_audit_only = False  # it serves evidence, but follows no step
         self.base_step = -1  # of the local weights
         self._applied_view: StageView | None = None
+        self._close_duration_s = 0.0  # the recent maximum
         self._cleanup_step: float = context.saved_step + 2
         self.handlers: Handlers = {
             StageView: (self.handle_view, COORDINATORS),
@@ -142,8 +145,9 @@ class Replica:
         self.context.session.send(update.create_submission())
 
     def _get_submit_margin_s(self) -> float:
-        """The last update before a cutoff must wait for the current pass, be encoded and travel to the supervisor."""
-        return self.context.session.round_trip.value + 2 * self.pipeline.state.statistics.backward_time.value + 0.02
+        """The last update before a cutoff must wait for the begun passes, be encoded and travel to the supervisor."""
+        close_s = max(2 * self.pipeline.state.statistics.backward_time.value, CLOSE_MARGIN * self._close_duration_s)
+        return self.context.session.round_trip.value + close_s + 0.02
 
     def _is_able(self) -> bool:
         return self.is_enabled and self.base_step >= max(self.context.view.min_version, self.context.saved_step - 1)
@@ -205,10 +209,12 @@ class Replica:
     async def _close_update(self) -> None:
         if not self.trainer.hops:
             return
-        loop = asyncio.get_running_loop()
+        loop, start_time = asyncio.get_running_loop(), time.monotonic()
 
         def close_and_load() -> None:
             if closed := self.trainer.close_update():
+                duration_s = min(time.monotonic() - start_time, self.context.view.step_interval_s / 4)
+                self._close_duration_s = max(duration_s, CLOSE_DURATION_DECAY * self._close_duration_s)
                 loop.call_soon_threadsafe(self.evidence.retain_update, *closed)
                 loop.call_soon_threadsafe(self.submit_update, closed[0])
                 self.trainer.load_local_weights()

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Mapping
 
-from swarmpipe.config.run import RunConfig
+from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.protocol.session_messages import FlowControl
 from swarmpipe.runlog.messages import StageStatus
 
@@ -11,45 +11,63 @@ GAIN = 0.4  # of the window's relative error, for each round trip
 MIN_REACTION_S = 2.0  # heartbeats and statuses delay a measurement by about this long
 MIN_WINDOW_USAGE = 0.7  # a window that is not in use does not grow
 MAX_FAST_GROWTH = 1.5
+GOODPUT_EXPONENT = 3.0
+MAX_QUEUE_SHARE = 0.65  # of the round trip
 
 
 class FlowController:
-    """Link delay must be hidden, but queues only age gradients, so the window follows the queueing time."""
+    """Maximizes goodput ** exponent / round trip; journal/operating-point.md.
 
-    def __init__(self, config: RunConfig, now: float) -> None:
+    If queueing time grows like utilization / (1 - utilization), that maximum is where its share of the round trip is
+    exponent * (1 - utilization). Link delay is therefore hidden at any depth, and long queues are never worth it.
+    """
+
+    def __init__(self, stage: StageContext) -> None:
         self.window_size: float | None = None  # of all first-stage replicas together
-        self._config = config
-        self._update_time = now
+        self._stage = stage
+        self._update_time = stage.now
         self._shares: dict[int, float] = {}
+        self._utilizations: dict[int, float] = {}  # by stage, smoothed so that their maximum is not that of the noise
 
-    def update_window(self, statuses: Mapping[int, StageStatus], now: float) -> None:
-        config, first = self._config, statuses[0].traffic
-        elapsed_s, self._update_time = now - self._update_time, now
+    def update_window(self, statuses: Mapping[int, StageStatus]) -> None:
+        stage, config, first = self._stage, self._stage.config, statuses[0].traffic
+        elapsed_s, self._update_time = stage.now - self._update_time, stage.now
         capacities = [_get_capacities(statuses.get(index)) for index in range(config.stage_count)]
         total_capacity = sum(capacities[0].values())
         self._shares = {node_id: capacity / total_capacity for node_id, capacity in capacities[0].items()}
-        if not all(capacities) or not all(status.traffic.service_s for status in statuses.values()):
+        if not (all(capacities) and first.round_trip_s and all(item.traffic.service_s for item in statuses.values())):
             return
-        if not first.round_trip_s:
-            return
+        weight = min(1.0, elapsed_s / max(first.round_trip_s, MIN_REACTION_S))
+        for index, status in statuses.items():
+            previous = self._utilizations.get(index, status.traffic.utilization)
+            self._utilizations[index] = previous + weight * (status.traffic.utilization - previous)
         window_size = self.window_size or max(1.0, first.window_size * len(self._shares))
-        queue_s = sum(status.traffic.queue_s for status in statuses.values())
-        target_s = config.queue_factor * sum(status.traffic.service_s for status in statuses.values())
+        queue_s, utilization = sum(item.traffic.queue_s for item in statuses.values()), max(self._utilizations.values())
+        if config.queue_factor is None:
+            target_s = min(MAX_QUEUE_SHARE, GOODPUT_EXPONENT * (1 - utilization)) * first.round_trip_s
+        else:
+            target_s = config.queue_factor * sum(status.traffic.service_s for status in statuses.values())
         error = min(1.0, max(-1.0, (target_s - queue_s) / first.round_trip_s))
         if error < 0 or first.window_usage >= MIN_WINDOW_USAGE:
-            expected_size = min(sum(stage.values()) for stage in capacities) * first.round_trip_s * (1 + error)
-            if queue_s < target_s / 3 and window_size < 0.8 * expected_size:
-                growth = min(MAX_FAST_GROWTH, 1 + elapsed_s / first.round_trip_s)
-                window_size = min(growth * window_size, 0.8 * expected_size)
+            expected_size = 0.8 * min(sum(item.values()) for item in capacities) * first.round_trip_s * (1 + error)
+            if queue_s < target_s / 3 and window_size < expected_size:
+                window_size = min(expected_size, window_size * min(MAX_FAST_GROWTH, 1 + elapsed_s / first.round_trip_s))
             else:
-                window_size *= math.exp(GAIN * error * min(1.0, elapsed_s / max(first.round_trip_s, MIN_REACTION_S)))
+                window_size *= math.exp(GAIN * error * weight)
         self.window_size = min(max(1.0, window_size), config.max_window_size * len(self._shares))
+        stage.emit(
+            "flow_controlled",
+            window_size=round(self.window_size, 1),
+            round_trip_s=round(first.round_trip_s, 3),
+            queue_s=round(queue_s, 3),
+            utilization=round(utilization, 3),
+        )
 
     def create_message(self, node_id: int) -> FlowControl | None:
         """Return the node's share of the window, which is that of its capacity."""
         if self.window_size is None or node_id not in self._shares:
             return None
-        return FlowControl(min(self._config.max_window_size, self.window_size * self._shares[node_id]))
+        return FlowControl(min(self._stage.config.max_window_size, self.window_size * self._shares[node_id]))
 
 
 def _get_capacities(status: StageStatus | None) -> dict[int, float]:

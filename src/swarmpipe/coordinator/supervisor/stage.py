@@ -63,7 +63,7 @@ class Supervisor:
         self.stage = stage
         self.audits = self.audits_class(stage)
         self.claims = GrantTable(stage)
-        self.flow = FlowController(stage.config, stage.now)
+        self.flow = FlowController(stage)
         self.round: Round | None = None
         self._settlement: Settlement | None = None
         self._duty_monitor = DutyMonitor(stage)
@@ -185,7 +185,7 @@ class Supervisor:
             status = self._create_status()
             self._publish_status(status)
             if stage.layout.is_first:
-                self.flow.update_window({**self._statuses, 0: status}, stage.now)
+                self.flow.update_window({**self._statuses, 0: status})
         self._wiring.refresh(self._statuses.get(stage.stage_index + 1), self.audits.excluded_ids)
         if stage.state.has_training_ended:
             self._settlement = self._settlement or Settlement(stage, self.audits)

@@ -52,6 +52,7 @@ def describe_traffic(members: Collection[Member]) -> StageTraffic:
     return StageTraffic(
         queue_s=statistics.fmean([min(report.queue_s, max_queue_s) for report in reports] or [0.0]),
         service_s=_get_median(report.busy_s for report in reports),
+        utilization=_get_median(report.utilization for report in reports),
         round_trip_s=_get_median(report.round_trip_s for report in reports),
         window_size=_get_median(report.window_size for report in reports),
         window_usage=_get_median(report.open_count / report.window_size for report in reports if report.window_size),

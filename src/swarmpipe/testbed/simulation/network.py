@@ -323,8 +323,8 @@ class SimulatedEndpoint:
     def get_upload_rate(self) -> float:
         return self.interface.upload_rate / self.interface.tensor_weight
 
-    def get_upload_backlog_s(self) -> float:
-        return max(0.0, self.interface.idle_times[Priority.TENSOR] - self.scheduler.now)
+    def get_upload_backlog_s(self, priority: Priority = Priority.TENSOR) -> float:
+        return max(0.0, self.interface.idle_times[priority] - self.scheduler.now)
 
     def get_connection(self, node_id: int) -> SimulatedConnection | None:
         for connection in reversed(self._connections.get(node_id, ())):

@@ -1,6 +1,7 @@
 """Audits and screens other replicas of this stage for the supervisor, and keeps this node's own evidence on disk."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -86,7 +87,8 @@ class WorkerReplayer:
             cache = ExecutorCache() if layout.is_large else self._cache  # a large stage retains no second executor
             return function(cache.load_executor(layout, weights, precision))
 
-        return await self.compute(run_job)
+        async with contextlib.nullcontext() if self._kind == "screen" else self._context.use_idle_time():
+            return await self.compute(run_job)
 
     def _borrow_executor(self, weights: ReplayWeights, function: Callable[[StageExecutor], T]) -> T:
         trainer = self._trainer

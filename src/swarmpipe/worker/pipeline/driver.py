@@ -24,6 +24,7 @@ from swarmpipe.protocol.peer_messages import (
 )
 from swarmpipe.protocol.session_messages import FlowControl, Wiring
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.transport.endpoint import Connection, Priority
 from swarmpipe.worker.compute import Urgency
 from swarmpipe.worker.context import Handlers, ReplicaContext
@@ -51,7 +52,9 @@ class Pipeline:
         self._timer: asyncio.TimerHandle | None = None
         self._timer_time = math.inf
         self._is_stopped = False
-        self._pause_lock = asyncio.Lock()
+        self._pause_lock, self._idle_lock, self._changes = asyncio.Lock(), asyncio.Lock(), Notifier()
+        if context.config.has_long_passes:
+            context.use_idle_time = self.use_idle_time
 
     def handle_message(self, connection: Connection, message: Message, request: object = None) -> None:
         peer = connection.peer
@@ -85,6 +88,18 @@ class Pipeline:
             finally:
                 self.apply_effects(self.machine.resume(self.trainer.deferred_job_count, time.monotonic()))
 
+    @contextlib.asynccontextmanager
+    async def use_idle_time(self) -> AsyncIterator[None]:
+        """Wait for at most one hop until no other stage waits for this one. Predecessors see the load meanwhile."""
+        scheduler = self.machine.scheduler
+        async with self._idle_lock:
+            scheduler.has_other_job = True
+            try:
+                await self._changes.wait_until(lambda: not scheduler.has_critical_work, self.state.service_s)
+                yield
+            finally:
+                scheduler.has_other_job = False
+
     def stop(self) -> None:
         """Return the unanswered microbatches to their senders, and execute no further effect."""
         self._is_stopped = True
@@ -96,6 +111,8 @@ class Pipeline:
             return
         for effect in effects:
             self.execute_effect(effect)
+        if self.machine.scheduler.has_other_job:
+            self._changes.notify()
         if self.state.wake_time < self._timer_time:
             if self._timer:
                 self._timer.cancel()
@@ -117,7 +134,7 @@ class Pipeline:
             case Reply(request=asyncio.Future() as future) if not future.done():
                 future.set_result(effect.result)
             case Send():
-                context.endpoint.send(effect.contact, effect.message, _get_priority(effect.message))
+                context.endpoint.send(effect.contact, effect.message, self._get_priority(effect.message))
             case Connect():
                 context.tasks.spawn(context.endpoint.connect(effect.contact))
             case ReleasePass():
@@ -140,7 +157,7 @@ class Pipeline:
                 result = await self.context.session.call(call.message, call.reply_type, call.timeout_s)
             else:
                 result = await self.context.endpoint.call(
-                    call.contact, call.message, call.reply_type, call.timeout_s, _get_priority(call.message)
+                    call.contact, call.message, call.reply_type, call.timeout_s, self._get_priority(call.message)
                 )
         except UnavailableError as error:
             result = error.with_traceback(None)
@@ -179,6 +196,5 @@ class Pipeline:
                 path=receipt.path,
             )
 
-
-def _get_priority(message: Message) -> Priority:
-    return Priority.TENSOR if isinstance(message, TENSOR_MESSAGE_TYPES) else Priority.CONTROL
+    def _get_priority(self, message: Message) -> Priority:
+        return self.context.tensor_priority if isinstance(message, TENSOR_MESSAGE_TYPES) else Priority.CONTROL

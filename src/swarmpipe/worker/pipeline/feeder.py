@@ -20,6 +20,7 @@ MIN_BUFFER_STEPS = 0.15  # bounds the supervisor's requests a step from each rep
 LEASE_TIMEOUT_S = 5.0
 RETRY_DELAY_S = 0.3
 RETURN_QUANTILE = 0.98
+PACING_GAIN = 1.25  # of the rate at which the window turns over
 
 
 class Feeder:
@@ -30,6 +31,7 @@ class Feeder:
         self._hops = hops
         self._leases: deque[tuple[Ticket, bytes]] = deque()
         self._request_time = 0.0  # the earliest for the next RequestLeases; infinite while one is unanswered
+        self._release_time = 0.0  # the earliest for the next microbatch
         self._return_delays = RecentQuantile(RETURN_QUANTILE)
 
     @property
@@ -64,6 +66,8 @@ class Feeder:
                     ticket.batch_id, tokens, hash_bytes(tokens), ticket.lease_step, pack_ids([state.replica.node_id])
                 )
                 self._hops.start_hop(OpenHop(hop, ticket, state.now))
+                interval_s = self.round_trip.value / (PACING_GAIN * self.window_size)
+                self._release_time = max(self._release_time, state.now - interval_s) + interval_s
         if state.now < self._request_time:
             state.request_tick(self._request_time)
         elif count := self._count_needed_leases():
@@ -76,8 +80,9 @@ class Feeder:
         if not (has_slot and self._leases and state.router.successors):
             return False
         excess_s = state.replica.get_upload_backlog_s() - max(0.02, MAX_LOCAL_QUEUE * state.service_s)
+        excess_s = max(excess_s, self._release_time - state.now)
         if excess_s > 0:
-            state.request_tick(state.now + max(0.005, excess_s))
+            state.request_tick(state.now + max(0.001, excess_s))
         return excess_s <= 0
 
     def _count_needed_leases(self) -> int:

@@ -125,6 +125,7 @@ class HopLifeCycle:
         if not self._admit_hop(open_hop):
             return
         self._scheduler.add_hop(open_hop)
+        self._scheduler.reserve_uplink()
         if not state.layout.is_last:
             state.set_phase(open_hop, Phase.FORWARD)
             if state.config.has_long_passes:

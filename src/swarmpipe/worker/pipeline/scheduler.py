@@ -11,6 +11,7 @@ from swarmpipe.worker.pipeline.state import PipelineState
 
 MAX_SHORT_JOB_COUNT = 64  # in the compute thread's queue, which then never waits for the event loop
 MAX_FORWARD_PASS_COUNT = 3  # that hold keys and values between their segments
+MAX_UPLINK_SHARE = 0.6
 CRITICAL, EARLY = 0, 1
 
 JobListener = Callable[[JobKind, OpenHop, JobResult | Exception], None]
@@ -31,6 +32,7 @@ class Scheduler:
 
     def __init__(self, state: PipelineState) -> None:
         self.on_result: JobListener = lambda *_: None
+        self.has_other_job = False  # such as an audit's replay, which runs or waits for idle time
         self._state = state
         self._config = config = state.config
         self._hops: dict[OpenHop, None] = {}  # those with a pass to run or to continue
@@ -38,12 +40,21 @@ class Scheduler:
         self._max_job_count = 1 if config.has_long_passes else MAX_SHORT_JOB_COUNT
         self._deferred_job_count = 0  # of weight gradients
         self._is_accumulating = False
+        self._uplink_time = 0.0
         self._pause_request: object | None = None
         self._pause_deadline = math.inf
         self._is_paused = False
 
+    @property
+    def has_critical_work(self) -> bool:
+        return self._pause_request is not None or not all(map(self._is_early, self._hops))
+
     def add_hop(self, open_hop: OpenHop) -> None:
         self._hops[open_hop] = None
+
+    def reserve_uplink(self) -> None:
+        """A long pass's tensors overtake averaging, so hops beyond MAX_UPLINK_SHARE lengthen the reported wait."""
+        self._uplink_time = max(self._uplink_time, self._state.now) + self._state.upload_s / MAX_UPLINK_SHARE
 
     def remove_hop(self, open_hop: OpenHop) -> None:
         self._hops.pop(open_hop, None)
@@ -68,7 +79,7 @@ class Scheduler:
 
     def estimate_wait_s(self) -> float:
         """Return the time of the work that is known to compete with a new microbatch."""
-        count, pass_count = self._config.sequence_chunk_count, 0.0
+        count, pass_count = self._config.sequence_chunk_count, 3.0 * self.has_other_job
         for open_hop in self._hops:
             if open_hop.phase is Phase.FORWARD:
                 pass_count += 1 - len(open_hop.forward.outputs) / count
@@ -76,14 +87,15 @@ class Scheduler:
                 recomputed_count = count if open_hop.is_kept else open_hop.recomputed_count
                 pass_count += 2 - (recomputed_count + len(open_hop.backward.outputs)) / count
         pass_count += 0.5 * self._deferred_job_count / max(1, self._config.weight_gradient_slice_count)
-        return pass_count * self._state.statistics.compute_s / 4
+        uplink_s = self._uplink_time - self._state.now - self._state.upload_s / MAX_UPLINK_SHARE
+        return pass_count * self._state.statistics.compute_s / 4 + max(0.0, uplink_s)
 
     def start_jobs(self) -> None:
         while not self._is_paused and self._job_count < self._max_job_count and self._start_next_job():
             pass
         if self._pause_request is not None and not self._is_paused:
             self._try_pause()
-        self._state.statistics.set_busy(self._state.now, self._is_paused or self._job_count > 0)
+        self._state.statistics.set_busy(self._state.now, self._is_paused or self.has_other_job or self._job_count > 0)
 
     def _start_next_job(self) -> bool:
         candidates = filter(None, map(self._find_candidate, self._hops))

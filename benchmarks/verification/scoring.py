@@ -1,6 +1,6 @@
 """Detection delay with and without scores, at the same audit budget, and the scores' false alarms.
 
-The cheaters are those that screens rarely or never catch. Without scores, audit_rate is raised to spend their compute.
+Most cheaters falsify a share of their operations. Without scores, audit_rate is raised to spend their compute.
 """
 
 import random
@@ -46,12 +46,13 @@ def describe_false_alarms(run: Run) -> str:
 def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--run-count", type=int, default=3)
+    parser.add_argument("--no-screens", action="store_true", help="leave all detection to audits")
     arguments = parser.parse_args()
     groups = defaultdict(list)
     for seed in range(arguments.seed, arguments.seed + arguments.run_count):
         for name, settings in POLICIES.items():
             directory = arguments.output_directory / f"{name.replace(' ', '-')}-{seed}"
-            run = run_scenario(directory, create_scenario(settings, seed))
+            run = run_scenario(directory, create_scenario(settings | {"screening": not arguments.no_screens}, seed))
             fraction = run.report["audit_compute_fraction"]
             print(f"{name}, {seed=}: {fraction=:.3f}, {describe_false_alarms(run)}, {run.describe_safety()}")
             for cheater, outcome in zip(run.report["cheaters"], run.list_outcomes(), strict=True):

@@ -302,6 +302,7 @@ def test_ledger_that_misapplies_a_waiver(run, monkeypatch, is_sampled, expected)
     def apply_waiver_without_voiding(ledger, waiver):
         ledger.balances[waiver.node_id].open_audits.pop(waiver.sequence, None)
         ledger.balances[waiver.node_id].pending_lots[-1].audit_credit += 1
+        ledger.balances[waiver.node_id].stake += 1
 
     monkeypatch.setattr(accounting.Ledger, "_apply_waiver", apply_waiver_without_voiding)
     assert_violation(run, Promise.CREDIT_AND_EXCLUSION, expected)

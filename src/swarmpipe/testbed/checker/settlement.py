@@ -5,39 +5,39 @@ from collections.abc import Iterable
 from contextlib import closing
 from pathlib import Path
 
-from swarmpipe.ledger.statements import WHOLE_RUN, Period, compute_node_rows, require_state
+from swarmpipe.ledger.statements import WHOLE_RUN, Period, Statements
 from swarmpipe.operations.runs import RunLocation
 from swarmpipe.referee.verdicts import get_evidence_path
 from swarmpipe.runlog.entries import Flag
 from swarmpipe.runtime.errors import UserError
-from swarmpipe.storage.archive import Archive
 from swarmpipe.testbed.checker.findings import Findings, Promise
 from swarmpipe.verification.evidence import replay_evidence
 
 
 def examine_settlement(location: RunLocation, referee_directory: Path | None) -> Findings:
-    """Replay the log for two payout periods, and the evidence of every flag if referee_directory has it."""
+    """Verify two payout periods, and replay the evidence of every flag if referee_directory has it."""
     findings = Findings()
     with closing(location.open_archive()) as archive:
-        state = require_state(archive)
-        if state.step > 0:
-            _check_periods(archive, state.step - 1, findings)
+        statements = Statements(archive)
+        if len(statements.saves) > 1:
+            _check_periods(statements, findings)
     if referee_directory is not None:
-        _check_evidence(referee_directory, state.flags.values(), findings)
+        _check_evidence(referee_directory, statements.state.flags.values(), findings)
     return findings
 
 
-def _check_periods(archive: Archive, last_step: int, findings: Findings) -> None:
-    """The periods up to and after last_step must pay exactly the final credit, and take none back."""
+def _check_periods(statements: Statements, findings: Findings) -> None:
+    """The first half of the steps and the rest must pay exactly the final credit, and take none back."""
     paid: Counter[int] = Counter()
-    for period in (Period(0, last_step), Period(last_step + 1)):
-        for row in compute_node_rows(archive, period):
+    last_save, next_save = statements.saves[len(statements.saves) // 2 - 1 :][:2]
+    for period in (Period(0, last_save.step), Period(next_save.step)):
+        for row in statements.compute_node_rows(period):
             paid[row.node_id] += row.payable
             if row.payable < 0:
                 findings.add_violation(
                     Promise.CREDIT_AND_EXCLUSION, f"the final credit of node {row.node_id} decreased"
                 )
-    for row in compute_node_rows(archive, WHOLE_RUN):
+    for row in statements.compute_node_rows(WHOLE_RUN):
         if paid[row.node_id] != row.final:
             findings.add_violation(
                 Promise.CREDIT_AND_EXCLUSION,

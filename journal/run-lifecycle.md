@@ -21,6 +21,7 @@ The rule: three values in a row above the best of the latest 256, by max(0.5 nat
 | Trace | Result |
 |---|---|
 | 24 testbed runs, 912 evaluations; 17 had cheaters | No pause. The worst single value used 77% of the margin, the worst three in a row 21% |
+| 24 stages of 3 on three cores, 17 steps | No pause |
 | Rate times 3 | 2.33 to 3.09; paused after 3 steps at that rate |
 | Times 10 | To 5.67; paused after 5 |
 | Times 30 | To 7.34; paused after 4 |

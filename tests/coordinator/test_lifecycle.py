@@ -155,6 +155,16 @@ def test_run_ends_at_total_steps_once_every_stage_is_settled_and_the_referee_has
     assert "training ended" in find_operator_rejection(state, entries.RollbackRequested(1), True)
 
 
+def test_run_that_is_paused_at_total_steps_can_be_extended():
+    state = create_state(total_steps=3)
+    measure_losses(state, [3.0] * 3)
+    state.apply_entry(entries.PauseChanged(True))
+    assert propose_entry(Leader(state, {}, 0.0)) is None and state.find_record_fault(create_record(state, 0))
+    state.apply_entry(entries.SettingsChanged({"total_steps": 10}))
+    state.apply_entry(entries.PauseChanged(False))
+    assert state.find_record_fault(create_record(state, 0)) == ""
+
+
 def test_finish_forgoes_a_last_step_that_is_empty_or_overdue():
     state = create_state()
     state.apply_entry(entries.FinishRequested())

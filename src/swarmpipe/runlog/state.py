@@ -131,7 +131,7 @@ class RunState(msgspec.Struct):
             return f"the run finished at step {self.step}, and all credit is settled"
         if self.rollback:
             return f"rolling back to the weights of step {self.rollback.step}"
-        if self.has_training_ended or self.has_last_step:
+        if self.has_training_ended or (self.has_last_step and not self.is_paused):
             task = "the last audits are in progress" if self.is_step_evaluated else "the referee must copy that step"
             return f"training ended at step {self.step}; {task}"
         return self.divergence or ("the operator paused the run" if self.is_paused else "")

@@ -158,7 +158,8 @@ class Leader:
             or is_step_empty(state, self._statuses)
             or now > self._finish_time + timeout_s
         )
-        return entries.TrainingEnded() if state.has_last_step or is_forgone else None
+        # The operator may have paused at total_steps in order to raise it.
+        return entries.TrainingEnded() if (state.has_last_step and not state.is_paused) or is_forgone else None
 
     def _propose_flags(self, now: float) -> entries.NodesFlagged | None:
         """Each flag can force a redo. The gap between flags doubles within a step, until a round fits into it."""

@@ -9,6 +9,7 @@ from swarmpipe.coordinator.leader.placement import (
     StageLoad,
     confirm_moves,
     count_hosts,
+    discount_idle_replicas,
     measure_stages,
     place_joiner,
     plan_moves,
@@ -256,4 +257,6 @@ class Leader:
     def _measure_stages(self, now: float) -> list[StageLoad]:
         self._arrivals = {n: arrival for n, arrival in self._arrivals.items() if now < arrival[1] + ARRIVAL_TIMEOUT_S}
         arrivals = {node_id: stage_index for node_id, (stage_index, _) in self._arrivals.items()}
-        return measure_stages(self.state.config.stage_count, self._statuses, arrivals)
+        loads = measure_stages(self.state.config.stage_count, self._statuses, arrivals)
+        discount_idle_replicas(loads, self._planned_moves)
+        return loads

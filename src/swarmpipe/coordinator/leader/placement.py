@@ -65,6 +65,17 @@ def measure_stages(
     return loads
 
 
+def discount_idle_replicas(loads: list[StageLoad], moves: Mapping[int, int]) -> None:
+    """Count the capacity that each stage is about to have: an idle replica is leaving, moving, silent or paused."""
+    for load in loads:
+        if any(replica.condition == "working" for replica in load.replicas):  # otherwise the whole run may be paused
+            for replica in load.replicas:
+                if replica.condition == "idle" or replica.contact.node_id in moves:
+                    load.capacity -= replica.capacity or load.replica_capacity
+    for stage_index in moves.values():
+        loads[stage_index].add_arrivals(1)
+
+
 def place_joiner(loads: list[StageLoad]) -> int:
     load = min(loads, key=lambda load: load.rank)
     load.add_arrivals(1)

@@ -17,6 +17,7 @@ from swarmpipe.protocol.work import AggregateInput, AggregateStatement
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.storage.spill import collect_blob
+from swarmpipe.transport.endpoint import Priority
 from swarmpipe.worker.averaging.input_window import InputWindow
 from swarmpipe.worker.averaging.round_state import RoundState
 from swarmpipe.worker.averaging.sender import Phase, TileSender, Transfer
@@ -192,5 +193,7 @@ class Aggregator:
                 message_count=1,
                 mean_message_bytes=state.byte_count,
                 create_message=create_backup,
+                # Both yield to activations and gradients.
+                priority=Priority.TENSOR if self._context.config.has_long_passes else Priority.BULK,
             )
             await self._sender.send(transfer)

@@ -40,6 +40,7 @@ class Transfer:
     create_message: Callable[[int], Awaitable[Message]]
     wait_until_ready: Callable[[int], Awaitable[object]] | None = None
     on_delivered: Callable[[int], None] | None = None
+    priority: Priority = Priority.AVERAGING
 
 
 class TileSender:
@@ -63,7 +64,7 @@ class TileSender:
                     async with self._reserve_window(transfer.phase, transfer.mean_message_bytes):
                         message = await transfer.create_message(position)
                         await self._endpoint.call(
-                            transfer.contact, message, type(None), self._timeout_s, Priority.AVERAGING
+                            transfer.contact, message, type(None), self._timeout_s, transfer.priority
                         )
                     if transfer.on_delivered:
                         transfer.on_delivered(position)

@@ -1,6 +1,14 @@
 from collections import Counter
 
-from swarmpipe.coordinator.leader.placement import confirm_moves, measure_stages, place_joiner, plan_moves
+import msgspec
+
+from swarmpipe.coordinator.leader.placement import (
+    confirm_moves,
+    discount_idle_replicas,
+    measure_stages,
+    place_joiner,
+    plan_moves,
+)
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
 
@@ -50,3 +58,10 @@ def test_nobody_moves_to_a_stage_without_a_source():
 def test_planned_move_is_dropped_when_its_node_has_become_a_needed_copy():
     assert confirm_moves(create_loads([4, 3]), {1000: 1}) == {1000: 1}
     assert confirm_moves(create_loads([3, 3]), {1000: 1}) == {}
+
+
+def test_joiner_replaces_a_leaving_replica_and_avoids_the_target_of_a_planned_move():
+    loads = create_loads([6, 6, 5])
+    loads[0].replicas[:2] = [msgspec.structs.replace(replica, condition="idle") for replica in loads[0].replicas[:2]]
+    discount_idle_replicas(loads, {1000: 2})
+    assert [load.capacity for load in loads] == [40, 60, 60]

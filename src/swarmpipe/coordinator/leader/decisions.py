@@ -233,11 +233,13 @@ class Leader:
     def _propose_moves(self, now: float, unix_time: float) -> entries.NodesDraining | entries.NodesMoved | None:
         """Movers first drain, since each holds open microbatches of many paths, unless a stage cannot save."""
         state = self.state
-        if state.step <= 0 or state.stop_reason or unix_time - state.start_unix_time < state.config.rebalance_after_s:
-            self._balanced_time = now
-            return None
         loads = self._measure_stages(now)
         is_urgent = any(load.host_count < MIN_HOLDER_COUNT for load in loads)
+        is_stopped = state.stop_reason and not (is_urgent and state.rollback)
+        is_early = state.step < 0 or (state.step == 0 and not is_urgent)
+        if is_stopped or is_early or unix_time - state.start_unix_time < state.config.rebalance_after_s:
+            self._balanced_time = now
+            return None
         if self._planned_moves and not is_urgent:
             if state.step < self._move_step:
                 return None

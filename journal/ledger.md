@@ -76,3 +76,20 @@ the archive is longer than the log would turn a wiped etcd and one lagging coord
   without a common name would stop it. It did not, so the members log only errors.
 - `status` straight after starting the coordinators fails. The manual now says to wait; failing at once is right for a run that is down.
 - The journey tests took 306 s on one core, mostly importing torch in each worker. Forking them from one server made it 97 s.
+
+## An index for statements
+
+Periods and `explain` replayed the log: 8 s for one day of 4,008 workers at 144 steps, so hours for a real run.
+
+| Option | Outcome |
+|---|---|
+| A row for each node and step | 170M rows in 100 days. Not built |
+| A snapshot of the state each day | A period can end at any step, and replaying up to 432 takes about 25 s. Not built |
+| **Totals of the changed nodes for each entry, and of all nodes after every 2 MB of those** | About 0.9 s at 100 days, half of it imports (measured); a few GB |
+
+The frames are written in the transaction of the state's snapshot, so the two cannot disagree, and the entries since are replayed.
+Snapshots therefore follow the work, every 50,000 updates, as well as the entries. A step also visits only the balances that it changed
+and those whose holding period ends, instead of every node with pending credit.
+
+A query to a live coordinator would avoid copying the log to the admin directory. It was not built, because a restore relies on that
+copy to know every period that was exported. The first command after a long gap is slow there; a coordinator's own directory is not.

@@ -41,7 +41,9 @@ class StageWiring:
         for node_id in set(report.suspect_ids) & stage.state.nodes.keys():
             witness_ids = [key for key, items in self._successors.items() if any(c.node_id == node_id for c in items)]
             stage.offenses.record_report("wasted_work", node_id, reporter_id, witness_ids)
-        for signed in report.rejected_permits:
+        # Replicas adopt new settings at different moments, and meanwhile reject each other's tensors.
+        is_changing = stage.state.settings_step > 0 and stage.state.step <= stage.state.settings_step + 1
+        for signed in () if is_changing else report.rejected_permits:
             permit = signed.verify(WiringPermit, stage.secret.grant_signer.public_key)
             node_id, witness_ids = permit.contact.node_id, list(unpack_ids(permit.successor_ids))
             is_current = stage.state.step <= permit.step + PERMIT_LIFETIME_STEPS

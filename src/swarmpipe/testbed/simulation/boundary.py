@@ -11,8 +11,8 @@ from swarmpipe.testbed.simulation.world import NodeMachine, World
 
 MAX_LOSS_EXCESS = 1.5  # nats above a uniform prediction
 WINDOW_STEP_COUNT = 3
-MIN_RATE_SHARE = 0.2  # of one microbatch in flight for each honest first-stage replica
-JOBS_PER_HOP = 3
+MIN_RATE_SHARE = 0.3  # of the rate that the window and the compute of the honest replicas allow
+MAX_STEP_LATENCIES = 3  # a step's duration, in microbatch round trips without queueing
 # Slow links and crashes cause the other offenses too.
 PROVEN_OFFENSES = ("invalid_message", "false_root", "false_storage", "false_dispute", "mismatch")
 
@@ -30,13 +30,18 @@ class BoundaryOracle:
     def is_training(self, start_time: float) -> bool:
         """Rule 3: return whether the latest steps, all after start_time, saved honest work at a useful rate."""
         times, settings = self._oracle.save_times[-1 - WINDOW_STEP_COUNT :], self._world.settings
-        if len(times) <= WINDOW_STEP_COUNT or times[0] < start_time:
+        if len(times) <= WINDOW_STEP_COUNT or times[0] < start_time or self._oracle.state is None:
             return False
-        replica_counts = settings.scenario.get_replica_counts()
-        round_trip_s = max(profile.rtt_ms[1] for profile in settings.scenario.profiles) / 1000
-        rate = (replica_counts[0] - 1) / len(replica_counts) / (JOBS_PER_HOP * settings.job_s + round_trip_s)
+        config, replica_counts = self._oracle.state.config, settings.scenario.get_replica_counts()
+        hop_s = settings.job_s * (3 * config.sequence_chunk_count + config.weight_gradient_slice_count - 1)
+        latency_s = config.stage_count * (hop_s + max(item.rtt_ms[1] for item in settings.scenario.profiles) / 1000)
+        rate = min(config.max_window_size * (replica_counts[0] - 1) / latency_s, (min(replica_counts) - 1) / hop_s)
         hop_count = min(map(sum, zip(*self._hop_counts[-WINDOW_STEP_COUNT:], strict=True)))
-        return hop_count >= MIN_RATE_SHARE * rate * (times[-1] - times[0])
+        duration_s, max_duration_s = (
+            times[-1] - times[0],
+            WINDOW_STEP_COUNT * MAX_STEP_LATENCIES * max(latency_s, config.step_interval_s),
+        )
+        return hop_count >= MIN_RATE_SHARE * rate * duration_s and duration_s <= max_duration_s
 
     def list_idle_names(self, start_time: float) -> list[str]:
         """Return the honest workers of which no step has saved work since start_time."""
@@ -50,7 +55,10 @@ class BoundaryOracle:
     def check_rejections(self) -> None:
         """Rule 1: a rejection is attributed, so no honest node may send or forward what another one rejects."""
         rejections = self._world.network.rejections
+        has_changed = self._oracle.state is not None and self._oracle.state.settings_step > 0
         for sender, receiver, reason in rejections:
+            if has_changed and "size" in reason:  # supervisors ignore these, or _check_penalties finds the penalty
+                continue
             if all(isinstance(machine, NodeMachine) and not machine.node.cheat for machine in (sender, receiver)):
                 self._report_framing(f"{receiver.name} rejects a message of the honest {sender.name}: {reason}")
         rejections.clear()

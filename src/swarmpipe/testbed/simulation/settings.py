@@ -73,6 +73,8 @@ def sample_settings(seed: int) -> SimulationSettings:
     if random.Random(f"passes {seed}").random() < 0.4:
         run |= LONG_PASSES
     has_trusted_invite = bool(cheaters) or generator.random() < 0.6
+    if not has_trusted_invite:  # a joiner may get a stage that only later proves to be the wrong one
+        run["rebalance_after_s"] = 0.0
     swarm = SwarmTable(
         replicas_per_stage=replica_counts,
         host_count=generator.choice([None, 3]) if has_trusted_invite and not cheaters else None,

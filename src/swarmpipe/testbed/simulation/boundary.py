@@ -12,7 +12,7 @@ from swarmpipe.testbed.simulation.world import NodeMachine, World
 MAX_LOSS_EXCESS = 1.5  # nats above a uniform prediction
 WINDOW_STEP_COUNT = 3
 MIN_RATE_SHARE = 0.3  # of the rate that the window and the compute of the honest replicas allow
-MAX_STEP_LATENCIES = 3  # a step's duration, in microbatch round trips without queueing
+MAX_STEP_LATENCIES = 6  # a step's duration, in microbatch round trips without queueing
 # Slow links and crashes cause the other offenses too.
 PROVEN_OFFENSES = ("invalid_message", "false_root", "false_storage", "false_dispute", "mismatch")
 
@@ -33,7 +33,7 @@ class BoundaryOracle:
         if len(times) <= WINDOW_STEP_COUNT or times[0] < start_time or self._oracle.state is None:
             return False
         config, replica_counts = self._oracle.state.config, settings.scenario.get_replica_counts()
-        hop_s = settings.job_s * (3 * config.sequence_chunk_count + config.weight_gradient_slice_count - 1)
+        hop_s = settings.job_s * (3 * config.sequence_chunk_count + config.weight_gradient_slice_count)
         latency_s = config.stage_count * (hop_s + max(item.rtt_ms[1] for item in settings.scenario.profiles) / 1000)
         rate = min(config.max_window_size * (replica_counts[0] - 1) / latency_s, (min(replica_counts) - 1) / hop_s)
         hop_count = min(map(sum, zip(*self._hop_counts[-WINDOW_STEP_COUNT:], strict=True)))

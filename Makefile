@@ -7,7 +7,7 @@ UNIT_JOBS ?= $(shell echo $$(( $(CORE_COUNT) < 8 ? $(CORE_COUNT) : 8 )))
 SWARM_JOBS ?= $(shell echo $$(( $(CORE_COUNT) < 8 ? 0 : $(CORE_COUNT) / 4 )))
 DEMO_DIRECTORY ?= runs/demo-$(shell date +%Y%m%d-%H%M%S)
 
-.PHONY: demo test lint unit-tests swarm-tests system-packages
+.PHONY: demo test lint unit-tests swarm-tests sanitize system-packages
 .NOTPARALLEL:
 
 demo: .venv/.installed
@@ -27,6 +27,12 @@ unit-tests: .venv/.installed-test system-packages
 
 swarm-tests: .venv/.installed-test system-packages
 	$(BIN)/pytest -q -n $(SWARM_JOBS) -m swarm
+
+# The tests of the native modules under ASan and UBSan, with gcc on Linux. The build takes minutes, so `test` omits it.
+sanitize: .venv/.installed-test
+	CFLAGS="-fsanitize=address,undefined -fno-sanitize-recover=all -fno-wrapv" $(BIN)/python setup.py -q build --build-lib build/sanitized --build-temp build/sanitized-objects
+	PYTHONPATH=build/sanitized LD_PRELOAD="$$(gcc -print-file-name=libasan.so) $$(gcc -print-file-name=libstdc++.so)" ASAN_OPTIONS=detect_leaks=0 \
+		$(BIN)/pytest -q -n $(UNIT_JOBS) --capture=sys tests/compression $(addprefix tests/model/test_,exactness.py integer_products.py native_operations.py)
 
 system-packages:
 	scripts/install_system_packages.sh

@@ -9,7 +9,7 @@ from tests.model.stages import create_stage
 
 def multiply_integers(instruction_set, left, right):
     operations = NativeOperations("int8", instruction_set)
-    operands = operations.create_operand(*left.shape), operations.create_operand(*right.shape, is_right=True)
+    operands = operations.create_operand(*left.shape), operations.create_operand(*right.shape, "right")
     for operand, values in zip(operands, (left, right), strict=True):
         operand.store_values(values)
     product = np.ones((len(left) + 2, len(right) + 2), np.float32)

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 
+from swarmpipe.model.buffer_pool import POOL
 from swarmpipe.model.integer_operands import BLOCK_DEPTH, IntegerOperand
 from swarmpipe.model.layers import FloatLinear, list_row_ranges
 from swarmpipe.model.layout import Matrix
@@ -41,7 +42,7 @@ class _IntegerTerms:
     """Quantizes the operands as their rows arrive, so a deferred gradient holds one byte a value."""
 
     def __init__(self, operations: NativeOperations, row_ranges: dict[Matrix, slice], row_count: int) -> None:
-        inputs = operations.create_operand(next(iter(row_ranges)).column_count, row_count, is_right=True)
+        inputs = operations.create_operand(next(iter(row_ranges)).column_count, row_count, "right")
         gradients = {matrix: operations.create_operand(matrix.row_count, row_count) for matrix in row_ranges}
 
         def store_gradients(first_row: int, rows: Floats) -> None:
@@ -76,8 +77,8 @@ class IntegerLinear:
         self._operations = operations
         self._row_ranges = list_row_ranges(matrices)
         row_count, column_count = self._row_ranges[matrices[-1]].stop, matrices[0].column_count
-        self._rows = operations.create_operand(row_count, column_count, is_right=True)
-        self._columns = operations.create_operand(column_count, row_count, is_right=True)
+        self._rows = operations.create_operand(row_count, column_count, "weights")
+        self._columns = operations.create_operand(column_count, row_count, "weights")
         self._loaded_row_count = 0
         self._block = np.empty((0, column_count), np.float32)  # of the rows that are not quantized yet
 
@@ -90,7 +91,7 @@ class IntegerLinear:
             raise ValueError(f"int8 weights load in order: got first_row={first_row}, not {self._loaded_row_count}")
         row_count = self._rows.index_count
         if first_row == 0:
-            self._block = np.empty((min(BLOCK_DEPTH, row_count), values.shape[1]), np.float32)
+            self._block = POOL.allocate_floats(min(BLOCK_DEPTH, row_count), values.shape[1])
         while len(values):
             offset = first_row % BLOCK_DEPTH
             part, values = values[: BLOCK_DEPTH - offset], values[BLOCK_DEPTH - offset :]
@@ -118,7 +119,7 @@ class IntegerLinear:
             raise ValueError(f"only {self._loaded_row_count} rows from {self.matrices[0].name} on are loaded")
         left = self._operations.create_operand(*values.shape)
         left.store_values(values)
-        product = np.empty((len(values), weights.index_count), np.float32)
+        product = POOL.allocate_floats(len(values), weights.index_count)
         left.multiply_into(product, weights, accumulate=False)
         return product
 

@@ -1,9 +1,11 @@
 """The operands and products of native/integer_operands.h and native/integer_matmul.h."""
 
 from types import ModuleType
+from typing import Literal
 
 import numpy as np
 
+from swarmpipe.model.buffer_pool import POOL, allocate_aligned
 from swarmpipe.model.threads import run_ranges
 from swarmpipe.runtime.arrays import Floats
 
@@ -11,22 +13,22 @@ BLOCK_DEPTH = 512  # a part of an operand must start at a multiple of this depth
 INDEX_ALIGNMENT = 64  # and at a multiple of this index
 COLUMN_ALIGNMENT = 96  # of a thread's part of a product: whole register tiles on every instruction set
 QUANTIZATION_WORK = 64  # the multiply-adds that take as long as quantizing one value
-CACHE_LINE_BYTES = 64
+
+Role = Literal["left", "right", "weights"]  # weights are a right operand that outlasts the pass
 
 
 class IntegerOperand:
     """[index_count, depth] values in int8, as the left or the right operand of left @ right.T."""
 
-    def __init__(self, kernels: ModuleType, thread_count: int, index_count: int, depth: int, *, is_right: bool) -> None:
+    def __init__(self, kernels: ModuleType, thread_count: int, index_count: int, depth: int, role: Role) -> None:
         size = np.empty(1, np.int64)
         kernels.measure_operand(size, index_count, depth)
-        allocation = np.empty(size[0] + CACHE_LINE_BYTES, np.uint8)
-        self.data = allocation[-allocation.ctypes.data % CACHE_LINE_BYTES :][: size[0]]
+        self.data = (allocate_aligned if role == "weights" else POOL.allocate_bytes)(int(size[0]))
         self.index_count = index_count
         self.depth = depth
         self._kernels = kernels
         self._thread_count = thread_count
-        self._is_right = is_right
+        self._is_right = role != "left"
 
     def store_values(self, values: Floats, first_index: int = 0, first_depth: int = 0) -> None:
         """values[index, depth] must end at the operand's depth or at a multiple of BLOCK_DEPTH."""

@@ -9,7 +9,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swarmpipe.config.types import Arithmetic, Precision
-from swarmpipe.model.integer_operands import IntegerOperand
+from swarmpipe.model.buffer_pool import POOL
+from swarmpipe.model.integer_operands import IntegerOperand, Role
 from swarmpipe.model.operations import Chunk, Indices
 from swarmpipe.model.threads import run_ranges
 from swarmpipe.runtime.arrays import Floats
@@ -53,10 +54,12 @@ class NativeOperations:
         return values
 
     def create_zeros(self, row_count: int, column_count: int) -> Floats:
-        return np.zeros((row_count, column_count), np.float32)
+        zeros = POOL.allocate_floats(row_count, column_count)
+        self._map_rows(lambda rows: rows.fill(0), zeros)
+        return zeros
 
     def copy_array(self, values: Floats) -> Floats:
-        copy = np.empty(values.shape, np.float32)
+        copy = POOL.allocate_floats(*values.shape)
         self._map_rows(np.copyto, copy, values)
         return copy
 
@@ -76,18 +79,18 @@ class NativeOperations:
         self._kernels.add_rows(accumulator, indices, rows)
 
     def multiply(self, left: Floats, right: Weights) -> Floats:
-        product = np.empty((len(left), right.shape[1]), np.float32)
+        product = POOL.allocate_floats(len(left), right.shape[1])
         self._multiply_into(product, left, right, accumulate=False)
         return product
 
     def accumulate_product(self, accumulator: Floats, left: Floats, right: Floats) -> None:
         self._multiply_into(accumulator, left, right, accumulate=True)
 
-    def create_operand(self, index_count: int, depth: int, *, is_right: bool = False) -> IntegerOperand:
-        return IntegerOperand(self._kernels, self._thread_count, index_count, depth, is_right=is_right)
+    def create_operand(self, index_count: int, depth: int, role: Role = "left") -> IntegerOperand:
+        return IntegerOperand(self._kernels, self._thread_count, index_count, depth, role)
 
     def normalize(self, inputs: Floats, gains: Floats, epsilon: float, outputs: Floats | None = None) -> Floats:
-        outputs = np.empty(inputs.shape, np.float32) if outputs is None else outputs
+        outputs = POOL.allocate_floats(*inputs.shape) if outputs is None else outputs
         self._map_rows(lambda source, target: self._kernels.normalize(source, gains, target, epsilon), inputs, outputs)
         return outputs
 
@@ -110,7 +113,7 @@ class NativeOperations:
         run_ranges(rotate_rows, len(rows), VALUE_WORK * rows.size, self._thread_count)
 
     def attend(self, heads: Floats, chunk: Chunk, width: int, head_width: int) -> Floats:
-        outputs = np.empty((chunk.row_count, width), np.float32)
+        outputs = POOL.allocate_floats(chunk.row_count, width)
         self._map_head_groups(self._kernels.attend, chunk, head_width, heads, outputs)
         return outputs
 
@@ -120,7 +123,7 @@ class NativeOperations:
         self._map_head_groups(self._kernels.differentiate_attention, chunk, head_width, heads, gradient, head_gradient)
 
     def apply_gate(self, projections: Floats) -> Floats:
-        hidden = np.empty((len(projections), projections.shape[1] // 2), np.float32)
+        hidden = POOL.allocate_floats(len(projections), projections.shape[1] // 2)
         self._map_rows(self._kernels.apply_gate, projections, hidden)
         return hidden
 

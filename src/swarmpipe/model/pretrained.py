@@ -25,6 +25,7 @@ HUB_FILE_PATTERNS = ["config.json", "tokenizer*.json", "model*.safetensors", "mo
 RATE_PER_WEIGHT_RMS = 1e-3
 LOCAL_RATE_RATIO = 0.03
 PRETRAINED_DEFAULTS = {"weight_decay": 0.0, "warmup_steps": 4, "embedding_rate_ratio": 1.0, "activation_bits": 8}
+PRETRAINED_ARITHMETIC = "bf16"  # a model that was not trained in int8 starts 0.009 nats worse in it
 
 
 class _Rope(msgspec.Struct):
@@ -97,7 +98,7 @@ class PretrainedModel:
         rate = float(f"{RATE_PER_WEIGHT_RMS * math.sqrt(np.square(weights).mean(dtype=np.float64)):.2g}")
         theta = (file.rope_parameters and file.rope_parameters.rope_theta) or file.rope_theta
         rates = {"learning_rate": rate, "local_learning_rate": float(f"{LOCAL_RATE_RATIO * rate:.2g}")}
-        return {**PRETRAINED_DEFAULTS, **rates, "rope_theta": theta}
+        return {**PRETRAINED_DEFAULTS, **rates, "rope_theta": theta, "arithmetic": PRETRAINED_ARITHMETIC}
 
     def read_weights(self, layout: StageLayout) -> Floats:
         """Return a stage's flat parameters. A tied head starts as a copy of the embedding, and then trains alone."""

@@ -51,7 +51,9 @@ INLINE float encode_tile_row(const float *values, Size count, int bits, uint8_t 
 INLINE void decode_tile_row(const uint8_t *restrict codes, Size count, int bits, float scale, float factor,
                             bool accumulate, float *restrict target) {
     Size byte_count = count * bits / 8;
+#ifndef __clang__
 #pragma GCC ivdep
+#endif
     for (Size index = 0; index < byte_count; index++) {
         int32_t packed = codes[index];
 #pragma GCC unroll 8

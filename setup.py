@@ -28,7 +28,9 @@ def create_extension(name: str, source: str, flags: list[str]) -> Extension:
         depends=[str(path) for path in sorted(SOURCE_DIRECTORY.glob("*.h"))],
         define_macros=[("MODULE_NAME", name), ("Py_LIMITED_API", "0x030B0000")],
         extra_compile_args=[*COMMON_FLAGS, *flags],
-        libraries=["python3"] if IS_WINDOWS else ["m"],  # mingw would link the DLL of one Python version
+        libraries=["python3", "pthread"]
+        if IS_WINDOWS
+        else ["m", "pthread"],  # mingw would link the DLL of one Python version
         extra_link_args=["-static"] if IS_WINDOWS else [],  # libgcc and winpthread
         py_limited_api=True,
     )

@@ -76,7 +76,9 @@ class Block:
         else:
             if state.heads is None:
                 state.heads = operations.create_zeros(chunk.sequence_count * chunk.token_count, heads.shape[1])
-            _view_chunk(state.heads, chunk)[:] = heads.reshape(chunk.sequence_count, -1, heads.shape[1])
+            sequences = heads.reshape(chunk.sequence_count, -1, heads.shape[1])
+            for target, rows in zip(_view_chunk(state.heads, chunk), sequences, strict=True):
+                operations.assign_array(target, rows)
         attention_outputs = operations.attend(state.heads, chunk, config.width, config.head_width)
         residual = self._output.forward(attention_outputs)
         operations.add_array(residual, inputs)

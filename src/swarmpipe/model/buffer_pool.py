@@ -44,7 +44,9 @@ class BufferPool:
         while self._released:
             self._free.append(self._released.popleft())
             self._used_bytes -= len(self._free[-1])
-        fits = [(len(item), -index) for index, item in enumerate(self._free) if size <= len(item) <= MAX_OVERSIZE * size]
+        fits = [
+            (len(item), -index) for index, item in enumerate(self._free) if size <= len(item) <= MAX_OVERSIZE * size
+        ]
         buffer = self._free.pop(-min(fits)[1]) if fits else allocate_aligned(size).data
         self._used_bytes += len(buffer)
         self._peak_bytes = max(self._peak_bytes, self._used_bytes)

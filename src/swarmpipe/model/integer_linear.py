@@ -96,7 +96,7 @@ class IntegerLinear:
             offset = first_row % BLOCK_DEPTH
             part, values = values[: BLOCK_DEPTH - offset], values[BLOCK_DEPTH - offset :]
             block = self._block[: offset + len(part)]
-            block[offset:] = part
+            self._operations.assign_array(block[offset:], part)
             if len(block) == BLOCK_DEPTH or first_row + len(part) == row_count:
                 self._rows.store_values(block, first_index=first_row - offset)
                 self._columns.store_values(block.T, first_depth=first_row - offset)

@@ -1,7 +1,7 @@
 """The operands and products of native/integer_operands.h and native/integer_matmul.h."""
 
 from types import ModuleType
-from typing import Literal
+from typing import Any, Literal
 
 import numpy as np
 
@@ -10,8 +10,9 @@ from swarmpipe.model.threads import run_ranges
 from swarmpipe.runtime.arrays import Floats
 
 BLOCK_DEPTH = 512  # a part of an operand must start at a multiple of this depth
-INDEX_ALIGNMENT = 64  # and at a multiple of this index
-COLUMN_ALIGNMENT = 96  # of a thread's part of a product: whole register tiles on every instruction set
+INDEX_ALIGNMENT = 16  # and at a multiple of this index
+BAND_SIZE = 64  # contiguous indices that the kernel gathers together
+COLUMN_ALIGNMENT = 48  # of a thread's part of a product: whole register tiles on every instruction set
 QUANTIZATION_WORK = 64  # the multiply-adds that take as long as quantizing one value
 
 Role = Literal["left", "right", "weights"]  # weights are a right operand that outlasts the pass
@@ -33,18 +34,20 @@ class IntegerOperand:
     def store_values(self, values: Floats, first_index: int = 0, first_depth: int = 0) -> None:
         """values[index, depth] must end at the operand's depth or at a multiple of BLOCK_DEPTH."""
 
-        def quantize_indices(start: int, stop: int) -> None:
+        def get_arguments(start: int, stop: int) -> tuple[Any, ...]:
             position = (self.index_count, first_index + start, first_depth)
-            self._kernels.quantize_operand(values[start:stop], self.data, *position, self._is_right)
+            return values[start:stop], self.data, *position, self._is_right
 
-        run_ranges(quantize_indices, len(values), QUANTIZATION_WORK * values.size, self._thread_count, INDEX_ALIGNMENT)
+        alignment = INDEX_ALIGNMENT if values.strides[1] == values.itemsize else BAND_SIZE
+        work = QUANTIZATION_WORK * values.size
+        run_ranges(self._kernels.quantize_operand, get_arguments, len(values), work, self._thread_count, alignment)
 
     def multiply_into(self, target: Floats, right: "IntegerOperand", first_row: int = 0, *, accumulate: bool) -> None:
         """target (+)= self[first_row : first_row + len(target)] @ right.T"""
 
-        def multiply_columns(start: int, stop: int) -> None:
+        def get_arguments(start: int, stop: int) -> tuple[Any, ...]:
             shape = (self.index_count, right.index_count, self.depth)
-            band = target[:, start:stop]
-            self._kernels.multiply_integers(self.data, right.data, band, *shape, first_row, start, accumulate)
+            return self.data, right.data, target[:, start:stop], *shape, first_row, start, accumulate
 
-        run_ranges(multiply_columns, right.index_count, target.size * self.depth, self._thread_count, COLUMN_ALIGNMENT)
+        kernel, work = self._kernels.multiply_integers, target.size * self.depth
+        run_ranges(kernel, get_arguments, right.index_count, work, self._thread_count, COLUMN_ALIGNMENT)

@@ -12,14 +12,14 @@ from swarmpipe.config.types import Arithmetic, Precision
 from swarmpipe.model.buffer_pool import POOL
 from swarmpipe.model.integer_operands import IntegerOperand, Role
 from swarmpipe.model.operations import Chunk, Indices
-from swarmpipe.model.threads import run_ranges
+from swarmpipe.model.threads import GetArguments, run_ranges
 from swarmpipe.runtime.arrays import Floats
 
 Weights = NDArray[np.float32 | np.uint16]  # uint16 holds bfloat16
 
 GAIN_SUM_ROWS = 32  # as in native/layers.c
 VALUE_WORK = 64  # the multiply-adds that take as long as one value of a kernel that memory bandwidth limits
-MIN_BAND_SIZE = 256  # each band of a product packs the other operand again
+MIN_BAND_SIZE = 128  # each band of a product packs the other operand again
 
 
 def load_kernels(instruction_set: str) -> ModuleType:
@@ -55,13 +55,16 @@ class NativeOperations:
 
     def create_zeros(self, row_count: int, column_count: int) -> Floats:
         zeros = POOL.allocate_floats(row_count, column_count)
-        self._map_rows(lambda rows: rows.fill(0), zeros)
+        self._map_rows(self._kernels.clear_values, zeros)
         return zeros
 
     def copy_array(self, values: Floats) -> Floats:
         copy = POOL.allocate_floats(*values.shape)
-        self._map_rows(np.copyto, copy, values)
+        self.assign_array(copy, values)
         return copy
+
+    def assign_array(self, target: Floats, values: Floats) -> None:
+        self._map_rows(self._kernels.copy_values, target, values, numbers=(False,))
 
     def join_chunks(self, chunks: Sequence[Floats], sequence_count: int) -> Floats:
         column_count = chunks[0].shape[1]
@@ -69,7 +72,7 @@ class NativeOperations:
         return joined.reshape(-1, column_count)
 
     def add_array(self, target: Floats, values: Floats) -> None:
-        self._map_rows(lambda sums, terms: np.add(sums, terms, out=sums), target, values)
+        self._map_rows(self._kernels.copy_values, target, values, numbers=(True,))
 
     def gather_rows(self, weights: Weights, indices: Indices) -> Floats:
         rows = weights[indices]
@@ -91,7 +94,11 @@ class NativeOperations:
 
     def normalize(self, inputs: Floats, gains: Floats, epsilon: float, outputs: Floats | None = None) -> Floats:
         outputs = POOL.allocate_floats(*inputs.shape) if outputs is None else outputs
-        self._map_rows(lambda source, target: self._kernels.normalize(source, gains, target, epsilon), inputs, outputs)
+
+        def get_arguments(start: int, stop: int) -> tuple[Any, ...]:
+            return inputs[start:stop], gains, outputs[start:stop], epsilon
+
+        self._map_ranges(self._kernels.normalize, get_arguments, inputs)
         return outputs
 
     def differentiate_norm(
@@ -99,18 +106,17 @@ class NativeOperations:
     ) -> Floats:
         sums = self.create_zeros(is_learned * -(-len(inputs) // GAIN_SUM_ROWS), len(gains))
 
-        def differentiate_rows(start: int, stop: int) -> None:
+        def get_arguments(start: int, stop: int) -> tuple[Any, ...]:
             band_sums = sums[start // GAIN_SUM_ROWS : -(-stop // GAIN_SUM_ROWS)]
-            self._kernels.differentiate_norm(inputs[start:stop], gains, gradient[start:stop], band_sums, epsilon)
+            return inputs[start:stop], gains, gradient[start:stop], band_sums, epsilon
 
-        run_ranges(differentiate_rows, len(inputs), VALUE_WORK * inputs.size, self._thread_count, GAIN_SUM_ROWS)
+        self._map_ranges(self._kernels.differentiate_norm, get_arguments, inputs)
         return sums
 
     def rotate_heads(self, rows: Floats, rotary: Floats, direction: int) -> None:
-        def rotate_rows(start: int, stop: int) -> None:
-            self._kernels.rotate_heads(rows[start:stop], rotary, start, direction)
-
-        run_ranges(rotate_rows, len(rows), VALUE_WORK * rows.size, self._thread_count)
+        self._map_ranges(
+            self._kernels.rotate_heads, lambda start, stop: (rows[start:stop], rotary, start, direction), rows
+        )
 
     def attend(self, heads: Floats, chunk: Chunk, width: int, head_width: int) -> Floats:
         outputs = POOL.allocate_floats(chunk.row_count, width)
@@ -133,30 +139,31 @@ class NativeOperations:
 
     def compute_cross_entropy(self, logits: Floats, targets: Indices, scale: float) -> tuple[Floats, Floats]:
         losses = np.empty(len(logits), np.float32)
-        self._map_rows(lambda *arrays: self._kernels.compute_cross_entropy(*arrays, scale), logits, targets, losses)
+        self._map_rows(self._kernels.compute_cross_entropy, logits, targets, losses, numbers=(scale,))
         return losses, logits
 
-    def _map_rows(self, kernel: Callable[..., Any], *arrays: NDArray[Any]) -> None:
-        def process_rows(start: int, stop: int) -> None:
-            kernel(*(array[start:stop] for array in arrays))
+    def _map_ranges(self, kernel: Callable[..., None], get_arguments: GetArguments, rows: NDArray[Any]) -> None:
+        run_ranges(kernel, get_arguments, len(rows), VALUE_WORK * rows.size, self._thread_count, GAIN_SUM_ROWS)
 
-        run_ranges(process_rows, len(arrays[0]), VALUE_WORK * arrays[0].size, self._thread_count)
+    def _map_rows(self, kernel: Callable[..., None], *arrays: NDArray[Any], numbers: tuple[float, ...] = ()) -> None:
+        self._map_ranges(kernel, lambda start, stop: (*[array[start:stop] for array in arrays], *numbers), arrays[0])
 
     def _map_head_groups(self, kernel: Callable[..., None], chunk: Chunk, head_width: int, *arrays: Floats) -> None:
         heads, rows = arrays[:2]
         group_count = chunk.sequence_count * (heads.shape[1] - rows.shape[1]) // (2 * head_width)
 
-        def process_groups(start: int, stop: int) -> None:
-            kernel(*arrays, chunk.sequence_count, chunk.start, head_width, self._is_bfloat16, start, stop)
+        def get_arguments(start: int, stop: int) -> tuple[Any, ...]:
+            return *arrays, chunk.sequence_count, chunk.start, head_width, self._is_bfloat16, start, stop
 
-        run_ranges(process_groups, group_count, 2 * rows.size * chunk.stop, self._thread_count)
+        run_ranges(kernel, get_arguments, group_count, 2 * rows.size * chunk.stop, self._thread_count)
 
     def _multiply_into(self, target: Floats, left: Floats, right: Weights, *, accumulate: bool) -> None:
         is_tall = target.shape[0] >= target.shape[1]
 
-        def multiply_band(start: int, stop: int) -> None:
+        def get_arguments(start: int, stop: int) -> tuple[Any, ...]:
             band = slice(start, stop)
             operands = (left[band], right, target[band]) if is_tall else (left, right[:, band], target[:, band])
-            self._kernels.multiply(*operands, accumulate, self._is_bfloat16)
+            return *operands, accumulate, self._is_bfloat16
 
-        run_ranges(multiply_band, max(target.shape), len(left) * right.size, self._thread_count, MIN_BAND_SIZE)
+        work = len(left) * right.size
+        run_ranges(self._kernels.multiply, get_arguments, max(target.shape), work, self._thread_count, MIN_BAND_SIZE)

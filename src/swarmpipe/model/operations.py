@@ -50,6 +50,8 @@ class Operations(Protocol):
     def copy_array(self, values: Array) -> Array:
         """Return a contiguous copy."""
 
+    def assign_array(self, target: Array, values: Array) -> None: ...
+
     def join_chunks(self, chunks: Sequence[Array], sequence_count: int) -> Array:
         """Return the rows of whole sequences from those of their chunks."""
 

@@ -53,6 +53,9 @@ class TorchOperations:
     def copy_array(self, values: Tensor) -> Tensor:
         return values.clone(memory_format=torch.contiguous_format)
 
+    def assign_array(self, target: Tensor, values: Tensor) -> None:
+        target.copy_(values)
+
     def join_chunks(self, chunks: Sequence[Tensor], sequence_count: int) -> Tensor:
         return torch.cat([chunk.reshape(sequence_count, -1, chunk.shape[1]) for chunk in chunks], 1).flatten(0, 1)
 

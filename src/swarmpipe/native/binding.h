@@ -1,4 +1,6 @@
-/* Calls a C kernel from Python on two-dimensional buffers, without the GIL. */
+/* Calls a C kernel from Python on two-dimensional buffers, without the GIL.
+
+   kernel(*arguments) runs it once. kernel([arguments, ...], thread_count) runs it for each tuple, concurrently. */
 #pragma once
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
@@ -7,6 +9,8 @@
 #include <stdint.h>
 #include <stdlib.h>
 #include <string.h>
+
+#include "thread_pool.h"
 
 #define INLINE static inline __attribute__((always_inline))
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
@@ -65,38 +69,68 @@ static int acquire_array(PyObject *object, char code, Py_buffer *view, Array *ar
     return 0;
 }
 
-static PyObject *call_kernel(Kernel kernel, const char *codes, PyObject *const *arguments, Py_ssize_t count) {
-    if (count != (Py_ssize_t)strlen(codes))
-        return PyErr_Format(PyExc_TypeError, "kernel takes %zu arguments, not %zd", strlen(codes), count);
+typedef struct {
+    Kernel kernel;
     Py_buffer views[MAX_ARGUMENT_COUNT];
     Array arrays[MAX_ARGUMENT_COUNT];
     double numbers[MAX_ARGUMENT_COUNT];
-    int array_count = 0, number_count = 0;
-    for (Py_ssize_t index = 0; index < count && !PyErr_Occurred(); index++) {
+    int array_count;
+    const char *error;
+} Call;
+
+static void run_call(void *calls, int index) {
+    Call *call = (Call *)calls + index;
+    call->error = call->kernel(call->arrays, call->numbers);
+}
+
+/* Sets an exception on failure. `arguments` is a tuple. */
+static void parse_arguments(Call *call, const char *codes, PyObject *arguments) {
+    if (!PyTuple_Check(arguments) || PyTuple_Size(arguments) != (Py_ssize_t)strlen(codes))
+        PyErr_Format(PyExc_TypeError, "kernel takes %zu arguments", strlen(codes));
+    for (int index = 0, number_count = 0; codes[index] && !PyErr_Occurred(); index++) {
+        PyObject *argument = PyTuple_GetItem(arguments, index);
+        int count = call->array_count;
         if (codes[index] == 'n')
-            numbers[number_count++] = PyFloat_AsDouble(arguments[index]);
-        else if (acquire_array(arguments[index], codes[index], &views[array_count], &arrays[array_count]) == 0)
-            array_count++;
+            call->numbers[number_count++] = PyFloat_AsDouble(argument);
+        else if (acquire_array(argument, codes[index], call->views + count, call->arrays + count) == 0)
+            call->array_count++;
+    }
+}
+
+static PyObject *call_kernel(Kernel kernel, const char *codes, PyObject *arguments) {
+    PyObject *tasks = PyTuple_Size(arguments) == 2 ? PyTuple_GetItem(arguments, 0) : NULL;
+    bool is_batch = tasks && PyList_Check(tasks);
+    int call_count = is_batch ? PyList_Size(tasks) : 1;
+    int thread_count = is_batch ? PyLong_AsLong(PyTuple_GetItem(arguments, 1)) : 1;
+    Call *calls = malloc((call_count + 1) * sizeof(Call));
+    if (calls == NULL) return PyErr_NoMemory();
+    for (int index = 0; index < call_count; index++) {
+        calls[index].kernel = kernel, calls[index].array_count = 0, calls[index].error = NULL;
+        if (!PyErr_Occurred()) parse_arguments(calls + index, codes, is_batch ? PyList_GetItem(tasks, index) : arguments);
     }
     if (!PyErr_Occurred()) {
         PyThreadState *thread = PyEval_SaveThread();
-        const char *error = kernel(arrays, numbers);
+        run_tasks(run_call, calls, call_count, thread_count);
         PyEval_RestoreThread(thread);
-        if (error) PyErr_SetString(error == OUT_OF_RANGE ? PyExc_FloatingPointError : PyExc_ValueError, error);
     }
-    while (array_count) PyBuffer_Release(&views[--array_count]);
+    for (Call *call = calls; call < calls + call_count; call++) {
+        if (call->error && !PyErr_Occurred())
+            PyErr_SetString(call->error == OUT_OF_RANGE ? PyExc_FloatingPointError : PyExc_ValueError, call->error);
+        while (call->array_count) PyBuffer_Release(call->views + --call->array_count);
+    }
+    free(calls);
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }
 
 /* Defines the kernel `name`; its body follows the macro. */
-#define KERNEL(name, codes)                                                                                 \
-    static const char *run_##name(const Array *arrays, const double *numbers);                              \
-    static PyObject *call_##name(PyObject *module, PyObject *const *arguments, Py_ssize_t argument_count) { \
-        return call_kernel(run_##name, codes, arguments, argument_count);                                   \
-    }                                                                                                       \
+#define KERNEL(name, codes)                                                    \
+    static const char *run_##name(const Array *arrays, const double *numbers); \
+    static PyObject *call_##name(PyObject *module, PyObject *arguments) {      \
+        return call_kernel(run_##name, codes, arguments);                      \
+    }                                                                          \
     static const char *run_##name(const Array *arrays, const double *numbers)
 
-#define METHOD(name) {#name, (PyCFunction)(void (*)(void))call_##name, METH_FASTCALL, NULL}
+#define METHOD(name) {#name, call_##name, METH_VARARGS, NULL}
 
 /* Expands `name` before DEFINE_NAMED_MODULE concatenates it. */
 #define DEFINE_MODULE(name, ...) DEFINE_NAMED_MODULE(name, __VA_ARGS__)

@@ -126,6 +126,26 @@ KERNEL(compute_cross_entropy, "FiFn") {
     return NULL;
 }
 
+/* copy_values(target, source, accumulate): target (+)= source. */
+KERNEL(copy_values, "Rrn") {
+    Array target = arrays[0], source = arrays[1];
+    REQUIRE(has_shape(source, target.row_count, target.column_count));
+    for (Size row = 0; row < target.row_count; row++) {
+        float *sums = get_row(target, row), *values = get_row(source, row);
+        if (numbers[0])
+            for (Size column = 0; column < target.column_count; column++) sums[column] += values[column];
+        else
+            memmove(sums, values, 4 * target.column_count);
+    }
+    return NULL;
+}
+
+/* clear_values(target) */
+KERNEL(clear_values, "F") {
+    memset(arrays[0].data, 0, 4 * arrays[0].row_count * arrays[0].column_count);
+    return NULL;
+}
+
 /* add_rows(target, indices, rows): target[indices[i]] += rows[i]. */
 KERNEL(add_rows, "Fif") {
     Array target = arrays[0], rows = arrays[2];
@@ -151,4 +171,5 @@ KERNEL(convert_weights, "fB") {
 DEFINE_MODULE(MODULE_NAME, METHOD(multiply), METHOD(attend), METHOD(differentiate_attention), METHOD(rotate_heads),
               METHOD(normalize), METHOD(differentiate_norm), METHOD(apply_gate), METHOD(differentiate_gate),
               METHOD(compute_cross_entropy), METHOD(add_rows), METHOD(convert_weights), METHOD(detect_features),
-              METHOD(measure_operand), METHOD(quantize_operand), METHOD(multiply_integers))
+              METHOD(measure_operand), METHOD(quantize_operand), METHOD(multiply_integers), METHOD(copy_values),
+              METHOD(clear_values))

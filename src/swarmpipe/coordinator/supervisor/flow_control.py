@@ -1,6 +1,8 @@
 """How many microbatches the swarm keeps in flight. The first stage's supervisor decides from all stages' statuses."""
 
 import math
+import statistics
+from collections import deque
 from collections.abc import Mapping
 
 from swarmpipe.coordinator.stage_context import StageContext
@@ -11,14 +13,15 @@ GAIN = 0.4  # of the window's relative error, for each round trip
 MIN_REACTION_S = 2.0  # heartbeats and statuses delay a measurement by about this long
 MIN_WINDOW_USAGE = 0.7  # a window that is not in use does not grow
 MAX_FAST_GROWTH = 1.5
-GOODPUT_EXPONENT = 3.0
-MAX_QUEUE_SHARE = 0.65  # of the round trip
+GOODPUT_EXPONENT = 2.5
+MAX_QUEUE_SHARE = 0.6  # of the delay
+SAVE_SAMPLE_COUNT = 7
 
 
 class FlowController:
-    """Maximizes goodput ** exponent / round trip; journal/operating-point.md.
+    """Maximizes goodput ** exponent / delay, which is a round trip and a save; journal/operating-point.md.
 
-    If queueing time grows like utilization / (1 - utilization), that maximum is where its share of the round trip is
+    If queueing time grows like utilization / (1 - utilization), that maximum is where its share of the delay is
     exponent * (1 - utilization). Link delay is therefore hidden at any depth, and long queues are never worth it.
     """
 
@@ -27,7 +30,11 @@ class FlowController:
         self._stage = stage
         self._update_time = stage.now
         self._shares: dict[int, float] = {}
+        self._save_durations: deque[float] = deque(maxlen=SAVE_SAMPLE_COUNT)  # from a cutoff to its commit
         self._utilizations: dict[int, float] = {}  # by stage, smoothed so that their maximum is not that of the noise
+
+    def record_save(self, duration_s: float) -> None:
+        self._save_durations.append(max(0.0, duration_s))
 
     def update_window(self, statuses: Mapping[int, StageStatus]) -> None:
         stage, config, first = self._stage, self._stage.config, statuses[0].traffic
@@ -44,7 +51,8 @@ class FlowController:
         window_size = self.window_size or max(1.0, first.window_size * len(self._shares))
         queue_s, utilization = sum(item.traffic.queue_s for item in statuses.values()), max(self._utilizations.values())
         if config.queue_factor is None:
-            target_s = min(MAX_QUEUE_SHARE, GOODPUT_EXPONENT * (1 - utilization)) * first.round_trip_s
+            delay_s = first.round_trip_s + statistics.median_low(self._save_durations or [first.round_trip_s / 2])
+            target_s = min(MAX_QUEUE_SHARE, GOODPUT_EXPONENT * (1 - utilization)) * delay_s
         else:
             target_s = config.queue_factor * sum(status.traffic.service_s for status in statuses.values())
         error = min(1.0, max(-1.0, (target_s - queue_s) / first.round_trip_s))

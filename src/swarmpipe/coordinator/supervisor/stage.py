@@ -141,6 +141,8 @@ class Supervisor:
             if self.round and self.round.round_id == record.round_id:
                 self.round.attribute_failures(self._duty_monitor)
             self.round, self._record, self._failure = None, None, ""
+            if entry.step:
+                self.flow.record_save(stage.now - self._cutoff_time)
             self._commit_time, self._cutoff_time = stage.now, stage.now + entry.cutoff_delay_s
             self.claims.expire_claims()
         if isinstance(entry, entries.NodesDraining):

@@ -49,10 +49,12 @@ def describe_traffic(members: Collection[Member]) -> StageTraffic:
     reports = [member.pipeline for member in members if member.pipeline.busy_s]
     # The mean includes the few long queues that a median would hide, and the limit bounds the effect of a false one.
     max_queue_s = MAX_MEDIAN_RATIO * _get_median(report.queue_s for report in reports)
+    service_s = _get_median(report.busy_s for report in reports)
+    capacities = [1 / max(report.busy_s, service_s / 4, MIN_SERVICE_S) for report in reports]
     return StageTraffic(
         queue_s=statistics.fmean([min(report.queue_s, max_queue_s) for report in reports] or [0.0]),
-        service_s=_get_median(report.busy_s for report in reports),
-        utilization=_get_median(report.utilization for report in reports),
+        service_s=service_s,
+        utilization=statistics.fmean([report.utilization for report in reports], capacities) if reports else 0.0,
         round_trip_s=_get_median(report.round_trip_s for report in reports),
         window_size=_get_median(report.window_size for report in reports),
         window_usage=_get_median(report.open_count / report.window_size for report in reports if report.window_size),

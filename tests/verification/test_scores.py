@@ -5,7 +5,7 @@ from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.protocol.referee_messages import PathLoss
 from swarmpipe.referee.path_scores import ALARM_SCORE
 from swarmpipe.referee.scoring import score_samples
-from swarmpipe.referee.update_scores import find_dissimilar_ids, measure_similarities
+from swarmpipe.referee.update_scores import HISTORY_SIZE, UpdateHistory, find_dissimilar_ids, measure_similarities
 
 
 def create_paths(generator, count):
@@ -79,3 +79,11 @@ def test_tile_that_is_no_gradient_of_the_stage(forgery):
 def test_tiles_without_a_common_structure_raise_no_alarm():
     tiles = dict(enumerate(np.random.default_rng(0).standard_normal((6, 64, 64))))
     assert find_dissimilar_ids(measure_similarities(tiles)) == set()
+
+
+def test_alarm_needs_two_recent_dissimilar_tiles():
+    history, alarms = UpdateHistory(), []
+    for similarity in [0.0, 0.9, 0.0] + [0.9] * (HISTORY_SIZE - 2):
+        history.add_similarities({1: similarity, 2: 0.9, 3: 0.9})
+        alarms.append(history.list_alarmed_ids())
+    assert alarms == [[], []] + [[1]] * (HISTORY_SIZE - 2) + [[]]

@@ -298,7 +298,7 @@ class Referee:
         step, scorer = 0, self._scorer
         while self._state.config.probe_rate:
             step = await self._wait_for_step(step + 1)
-            self._path_scores, similarities = await asyncio.gather(scorer.score_paths(step), scorer.score_updates(step))
+            self._path_scores, similarities = await asyncio.gather(scorer.score_paths(step), scorer.score_updates())
             alarms = scorer.list_alarms(self._path_scores)
             self.events.emit_verbose("scores", step=step, alarms=alarms, paths=self._path_scores, updates=similarities)
             risks: list[dict[int, float]] = [{} for _ in self._stages]

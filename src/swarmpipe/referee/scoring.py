@@ -24,7 +24,7 @@ from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.referee_messages import PathLoss, ScoreUpdates
 from swarmpipe.referee.path_scores import ALARM_SCORE, Integers, score_paths
 from swarmpipe.referee.stages import AccountedThread, StageCopy
-from swarmpipe.referee.update_scores import MAX_COLUMN_COUNT, find_dissimilar_ids, measure_similarities
+from swarmpipe.referee.update_scores import MAX_COLUMN_COUNT, UpdateHistory, measure_similarities
 from swarmpipe.runtime.arrays import Floats, Tokens
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.transport.endpoint import Endpoint
@@ -37,7 +37,6 @@ PROBE_WINDOW_STEPS = 64
 PROBE_TIME_FRACTION = 0.25  # of the step interval, after which further probes wait for the next step
 MAX_PATH_COUNT = 50_000
 MAX_WAITING_PROBE_COUNT = 64
-UPDATE_ALARM_STEPS = 8
 FETCH_TIMEOUT_S = 5.0
 MAX_LOSS = 100.0
 
@@ -63,7 +62,7 @@ class Scorer:
         self._waiting_probes: deque[PathLoss] = deque(maxlen=MAX_WAITING_PROBE_COUNT)
         self._probe_effects: deque[tuple[PathLoss, float]] = deque(maxlen=MAX_PATH_COUNT)
         self._waiting_updates: dict[int, list[tuple[Contact, bytes]]] = {}  # by stage
-        self._update_alarm_steps: dict[int, int] = {}  # the latest, by node id
+        self._update_history = UpdateHistory()
 
     def add_losses(self, samples: Sequence[PathLoss]) -> None:
         for sample in samples:
@@ -89,23 +88,20 @@ class Scorer:
         training, probes = list(self._training_losses), list(self._probe_effects)
         return await self._thread.run("probe", lambda: score_samples(training, probes))
 
-    async def score_updates(self, step: int) -> dict[int, float]:
+    async def score_updates(self) -> dict[int, float]:
         """Return the similarity of one tile of each offered update to those of the other replicas of its stage."""
         waiting, self._waiting_updates = self._waiting_updates, {}
         similarities: dict[int, float] = {}
         for tiles in await asyncio.gather(*(self._fetch_tiles(index, updates) for index, updates in waiting.items())):
             values = await self._thread.run("probe", functools.partial(measure_similarities, tiles))
-            self._update_alarm_steps.update(dict.fromkeys(find_dissimilar_ids(values), step))
+            self._update_history.add_similarities(values)
             similarities |= values
-        self._update_alarm_steps = {
-            node_id: value for node_id, value in self._update_alarm_steps.items() if value + UPDATE_ALARM_STEPS > step
-        }
         return similarities
 
     def list_alarms(self, path_scores: dict[int, float]) -> dict[int, float]:
         """Return the score of each node whose paths or recent updates raise an alarm."""
         alarms = {node_id: score for node_id, score in path_scores.items() if score >= ALARM_SCORE}
-        return dict.fromkeys(self._update_alarm_steps, ALARM_SCORE) | alarms
+        return dict.fromkeys(self._update_history.list_alarmed_ids(), ALARM_SCORE) | alarms
 
     def _read_tokens(self, config: RunConfig, probe_index: int) -> Tokens:
         size = config.microbatch_size

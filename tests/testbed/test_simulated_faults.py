@@ -3,7 +3,9 @@
 import pytest
 
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
-from swarmpipe.runlog.entries import RollbackRequested
+from swarmpipe.runlog.entries import FinishRequested, RollbackRequested
+from swarmpipe.runlog.messages import LeaseBatches
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.history import iterate_records
 from swarmpipe.testbed.plan import REFEREE_NAME
@@ -64,3 +66,13 @@ def test_rollback_to_a_step_that_is_being_saved_is_refused(simulation, monkeypat
     simulation.wait_until(lambda: requests, lambda: "step 1")
     assert "step 1 is not saved" in wait_for_task(simulation, requests[0])
     simulation.wait_until(lambda: simulation.oracle.step >= 2, lambda: "step 2")
+
+
+def test_nothing_is_leased_after_training_has_ended(simulation):
+    world = simulation.world
+    wait_for_task(simulation, world.scheduler.environment.create_task(operate_run(world, FinishRequested())))
+    simulation.wait_until(lambda: simulation.oracle.state.has_training_ended, lambda: "the end of training")
+    (leader,) = world.coordinators
+    lease_batches = world.network.endpoints[leader][0].registrations["LeaseBatches"][1]
+    with pytest.raises(UnavailableError, match="training ended"):
+        wait_for_task(simulation, leader.process.create_task(lease_batches(None, LeaseBatches(1))))

@@ -104,6 +104,8 @@ class LeaderService:
 
         def propose(leader: Leader) -> Proposal:
             nonlocal lease
+            if self._state.has_training_ended:  # its leases are closed, although their steps are still recent
+                raise UnavailableError(f"training ended at step {self._state.step}")
             lease = BatchLease(self._state.step, self._state.batches.select_batches(min(message.count, MAX_POOL_SIZE)))
             return entries.BatchesLeased(lease.batch_ids, secrets.token_bytes(8)), []
 

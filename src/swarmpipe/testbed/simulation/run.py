@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
+from swarmpipe.coordinator.audit.policy import get_settlement_deadline_s
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.runlog.entries import FinishRequested
 from swarmpipe.testbed import history
@@ -94,8 +95,7 @@ class Simulation:
         save_count = len(oracle.save_times)
         self._wait_for_training(stop_time)
         if self.settings.finishes_run:
-            scheduler.environment.create_task(operate_run(world, FinishRequested()))
-            self.wait_until(lambda: oracle.entry_counts["RunFinished"], lambda: "the end of the run")
+            self._finish_run()
         self.boundary.check_credit()
         self.boundary.check_optimizer_state(self.faults.affected_names)
         self._advance_time()
@@ -114,6 +114,17 @@ class Simulation:
                 "checked": findings.coverage,
             },
         )
+
+    def _finish_run(self) -> None:
+        """The audits of a node that is absent stay open until the settlement's deadline."""
+        counts, state = self.oracle.entry_counts, self.oracle.state
+        assert state is not None
+        self.world.scheduler.environment.create_task(operate_run(self.world, FinishRequested()))
+        self.wait_until(lambda: counts["TrainingEnded"], lambda: "the end of training")
+        deadline = self.world.scheduler.now + get_settlement_deadline_s(state.step_interval_s)
+        while self.world.scheduler.now < deadline and not counts["RunFinished"]:
+            self._advance_time()
+        self.wait_until(lambda: counts["RunFinished"], lambda: "the end of the run")
 
     def _wait_for_training(self, stop_time: float) -> None:
         """The cheaters continue meanwhile."""

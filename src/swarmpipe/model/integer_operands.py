@@ -6,13 +6,15 @@ from typing import Any, Literal
 import numpy as np
 
 from swarmpipe.model.buffer_pool import POOL, allocate_aligned
-from swarmpipe.model.threads import run_ranges
+from swarmpipe.model.threads import run_ranges, split_range
 from swarmpipe.runtime.arrays import Floats
 
 BLOCK_DEPTH = 512  # a part of an operand must start at a multiple of this depth
 INDEX_ALIGNMENT = 16  # and at a multiple of this index
 BAND_SIZE = 64  # contiguous indices that the kernel gathers together
 COLUMN_ALIGNMENT = 48  # of a thread's part of a product: whole register tiles on every instruction set
+SUM_ROWS = 256  # as in native/integer_matmul.h
+MAX_BAND_COUNT = 8
 QUANTIZATION_WORK = 64  # the multiply-adds that take as long as quantizing one value
 
 Role = Literal["left", "right", "weights"]  # weights are a right operand that outlasts the pass
@@ -44,10 +46,17 @@ class IntegerOperand:
 
     def multiply_into(self, target: Floats, right: "IntegerOperand", first_row: int = 0, *, accumulate: bool) -> None:
         """target (+)= self[first_row : first_row + len(target)] @ right.T"""
-
-        def get_arguments(start: int, stop: int) -> tuple[Any, ...]:
-            shape = (self.index_count, right.index_count, self.depth)
-            return self.data, right.data, target[:, start:stop], *shape, first_row, start, accumulate
-
-        kernel, work = self._kernels.multiply_integers, target.size * self.depth
-        run_ranges(kernel, get_arguments, right.index_count, work, self._thread_count, COLUMN_ALIGNMENT)
+        # The kernel reads the right operand once for every SUM_ROWS rows, so bands of that height cost no traffic.
+        band_count = 1 if self._thread_count == 1 else max(1, min(len(target) // SUM_ROWS, MAX_BAND_COUNT))
+        band_rows = -(-len(target) // (band_count * SUM_ROWS)) * SUM_ROWS
+        ranges = [(0, right.index_count)]
+        if self._thread_count > 1:
+            work, threads_per_band = target.size * self.depth // band_count, -(-self._thread_count // band_count)
+            ranges = list(split_range(right.index_count, work, threads_per_band, COLUMN_ALIGNMENT))
+        operands, shape = (self.data, right.data), (self.index_count, right.index_count, self.depth)
+        tasks = [
+            (*operands, target[row : row + band_rows, start:stop], *shape, first_row + row, start, accumulate)
+            for start, stop in ranges
+            for row in range(0, len(target), band_rows)
+        ]
+        self._kernels.multiply_integers(tasks, self._thread_count)

@@ -1,6 +1,6 @@
 """Splits a kernel call over the threads of native/thread_pool.h. No result depends on the split."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 GetArguments = Callable[[int, int], tuple[Any, ...]]
@@ -23,12 +23,14 @@ def run_ranges(
     """
     if thread_count == 1 or work < 2 * MIN_TASK_WORK:
         kernel(*get_arguments(0, size))
-        return
+    else:
+        kernel([get_arguments(*bounds) for bounds in split_range(size, work, thread_count, alignment)], thread_count)
+
+
+def split_range(size: int, work: int, thread_count: int, alignment: int) -> Iterator[tuple[int, int]]:
+    """Yield ranges that shrink towards the end, so that threads of unequal speed finish together."""
     min_size = max(1, size * MIN_TASK_WORK // work, size // (MAX_TASKS_PER_THREAD * thread_count))
-    tasks, start = [], 0
-    while start < size:  # Ranges shrink towards the end, so that threads of unequal speed finish together.
+    stop = 0
+    while (start := stop) < size:
         unit_count = max(min_size, (size - start) // (2 * thread_count)) // alignment
-        stop = min(size, start + max(1, unit_count) * alignment)
-        tasks.append(get_arguments(start, stop))
-        start = stop
-    kernel(tasks, thread_count)
+        yield start, (stop := min(size, start + max(1, unit_count) * alignment))

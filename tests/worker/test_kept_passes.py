@@ -6,7 +6,7 @@ from swarmpipe.model.stage import StageExecutor
 from swarmpipe.worker.pipeline.kept_passes import KeptPass, KeptPasses
 
 LIMIT_MIB = 32
-CONFIG = create_config({"model": "small", "stage_count": 3, "kept_activation_mib": LIMIT_MIB})
+CONFIG = create_config({"model": "small", "stage_count": 3, "arithmetic": "fp32", "kept_activation_mib": LIMIT_MIB})
 LAYOUT = create_layout(CONFIG, 1)
 
 

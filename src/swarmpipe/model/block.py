@@ -71,14 +71,15 @@ class Block:
             for norm, columns in self._head_norms:
                 norm.forward(unnormalized[:, columns], heads[:, columns])
         operations.rotate_heads(heads[:, self._rotated_columns], self._rotary[chunk.start : chunk.stop], 1)
+        if state.heads is None:
+            state.heads = operations.create_heads(chunk.sequence_count * chunk.token_count, heads.shape[1])
         if chunk.is_whole:
-            state.heads = heads
+            operations.assign_array(state.heads, heads)
         else:
-            if state.heads is None:
-                state.heads = operations.create_zeros(chunk.sequence_count * chunk.token_count, heads.shape[1])
             sequences = heads.reshape(chunk.sequence_count, -1, heads.shape[1])
             for target, rows in zip(_view_chunk(state.heads, chunk), sequences, strict=True):
                 operations.assign_array(target, rows)
+        del heads
         attention_outputs = operations.attend(state.heads, chunk, config.width, config.head_width)
         residual = self._output.forward(attention_outputs)
         operations.add_array(residual, inputs)
@@ -89,6 +90,10 @@ class Block:
         outputs = self._down.forward(self._operations.apply_gate(trace.gate_projections))
         self._operations.add_array(outputs, trace.residual)
         return outputs
+
+    def compact_trace(self, trace: Trace) -> Trace:
+        """Return the form of trace that backward takes."""
+        return trace._replace(gate_projections=self._operations.compact_array(trace.gate_projections))
 
     def backward(
         self, trace: Trace, chunk: Chunk, state: AttentionState, gradient: Array, gradients: WeightGradients
@@ -103,11 +108,12 @@ class Block:
             return input_gradient
 
         hidden, gate_gradient = self._operations.differentiate_gate(
-            trace.gate_projections, self._down.compute_input_gradient(gradient)
+            self._operations.expand_array(trace.gate_projections), self._down.compute_input_gradient(gradient)
         )
         gradients.record(self._down, chunk, gradient, hidden)
         del hidden
         gradient = differentiate_branch(self._feed_forward_norm, self._gate_up, trace.residual, gate_gradient)
+        del gate_gradient
         gradients.record(self._output, chunk, gradient, trace.attention_outputs)
         head_gradient = self._differentiate_attention(chunk, state, self._output.compute_input_gradient(gradient))
         for norm, columns in self._head_norms:

@@ -4,16 +4,17 @@ import collections
 import math
 import threading
 import weakref
+from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import DTypeLike, NDArray
 
 from swarmpipe.runtime.arrays import Floats
 
 ALIGNMENT_BYTES = 64
 MIN_POOLED_BYTES = 4 << 20  # malloc reuses smaller blocks
-MAX_OVERSIZE = 1.5  # of a reused buffer, relative to the request
-MAX_FOOTPRINT = 1.15  # of all buffers, relative to the most bytes that were in use at one time
+MAX_OVERSIZE = 1.2  # of a reused buffer, relative to the request
+MAX_FOOTPRINT = 1.1  # of all buffers, relative to the most bytes that were in use at one time
 
 
 class BufferPool:
@@ -35,10 +36,13 @@ class BufferPool:
         weakref.finalize(array, self._released.append, buffer)
         return array
 
+    def allocate_array(self, shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
+        if (size := np.dtype(dtype).itemsize * math.prod(shape)) < MIN_POOLED_BYTES:
+            return np.empty(shape, dtype)
+        return self.allocate_bytes(size).view(dtype).reshape(shape)
+
     def allocate_floats(self, *shape: int) -> Floats:
-        if (size := 4 * math.prod(shape)) < MIN_POOLED_BYTES:
-            return np.empty(shape, np.float32)
-        return self.allocate_bytes(size).view(np.float32).reshape(shape)
+        return self.allocate_array(shape, np.float32)
 
     def _take_buffer(self, size: int) -> memoryview:
         while self._released:

@@ -112,23 +112,24 @@ def get_block_indices(config: RunConfig, stage_index: int) -> range:
 def get_key_value_size(layout: StageLayout) -> int:
     """Return the bytes of one microbatch's queries, keys and values, which a pass holds between forward chunks."""
     config = layout.config
-    return _get_row_bytes(layout, config.width + 2 * config.key_value_width)
+    return _count_rows(layout) * (2 if config.arithmetic in ("bf16", "int8") else 4) * _count_head_columns(config)
 
 
 def get_trace_size(layout: StageLayout) -> int:
     """Return the bytes of the intermediate values of one microbatch that its backward pass needs."""
     config = layout.config
-    column_count = 3 * config.width + 2 * config.feed_forward_width
-    column_count += config.query_key_norm * (config.width + config.key_value_width)
-    return get_key_value_size(layout) + _get_row_bytes(layout, column_count)
+    float_count = 3 * config.width + config.query_key_norm * (config.width + config.key_value_width)
+    gate_bytes = 2 * config.feed_forward_width * (2 if config.arithmetic == "int8" else 4)
+    return get_key_value_size(layout) + _count_rows(layout) * (4 * float_count + gate_bytes)
 
 
 def get_deferred_size(layout: StageLayout) -> int:
     """Return the bytes that one microbatch holds from its backward pass until its weight gradient is added."""
     config = layout.config
-    end_columns = config.width if layout.is_first else layout.is_last * (config.width + config.vocabulary_size)
-    block_bytes = get_key_value_size(layout) + _get_row_bytes(layout, 5 * config.width + 3 * config.feed_forward_width)
-    return block_bytes + 4 * config.microbatch_tokens * end_columns
+    count = _count_rows(layout) * (_count_head_columns(config) + 5 * config.width + 3 * config.feed_forward_width)
+    count += layout.is_last * config.microbatch_tokens * (config.width + config.vocabulary_size)
+    embedding_bytes = layout.is_first * 4 * config.microbatch_tokens * config.width
+    return count * (1 if config.arithmetic == "int8" else 4) + embedding_bytes
 
 
 def get_kept_size_limit(layout: StageLayout) -> int:
@@ -152,11 +153,13 @@ def create_initial_weights(layout: StageLayout) -> Floats:
     return weights
 
 
-def _get_row_bytes(layout: StageLayout, column_count: int) -> int:
-    """Return the bytes of one float32 array for each block, with a row for each token of a microbatch."""
-    return (
-        4 * layout.config.microbatch_tokens * column_count * len(get_block_indices(layout.config, layout.stage_index))
-    )
+def _count_rows(layout: StageLayout) -> int:
+    """Return the tokens of a microbatch times the stage's blocks."""
+    return layout.config.microbatch_tokens * len(get_block_indices(layout.config, layout.stage_index))
+
+
+def _count_head_columns(config: RunConfig) -> int:
+    return config.width + 2 * config.key_value_width
 
 
 def _get_initial_rms(matrix: Matrix) -> float:

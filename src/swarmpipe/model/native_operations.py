@@ -42,10 +42,7 @@ class NativeOperations:
         return np.zeros((row_count, column_count), np.uint16 if self._is_bfloat16 else np.float32)
 
     def store_weights(self, target: Weights, values: Floats) -> None:
-        if self._is_bfloat16:
-            self._kernels.convert_weights(values, target.view(np.uint8))
-        else:
-            target[:] = values
+        self.assign_array(target, values)
 
     def import_array(self, values: NDArray[np.floating[Any]]) -> Floats:
         return np.ascontiguousarray(values, np.float32)
@@ -63,8 +60,27 @@ class NativeOperations:
         self.assign_array(copy, values)
         return copy
 
-    def assign_array(self, target: Floats, values: Floats) -> None:
-        self._map_rows(self._kernels.copy_values, target, values, numbers=(False,))
+    def create_heads(self, row_count: int, column_count: int) -> Weights:
+        return POOL.allocate_array((row_count, column_count), np.uint16 if self._is_bfloat16 else np.float32)
+
+    def assign_array(self, target: Weights, values: Floats) -> None:
+        if target.dtype == np.uint16:
+            self._map_rows(self._kernels.compact_values, values, target.view(np.uint8))
+        else:
+            self._map_rows(self._kernels.copy_values, target, values, numbers=(False,))
+
+    def compact_array(self, values: Floats) -> Weights:
+        if self.arithmetic != "int8":
+            return values
+        self.assign_array(halves := POOL.allocate_array(values.shape, np.uint16), values)
+        return halves
+
+    def expand_array(self, values: Weights) -> Floats:
+        if values.dtype == np.float32:
+            return values.view(np.float32)
+        floats = POOL.allocate_floats(*values.shape)
+        self._map_rows(self._kernels.expand_values, values.view(np.uint8), floats)
+        return floats
 
     def join_chunks(self, chunks: Sequence[Floats], sequence_count: int) -> Floats:
         column_count = chunks[0].shape[1]
@@ -75,8 +91,7 @@ class NativeOperations:
         self._map_rows(self._kernels.copy_values, target, values, numbers=(True,))
 
     def gather_rows(self, weights: Weights, indices: Indices) -> Floats:
-        rows = weights[indices]
-        return (rows.astype(np.uint32) << 16 if self._is_bfloat16 else rows).view(np.float32)
+        return self.expand_array(weights[indices])
 
     def accumulate_rows(self, accumulator: Floats, indices: Indices, rows: Floats) -> None:
         self._kernels.add_rows(accumulator, indices, rows)

@@ -50,7 +50,15 @@ class Operations(Protocol):
     def copy_array(self, values: Array) -> Array:
         """Return a contiguous copy."""
 
+    def create_heads(self, row_count: int, column_count: int) -> Array:
+        """Return storage for the argument of attend, which assign_array fills."""
+
     def assign_array(self, target: Array, values: Array) -> None: ...
+
+    def compact_array(self, values: Array) -> Array:
+        """Return values in a form that only expand_array reads. "int8" rounds them to bfloat16, to save memory."""
+
+    def expand_array(self, values: Array) -> Array: ...
 
     def join_chunks(self, chunks: Sequence[Array], sequence_count: int) -> Array:
         """Return the rows of whole sequences from those of their chunks."""

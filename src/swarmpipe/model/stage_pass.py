@@ -62,12 +62,11 @@ class StagePass:
 
     def forward(self, inputs: Floats | Tokens) -> Floats:
         """Return the output of the stage's last block for the next chunk."""
-        rows = self._model.blocks[-1].compute_outputs(self._compute_traces(inputs))
-        return self._export_rows(rows, len(inputs))
+        return self._export_rows(self._run_blocks(inputs), len(inputs))
 
     def recompute(self, inputs: Floats | Tokens) -> None:
         """Do only the part of forward that backward needs."""
-        self._compute_traces(inputs)
+        self._run_blocks(inputs, needs_outputs=False)
 
     def forward_loss(self, inputs: Floats, targets: Tokens) -> None:
         """Run the next chunk through the last stage. With keeps_traces, also differentiate the head."""
@@ -76,7 +75,7 @@ class StagePass:
             raise ValueError(f"stage_index={model.layout.stage_index} is not the last stage and has no head")
         norm, head = model.head
         indices = self._convert_tokens(targets).reshape(-1)
-        outputs = model.blocks[-1].compute_outputs(self._compute_traces(inputs))
+        outputs = self._run_blocks(inputs)
         rows, losses = norm.forward(outputs), np.empty(len(outputs), np.float32)
         gradient = model.operations.create_zeros(*rows.shape) if self._keeps_traces else None
         band_rows = len(rows) if self._keeps_traces and self.is_deferred else HEAD_BAND_ROWS
@@ -133,8 +132,8 @@ class StagePass:
             raise ValueError(f"{len(self._open_chunks)} chunks still await backward")
         return self._gradients.list_slices(accumulator)
 
-    def _compute_traces(self, inputs: Floats | Tokens) -> Trace:
-        """Return the trace of the last block."""
+    def _run_blocks(self, inputs: Floats | Tokens, needs_outputs: bool = True) -> Array:
+        """Return the output of the last block, or else its input."""
         model, chunk = self._model, self._start_chunk(inputs)
         if model.embedding is None:
             tokens, rows = (
@@ -145,15 +144,18 @@ class StagePass:
             tokens = self._convert_tokens(inputs)
             rows = model.embedding.forward(tokens.reshape(-1))
         traces: list[Trace] = []
-        for index, (block, state) in enumerate(zip(model.blocks, self._states, strict=True)):
-            if index:
-                rows = model.blocks[index - 1].compute_outputs(traces[-1] if self._keeps_traces else traces.pop())
-            traces.append(block.compute_trace(rows, chunk, state))
-            if chunk.stop == self._token_count and not self._keeps_traces:
+        for block, state in zip(model.blocks, self._states, strict=True):
+            trace = block.compute_trace(rows, chunk, state)
+            if needs_outputs or block is not model.blocks[-1]:
+                rows = block.compute_outputs(trace)
+            if self._keeps_traces:
+                traces.append(block.compact_trace(trace))
+            elif chunk.stop == self._token_count:
                 state.heads = None
+            del trace
         if self._keeps_traces:
             self._open_chunks.append(_OpenChunk(chunk, tokens, traces))
-        return traces[-1]
+        return rows
 
     def _start_chunk(self, inputs: Floats | Tokens) -> Chunk:
         layout, latest = self.layout, self._latest_chunk

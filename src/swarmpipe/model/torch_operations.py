@@ -53,6 +53,15 @@ class TorchOperations:
     def copy_array(self, values: Tensor) -> Tensor:
         return values.clone(memory_format=torch.contiguous_format)
 
+    def create_heads(self, row_count: int, column_count: int) -> Tensor:
+        return self.create_zeros(row_count, column_count)
+
+    def compact_array(self, values: Tensor) -> Tensor:
+        return values
+
+    def expand_array(self, values: Tensor) -> Tensor:
+        return values
+
     def assign_array(self, target: Tensor, values: Tensor) -> None:
         target.copy_(values)
 

@@ -158,7 +158,7 @@ static const char *process_groups(Array heads, Array output, const Array *gradie
     Size key_width = (heads.column_count - query_width) / 2, first_group = numbers[4], end_group = numbers[5];
     bool is_bfloat16 = numbers[3];
     REQUIRE((is_bfloat16 || WORD_DEPTH == 1) && sequence_count > 0 && width > 0 && key_width > 0);
-    REQUIRE(key_width % width == 0 && query_width > 0 && query_width % key_width == 0);
+    REQUIRE(heads.column_stride == 1 && key_width % width == 0 && query_width > 0 && query_width % key_width == 0);
     REQUIRE(heads.row_count % sequence_count == 0 && output.row_count % sequence_count == 0);
     REQUIRE(!gradient || has_shape(*gradient, heads.row_count, heads.column_count));
     Size token_count = heads.row_count / sequence_count, chunk_size = output.row_count / sequence_count;
@@ -189,11 +189,11 @@ static const char *process_groups(Array heads, Array output, const Array *gradie
 /* attend(heads[sequence and token, q | k | v], output[sequence and token of the chunk, q], sequence_count, start,
    head_width, is_bfloat16, first_group, end_group): the chunk begins at token `start`. Groups are numbered by
    sequence, then by key head. */
-KERNEL(attend, "fFnnnnnn") { return process_groups(arrays[0], arrays[1], NULL, numbers); }
+KERNEL(attend, "sFnnnnnn") { return process_groups(arrays[0], arrays[1], NULL, numbers); }
 
 /* differentiate_attention(heads, output_gradient, head_gradient, ...): sets the gradient of the chunk's queries, and
    adds to that of the keys and values up to its end. */
-KERNEL(differentiate_attention, "ffFnnnnnn") { return process_groups(arrays[0], arrays[1], arrays + 2, numbers); }
+KERNEL(differentiate_attention, "sfFnnnnnn") { return process_groups(arrays[0], arrays[1], arrays + 2, numbers); }
 
 /* rotate_heads(rows, rotary[token, cosines | sines], first_row, direction): applies the rotary embedding (direction 1)
    or its transpose (-1) to every head in place. Row i is token (first_row + i) modulo the rows of rotary. */

@@ -159,8 +159,8 @@ KERNEL(add_rows, "Fif") {
     return NULL;
 }
 
-/* convert_weights(values, target bytes): stores float32 values as bfloat16. */
-KERNEL(convert_weights, "fB") {
+/* compact_values(values, target bytes): stores float32 values as bfloat16. */
+KERNEL(compact_values, "fB") {
     Size count = arrays[0].row_count * arrays[0].column_count;
     REQUIRE(arrays[1].row_count * arrays[1].column_count == 2 * count);
     for (Size index = 0; index < count; index += LANES * WORD_DEPTH)
@@ -168,8 +168,18 @@ KERNEL(convert_weights, "fB") {
     return NULL;
 }
 
+/* expand_values(bytes, target): the inverse of compact_values. */
+KERNEL(expand_values, "bF") {
+    Size count = arrays[1].row_count * arrays[1].column_count;
+    REQUIRE(arrays[0].row_count * arrays[0].column_count == 2 * count);
+    const uint16_t *halves = arrays[0].data;
+    uint32_t *bits = arrays[1].data;
+    for (Size index = 0; index < count; index++) bits[index] = (uint32_t)halves[index] << 16;
+    return NULL;
+}
+
 DEFINE_MODULE(MODULE_NAME, METHOD(multiply), METHOD(attend), METHOD(differentiate_attention), METHOD(rotate_heads),
               METHOD(normalize), METHOD(differentiate_norm), METHOD(apply_gate), METHOD(differentiate_gate),
-              METHOD(compute_cross_entropy), METHOD(add_rows), METHOD(convert_weights), METHOD(detect_features),
+              METHOD(compute_cross_entropy), METHOD(add_rows), METHOD(compact_values), METHOD(detect_features),
               METHOD(measure_operand), METHOD(quantize_operand), METHOD(multiply_integers), METHOD(copy_values),
-              METHOD(clear_values))
+              METHOD(clear_values), METHOD(expand_values))

@@ -1,0 +1,75 @@
+# Custody of the outer optimizer's state
+
+**Problem.** In 0.2.0 one aggregator could commit to a momentum of RMS 1e9 and ruin the run long after its flag (loss 2.68
+against 1.60). A flagged node's work stayed in the momentum. Any aggregator could restart a tile's state by saying that
+it had found no copy. A backup every 16 steps, which nobody confirmed, gave 48 resets and 29 uncounted rollbacks in 730
+steps with 50 faults.
+
+## Who holds a state
+
+| Option | Decision |
+|---|---|
+| The new aggregator fetches from the holders that the log names (0.2.0) | A failed fetch cannot be attributed: the aggregator or the source may be lying. It also delays the round |
+| The same, but the log keeps the old root when an aggregator starts from zero | No free reset, but an aggregator can still discredit honest sources |
+| The backup is confirmed before the commit | Puts 1.5 bytes a parameter on the critical path of every save |
+| States are only pushed. Holders report their roots, the supervisor names the parent, and the tile goes to a holder | Chosen. A handover is a backup to the next owner, so there is one mechanism |
+
+A backup costs 1.5 bytes a parameter divided by the replicas: 7.5 MB a step for `20b` with 167, beside 310 MB of
+averaging. With 8 replicas it is half of the averaging bytes (measured: 6.2 against 12.1 MB), so it yields to tensors.
+Targets rotate in a secret order. The two newest states are then on three machines, and a replica that refuses backups
+fails with many senders, which tells it from a sender that withholds them.
+
+With 22 restarts among 36 workers in 30 s, no state was reset and one tile went back one step (measured, one run).
+
+**A smaller state failed.** Momentum at 4 bits and the residual at 2 halve the backup, and the emulator saw no clear cost
+(1.368 against 1.372; 1.377 against 1.365 with another seed). Unit tests did. A 2-bit residual saturates, so the sum of
+published updates drifts from the exact sum (error 0.26, limit 0.15). At 4 bits a momentum never decays, because a change
+of a tenth rounds to nothing: a forged value was still half of the update after 40 steps.
+
+## Bounds
+
+A fixed bound cannot work, because the honest magnitude grows with the swarm. The inherited momentum and second moment
+are clipped to four times the RMS of the step's own gradient, with a floor for vocabulary tiles that saw none of their
+tokens. Adam's momentum is also clipped element by element, or one value over a zero denominator takes the whole tile's
+norm for about 175 steps.
+
+## What a flag discards
+
+A gradient depends on all 24 nodes of its path, and a step has thousands of paths. So every stage's momentum depends on
+every node that has worked for one step, and a flag discards all states. The log keeps each stage's dependencies since its
+last discard, and the leader refuses a record that names an older state. A node that is caught before its first save
+discards nothing.
+
+At 15 flags an hour and 200 s a step, 56% of the steps start from zero, if every flagged node had saved work.
+All figures are emulated: `tiny`, 8 stages, 2 replicas, 150 steps of 16,384 tokens, 1-bit published tiles as in `20b`,
+`flags_per_step` of `benchmarks/convergence`. Seeds differ by about 0.02. Rows marked * were patches outside the package.
+
+| Variant | No flags | 10% of steps | 56% of steps |
+|---|---|---|---|
+| 0.2.0's optimizer (every step discarded: 1.533) | 1.372, 1.354 | 1.390 | 1.484, 1.490 |
+| **The average starts as a plain mean** (kept) | 1.347, 1.365 | 1.400 | 1.466, 1.474 |
+| The same, with 65,536 tokens a step and 8 replicas | 1.260 | | 1.360 |
+| The same, with 2-bit published tiles | 1.355 | | 1.439 |
+| * A 1.4 times larger first step for blocks | | | 1.460 |
+| * Half, or 1.5 times, the vocabulary rate while the state is young | | | 1.476, 1.467 |
+| * A factored second moment as Adam's prior (0.2.0's optimizer) | | | 1.482 |
+| * A higher outer rate; a lower local rate | | | 1.487; 1.497 |
+| * Return to a state five or more steps old (0.2.0's optimizer) | | | 1.590 |
+| * Aggregators rebuild the momentum from three steps of unaffected contributions; with 2-bit tiles | | | 1.401; 1.387 |
+| * Contributors add 0.3 times their unaffected updates of three steps to the first contribution | | | 1.400 |
+
+Keeping one part of 0.2.0's state, which the promise forbids, shows where the cost is: 1.397 with the blocks' momentum,
+1.423 with the residual, and 1.440 with the vocabulary tiles' state.
+
+So the discard costs about 0.11 nats at the client's rate, and the kept change recovers 0.015 of it. **This is open.**
+
+- I expected larger steps to need no momentum. Four times the tokens left the cost at 0.10.
+- I expected an older clean state to be better than none. It is much worse.
+- **Keeping newcomers out of the momentum** cannot work at this depth (arithmetic). With 4% of the nodes on probation, a
+  contribution of 24 hops over 24 stages avoids them all with a probability of 1e-10. It would need separate paths for
+  newcomers, and would not help against a node that cheats after its probation.
+- **Rebuilding** recovers 60%, because with 167 replicas a flagged node touches only 14% of the contributions and 4% of
+  the updates; the emulation dropped 14% and 5% at random. With 8 replicas it touches nearly all. The aggregators' form needs
+  tiles that stay with one owner, and audits that fetch four times the inputs. The contributors' form needs no extra
+  byte, but lets a saved update enter a later step with a lower weight. That is what momentum does, yet promises 2 and 3
+  forbid it as they are worded. It is the better design if they can be reworded.

@@ -12,7 +12,7 @@ MIN_HOLDER_COUNT = 3
 
 class MembershipConfig(OptimizerConfig, frozen=True, kw_only=True):
     snapshot_steps: Count = 8
-    state_backup_steps: Count = 1
+    state_backup_steps: Count | None = None  # by default, get_backup_steps derives it from the replica count
     heartbeat_timeout_s: Annotated[float, Meta(ge=3, le=3600)] = 4.0
     rebalance_after_s: Annotated[float, Meta(ge=0)] = 20.0
     min_wire_version: Index = 0  # older releases are refused; raise it before using a key that they lack

@@ -72,7 +72,7 @@ KEY_DESCRIPTIONS = {
     },
     "Storage and membership": {
         "snapshot_steps": "Steps between full snapshots on each replica's disk.",
-        "state_backup_steps": "Steps between backups of each tile's optimizer state to a second replica.",
+        "state_backup_steps": "Most steps between backups of a tile's optimizer state. Unset, it follows the replicas.",
         "heartbeat_timeout_s": "Seconds of silence that end a session. After half of them, the worker is unwired.",
         "rebalance_after_s": "Seconds that an imbalance lasts before replicas move between stages.",
         "min_wire_version": "Refuse releases with an older wire version; `swarmpipe --version` shows it.",

@@ -1,12 +1,13 @@
 """The outer optimizer's state for one tile, and its compact serialization."""
 
+import math
 import struct
 from dataclasses import dataclass
 
 import numpy as np
 
 from swarmpipe.compression.tiles import decode_tile, encode_tile, get_tile_size
-from swarmpipe.model.layout import Tile
+from swarmpipe.model.layout import StageLayout, Tile
 from swarmpipe.runtime.arrays import Floats, Payload
 from swarmpipe.runtime.errors import ProtocolError
 
@@ -16,6 +17,7 @@ MOMENTUM_BITS = 8
 RESIDUAL_BITS = 4
 # Keeps squares and their sums finite in fp32. The outer optimizer applies much tighter bounds before it uses a state.
 MAX_STATE_MAGNITUDE = 1e12
+MAX_BACKUP_FRACTION = 1 / 8  # of a replica's upload for averaging
 
 
 @dataclass(kw_only=True)
@@ -32,6 +34,14 @@ def get_state_size(tile: Tile) -> int:
     """Return the serialized size: 1.5 bytes a parameter for block tiles, 3.5 for the embedding and the head."""
     size = sum(get_tile_size(tile.row_count, tile.column_count, bits) for bits in (MOMENTUM_BITS, RESIDUAL_BITS))
     return HEADER.size + size + (0 if tile.kind == "block" else 2 * tile.size)
+
+
+def get_backup_steps(layout: StageLayout, replica_count: int) -> int:
+    """Return the steps between those backups that take precedence over activations. 20b needs 1 from 32 replicas on."""
+    config = layout.config
+    averaging_bytes = layout.parameter_count * (config.contribution_bits + config.published_bits) / 8
+    state_bytes = sum(map(get_state_size, layout.tiles)) / replica_count
+    return config.state_backup_steps or math.ceil(state_bytes / (MAX_BACKUP_FRACTION * averaging_bytes))
 
 
 def encode_state(state: TileState) -> bytes:

@@ -12,7 +12,7 @@ from functools import cached_property
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout, create_layout
-from swarmpipe.optimization.state import get_state_size
+from swarmpipe.optimization.state import get_backup_steps, get_state_size
 from swarmpipe.planning.requirements import (
     count_hop_operations,
     estimate_download_bytes,
@@ -111,7 +111,8 @@ class _Stage:
     def step_bytes(self) -> float:
         """Averaging, the backup of optimizer state, one screen, and the offset and update of each sampled audit."""
         config = self.layout.config
-        state_bytes = sum(map(get_state_size, self.layout.tiles)) / self.replica_count / config.state_backup_steps
+        state_bytes = sum(map(get_state_size, self.layout.tiles)) / self.replica_count
+        state_bytes /= get_backup_steps(self.layout, self.replica_count)
         audit_bytes = sum(get_quantized_size(self.layout, bits) for bits in (config.offset_bits, config.update_bits))
         screen_bytes = self.hop_bytes * config.screening
         return self.averaging_bytes + state_bytes + screen_bytes + config.audit_rate * config.local_steps * audit_bytes

@@ -179,6 +179,7 @@ class TileDuty(Message, frozen=True):
     tile_index: int
     parent_root: bytes  # the optimizer state to start from, which the aggregator holds; none for the zero state
     backup_target: Contact | None  # of the next state
+    is_backup_required: bool = True  # otherwise it may use only idle uplink time
 
 
 class AggregatorDuty(Message, frozen=True):

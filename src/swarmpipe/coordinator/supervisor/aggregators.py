@@ -10,6 +10,7 @@ from dataclasses import dataclass
 
 from swarmpipe.coordinator.stage_context import Member, StageContext
 from swarmpipe.coordinator.supervisor.stage_status import get_reported_median
+from swarmpipe.optimization.state import get_backup_steps
 from swarmpipe.runlog.entries import TileRecord
 
 MAX_SLOWNESS = 1.8  # a new aggregator's service time, relative to the stage's median
@@ -22,6 +23,7 @@ class TileAssignment:
     owner: Member
     parent_root: bytes  # none if the state starts from zero
     backup_target: Member | None
+    is_backup_required: bool  # otherwise it uses only idle uplink time
 
 
 def index_state_holders(members: Iterable[Member]) -> dict[bytes, list[Member]]:
@@ -83,17 +85,20 @@ def assign_tiles(
         key=lambda member: stage.secret.sample("backup", member.node_id),
     )
     step, candidate_set, assignments = stage.state.step + 1, set(candidates), []
+    backup_steps = get_backup_steps(stage.layout, len(candidates))
     for index, record in enumerate(previous):
         owner, target = preferred[index], None
+        turn_count, turn_phase = divmod(step + index, backup_steps)
         if holders[index] and owner not in holders[index]:
-            if len(holders[index]) > 1 or step % 2:
+            if len(holders[index]) > 1 or turn_count % 2:  # otherwise the next owner may be refusing backups
                 target = owner
             owner = min(holders[index], key=lambda member: member not in candidate_set)
-        is_due = (step + index) % stage.config.state_backup_steps == 0 or record.backup_holder_id not in stage.members
-        if target is None and is_due:
-            others = (rotation[(step + index + offset) % len(rotation)] for offset in range(len(rotation)))
+        if target is None:
+            others = (rotation[(turn_count + offset) % len(rotation)] for offset in range(len(rotation)))
             target = next((member for member in others if member.host_id != owner.host_id), None)
-        assignments.append(TileAssignment(owner, parent_roots[index], target))
+        copy_holders = holders[index] + (holders_by_root.get(record.backup_root, []) if record.backup_root else [])
+        is_required = not turn_phase or owner not in candidate_set or all(member is owner for member in copy_holders)
+        assignments.append(TileAssignment(owner, parent_roots[index], target, is_required))
     return assignments
 
 

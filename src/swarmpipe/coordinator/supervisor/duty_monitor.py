@@ -74,9 +74,10 @@ class DutyMonitor:
         held: Counter[int] = Counter()
         for item in previous:
             balance = 1 if item.state_root in members[item.target_id].state_roots else -1
-            sent[item.owner_id] += balance
+            if balance > 0 or ("holding backups", item.target_id) not in self._scores:  # its failure may repeat
+                sent[item.owner_id] += balance
             held[item.target_id] += balance
-        if sum(sent.values()) <= 0:  # the stage's uplinks are saturated, and a penalty would only discard states
+        if sum(held.values()) <= 0:  # the stage's uplinks are saturated, and a penalty would only discard states
             return
         for activity, balances in (("sending backups", sent), ("holding backups", held)):
             failed_ids = {node_id for node_id, balance in balances.items() if balance < 0}

@@ -72,6 +72,7 @@ class Round:
         self.step = stage.state.next_step
         self.replicas = {member.node_id: member for member in replicas}
         self.failure = ""
+        self.phase_times: dict[str, float] = {}  # since the cutoff
         self.holders: HolderTally | None = None
         eligible = [member for member in replicas if member.node_id not in excluded_ids]
         self.admissions = admit_updates(stage.state, stage.stage_index, eligible)
@@ -192,6 +193,9 @@ class Round:
             self.holders.handle_stored(node_id, message.weights_root)
             self._late_ids.setdefault(node_id, self._report_times.keys() & message.late_ids)
         self.holders.advance()
+        for name, has_ended in (("stored_s", self.holders.weights_root), ("proven_s", self.holders.is_proven)):
+            if has_ended:
+                self.phase_times.setdefault(name, self.stage.now - self._start_time)
 
     def resend_plan(self, node_id: int) -> None:
         """A connection that was replaced may have lost the plan. The replica ignores a duplicate."""
@@ -241,7 +245,7 @@ class Round:
         backups = [
             BackupRequest(statement.state_root, self._get_owner_id(index), target.node_id)
             for index, statement in self._statements.items()
-            if (target := self._assignments[index].backup_target)
+            if (target := self._assignments[index].backup_target) and self._assignments[index].is_backup_required
         ]
         monitor.record_backups(backups)
         counts = Counter(node_id for node_ids in self._late_ids.values() for node_id in node_ids)
@@ -285,7 +289,7 @@ class Round:
         backup_indices: dict[Member | None, list[int]] = {}
         for index, item in enumerate(self._assignments):
             target = item.backup_target.contact if item.backup_target else None
-            duties.setdefault(item.owner, []).append(TileDuty(index, item.parent_root, target))
+            duties.setdefault(item.owner, []).append(TileDuty(index, item.parent_root, target, item.is_backup_required))
             backup_indices.setdefault(item.backup_target, []).append(index)
         positions = {member: position for position, member in enumerate(duties)}
         named_roots = {root for tile in self._previous_tiles for root in (tile.state_root, tile.backup_root)}
@@ -370,6 +374,7 @@ class Round:
             self._statements[tile.index].payload_digest if tile.index in self._statements else EMPTY_DIGEST
             for tile in stage.layout.tiles
         )
+        self.phase_times["result_s"] = stage.now - self._start_time
         self._update_root = hash_bytes(digests) if self.step else b""
         self._open_tally(stage.now + self._timeout_s / 2)
         contacts, learning_rate = [member.contact for member in self.replicas.values()], stage.state.next_learning_rate

@@ -347,7 +347,8 @@ class Supervisor:
             self._record, self._record_send_time = current.create_record(self.audits.get_outcomes()), 0.0
             self._timing = current.get_next_timing()
             self._is_roster_changed |= self._is_record_empty()
-            stage.emit("round_prepared", step=current.step)
+            phase_times = {name: round(time_s, 3) for name, time_s in current.phase_times.items()}
+            stage.emit("round_prepared", step=current.step, **phase_times)
         if not self._record_send_time or stage.now >= self._record_send_time + RESEND_INTERVAL_S:
             self._record_send_time = stage.now
             self._send_prepared()

@@ -1,6 +1,7 @@
 """A replica's duty in one round: gathers the contributions to its tiles, aggregates them and publishes the results."""
 
 import asyncio
+import contextlib
 import random
 import time
 from collections import Counter
@@ -186,6 +187,7 @@ class Aggregator:
 
         await self._tile_states.write(state, is_durable=False)
         if item.backup_target:
+            idle_priority = Priority.TENSOR if self._context.config.has_long_passes else Priority.BULK
             transfer = Transfer(
                 contact=item.backup_target,
                 phase=Phase.BACK_UP,
@@ -193,7 +195,8 @@ class Aggregator:
                 message_count=1,
                 mean_message_bytes=state.byte_count,
                 create_message=create_backup,
-                # Both yield to activations and gradients.
-                priority=Priority.TENSOR if self._context.config.has_long_passes else Priority.BULK,
+                priority=Priority.AVERAGING if item.is_backup_required else idle_priority,
             )
-            await self._sender.send(transfer)
+            with contextlib.suppress(TimeoutError):  # the next step's state replaces an optional backup
+                async with asyncio.timeout(None if item.is_backup_required else self._context.view.step_interval_s):
+                    await self._sender.send(transfer)

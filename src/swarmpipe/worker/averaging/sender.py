@@ -74,7 +74,7 @@ class TileSender:
 
     @contextlib.asynccontextmanager
     async def _reserve_window(self, phase: Phase, byte_count: int) -> AsyncIterator[None]:
-        """Cancellation of a waiter may leak its reservation; a round's transfers are only cancelled together."""
+        """Cancellation of a waiter may leak its reservation; only a round's last transfers are cancelled alone."""
         loop = asyncio.get_running_loop()
         if self._free_bytes > 0:
             self._free_bytes -= byte_count

@@ -26,11 +26,14 @@ from benchmarks.stage_peers import Peers
 from benchmarks.stage_rate import STAGE_INDICES, count_flops
 from swarmpipe.compression.segments import get_positions
 from swarmpipe.config.run import create_config
+from swarmpipe.model.hardware import INSTRUCTION_SETS
 from swarmpipe.model.layout import create_layout
-from swarmpipe.model.stage import configure_process, select_precision
+from swarmpipe.model.stage import configure_process
 from swarmpipe.protocol.audit_messages import RetainEvidence, ScreenTask, UpdateTask
 from swarmpipe.runtime.event_loop import run_event_loop
+from swarmpipe.testbed.node.process import restrict_kernels
 from swarmpipe.worker.compute import Urgency
+from swarmpipe.worker.pipeline.scheduler import MAX_FORWARD_PASS_COUNT
 from swarmpipe.worker.pipeline.trainer import Trainer
 from swarmpipe.worker.process import SIDE_THREAD_COUNT
 from swarmpipe.worker.replica import Replica
@@ -94,7 +97,7 @@ class Benchmark:
         self.config = create_config(values | arguments.config)
         stage_index = STAGE_INDICES[arguments.stage] if arguments.stage != "last" else self.config.stage_count - 1
         self.layout = create_layout(self.config, stage_index)
-        self.peers = Peers(self.layout, arguments.replica_count, arguments.precision, directory)
+        self.peers = Peers(self.layout, arguments.replica_count, self.config.arithmetic, directory)
         self.context = self.peers.context
         self.replica = self.peers.replica = SkippingReplica(self.context, itertools.count())
         self.trainer = self.replica.trainer
@@ -162,6 +165,21 @@ class Benchmark:
         self.trainer.is_skipping = True
         return await self.close_update()
 
+    def fill_pass_buffers(self):
+        """Return as many open passes as the scheduler allows. One has a deferred weight gradient."""
+        config, layout, passes = self.config, self.layout, []
+        tokens = np.zeros((config.microbatch_size, config.sequence_length // config.sequence_chunk_count), np.int64)
+        values = self.peers.sample_noise()[:, : tokens.shape[1]]
+        forward_count = 0 if layout.is_last else MAX_FORWARD_PASS_COUNT
+        for keeps_traces in [False] * forward_count + [True] * config.max_open_pass_count:
+            passes.append(self.trainer.executor.start_pass(config.sequence_length, keeps_traces=keeps_traces))
+            for _ in range(config.sequence_chunk_count - (not keeps_traces)):
+                inputs = tokens if layout.is_first else values.copy()
+                passes[-1].forward_loss(inputs, tokens) if layout.is_last else passes[-1].recompute(inputs)
+        for _ in range(config.sequence_chunk_count):
+            passes[-1].backward(None if layout.is_last else values)
+        return passes
+
     async def verify_update(self, update):
         node_id, header = self.context.node_id, update.header
         tasks = {
@@ -194,7 +212,9 @@ class Benchmark:
         await self.close_update()
         update = await self.run_real_update()
         await self.skip_hops()
+        open_passes = await self.compute("open_passes", self.fill_pass_buffers)
         verdicts, _ = await asyncio.gather(self.verify_update(update), self.peers.run_round())
+        del open_passes
         with self.measure("pin"):
             self.context.evidence.apply_retention(RetainEvidence([update.update_id], update.header.sequence))
             await self.context.evidence.flush()
@@ -236,7 +256,7 @@ def main():
     parser.add_argument("--directory", type=Path, required=True, help="on a disk, not on tmpfs")
     parser.add_argument("--model", default="20b")
     parser.add_argument("--stage", choices=STAGE_INDICES, default="middle")
-    parser.add_argument("--precision", choices=["int8", "bf16", "fp32"], default=select_precision())
+    parser.add_argument("--kernels", choices=INSTRUCTION_SETS, default="native", help="default: the fastest")
     parser.add_argument("--vocabulary-size", type=int, default=49152)
     parser.add_argument("--config", type=json.loads, default={}, help="JSON overrides of the preset")
     parser.add_argument("--replica-count", type=int, default=150)
@@ -246,6 +266,7 @@ def main():
     parser.add_argument("--thread-count", type=int, default=1)
     arguments = parser.parse_args()
     configure_process(arguments.thread_count)
+    restrict_kernels(arguments.kernels)
     with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
         print(json.dumps(run_event_loop(run_benchmark(arguments, Path(directory)))))
 

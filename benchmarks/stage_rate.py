@@ -88,6 +88,7 @@ def measure_stage(arguments, model, stage, kernels, precision, thread_count):
         config, layout.stage_index, precision, arguments.keep_activations, operations, arguments.chunk_count
     )
     load_s = measure_seconds(train_microbatch.load_weights, 0.1)
+    train_microbatch()  # maps the buffers
     rates = [config.microbatch_tokens / measure_seconds(train_microbatch, 0.4) for _ in range(arguments.repeats)]
     return {
         "precision": precision,

@@ -101,23 +101,17 @@ def test_segment_that_the_receipt_does_not_cover_is_never_signed_for(tmp_path, m
     assert network.nodes[300 if message_type is ForwardSegment else 100].close_update() == []
 
 
-def test_weights_change_only_between_passes(tmp_path):
-    network = Network(tmp_path, [1, 1, 1], 12, **ALL)
-    node, batch_ids, pending = network.nodes[200], [], []
-
-    def update_weights(_):
-        batch_ids.extend(node.close_update())
-        node.trainer.load_local_weights()
-        node.apply_effects(node.machine.resume(node.trainer.deferred_job_count, network.now))
-        pending.clear()
-
+def test_begun_passes_keep_their_weights_across_updates(tmp_path):
+    network, batch_ids, copy_counts = Network(tmp_path, [1, 1, 1], 12, **ALL), [], set()
+    node = network.nodes[200]
     for _ in range(8):
         network.run_until(timeout_s=0.23)
-        pending.append(True)
-        node.apply_effects(node.machine.request_pause(lambda _: network.schedule(0, update_weights, None), network.now))
-        network.run_until(lambda: not pending)
+        batch_ids += node.close_update()
+        if not node.trainer.has_old_passes:
+            node.trainer.load_local_weights()
+        copy_counts.add(len({node.trainer.executor, *(item.executor for item in node.trainer._passes.values())}))
     network.run_until()
-    assert len(node.trainer.updates) > 2 and sorted(batch_ids + node.close_update()) == list(range(12))
+    assert max(copy_counts) == 2 and sorted(batch_ids + node.close_update()) == list(range(12))
 
 
 def test_false_notice_costs_one_recomputation_and_its_sender_s_traffic(tmp_path):

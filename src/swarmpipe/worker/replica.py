@@ -145,7 +145,7 @@ class Replica:
         self.context.session.send(update.create_submission())
 
     def _get_submit_margin_s(self) -> float:
-        """The last update before a cutoff must wait for the begun passes, be encoded and travel to the supervisor."""
+        """The last update before a cutoff must add its deferred gradients, be encoded and reach the supervisor."""
         close_s = max(2 * self.pipeline.state.statistics.backward_time.value, CLOSE_MARGIN * self._close_duration_s)
         return self.context.session.round_trip.value + close_s + 0.02
 
@@ -162,6 +162,9 @@ class Replica:
                     and self.saved.step >= context.saved_step >= 0
                 )
             )
+            await self.pipeline.wait_for_old_passes()
+            if self.saved.step < context.saved_step:
+                continue
             try:
                 await self._rebase(context.view, context.saved_step)
             except (UnavailableError, OSError):
@@ -171,8 +174,7 @@ class Replica:
     async def _rebase(self, view: StageView, step: int) -> None:
         context, was_able = self.context, self._is_able()
         self._applied_view = view
-        async with self.pipeline.pause_passes():
-            await self.compute.run(Urgency.UPDATE, "update", self.trainer.rebase, step, view.resolved_sequence)
+        await self.compute.run(Urgency.UPDATE, "update", self.trainer.rebase, step, view.resolved_sequence)
         if self.base_step < 0:
             context.events.emit("synced", step=step, stage_index=context.stage_index)
         self.base_step = step
@@ -217,7 +219,7 @@ class Replica:
                 self._close_duration_s = max(duration_s, CLOSE_DURATION_DECAY * self._close_duration_s)
                 loop.call_soon_threadsafe(self.evidence.retain_update, *closed)
                 loop.call_soon_threadsafe(self.submit_update, closed[0])
-                self.trainer.load_local_weights()
+                if not self.trainer.has_old_passes:  # otherwise the next update or step loads this one too
+                    self.trainer.load_local_weights()
 
-        async with self.pipeline.pause_passes():
-            await self.compute.run(Urgency.UPDATE, "update", close_and_load)
+        await self.compute.run(Urgency.UPDATE, "update", close_and_load)

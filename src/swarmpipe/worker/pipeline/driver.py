@@ -52,7 +52,7 @@ class Pipeline:
         self._timer: asyncio.TimerHandle | None = None
         self._timer_time = math.inf
         self._is_stopped = False
-        self._pause_lock, self._idle_lock, self._changes = asyncio.Lock(), asyncio.Lock(), Notifier()
+        self._idle_lock, self._changes = asyncio.Lock(), Notifier()
         if context.config.has_long_passes:
             context.use_idle_time = self.use_idle_time
 
@@ -75,18 +75,9 @@ class Pipeline:
             self.state.is_accepting = is_accepting
             self._tick()
 
-    @contextlib.asynccontextmanager
-    async def pause_passes(self) -> AsyncIterator[None]:
-        """Within this context the weights may change. A pass that is a single job needs no such protection."""
-        async with self._pause_lock:
-            try:
-                if self.context.config.has_long_passes:
-                    reply = asyncio.get_running_loop().create_future()
-                    self.apply_effects(self.machine.request_pause(reply, time.monotonic()))
-                    await reply
-                yield
-            finally:
-                self.apply_effects(self.machine.resume(self.trainer.deferred_job_count, time.monotonic()))
+    async def wait_for_old_passes(self) -> None:
+        """A change of the weights interrupts the passes that began before the previous change."""
+        await self._changes.wait_until(lambda: not self.trainer.has_old_passes, self.state.segment_timeout_s)
 
     @contextlib.asynccontextmanager
     async def use_idle_time(self) -> AsyncIterator[None]:
@@ -111,8 +102,7 @@ class Pipeline:
             return
         for effect in effects:
             self.execute_effect(effect)
-        if self.machine.scheduler.has_other_job:
-            self._changes.notify()
+        self._changes.notify()
         if self.state.wake_time < self._timer_time:
             if self._timer:
                 self._timer.cancel()

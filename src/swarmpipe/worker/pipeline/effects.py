@@ -36,10 +36,10 @@ class Connect:
 
 @dataclass(frozen=True, slots=True)
 class Reply:
-    """Answers the request that was passed to PipelineMachine.handle_message or request_pause."""
+    """Answers the request that was passed to PipelineMachine.handle_message."""
 
     request: object
-    result: ForwardAck | None
+    result: ForwardAck
 
 
 class JobResult(NamedTuple):

@@ -88,17 +88,6 @@ class PipelineMachine:
         self.hops.streams.expire_streams()
         return self._advance()
 
-    def request_pause(self, request: object, now: float) -> list[Effect]:
-        """A Reply effect means that no pass needs the current weights. None starts until resume."""
-        self.state.now = now
-        self.scheduler.request_pause(request)
-        return self._advance()
-
-    def resume(self, deferred_job_count: int, now: float) -> list[Effect]:
-        self.state.now = now
-        self.scheduler.resume(deferred_job_count)
-        return self._advance()
-
     def create_report(self, now: float) -> PipelineReport:
         state, feeder = self.state, self.feeder
         state.now = now

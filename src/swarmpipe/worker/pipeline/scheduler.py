@@ -5,7 +5,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
-from swarmpipe.worker.pipeline.effects import JobKind, JobResult, ReleasePass, Reply, RunJob
+from swarmpipe.worker.pipeline.effects import JobKind, JobResult, ReleasePass, RunJob
 from swarmpipe.worker.pipeline.open_hop import OpenHop, PassProgress, Phase
 from swarmpipe.worker.pipeline.state import PipelineState
 
@@ -25,10 +25,7 @@ class Candidate(NamedTuple):
 
 
 class Scheduler:
-    """A backward pass holds one of max_open_pass_count buffers from its recomputation to its weight gradient.
-
-    All segments of a pass must use the same weights, so a pause lets the begun passes end before the weights change.
-    """
+    """A backward pass holds one of max_open_pass_count buffers from its recomputation to its weight gradient."""
 
     def __init__(self, state: PipelineState) -> None:
         self.on_result: JobListener = lambda *_: None
@@ -41,13 +38,10 @@ class Scheduler:
         self._deferred_job_count = 0  # of weight gradients
         self._is_accumulating = False
         self._uplink_time = 0.0
-        self._pause_request: object | None = None
-        self._pause_deadline = math.inf
-        self._is_paused = False
 
     @property
     def has_critical_work(self) -> bool:
-        return self._pause_request is not None or not all(map(self._is_early, self._hops))
+        return not all(map(self._is_early, self._hops))
 
     def add_hop(self, open_hop: OpenHop) -> None:
         self._hops[open_hop] = None
@@ -69,14 +63,6 @@ class Scheduler:
         if not open_hop.is_kept:
             self._state.effects.append(ReleasePass(open_hop.hop))
 
-    def request_pause(self, request: object) -> None:
-        """A Reply to request allows the weights to change, until resume. A pass that ends too late starts again."""
-        self._pause_request = request
-        self._pause_deadline = self._state.now + self._state.segment_timeout_s
-
-    def resume(self, deferred_job_count: int) -> None:
-        self._pause_request, self._is_paused, self._deferred_job_count = None, False, deferred_job_count
-
     def estimate_wait_s(self) -> float:
         """Return the time of the work that is known to compete with a new microbatch."""
         count, pass_count = self._config.sequence_chunk_count, 3.0 * self.has_other_job
@@ -91,19 +77,15 @@ class Scheduler:
         return pass_count * self._state.statistics.compute_s / 4 + max(0.0, uplink_s)
 
     def start_jobs(self) -> None:
-        while not self._is_paused and self._job_count < self._max_job_count and self._start_next_job():
+        while self._job_count < self._max_job_count and self._start_next_job():
             pass
-        if self._pause_request is not None and not self._is_paused:
-            self._try_pause()
-        self._state.statistics.set_busy(self._state.now, self._is_paused or self.has_other_job or self._job_count > 0)
+        self._state.statistics.set_busy(self._state.now, self.has_other_job or self._job_count > 0)
 
     def _start_next_job(self) -> bool:
         candidates = filter(None, map(self._find_candidate, self._hops))
         for candidate in sorted(candidates, key=lambda candidate: candidate[:2]):
             open_hop = candidate.open_hop
             if not self._has_begun(open_hop):
-                if self._pause_request is not None:
-                    continue
                 if candidate.kind == "forward":
                     if self._count_forward_passes() >= MAX_FORWARD_PASS_COUNT:
                         continue
@@ -153,17 +135,6 @@ class Scheduler:
         if early_hops:
             self.restart_pass(min(early_hops, key=lambda item: item.recomputed_count))
         return bool(early_hops)
-
-    def _try_pause(self) -> None:
-        state = self._state
-        begun_hops = [open_hop for open_hop in self._hops if self._has_begun(open_hop)]
-        if state.now < self._pause_deadline and not all(map(self._is_early, begun_hops)):
-            state.request_tick(self._pause_deadline)
-        elif not self._job_count:
-            for open_hop in begun_hops:
-                self.restart_pass(open_hop)
-            self._is_paused = True
-            state.effects.append(Reply(self._pause_request, None))
 
     def _start_pass_job(self, kind: JobKind, open_hop: OpenHop) -> None:
         progress: PassProgress = open_hop.backward if kind == "backward" else open_hop.forward

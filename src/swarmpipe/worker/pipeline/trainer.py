@@ -42,10 +42,12 @@ class OpenPass:
     """A pass between its jobs."""
 
     hop: Hop
+    executor: StageExecutor
     stage_pass: StagePass
     weights: LocalWeights
     keeps_traces: bool
-    is_kept: bool = False  # it has its own copy of the weights
+    is_kept: bool = False  # KeptPasses accounts for its weights
+    is_streaming: bool = False  # it has computed an output segment
     traced_count: int = 0  # segments of a forward pass
     outputs: list[list[bytes]] = field(default_factory=list)  # in the order of positions
     scaler: GradientScaler = field(default_factory=GradientScaler)
@@ -73,6 +75,11 @@ class Trainer:
     def deferred_job_count(self) -> int:
         return len(self._deferred_jobs)
 
+    @property
+    def has_old_passes(self) -> bool:
+        """Whether new weights would interrupt a pass that cannot simply be recomputed. Any thread may ask."""
+        return any(item.is_streaming or self.layout.is_last for item in self._list_old_passes())
+
     def run_job(self, kind: JobKind, hop: Hop | None, index: int, chunks: Chunks) -> JobOutput:
         if hop is None:
             self.add_weight_gradients(1)
@@ -87,6 +94,7 @@ class Trainer:
         if index == 0:
             self._open_pass(hop, keeps_traces=self.kept_passes.has_capacity(self.executor))
         current = self.get_pass(hop)
+        current.is_streaming = True
         output = self.compute_forward(hop, self.decode_inputs(hop, index, chunks))
         current.outputs.append(encoded := encode_tensor(self.config, output, is_gradient=False))
         is_kept = current.keeps_traces and current.traced_count == self.config.sequence_chunk_count
@@ -95,13 +103,15 @@ class Trainer:
             hop.forward = self._sign_pass(hop, current.weights, current.outputs, is_backward=False)
             self.release_pass(hop)
             if is_kept:
-                self.kept_passes.add(hop.batch_id, KeptPass(self.executor, current.weights, current.stage_pass))
+                self.kept_passes.add(hop.batch_id, KeptPass(current.executor, current.weights, current.stage_pass))
         return JobOutput(encoded, min(hop.version, current.weights.step), is_kept)
 
     def run_recompute(self, hop: Hop, index: int, chunks: Chunks = None) -> None:
         """Compute what the backward pass needs of segment index. On the last stage, that includes its loss."""
         if index == 0:
             self._open_pass(hop, keeps_traces=True)
+        elif id(hop) not in self._passes and not self.layout.is_last:  # new weights have interrupted it
+            self.run_recompute(hop, index - 1)
         targets = self.decode_targets(hop)[:, get_positions(self.config, index)] if self.layout.is_last else None
         self.compute_traces(hop, self.decode_inputs(hop, index, chunks), targets)
 
@@ -112,7 +122,9 @@ class Trainer:
         """
         config = self.config
         if kept := self.kept_passes.get(hop.batch_id):
-            self._passes.setdefault(id(hop), OpenPass(hop, kept.stage_pass, kept.weights, True, is_kept=True))
+            self._passes.setdefault(
+                id(hop), OpenPass(hop, kept.executor, kept.stage_pass, kept.weights, True, is_kept=True)
+            )
         begun = self._passes.get(id(hop))
         weights = begun.weights if begun else self._get_weights()
         if not self.context.will_be_fresh(min(hop.version, weights.step)):
@@ -127,6 +139,7 @@ class Trainer:
         current, gradient = self.get_pass(hop), None
         if not self.layout.is_last:
             current.scaler.scale_segment(gradient := self._decode_segment(hop.gradient, index, chunks))
+        current.is_streaming = True
         input_gradient = self.compute_backward(hop, gradient)
         if input_gradient is not None:
             current.outputs.insert(0, encode_tensor(config, input_gradient, is_gradient=True))
@@ -152,8 +165,7 @@ class Trainer:
         self.kept_passes.remove(hop.batch_id)
 
     def get_pass(self, hop: Hop) -> OpenPass:
-        current = self._passes.get(id(hop))
-        if current is None or not (current.is_kept or current.weights is self.weights):
+        if (current := self._passes.get(id(hop))) is None:
             raise UnavailableError("pass_interrupted")
         return current
 
@@ -251,6 +263,7 @@ class Trainer:
         register = self.context.evidence.register
         offset = register(self._create_offset(updates)) if updates else None
         rate_factor = self.context.view.rate_factor
+        self._replace_used_executor()
         self.load_executor(step, offset, rate_factor)
         update_ids, offset_root = [update.update_id for update in updates], offset.root if offset else b""
         manifest = WeightsManifest(step, update_ids, offset_root, rate_factor, self.executor.arithmetic)
@@ -262,8 +275,6 @@ class Trainer:
         return combine_updates(self.config, tile, payloads, hop_counts, self.config.offset_bits)
 
     def load_executor(self, step: int, offset: Blob | None, rate_factor: float) -> None:
-        if self.kept_passes.uses_executor(self.executor):
-            self.executor = self._create_executor()
         for tile in self.layout.tiles:
             payload = offset.chunks[tile.index] if offset else None
             values = compute_local_tile(self.config, tile, self.saved.read_tile(tile, step), payload, rate_factor)
@@ -279,6 +290,20 @@ class Trainer:
 
     def _create_executor(self) -> StageExecutor:
         return StageExecutor(self.layout, self.context.precision, self.context.device)
+
+    def _list_old_passes(self) -> list[OpenPass]:
+        return [
+            item for item in self._passes.copy().values() if item.executor is not self.executor and not item.is_kept
+        ]
+
+    def _replace_used_executor(self) -> None:
+        """Begun passes end with the weights that they began with. At most one such copy exists beside the new one."""
+        for old_pass in self._list_old_passes():
+            self.release_pass(old_pass.hop)
+        self.add_weight_gradients(self.deferred_job_count)  # they refer to the layers of their executor
+        is_used = any(item.executor is self.executor for item in self._passes.copy().values())
+        if is_used or self.kept_passes.uses_executor(self.executor):
+            self.executor = self._create_executor()
 
     def _create_offset(self, updates: Sequence[LocalUpdate]) -> Blob:
         """A large stage recomputes the tiles whenever they are read, which spares the disk."""
@@ -296,7 +321,7 @@ class Trainer:
 
     def _open_pass(self, hop: Hop, keeps_traces: bool) -> None:
         stage_pass = self.executor.start_pass(self.config.sequence_length, keeps_traces=keeps_traces)
-        self._passes[id(hop)] = OpenPass(hop, stage_pass, self._get_weights(), keeps_traces)
+        self._passes[id(hop)] = OpenPass(hop, self.executor, stage_pass, self._get_weights(), keeps_traces)
 
     def _finish_backward(self, hop: Hop, current: OpenPass) -> None:
         """The accumulator changes only after the receipt is signed, so a failed pass costs no other hop."""

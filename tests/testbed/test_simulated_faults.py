@@ -1,15 +1,19 @@
 """Faults that the seeded search has found, each reproduced without the chance that it needed."""
 
+import asyncio
+
+import msgspec
 import pytest
 
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
+from swarmpipe.protocol.referee_messages import RefereeStarted
 from swarmpipe.runlog.entries import FinishRequested, RollbackRequested
 from swarmpipe.runlog.messages import LeaseBatches
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.history import iterate_records
 from swarmpipe.testbed.plan import REFEREE_NAME
-from swarmpipe.testbed.scenario import Scenario, SwarmTable
+from swarmpipe.testbed.scenario import CheaterGroup, Scenario, SwarmTable
 from swarmpipe.testbed.simulation import log
 from swarmpipe.testbed.simulation.network import Partition
 from swarmpipe.testbed.simulation.nodes import operate_run
@@ -76,3 +80,19 @@ def test_nothing_is_leased_after_training_has_ended(simulation):
     lease_batches = world.network.endpoints[leader][0].registrations["LeaseBatches"][1]
     with pytest.raises(UnavailableError, match="training ended"):
         wait_for_task(simulation, leader.process.create_task(lease_batches(None, LeaseBatches(1))))
+
+
+def test_repeated_offenses_do_not_prolong_the_settlement(simulation):
+    world, oracle, offender = simulation.world, simulation.oracle, simulation.world.workers[-1]
+
+    async def send_invalid_messages():
+        while True:
+            offender.worker.session.send(RefereeStarted())
+            await asyncio.sleep(0.1)
+
+    simulation.wait_until(lambda: oracle.step >= 1, lambda: "step 1")
+    world.scheduler.environment.create_task(operate_run(world, FinishRequested()))
+    simulation.wait_until(lambda: oracle.entry_counts["TrainingEnded"], lambda: "the end of training")
+    offender.node = msgspec.structs.replace(offender.node, cheat=CheaterGroup(strategy="mutate_messages"))
+    offender.process.create_task(send_invalid_messages())
+    simulation.wait_until(lambda: oracle.entry_counts["RunFinished"], lambda: "the end of the run")

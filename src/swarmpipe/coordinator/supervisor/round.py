@@ -208,7 +208,8 @@ class Round:
         for replica_id in self.replicas:
             self.stage.send(replica_id, ContributorLost(self.round_id, node_id))
         if node_id in self._awaited_ids:
-            self.stage.offenses.record_offense("missed_aggregate", node_id, "it left during its duty")
+            if self.stage.state.nodes[node_id].stage_index == self.stage.stage_index:  # or the leader has moved it
+                self.stage.offenses.record_offense("missed_aggregate", node_id, "it left during its duty")
             self._stop_awaiting(node_id)
         if self.holders:
             self.holders.advance()

@@ -22,6 +22,7 @@ class Settlement:
             return
         self._send_time = stage.now
         entry = AuditsRecorded(stage.stage_index, self._audits.get_outcomes(), self._audits.is_settled())
-        no_outcomes = AuditOutcomes(hop_price=entry.audits.hop_price)
+        # Penalties alone cause no entry: a node could earn them without end, and so starve the other stages' entries.
+        no_outcomes = AuditOutcomes(hop_price=entry.audits.hop_price, penalties=entry.audits.penalties)
         if entry != AuditsRecorded(stage.stage_index, no_outcomes, stage.stage_index in state.settled_stages):
             stage.send(FIRST_COORDINATOR_ID + state.leader_index, RecordAudits(entry, state.entry_count))

@@ -51,11 +51,11 @@ class SimulationSettings:
 def sample_settings(seed: int) -> SimulationSettings:
     """Return a small swarm under frequent faults. Small swarms have no spare copies, so they expose the most."""
     generator = random.Random(seed)
-    stage_count = generator.choice([2, 2, 3])
+    stage_count = generator.choices([2, 3, 4], [12, 5, 1])[0]
     replica_counts = [generator.choice([3, 3, 4]) for _ in range(stage_count)]
     cheaters = _sample_cheaters(generator, stage_count)
     for group in cheaters:
-        replica_counts[cast(int, group.stage)] += 1
+        replica_counts[cast(int, group.stage)] += 1 if group.count == 1 else 2 * group.count + 1
     has_faults = not cheaters or generator.random() < 0.3
     run = {
         **MINIMAL_MODEL,
@@ -97,15 +97,16 @@ def sample_settings(seed: int) -> SimulationSettings:
 
 
 def _sample_cheaters(generator: random.Random, stage_count: int) -> list[CheaterGroup]:
-    """Return none, a scripted cheater, or mutating ones. Two of those never share a stage, where they would be 40%."""
+    """Return none, a scripted cheater, or mutating ones. Two of those in one stage are a quarter of it."""
     scripted = [name for name in STRATEGIES if name != "collude_adjacent"]
     strategy = generator.choices(
         ["", generator.choice(scripted), "mutate_messages", "mutate_and_forge"], [5, 3, 10, 2]
     )[0]
     if not strategy:
         return []
-    count = generator.choice([1, 1, 2]) if strategy.startswith("mutate_") else 1
+    placements = [(1, 1), (2, 1), (1, 2)]  # the number of stages with cheaters, and of cheaters in each
+    group_count, count = generator.choices(placements, [12, 5, 1])[0] if strategy.startswith("mutate_") else (1, 1)
     return [
-        CheaterGroup(strategy=strategy, stage=stage_index, start_s=generator.uniform(0, 6))
-        for stage_index in generator.sample(get_eligible_stages(strategy, stage_count), count)
+        CheaterGroup(strategy=strategy, count=count, stage=stage_index, start_s=generator.uniform(0, 6))
+        for stage_index in generator.sample(get_eligible_stages(strategy, stage_count), group_count)
     ]

@@ -21,9 +21,11 @@ from swarmpipe.coordinator.leader.decisions import Leader
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
 from swarmpipe.coordinator.supervisor import aggregators, holders
 from swarmpipe.coordinator.supervisor.grants import GrantTable
+from swarmpipe.coordinator.supervisor.round import Round
 from swarmpipe.ledger import accounting, escrow
 from swarmpipe.protocol import hop_rules, hosts
 from swarmpipe.protocol.encoding import unpack_ids
+from swarmpipe.protocol.work import Receipt
 from swarmpipe.runlog import state
 from swarmpipe.runlog.batches import BatchTable
 from swarmpipe.runlog.optimizer_lineage import OptimizerLineage
@@ -50,6 +52,11 @@ def accept_any_path_suffix(original, receipt, signer_id, grant, stage_index):
         return original(receipt, signer_id, grant, stage_index)
     if not receipt.path.startswith(grant.path) or receipt.batch_id != grant.batch_id:
         raise ProtocolError("the gradient has another path than its grant")
+
+
+def adopt_path_of_receipt(original, hop, signed_grant, signed_receipt, gradient):
+    original(hop, signed_grant, signed_receipt, gradient)
+    hop.path = signed_receipt.read(Receipt).path
 
 
 def check_only_in_verifier(original, *arguments):
@@ -106,15 +113,21 @@ TILE_OFFENSES = ("withheld_tiles", "missed_aggregate", "missed_storage", "wasted
 REVERSIONS: dict[str, list[Patch]] = {
     # The faults of 0.2.0, as journal/simulation.md describes them
     "receiver_accepts_invalid_gradient": [(hop_inputs, "read_gradient", check_only_in_verifier)],
-    "unknown_path_node": [(hop_rules, "validate_backward_receipt", accept_any_path_suffix)],
+    "unknown_path_node": [
+        (hop_rules, "validate_backward_receipt", accept_any_path_suffix),
+        (hop_inputs, "attach_gradient", adopt_path_of_receipt),
+    ],
     "false_heartbeat": [(AuditScheduler, "on_submitted", trust_reported_step)],
     "padded_update": [(GrantTable, "check_submission", check_only_dependencies)],
     "escrow_counts_updates": [
         (accounting, "release_credit", lambda _, *values: escrow.release_unpriced_credit(*values))
     ],
     "partial_weight_gradient": [(TaskContext, "report_mismatch", tolerate_update_errors)],
-    "holders_on_one_host": [(hosts, "select_independent", count_every_holder)],
-    "withhold_tiles": [(OffenseTracker, "record_offense", functools.partial(forget_offenses, TILE_OFFENSES))],
+    "holders_on_one_host": [(module, "select_independent", count_every_holder) for module in (hosts, holders)],
+    "withhold_tiles": [
+        (OffenseTracker, "record_offense", functools.partial(forget_offenses, TILE_OFFENSES)),
+        (Round, "handle_missing", do_nothing),
+    ],
     "withhold_evidence": [(TaskTracker, "_penalize_holder", do_nothing)],
     "forged_momentum": [
         (aggregates, "_measure_aggregate_error", ignore_state_errors),

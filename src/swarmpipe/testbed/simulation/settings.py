@@ -80,9 +80,11 @@ def sample_settings(seed: int) -> SimulationSettings:
         host_count=generator.choice([None, 3]) if has_trusted_invite and not cheaters else None,
         coordinator_count=generator.choice([1, 3, 3, 5]) if has_faults else 1,
     )
+    is_scripted = any(not group.strategy.startswith("mutate_") for group in cheaters)
+    duration_s = 26.0 if is_scripted or generator.random() < 0.05 else 14.0  # some rules allow damage for six steps
     retained_entry_count = generator.choice([4, 1000])
     return SimulationSettings(
-        scenario=Scenario(seed=seed, duration_s=14.0, run=run, swarm=swarm, cheaters=cheaters),
+        scenario=Scenario(seed=seed, duration_s=duration_s, run=run, swarm=swarm, cheaters=cheaters),
         has_trusted_invite=has_trusted_invite,
         finishes_run=generator.random() < 0.3,
         fault_interval_s=generator.choice([1.5, 3.0, 8.0]) if has_faults else None,
@@ -99,6 +101,7 @@ def sample_settings(seed: int) -> SimulationSettings:
 def _sample_cheaters(generator: random.Random, stage_count: int) -> list[CheaterGroup]:
     """Return none, a scripted cheater, or mutating ones. Two of those in one stage are a quarter of it."""
     scripted = [name for name in STRATEGIES if name != "collude_adjacent"]
+    scripted += 3 * scripted[scripted.index("oversized_repair") : scripted.index("mutate_messages")]  # on the protocol
     strategy = generator.choices(
         ["", generator.choice(scripted), "mutate_messages", "mutate_and_forge"], [5, 3, 10, 2]
     )[0]

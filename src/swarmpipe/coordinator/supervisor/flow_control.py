@@ -9,12 +9,12 @@ from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.protocol.session_messages import FlowControl
 from swarmpipe.runlog.messages import StageStatus
 
-GAIN = 0.4  # of the window's relative error, for each round trip
-MIN_REACTION_S = 2.0  # heartbeats and statuses delay a measurement by about this long
+GAIN = 0.3  # of the window's relative error, for each round trip
+MIN_REACTION_S = 3.0  # heartbeats and statuses delay a measurement by about this long
 MIN_WINDOW_USAGE = 0.7  # a window that is not in use does not grow
 MAX_FAST_GROWTH = 1.5
 GOODPUT_EXPONENT = 2.5
-MAX_QUEUE_SHARE = 0.6  # of the delay
+MIN_QUEUE_SHARE, MAX_QUEUE_SHARE = 0.15, 0.6  # of the delay
 SAVE_SAMPLE_COUNT = 7
 
 
@@ -52,7 +52,7 @@ class FlowController:
         queue_s, utilization = sum(item.traffic.queue_s for item in statuses.values()), max(self._utilizations.values())
         if config.queue_factor is None:
             delay_s = first.round_trip_s + statistics.median_low(self._save_durations or [first.round_trip_s / 2])
-            target_s = min(MAX_QUEUE_SHARE, GOODPUT_EXPONENT * (1 - utilization)) * delay_s
+            target_s = min(MAX_QUEUE_SHARE, max(MIN_QUEUE_SHARE, GOODPUT_EXPONENT * (1 - utilization))) * delay_s
         else:
             target_s = config.queue_factor * sum(status.traffic.service_s for status in statuses.values())
         error = min(1.0, max(-1.0, (target_s - queue_s) / first.round_trip_s))

@@ -45,7 +45,7 @@ def create_settings(arguments, variant, dataset):
 
 
 def summarize_events(directory, start_time, time_scale):
-    latencies, flows, drops = [], [], Counter()
+    latencies, flows, drops, offenses = [], [], Counter(), Counter()
     for path in directory.glob("*/*/events.jsonl"):
         for record in iterate_records(path):
             if record["time"] < start_time:
@@ -54,12 +54,15 @@ def summarize_events(directory, start_time, time_scale):
                 latencies.append(time_scale * record["latency_s"])
             elif record["event"] == "flow_controlled":
                 flows.append([record["window_size"], time_scale * record["queue_s"], record["utilization"]])
+            elif record["event"] == "offense_recorded":
+                offenses[record["kind"]] += 1
             elif record["event"] == "hop_dropped":
                 drops[record["reason"][:20]] += 1
     return {
         "round_trip_s": np.percentile(latencies, [50, 90, 99]).round().tolist(),
         "window, queue_s, utilization": np.mean(flows, 0).round(2).tolist(),
         "dropped_hops": dict(drops.most_common(4)),
+        "offenses": dict(offenses),
     }
 
 

@@ -80,8 +80,7 @@ def test_microbatch_survives_a_failure_between_segments(tmp_path, message_type):
 
         node.intercept = fail_once
     network.run_until(timeout_s=60.0)
-    # The failed node had acknowledged the whole gradient, so no other node holds it.
-    assert network.list_saved_batches() == ([[0]] * 4 if message_type is ForwardSegment else [[], [], [], [0]])
+    assert network.list_saved_batches() == [[0]] * 4
     assert_no_open_pass(network)
 
 

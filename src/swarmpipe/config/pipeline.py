@@ -32,7 +32,7 @@ class PipelineConfig(ModelConfig, frozen=True, kw_only=True):
     sequence_chunk_count: Annotated[int, Meta(ge=1, le=64)] = 1  # parts of a sequence that follow each other on a path
     weight_gradient_slice_count: Annotated[int, Meta(ge=0, le=64)] = 0  # jobs in idle time; 0 does not defer it
     notice_stage_count: Annotated[int, Meta(ge=0, le=16)] = 0  # recomputation starts when a gradient is this near
-    max_open_pass_count: Annotated[int, Meta(ge=1, le=64)] = 3  # recomputed passes and deferred gradients in memory
+    max_open_pass_count: Annotated[int, Meta(ge=1, le=64)] = 2  # recomputed passes and deferred gradients in memory
 
     def __post_init__(self) -> None:
         super().__post_init__()

@@ -6,7 +6,7 @@ from swarmpipe.compression.activations import get_nominal_size
 from swarmpipe.compression.tiles import get_tile_size
 from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Precision
-from swarmpipe.model.layout import StageLayout, create_layout, get_kept_size_limit
+from swarmpipe.model.layout import StageLayout, create_layout, get_deferred_size, get_kept_size_limit
 from swarmpipe.runtime.events import MAX_FILE_BYTES
 
 PROCESS_BYTES = 550e6  # the interpreter, torch, the connections, and up to 256 MiB of audit evidence
@@ -93,6 +93,9 @@ def _estimate_stage(layout: StageLayout, precision: Precision) -> Requirements:
         4 * config.microbatch_tokens * count_blocks(layout) * (8 * config.width + 4 * config.feed_forward_width)
     )
     trace_bytes += get_kept_size_limit(layout)
+    if config.holds_passes:  # the other open passes, and the weights that they keep after an update
+        trace_bytes += (config.max_open_pass_count - 1) * get_deferred_size(layout)
+        trace_bytes += WEIGHT_BYTES[precision] * layout.parameter_count
     round_bytes = published_bytes + get_quantized_size(layout, config.contribution_bits)
     checkpoint_bytes = RETAINED_SEGMENT_COUNT * (snapshot_bytes + config.snapshot_steps * published_bytes)
     update_bytes = get_quantized_size(layout, config.update_bits) + get_quantized_size(layout, config.offset_bits)

@@ -23,7 +23,6 @@ from swarmpipe.runlog.entries import Flag, NodeRecord, StageRecord
 from swarmpipe.runlog.messages import RecordAudits, StagePrepared, StageStatus
 from swarmpipe.runlog.state import RunState
 
-RETURN_MARGIN = 1.1
 MAX_RETURN_INTERVALS = 4.0  # with MAX_RETURN_S, bounds the delay that the first stage's reports can cause
 MAX_RETURN_S = 60.0
 MIN_CUTOFF_DELAY = 0.1  # of the interval, so that replicas rebase before the next cutoff
@@ -209,9 +208,7 @@ class Leader:
         if state.step < 0 or state.rollback:
             return interval_s, interval_s
         superseded_time = [*self._commit_times, now][-config.max_staleness :][0]
-        return_s = min(
-            RETURN_MARGIN * status.return_s if status else 0.0, max(MAX_RETURN_S, MAX_RETURN_INTERVALS * interval_s)
-        )
+        return_s = min(status.return_s if status else 0.0, max(MAX_RETURN_S, MAX_RETURN_INTERVALS * interval_s))
         cutoff_time = max(
             self._cutoff_time + config.step_interval_s, superseded_time + return_s, now + MIN_CUTOFF_DELAY * interval_s
         )

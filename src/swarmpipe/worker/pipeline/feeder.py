@@ -19,13 +19,14 @@ MAX_LOCAL_QUEUE = 2  # microbatches, so that a slow first-stage replica does not
 MIN_BUFFER_STEPS = 0.15  # bounds the supervisor's requests a step from each replica
 LEASE_TIMEOUT_S = 5.0
 RETRY_DELAY_S = 0.3
-RETURN_QUANTILE = 0.98
+RETURN_QUANTILE = 0.9  # the cutoff waits for this share of the last microbatches of a version; journal/step-timing.md
 PACING_GAIN = 1.25  # of the rate at which the window turns over
 
 
 class Feeder:
     def __init__(self, state: PipelineState, hops: HopLifeCycle) -> None:
-        self.window_size = float(min(state.config.max_window_size, state.config.stage_count + 2))
+        initial_size = state.config.stage_count / (2 if state.config.has_long_passes else 1) + 2
+        self.window_size = float(min(state.config.max_window_size, initial_size))
         self.round_trip = MovingAverage(0.0, 0.15)
         self._state = state
         self._hops = hops
@@ -59,6 +60,8 @@ class Feeder:
         state = self._state
         if not state.is_accepting:
             return
+        if state.config.has_long_passes:  # a new lease then takes far less time than an old one adds to a step
+            self._leases = deque(item for item in self._leases if item[0].lease_step >= state.replica.saved_step)
         while self._can_start():
             ticket, tokens = self._leases.popleft()
             if ticket.lease_step >= state.replica.saved_step - 1 and state.replica.will_be_fresh(ticket.lease_step):

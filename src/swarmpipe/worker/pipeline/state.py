@@ -54,7 +54,9 @@ class PipelineState:
         self.statistics = HopStatistics(self.layout, now)
         self.initial_latency_s = max(0.6, config.step_interval_s / 20)
         remaining_stage_count = config.stage_count - 1 - self.layout.stage_index
-        initial_round_trip_s = max(config.step_interval_s, 0.4 * remaining_stage_count)
+        initial_round_trip_s = max(
+            (3 if config.has_long_passes else 1) * config.step_interval_s, 0.4 * remaining_stage_count
+        )
         self.router = Router(generator, self.initial_latency_s, initial_round_trip_s, config.has_long_passes)
         self.on_close: list[Callable[[OpenHop, bool], None]] = []  # with whether a node's failure lost the hop
         self.estimate_wait_s: Callable[[], float] = float

@@ -25,7 +25,7 @@ class MovingAverage:
 class RecentQuantile:
     """At most MAX_MEDIAN_RATIO times the median, so that the samples of one outage do not outlast it."""
 
-    SAMPLE_COUNT = 128
+    SAMPLE_COUNT = 64
     MAX_MEDIAN_RATIO = 3.0
 
     def __init__(self, fraction: float) -> None:

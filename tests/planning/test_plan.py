@@ -41,7 +41,7 @@ def test_smallest_stage_sets_the_goodput():
 
 
 def test_target_stage_fits_in_16_gb():
-    assert 2 * 4 * 833e6 < estimate_requirements(CONFIG, "fp32").memory_bytes < 16e9
+    assert 2 * 4 * 833e6 < estimate_requirements(CONFIG, CONFIG.arithmetic).memory_bytes < 14e9
 
 
 def test_command_plans_a_preset_and_a_scenario(tmp_path):

@@ -29,11 +29,11 @@ def render_plan(config: RunConfig, swarms: Mapping[str, Swarm], token_count: flo
         for swarm in swarms.values()
     ]
     rows = [("", *swarms), *((label, *(column[label] for column in columns)) for label in columns[0])]
-    needs, referee = estimate_requirements(config, "fp32"), estimate_referee_requirements(config)
-    bf16_memory_bytes = estimate_requirements(config, "bf16").memory_bytes
+    needs = estimate_requirements(config, "bf16" if config.arithmetic == "inexact" else config.arithmetic)
+    referee = estimate_referee_requirements(config)
     fixed_rows = [
         ("Each worker needs", ""),
-        ("  memory", f"{format_bytes(needs.memory_bytes)}, or {format_bytes(bf16_memory_bytes)} with native bf16"),
+        ("  memory", format_bytes(needs.memory_bytes)),
         ("  disk, at most", format_bytes(needs.disk_bytes)),
         ("  download to join", format_bytes(needs.download_bytes)),
         ("The referee needs", ""),

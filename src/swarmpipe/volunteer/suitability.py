@@ -82,7 +82,7 @@ async def probe_run(invite: Invite, listen_host: str, listen_port: int) -> tuple
 
 
 def check_resources(config: RunConfig, directory: Path, device: str, limits: Limits) -> list[Finding]:
-    needs = estimate_requirements(config, select_precision(device))
+    needs = estimate_requirements(config, select_precision(device, config.arithmetic))
     memory = read_memory()
     existing_directory = next(path for path in (directory, *directory.absolute().parents) if path.exists())
     free_disk_bytes = shutil.disk_usage(existing_directory).free + measure_directory(directory)

@@ -50,6 +50,7 @@ class StatusCollector:
             goodput_tokens_per_s=goodput,
             training_loss=last_status.training_loss or None if last_status else None,
             is_paused=state.is_paused,
+            has_ended=state.has_training_ended,
             pause_reasons=list(observations.pause_reasons),
             bottleneck_stage_index=bottleneck.stage_index if any(stage.replicas for stage in stages) else None,
             complete_batch_count=state.batches.complete_count,

@@ -118,6 +118,7 @@ class RunStatus(msgspec.Struct, kw_only=True):
     goodput_tokens_per_s: float | None  # over the latest steps
     training_loss: float | None
     is_paused: bool  # by the operator
+    has_ended: bool
     pause_reasons: list[str]
     bottleneck_stage_index: int | None
     complete_batch_count: int

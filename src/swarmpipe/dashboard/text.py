@@ -22,7 +22,7 @@ def render_status(status: RunStatus) -> str:
         ("run", f"{status.model}, {len(status.stages)} stages"),
         ("step", progress),
         *(("ALERT", escape_text(f"{alert.summary}. {alert.action}")) for alert in status.alerts),
-        *(("PAUSED", escape_text(reason)) for reason in status.pause_reasons),
+        *(("ENDED" if status.has_ended else "PAUSED", escape_text(reason)) for reason in status.pause_reasons),
         ("loss", ", ".join(losses) or "unknown"),
         ("goodput", f"{goodput}; {status.token_count:,.0f} tokens saved"),
         ("workers", f"{status.worker_count:,} connected, {status.admitted_node_count:,} admitted"),

@@ -6,7 +6,6 @@ from pathlib import Path
 from typing import Protocol
 
 import numpy as np
-from tokenizers import Tokenizer
 
 from swarmpipe.data.manifest import BYTE_VOCABULARY_SIZE, TOKENIZER_NAME, get_token_dtype
 from swarmpipe.runtime.errors import UserError
@@ -38,6 +37,8 @@ class HuggingFaceEncoder:
     """Encodes the text of a special token as ordinary tokens, so that only the end of a document is special."""
 
     def __init__(self, tokenizer_json: str, end_token: str) -> None:
+        from tokenizers import Tokenizer  # not at the top: the testbed's byte corpus needs none
+
         self.tokenizer_json: str | None = tokenizer_json
         self.end_token = end_token
         tokenizer = self._tokenizer = Tokenizer.from_str(tokenizer_json)
@@ -87,6 +88,8 @@ def create_encoder(tokenizer_name: str | None, end_token: str | None = None) -> 
         if end_token is not None:
             raise UserError(f"--end-token={end_token} requires --tokenizer")
         return ByteEncoder()
+    from tokenizers import Tokenizer
+
     path = Path(tokenizer_name, TOKENIZER_NAME) if Path(tokenizer_name).is_dir() else Path(tokenizer_name)
     try:
         is_file = path.is_file() or path.suffix == ".json"

@@ -44,7 +44,7 @@ def print_results(results: list[SimulationResult]) -> None:
         for name, counts in result.counts.items():
             totals[name].update(counts)
     for name, counts in totals.items():
-        print(f"{name}: {dict(counts.most_common())}")
+        print(f"{name}: {counts.total()} of {len(counts)} kinds: {dict(counts.most_common())}")
     print(f"simulated_s: {sum(result.simulated_s for result in results):.0f}")
     print("step_gap_s:", format_percentiles([gap for result in results for gap in np.diff(result.save_times)]))
     print("recovery_s:", format_percentiles([result.recovery_s for result in results]))

@@ -22,7 +22,13 @@ GROSS_STRATEGIES = (
     "mutate_and_forge",
 )
 # An audit that replays only operations of these must fail.
-AUDITABLE_STRATEGIES = (*GROSS_STRATEGIES, "scaled_activation", "zero_update", "partial_weight_gradient")
+AUDITABLE_STRATEGIES = (
+    *GROSS_STRATEGIES,
+    "abandon_audit",
+    "scaled_activation",
+    "zero_update",
+    "partial_weight_gradient",
+)
 # Their victims can prove or observe each operation.
 DAMAGING_STRATEGIES = ("oversized_repair", "unknown_path_node", "withhold_tiles")
 MAX_UNDETECTED_STEPS = 8

@@ -10,7 +10,7 @@ from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.runlog.entries import PauseChanged, RollbackRequested, SettingsChanged
 from swarmpipe.testbed.history import append_history
 from swarmpipe.testbed.node.conditions import Fault
-from swarmpipe.testbed.node.injection import drop_unsynced_writes, wipe_disk
+from swarmpipe.testbed.node.injection import drop_unsynced_writes
 from swarmpipe.testbed.plan import REFEREE_NAME, PlannedEvent
 from swarmpipe.testbed.scenario import Event
 from swarmpipe.testbed.simulation.network import Partition
@@ -277,14 +277,11 @@ class FaultInjector:
         self._schedule_recovery(heal_partition)
 
     def _wipe_disk(self, machine: NodeMachine) -> None:
-        world, target, wiped_names = self._world, self._choose_target(machine), self._oracle.wiped_names
-        if target.node.role == "coordinator" and 2 * (len(wiped_names) + 1) < len(world.coordinators):
-            wiped_names.add(target.name)
-        elif target.node.role == "worker" and self._lost_count < MIN_HOLDER_COUNT - 1:
+        coordinators, target = self._world.coordinators, self._choose_target(machine)
+        wiped_count = sum(coordinator.is_wiped for coordinator in coordinators)
+        if target.node.role == "worker" and self._lost_count < MIN_HOLDER_COUNT - 1:
             self._lost_count += 1
-        else:
+        elif target.node.role != "coordinator" or 2 * (wiped_count + 1) >= len(coordinators):
             return
         self._crash_machines([target])
-        wipe_disk(world.directory, target.node)
-        target.may_lose_evidence = True
-        append_history(world.directory, "wiped", name=target.name)
+        target.wipe_disk()

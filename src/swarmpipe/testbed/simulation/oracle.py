@@ -4,7 +4,9 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import closing
 
+from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.protocol.encoding import decode
+from swarmpipe.replication.checkpoints import get_checkpoint_directory
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME
@@ -12,6 +14,7 @@ from swarmpipe.runlog.replica import apply_entry
 from swarmpipe.runlog.state import RunState
 from swarmpipe.storage.archive import Archive
 from swarmpipe.testbed.checker.findings import Findings, Promise
+from swarmpipe.testbed.node.injection import UNSYNCED_MODE_BIT
 from swarmpipe.testbed.simulation.world import World
 
 
@@ -22,7 +25,6 @@ class Oracle:
         self.entry_counts: Counter[str] = Counter()
         self.save_times: list[float] = []
         self.listeners: list[Callable[[entries.Entry, Sequence[StageRecord]], None]] = []
-        self.wiped_names: set[str] = set()  # of coordinators
         self._world = world
         world.log.listeners.append(self._handle_commit)
 
@@ -43,9 +45,24 @@ class Oracle:
             self.save_times.append(world.scheduler.now)
             records = self._read_records(entry)
         self.state = apply_entry(self.state, entry, records)
+        for record in records:
+            self._check_holders(record)
         for listener in self.listeners:
             listener(entry, records)
         world.reach_phase(f"{name} committed", world.coordinators[writer_index])
+
+    def _check_holders(self, record: StageRecord) -> None:
+        """A holder that fetches the step only after its commit would pass the checker, which sees the final disks."""
+        assert self.state is not None
+        file_name = f"{(record.update_root or record.weights_root).hex()}.blob"
+        copy_count = 0
+        for holder in record.holders:
+            machine = self._world.machines[self.state.nodes[holder.node_id].account]
+            paths = get_checkpoint_directory(machine.directory, record.stage_index).glob(f"*/{file_name}")
+            copy_count += machine.is_wiped or any(not path.stat().st_mode & UNSYNCED_MODE_BIT for path in paths)
+        if copy_count < MIN_HOLDER_COUNT:
+            message = f"step {record.step} of stage {record.stage_index} is on the disks of only {copy_count} holders"
+            self.findings.add_violation(Promise.DURABILITY, message)
 
     def _read_records(self, entry: entries.StepSaved) -> list[StageRecord]:
         copies: dict[bytes, dict[str, bytes]] = {digest: {} for digest in entry.record_digests}
@@ -55,8 +72,9 @@ class Oracle:
                     for digest, blobs in copies.items():
                         if blob := archive.get_blob(digest):
                             blobs[machine.name] = blob
+        wiped_names = {machine.name for machine in self._world.coordinators if machine.is_wiped}
         for blobs in copies.values():
-            if 2 * len(blobs.keys() | self.wiped_names) <= len(self._world.coordinators):
+            if 2 * len(blobs.keys() | wiped_names) <= len(self._world.coordinators):
                 message = f"a record of step {entry.step} is on only {len(blobs)} coordinators"
                 self.findings.add_violation(Promise.DURABILITY, message)
         return [decode(next(iter(blobs.values())), StageRecord) for blobs in copies.values()]

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import tempfile
 import warnings
+from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -11,6 +12,7 @@ from pathlib import Path
 from swarmpipe.coordinator.audit.policy import get_settlement_deadline_s
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.runlog.entries import FinishRequested
+from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed import history
 from swarmpipe.testbed.checker.check import examine_run
 from swarmpipe.testbed.checker.findings import Findings
@@ -111,9 +113,16 @@ class Simulation:
                 "faults": self.faults.counts,
                 "entries": oracle.entry_counts,
                 "messages": world.network.message_counts,
+                "mutations": self._count_mutations(),
                 "checked": findings.coverage,
             },
         )
+
+    def _count_mutations(self) -> Counter[str]:
+        """Count each key once, so that a sum over seeds is the number of seeds that changed it."""
+        paths = [machine.directory / EVENTS_FILE_NAME for machine in self.world.workers if machine.node.cheat]
+        records = (record for path in paths for record in history.iterate_records(path))
+        return Counter({record["key"] for record in records if record["event"] == "cheated" and "key" in record})
 
     def _finish_run(self) -> None:
         """The audits of a node that is absent stay open until the settlement's deadline."""

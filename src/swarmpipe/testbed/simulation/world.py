@@ -43,6 +43,7 @@ class NodeMachine(Machine):
         self.injector.apply_conditions(world.conditions)
         self.worker: Worker | None = None
         self.has_departed = not node.is_initial
+        self.is_wiped = False
         self.may_lose_evidence = False  # by a fault that no protocol survives
         self.submit_time = 0.0  # of its latest update
         self._world = world
@@ -61,9 +62,13 @@ class NodeMachine(Machine):
         if is_refused and world.random.random() < 0.5:
             return
         if is_refused:  # it returns under a new key
-            wipe_disk(world.directory, self.node)
-            append_history(world.directory, "wiped", name=self.name)
+            self.wipe_disk()
         world.scheduler.environment.call_later(RESTART_DELAY_S, world.start_machine, self)
+
+    def wipe_disk(self) -> None:
+        self.is_wiped = self.may_lose_evidence = True
+        wipe_disk(self._world.directory, self.node)
+        append_history(self._world.directory, "wiped", name=self.name)
 
     def _reach_phase(self, phase: str) -> None:
         if phase == "update_lodged":

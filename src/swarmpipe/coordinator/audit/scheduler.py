@@ -62,6 +62,7 @@ class AuditScheduler:
 
     def __init__(self, stage: StageContext) -> None:
         self.excluded_ids: set[int] = set()
+        self.suspect_ids: set[int] = set()  # those whose work may not even stay in a round that has begun
         self._stage = stage
         self._node_states = NodeStates(stage)
         self._unsaved = UnsavedOutcomes()
@@ -379,11 +380,10 @@ class AuditScheduler:
         # A stage of excluded nodes has no work to save, so the next save cannot be the only end of an exclusion.
         start_time = self._stage.now - max(policy.MIN_HOLD_S, policy.MAX_HELD_STEPS * interval_s)
         excluded_ids = {node_id for node_id, time_s in tracker.withholding_times.items() if time_s > start_time}
-        excluded_ids |= tracker.list_overdue_ids()
         reporter_ids: set[int] = set()
         for entry in tracker.disputes.values():
             is_suspect = not entry.is_alarm or self._stage.now - entry.disputed_s >= policy.get_hold_s(interval_s)
             if is_suspect and not entry.is_suspicion_lifted and entry.reporter_id not in reporter_ids:
                 reporter_ids.add(entry.reporter_id)
                 excluded_ids.add(entry.disputed_id)
-        self.excluded_ids = excluded_ids
+        self.suspect_ids, self.excluded_ids = excluded_ids, excluded_ids | tracker.list_overdue_ids()

@@ -342,7 +342,7 @@ class Supervisor:
         if self._record is None:
             if not (current.holders and current.holders.is_proven) or self.audits.is_blocking():
                 return None
-            if not current.participant_ids.isdisjoint(self.audits.excluded_ids):
+            if not current.participant_ids.isdisjoint(self.audits.suspect_ids):
                 return self._redo_round("the round contains a suspect")
             self._record, self._record_send_time = current.create_record(self.audits.get_outcomes()), 0.0
             self._timing = current.get_next_timing()

@@ -50,6 +50,11 @@ def test_tiles_move_to_a_joiner_and_away_from_a_draining_replica_with_their_stat
     assert max(loads.values()) <= 2 * len(record.tiles) / len(loads)
 
 
+def test_replica_that_is_about_to_move_hands_its_tiles_over(stage):
+    stage.apply_entry(entries.NodesDraining([100], stage.state.step + 3))
+    assert all(tile.aggregator_id != 100 for tile in save_continuous_step(stage).tiles)
+
+
 def test_loss_of_the_latest_state_is_counted_as_a_rollback_and_of_all_copies_as_a_reset(stage):
     first, second = get_lineage(stage).tiles[:2]
     for member in stage.members.values():

@@ -42,7 +42,7 @@ def list_allowed_aggregators(stage: StageContext, members: Sequence[Member]) -> 
     return allowed + stage.random.sample(barred, max(0, missing_count))
 
 
-def select_aggregators(members: Sequence[Member], incumbent_ids: Collection[int]) -> list[Member]:
+def select_aggregators(members: Sequence[Member], incumbent_ids: Collection[int], saved_step: int) -> list[Member]:
     """Return the well-connected members. A requirement that few meet is waived, since members report their own."""
     typical_service_s = get_reported_median([member.service_s for member in members])
 
@@ -53,7 +53,7 @@ def select_aggregators(members: Sequence[Member], incumbent_ids: Collection[int]
     candidates = list(members)
     for requirement in (
         lambda member: member.contact.reachability != "relayed",
-        lambda member: member.is_accepting,
+        lambda member: member.is_accepting and member.draining_until_step < saved_step,
         is_fast,
     ):
         selected = list(filter(requirement, candidates))
@@ -67,7 +67,7 @@ def assign_tiles(
 ) -> list[TileAssignment]:
     """A tile that should move stays with a holder of its state for this round, and is backed up to its next owner."""
     allowed = list_allowed_aggregators(stage, members)
-    candidates = select_aggregators(allowed, {record.state_holder_id for record in previous})
+    candidates = select_aggregators(allowed, {record.state_holder_id for record in previous}, stage.state.step)
     stage.random.shuffle(candidates)
     holders_by_root = index_state_holders(allowed)
     parent_roots = [

@@ -195,7 +195,7 @@ class Aggregator:
                 message_count=1,
                 mean_message_bytes=state.byte_count,
                 create_message=create_backup,
-                priority=Priority.AVERAGING if item.is_backup_required else idle_priority,
+                priority=Priority.BULK if item.is_backup_required else idle_priority,
             )
             with contextlib.suppress(TimeoutError):  # the next step's state replaces an optional backup
                 async with asyncio.timeout(None if item.is_backup_required else self._context.view.step_interval_s):

@@ -68,7 +68,7 @@ def evaluate_scores(run: Run, series) -> tuple[dict[str, tuple[float | None, int
     """Return (delay, dishonest operations until then) by strategy, and the honest nodes that crossed THRESHOLD."""
     crossings = defaultdict(list)
     for score_time, scores in series:
-        for node_id in (node_id for node_id, score in scores.items() if score > THRESHOLD):
+        for node_id in (node_id for node_id, score in scores.items() if score >= THRESHOLD):
             crossings[node_id].append(score_time)
     results = {}
     for cheater, outcome in zip(run.report["cheaters"], run.list_outcomes(), strict=True):
@@ -87,8 +87,8 @@ def main() -> None:
         runs[name] = run = run_scenario(directory, create_scenario(settings, arguments.seed))
         if name == "scores":
             columns["CLASP mean"] = evaluate_scores(run, iterate_mean_scores(run))
-            columns["path regression"] = evaluate_scores(run, iterate_referee_scores(run, "paths"))
-            columns["update scores"] = evaluate_scores(run, iterate_referee_scores(run, "updates"))
+            columns["path scores"] = evaluate_scores(run, iterate_referee_scores(run, "paths"))
+            columns["with update scores"] = evaluate_scores(run, iterate_referee_scores(run, "alarms"))
         else:
             results = {outcome.strategy: (outcome.delay_s, outcome.saved_count) for outcome in run.list_outcomes()}
             columns[name] = results, run.report["honest_flagged_count"]

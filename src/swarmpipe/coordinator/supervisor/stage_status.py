@@ -50,7 +50,7 @@ def describe_traffic(members: Collection[Member]) -> StageTraffic:
     # The mean includes the few long queues that a median would hide, and the limit bounds the effect of a false one.
     max_queue_s = MAX_MEDIAN_RATIO * _get_median(report.queue_s for report in reports)
     service_s = _get_median(report.busy_s for report in reports)
-    capacities = [1 / max(report.busy_s, service_s / 4, MIN_SERVICE_S) for report in reports]
+    capacities = [1 / max(report.busy_s, service_s / 2, MIN_SERVICE_S) for report in reports]
     return StageTraffic(
         queue_s=statistics.fmean([min(report.queue_s, max_queue_s) for report in reports] or [0.0]),
         service_s=service_s,

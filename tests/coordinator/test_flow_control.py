@@ -1,0 +1,83 @@
+from types import SimpleNamespace
+
+import pytest
+
+from swarmpipe.config.run import create_config
+from swarmpipe.coordinator.stage_context import Member
+from swarmpipe.coordinator.supervisor.flow_control import FlowController
+from swarmpipe.coordinator.supervisor.stage_status import describe_traffic
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.session_messages import PipelineReport
+from swarmpipe.runlog.messages import ReplicaStatus, StageStatus, StageTraffic
+
+
+class QueueingSwarm:
+    """Stages that are single queues: a microbatch waits for service_s * utilization / (1 - utilization) in each."""
+
+    def __init__(self, stage_count, replica_count, service_s, link_s, **settings):
+        self.stage_count, self.service_s = stage_count, service_s
+        self.base_s, self.capacity = stage_count * (service_s + link_s), replica_count / service_s
+        self.replicas = [
+            ReplicaStatus(Contact(i, "", 0), "", 0, 1 / service_s, "working") for i in range(replica_count)
+        ]
+        config = create_config({"model": "tiny", "stage_count": stage_count, **settings})
+        self.stage = SimpleNamespace(config=config, now=0.0, emit=lambda *_, **__: None)
+        self.controller = FlowController(self.stage)
+
+    def get_queue_s(self, utilization):
+        return self.stage_count * self.service_s * utilization / (1 - utilization) / 4
+
+    def get_round_trip_s(self, utilization):
+        return self.base_s + self.get_queue_s(utilization)
+
+    def settle(self, window_usage=1.0):
+        """Return the utilization at which the window stays."""
+        for _ in range(150):
+            window_size, low, high = self.controller.window_size or 6.0 * len(self.replicas), 0.0, 1.0
+            for _ in range(30):  # Little's law
+                middle = (low + high) / 2
+                is_below = middle * self.capacity * self.get_round_trip_s(middle) < window_size
+                low, high = (middle, high) if is_below else (low, middle)
+            traffic = StageTraffic(
+                queue_s=self.get_queue_s(low) / self.stage_count,
+                service_s=self.service_s,
+                utilization=low,
+                round_trip_s=self.get_round_trip_s(low),
+                window_size=6.0,
+                window_usage=window_usage,
+            )
+            self.stage.now += max(1.0, traffic.round_trip_s / 2)
+            self.controller.record_save(0.0)
+            statuses = {
+                i: StageStatus(i, self.replicas, "", 0.0, 0.0, traffic=traffic) for i in range(self.stage_count)
+            }
+            self.controller.update_window(statuses)
+        return low
+
+
+@pytest.mark.parametrize(("service_s", "link_s"), [(14.0, 2.0), (0.03, 0.1)])
+@pytest.mark.parametrize(("stage_count", "replica_count"), [(4, 3), (24, 200)])
+def test_window_settles_near_the_best_trade_of_goodput_and_delay(stage_count, replica_count, service_s, link_s):
+    swarm = QueueingSwarm(stage_count, replica_count, service_s, link_s)
+    scores = [value**2.5 / swarm.get_round_trip_s(value) for value in (swarm.settle(), *(i / 100 for i in range(100)))]
+    assert scores[0] > 0.97 * max(scores)
+
+
+def test_queue_factor_fixes_the_queueing_time():
+    swarm = QueueingSwarm(4, 3, 1.0, 0.1, queue_factor=4.0)
+    assert swarm.get_queue_s(swarm.settle()) == pytest.approx(4.0 * 4 * 1.0, rel=0.02)
+
+
+def test_window_is_bounded_and_does_not_grow_unused():
+    bounded, unused = QueueingSwarm(4, 3, 0.01, 1.0, max_window_size=20), QueueingSwarm(4, 3, 0.01, 1.0)
+    bounded.settle()
+    unused.settle(window_usage=0.2)
+    assert [swarm.controller.create_message(0).window_size for swarm in (bounded, unused)] == pytest.approx([20, 6])
+
+
+@pytest.mark.parametrize("false_report", [PipelineReport(1e6, 1e6, 1.0, 1e6), PipelineReport(1e-9, 1e-9, 0.0, 1e-9)])
+def test_false_report_barely_moves_the_stage_s_traffic(false_report):
+    reports = [PipelineReport(1.0, 2.0, 0.8, 50.0)] * 19 + [false_report]
+    traffic = describe_traffic([Member(Contact(0, "", 0), "", "", 0, 0.0, pipeline=report) for report in reports])
+    actual = traffic.queue_s, traffic.service_s, traffic.utilization, traffic.round_trip_s
+    assert actual == pytest.approx((1.0, 2.0, 0.8, 50.0), rel=0.11)

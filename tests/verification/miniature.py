@@ -1,6 +1,7 @@
 """Three stages of real trainers in one thread, without sockets, and a verifier that reads their evidence."""
 
 import asyncio
+import contextlib
 import itertools
 from types import SimpleNamespace
 
@@ -57,6 +58,7 @@ class Miniature:
             evidence=EvidenceStore(self.directory / f"evidence-{stage_index}"),
             spill_directory=self.directory,
             events=SimpleNamespace(emit=lambda *arguments, **fields: None),
+            use_idle_time=contextlib.nullcontext,
             will_be_fresh=lambda version: True,
             depends_on_flagged=lambda path: False,
         )

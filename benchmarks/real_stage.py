@@ -13,6 +13,7 @@ import asyncio
 import contextlib
 import itertools
 import json
+import os
 import tempfile
 import time
 from collections import defaultdict, deque
@@ -30,6 +31,9 @@ from swarmpipe.model.hardware import INSTRUCTION_SETS
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import configure_process
 from swarmpipe.protocol.audit_messages import RetainEvidence, ScreenTask, UpdateTask
+from swarmpipe.protocol.session_messages import Sources
+from swarmpipe.replication.catch_up import StageFollower
+from swarmpipe.replication.checkpoints import Checkpoints
 from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.testbed.node.process import restrict_kernels
 from swarmpipe.worker.compute import Urgency
@@ -39,6 +43,8 @@ from swarmpipe.worker.process import SIDE_THREAD_COUNT
 from swarmpipe.worker.replica import Replica
 
 MEMORY_SAMPLE_INTERVAL_S = 0.05
+PAUSING_OPERATIONS = ("close_update", "load_weights", "rebase")  # no pass runs during these
+WARMUP_STEP_COUNT = 5
 
 
 def count_written_bytes():
@@ -104,14 +110,16 @@ class Benchmark:
         self.trainer.sample_noise = self.peers.sample_noise
         self.open_hops = deque()
         self.seconds = defaultdict(list)
+        self.cpu_seconds = defaultdict(list)
         self.written_bytes = defaultdict(list)
         self.peak_anonymous_bytes = 0
         self.process = psutil.Process()
 
     @contextlib.contextmanager
     def measure(self, name):
-        start_time, start_bytes = time.monotonic(), count_written_bytes()
+        start_time, start_cpu_s, start_bytes = time.monotonic(), time.process_time(), count_written_bytes()
         yield
+        self.cpu_seconds[name].append(time.process_time() - start_cpu_s)
         self.seconds[name].append(time.monotonic() - start_time)
         self.written_bytes[name].append(count_written_bytes() - start_bytes)
 
@@ -149,9 +157,29 @@ class Benchmark:
         await self.context.evidence.flush()
         return update
 
-    async def save_step(self):
+    async def close_updates(self, update_count):
+        for _ in range(update_count):
+            await self.skip_hops()
+            await self.close_update()
+
+    async def measure_restart(self):
+        """Rebuild the saved step as a new process would, with none of its files in the page cache."""
+        directory = self.replica.saver.checkpoints.directory
+        self.replica.saved.reset()
+        self.trainer.accumulator = None
+        for path in directory.rglob("*.blob"):
+            with path.open("rb") as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        with self.measure("restart"):
+            follower = StageFollower(self.peers, self.replica.saved, Checkpoints(directory, self.layout))
+            await follower.catch_up(Sources(self.context.view.recent_steps, []))
+            await asyncio.to_thread(self.trainer.load_executor, self.context.saved_step, None, 1.0)
+
+    async def run_round(self):
         with self.measure("averaging"):
-            result = await self.peers.run_round()
+            return await self.peers.run_round()
+
+    async def save_step(self, result):
         with self.measure("store"):
             weights_root = await self.peers.store_step(result)
         with self.measure("apply"):
@@ -204,10 +232,10 @@ class Benchmark:
             self.open_hops.append(await self.open_hop("skipped_pass"))
         for _ in range(arguments.step_count - 1):
             with self.measure("step"):
-                for _ in range(config.local_steps):
-                    await self.skip_hops()
-                    await self.close_update()
-                await self.save_step()
+                await self.close_updates(config.local_steps - config.local_steps // 2)
+                result = await self.run_round()
+                await self.close_updates(config.local_steps // 2)  # a round takes half a step
+                await self.save_step(result)
         await self.skip_hops()
         await self.close_update()
         update = await self.run_real_update()
@@ -218,14 +246,32 @@ class Benchmark:
         with self.measure("pin"):
             self.context.evidence.apply_retention(RetainEvidence([update.update_id], update.header.sequence))
             await self.context.evidence.flush()
+        await self.measure_restart()
         with self.measure("snapshot"):
             await asyncio.to_thread(self.replica.saver.checkpoints.put_snapshot, self.replica.saved)
         return verdicts
 
+    def get_step_total(self, samples, names):
+        """Return the mean over the steps of the operations' sum. Later steps retain as much as in a long run."""
+        step_count = len(self.seconds["step"])
+        first_step = min(WARMUP_STEP_COUNT, step_count - 1)
+        total = 0
+        for name in names:
+            values = samples[name][1:] if name == "rebase" else samples[name]  # the first one loads step 0
+            count = self.config.local_steps if name in ("close_update", "load_weights") else 1
+            total += sum(values[first_step * count : step_count * count])
+        return total / (step_count - first_step)
+
     def create_report(self, verdicts):
         hop_s = sum(self.seconds["forward"] + self.seconds["backward"])
         tokens_per_s = self.config.microbatch_tokens / hop_s
-        step_bytes = self.written_bytes["step"][-1] + self.written_bytes["snapshot"][0] / self.config.snapshot_steps
+        step_bytes = self.get_step_total(self.written_bytes, ["step"])
+        paused_s = self.get_step_total(self.seconds, PAUSING_OPERATIONS)
+        core_s = self.get_step_total(self.cpu_seconds, [*PAUSING_OPERATIONS, "store", "apply"])
+        core_s += self.context.compute.cpu_seconds["averaging"] / self.arguments.step_count  # without the peers' work
+        if len(self.seconds["step"]) < self.config.snapshot_steps:
+            step_bytes += self.written_bytes["snapshot"][0] / self.config.snapshot_steps
+            core_s += self.cpu_seconds["snapshot"][0] / self.config.snapshot_steps
         return {
             "stage": self.arguments.stage,
             "precision": self.context.precision,
@@ -234,8 +280,11 @@ class Benchmark:
             "tokens_per_s": round(tokens_per_s, 1),
             "gflops": round(tokens_per_s * count_flops(self.layout) / 1e9),
             "peak_anonymous_gb": round(self.peak_anonymous_bytes / 1e9, 2),
-            "written_gb_per_day": round(step_bytes * 86400 / self.config.step_interval_s / 1e9),
+            "written_gb_per_day": round(step_bytes * 86400 / self.arguments.step_s / 1e9),
+            "paused_s_per_step": round(paused_s, 1),
+            "core_s_per_step": round(core_s, 1),
             "median_seconds": {name: round(np.median(values), 2) for name, values in self.seconds.items() if values},
+            "median_core_seconds": {name: round(np.median(values), 2) for name, values in self.cpu_seconds.items()},
             "step_seconds": [round(seconds, 1) for seconds in self.seconds["step"]],
             "cpu_seconds": {name: round(value, 1) for name, value in self.context.compute.cpu_seconds.items()},
             "written_mb": {name: round(np.median(values) / 1e6) for name, values in self.written_bytes.items()},
@@ -261,8 +310,9 @@ def main():
     parser.add_argument("--config", type=json.loads, default={}, help="JSON overrides of the preset")
     parser.add_argument("--replica-count", type=int, default=150)
     parser.add_argument("--step-count", type=int, default=2, help="at least 2")
-    parser.add_argument("--hop-count", type=int, default=44, help="44 hops in 600 s are 150 tokens/s")
-    parser.add_argument("--open-hop-count", type=int, default=33, help="33 hops span a round trip of 450 s")
+    parser.add_argument("--step-s", type=float, default=200, help="converts writes a step into writes a day")
+    parser.add_argument("--hop-count", type=int, default=16, help="16 hops in 200 s are 164 tokens/s")
+    parser.add_argument("--open-hop-count", type=int, default=24, help="24 hops span a round trip of 300 s")
     parser.add_argument("--thread-count", type=int, default=1)
     arguments = parser.parse_args()
     configure_process(arguments.thread_count)

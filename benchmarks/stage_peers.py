@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import random
 from types import SimpleNamespace
 
 import msgspec
@@ -10,8 +9,6 @@ import numpy as np
 
 from swarmpipe.compression.activations import encode_tensor
 from swarmpipe.compression.tiles import encode_tile
-from swarmpipe.coordinator.stage_context import Member
-from swarmpipe.coordinator.supervisor.aggregators import assign_tiles
 from swarmpipe.optimization.state import decode_state, encode_state
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.audit_messages import AuditAssignment
@@ -21,7 +18,6 @@ from swarmpipe.protocol.encoding import encode, pack_ids
 from swarmpipe.protocol.peer_messages import BackUpState, Contribute, FetchChunks, Publish
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.work import AggregateStatement, ContributionStatement, Grant, Receipt, encode_tokens
-from swarmpipe.runlog.entries import TileRecord
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.transport.certificates import Peer
@@ -39,6 +35,8 @@ TIMEOUT_S = 3600.0
 
 class Peers:
     """Also serves as the replica's endpoint and session. Set `replica` before use."""
+
+    needs_welcome = False
 
     def __init__(self, layout, replica_count, precision, directory):
         self.layout, self.config = layout, layout.config
@@ -73,16 +71,15 @@ class Peers:
         self._inbox = asyncio.Queue()
         self._batch_ids = itertools.count()
         self._state_roots = {}
-        members = [Member(contact, "", "", 0, 0.0) for contact in self.contacts]
-        owners = assign_tiles(layout.tiles, [TileRecord()] * len(layout.tiles), members, random.Random(0), 0.0)
-        self._aggregators = [member.contact for member in dict.fromkeys(owners)]
-        self._tile_owners = [self._aggregators.index(member.contact) for member in owners]
-        self._aggregators[0], self._aggregators[1:] = self.contacts[0], self.contacts[1 : len(self._aggregators)]
+        self._aggregators = self.contacts[: len(layout.tiles)]
+        self._tile_owners = [tile.index % len(self._aggregators) for tile in layout.tiles]
+        self._resolved_sequence = -1  # once the latest round is committed
 
     # The replica's endpoint and session
 
     def send(self, message):
-        self._inbox.put_nowait(message)
+        if not isinstance(message, messages.StatesHeld):
+            self._inbox.put_nowait(message)
 
     async def call(self, contact, message, reply_type, timeout_s, priority=None):
         await asyncio.sleep(0)
@@ -91,6 +88,9 @@ class Peers:
         if not isinstance(message, Contribute | Publish | BackUpState):
             raise UnavailableError(f"the benchmark does not answer {type(message).__name__}")
         return None
+
+    def retire_keys(self, key_generations):
+        pass
 
     def get_upload_rate(self):
         return 5e6
@@ -148,6 +148,7 @@ class Peers:
         config, tiles, averager = self.config, self.layout.tiles, self.replica.averager
         step, updates = self.context.saved_step + 1, self.replica.trainer.updates
         round_id, own_tiles = hash_bytes(encode(step)), [t for t in tiles if self._tile_owners[t.index] == 0]
+        self._resolved_sequence = updates[-1].header.sequence
         admitted = [(update.update_id, len(update.header.batch_ids)) for update in updates]
         update_ids = [update_id for update_id, _ in admitted]
         duties = [messages.TileDuty(t.index, self._state_roots.get(t.index, b""), self.contacts[1]) for t in own_tiles]
@@ -186,12 +187,11 @@ class Peers:
         return (await self._receive(messages.StepStored)).weights_root
 
     async def commit_step(self, result, weights_root):
-        view, updates = self.context.view, self.replica.trainer.updates
+        view = self.context.view
         summary = messages.StepSummary(result.step, result.learning_rate, hash_bytes(result.digests), weights_root)
-        resolved_sequence = updates[-1].header.sequence if updates else -1
         self.replica.set_view(
             msgspec.structs.replace(
-                view, recent_steps=[*view.recent_steps, summary], resolved_sequence=resolved_sequence
+                view, recent_steps=[*view.recent_steps, summary], resolved_sequence=self._resolved_sequence
             )
         )
         await self.context.changes.wait_until(lambda: self.replica.saver.follower.durable_step >= result.step)

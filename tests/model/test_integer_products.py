@@ -76,6 +76,9 @@ def test_tile_size_changes_no_bit_and_tiles_out_of_order_are_rejected():
         stage, weights = create_stage(config, 1, precision="int8")
         outputs.append(stage.backward(*values, np.zeros_like(weights)))
     np.testing.assert_array_equal(*outputs)
-    tile = stage.layout.tiles[1]
-    with pytest.raises(ValueError, match="in order"):
+    for tile in reversed(stage.layout.tiles):
         stage.load_tile(tile, weights[tile.start : tile.stop])
+    np.testing.assert_array_equal(stage.backward(*values, np.zeros_like(weights)), outputs[0])
+    stage.load_tile(tile, weights[tile.start : tile.stop])
+    with pytest.raises(ValueError, match="is not loaded"):
+        stage.backward(*values, np.zeros_like(weights))

@@ -1,6 +1,7 @@
 """A norm with the same bits on every CPU. numpy's reductions depend on the vector width."""
 
 import math
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -8,8 +9,16 @@ from swarmpipe.native import quantizers
 from swarmpipe.runtime.arrays import Floats
 
 
-def measure_rms(rows: Floats) -> float:
+def sum_row_squares(rows: Floats) -> list[float]:
     """rows is contiguous, and its last dimension is a multiple of 16."""
     sums = np.empty(rows.size // rows.shape[-1], np.float32)
     quantizers.sum_row_squares(rows.reshape(len(sums), -1), sums)
-    return math.sqrt(math.fsum(sums.tolist()) / rows.size)
+    return list(sums.tolist())
+
+
+def compute_rms(square_sums: Sequence[float], column_count: int) -> float:
+    return math.sqrt(math.fsum(square_sums) / (len(square_sums) * column_count))
+
+
+def measure_rms(rows: Floats) -> float:
+    return compute_rms(sum_row_squares(rows), rows.shape[-1])

@@ -4,11 +4,23 @@ bits is 1, 2, 4 or 8, and column_count is a multiple of 16. Every result is bit-
 native/tile_codec.h defines the byte layout.
 """
 
+from collections.abc import Sequence
+from typing import NamedTuple
+
 import numpy as np
 
 from swarmpipe.native import quantizers
 from swarmpipe.runtime.arrays import Floats, Payload
 from swarmpipe.runtime.errors import ProtocolError
+
+MIN_COLUMN_COUNT = 16
+INVALID_SCALE_MESSAGE = "tile payload has a scale that is not finite or exceeds 2**60"
+
+
+class Term(NamedTuple):
+    payload: Payload
+    factor: float
+    decay: float = 1.0
 
 
 def get_tile_size(row_count: int, column_count: int, bits: int) -> int:
@@ -34,11 +46,42 @@ def add_tile(target: Floats, payload: Payload, bits: int, factor: float) -> None
     _decode_into(target, payload, bits, factor, accumulate=True)
 
 
-def _decode_into(target: Floats, payload: Payload, bits: int, factor: float, *, accumulate: bool) -> None:
-    expected_size = get_tile_size(target.shape[0], target.shape[1], bits)
-    if len(payload) != expected_size:
+def sum_tiles(shape: tuple[int, int], base: Floats | None, terms: Sequence[Term], bits: int) -> Floats:
+    """Return a new array: base, or zero, after add_tile and a multiplication by the decay for each term in turn.
+
+    It has the bits of those operations, in one pass over memory. Raises ProtocolError like decode_tile.
+    """
+    if not terms:
+        return np.zeros(shape, np.float32) if base is None else base.reshape(shape).copy()
+    for term in terms:
+        _validate_size(term.payload, *shape, bits)
+    values = np.empty(shape, np.float32)
+    factors = np.array([(term.factor, term.decay) for term in terms], np.float32)
+    payloads = b"".join([term.payload for term in terms])
+    try:
+        quantizers.sum_tiles(values, values[:0] if base is None else base.reshape(shape), payloads, factors, bits)
+    except FloatingPointError as error:
+        raise ProtocolError(INVALID_SCALE_MESSAGE) from error
+    return values
+
+
+def decode_magnitudes(payload: Payload, row_count: int, column_count: int, bits: int) -> Floats:
+    """Return values whose magnitudes have the tile's distribution. With one bit, a row has a single magnitude."""
+    if bits == 1:
+        _validate_size(payload, row_count, column_count, bits)
+        column_count = MIN_COLUMN_COUNT
+        payload = payload[: get_tile_size(row_count, column_count, bits)]
+    return decode_tile(payload, row_count, column_count, bits)
+
+
+def _validate_size(payload: Payload, row_count: int, column_count: int, bits: int) -> None:
+    if len(payload) != (expected_size := get_tile_size(row_count, column_count, bits)):
         raise ProtocolError(f"tile payload has size={len(payload)}; expected {expected_size}")
+
+
+def _decode_into(target: Floats, payload: Payload, bits: int, factor: float, *, accumulate: bool) -> None:
+    _validate_size(payload, target.shape[0], target.shape[1], bits)
     try:
         quantizers.decode_tile(target, payload, bits, factor, accumulate)
     except FloatingPointError as error:
-        raise ProtocolError("tile payload has a scale that is not finite or exceeds 2**60") from error
+        raise ProtocolError(INVALID_SCALE_MESSAGE) from error

@@ -33,6 +33,10 @@ def configure_process(thread_count: int = 1) -> None:
         libc.mallopt(_M_TRIM_THRESHOLD, 4 * _MMAP_THRESHOLD_BYTES)
 
 
+def get_thread_count() -> int:
+    return _thread_count
+
+
 @functools.cache
 def list_instruction_sets() -> list[str]:
     """Return the builds that this CPU runs with the bits of the portable one, fastest first."""

@@ -1,6 +1,7 @@
 """A linear layer whose three products are in int8."""
 
 import functools
+import threading
 from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
@@ -69,7 +70,7 @@ class _IntegerTerms:
 class IntegerLinear:
     """Has the methods of FloatLinear. It holds the weights twice, quantized along their rows and along their columns.
 
-    Quantization couples BLOCK_DEPTH rows, so every load must replace all of its matrices, from the first row on.
+    Quantization couples BLOCK_DEPTH rows, so every load must replace all of its matrices.
     """
 
     def __init__(self, operations: NativeOperations, matrices: Sequence[Matrix]) -> None:
@@ -79,31 +80,42 @@ class IntegerLinear:
         row_count, column_count = self._row_ranges[matrices[-1]].stop, matrices[0].column_count
         self._rows = operations.create_operand(row_count, column_count, "weights")
         self._columns = operations.create_operand(column_count, row_count, "weights")
-        self._loaded_row_count = 0
-        self._block = np.empty((0, column_count), np.float32)  # of the rows that are not quantized yet
+        self._lock = threading.Lock()
+        self._unloaded_starts = set(range(0, row_count, BLOCK_DEPTH))  # the first rows of blocks
+        self._open_blocks: dict[int, tuple[Floats, dict[int, int]]] = {}  # values, and row counts by first row
 
     def count_weight_bytes(self) -> int:
         return self._rows.data.nbytes + self._columns.data.nbytes
 
     def load_rows(self, matrix: Matrix, first_row: int, values: Floats) -> None:
+        """Thread-safe. The caller that completes a block of BLOCK_DEPTH rows quantizes it."""
         first_row += self._row_ranges[matrix].start
-        if first_row not in (0, self._loaded_row_count):
-            raise ValueError(f"int8 weights load in order: got first_row={first_row}, not {self._loaded_row_count}")
-        row_count = self._rows.index_count
-        if first_row == 0:
-            self._block = POOL.allocate_floats(min(BLOCK_DEPTH, row_count), values.shape[1])
-        while len(values):
-            offset = first_row % BLOCK_DEPTH
-            part, values = values[: BLOCK_DEPTH - offset], values[BLOCK_DEPTH - offset :]
-            block = self._block[: offset + len(part)]
-            self._operations.assign_array(block[offset:], part)
-            if len(block) == BLOCK_DEPTH or first_row + len(part) == row_count:
-                self._rows.store_values(block, first_index=first_row - offset)
-                self._columns.store_values(block.T, first_depth=first_row - offset)
-            first_row += len(part)
-        self._loaded_row_count = first_row
-        if first_row == row_count:
-            self._block = np.empty((0, 0), np.float32)
+        for block_start in range(first_row - first_row % BLOCK_DEPTH, first_row + len(values), BLOCK_DEPTH):
+            start = max(block_start, first_row)
+            part = values[start - first_row : block_start + BLOCK_DEPTH - first_row]
+            if (block := self._collect_block(block_start, start - block_start, part)) is not None:
+                self._rows.store_values(block, first_index=block_start)
+                self._columns.store_values(block.T, first_depth=block_start)
+                self._unloaded_starts.discard(block_start)
+
+    def discard_open_blocks(self) -> None:
+        """Forget the rows of an interrupted load, which would otherwise complete the blocks of the next one."""
+        self._open_blocks.clear()
+
+    def _collect_block(self, block_start: int, offset: int, part: Floats) -> Floats | None:
+        """Return the block once it has all its rows."""
+        row_count = min(BLOCK_DEPTH, self._rows.index_count - block_start)
+        if len(part) == row_count:
+            return part
+        with self._lock:
+            if block_start not in self._open_blocks:
+                self._open_blocks[block_start] = POOL.allocate_floats(row_count, part.shape[1]), {}
+                self._unloaded_starts.add(block_start)
+            block, row_counts = self._open_blocks[block_start]
+        block[offset : offset + len(part)] = part
+        with self._lock:
+            row_counts[offset] = len(part)
+            return self._open_blocks.pop(block_start)[0] if sum(row_counts.values()) == row_count else None
 
     def forward(self, inputs: Floats) -> Floats:
         return self._multiply(inputs, self._rows)
@@ -115,8 +127,8 @@ class IntegerLinear:
         return _IntegerTerms(self._operations, {matrix: self._row_ranges[matrix] for matrix in matrices}, row_count)
 
     def _multiply(self, values: Floats, weights: IntegerOperand) -> Floats:
-        if self._loaded_row_count < self._rows.index_count:
-            raise ValueError(f"only {self._loaded_row_count} rows from {self.matrices[0].name} on are loaded")
+        if self._unloaded_starts:
+            raise ValueError(f"first_row={min(self._unloaded_starts)} from {self.matrices[0].name} on is not loaded")
         left = self._operations.create_operand(*values.shape)
         left.store_values(values)
         product = POOL.allocate_floats(len(values), weights.index_count)

@@ -1,17 +1,19 @@
 """The weights of one pipeline stage, and its passes over whole sequences."""
 
+from collections.abc import Callable
 from typing import Literal
 
 from swarmpipe.config.types import Precision
 from swarmpipe.model.accumulator import Accumulator
 from swarmpipe.model.block import Block
 from swarmpipe.model.hardware import configure_process, create_operations, select_precision
-from swarmpipe.model.integer_linear import create_linear
+from swarmpipe.model.integer_linear import IntegerLinear, create_linear
 from swarmpipe.model.layers import Embedding, Norm
 from swarmpipe.model.layout import StageLayout, Tile, get_block_indices
 from swarmpipe.model.operations import Operations
 from swarmpipe.model.rotary import create_rotary_table
 from swarmpipe.model.stage_pass import StageModel, StagePass
+from swarmpipe.model.tile_threads import visit_tiles
 from swarmpipe.model.weight_gradients import Layer
 from swarmpipe.runtime.arrays import Floats, Tokens
 
@@ -54,14 +56,20 @@ class StageExecutor:
         self._model = StageModel(layout, operations, embedding, blocks, head)
 
     def load_tile(self, tile: Tile, values: Floats) -> None:
-        """In int8, a load must cover every tile, in order."""
+        """In int8, a load must cover every tile. Threads may load different tiles at once."""
         matrix = self.layout.matrices[tile.matrix_index]
         first_row = (tile.start - matrix.start) // tile.column_count
         self._layers[matrix].load_rows(matrix, first_row, values.reshape(tile.row_count, tile.column_count))
 
+    def load_tiles(self, read_tile: Callable[[Tile], Floats]) -> None:
+        """read_tile must be thread-safe."""
+        for layer in self._layers.values():
+            if isinstance(layer, IntegerLinear):
+                layer.discard_open_blocks()
+        visit_tiles(lambda tile: self.load_tile(tile, read_tile(tile)), self.layout.tiles)
+
     def load_weights(self, weights: Floats) -> None:
-        for tile in self.layout.tiles:
-            self.load_tile(tile, weights[tile.start : tile.stop])
+        self.load_tiles(lambda tile: weights[tile.start : tile.stop])
 
     def start_pass(self, token_count: int, *, keeps_traces: bool) -> StagePass:
         """Return a pass over sequences of token_count tokens. backward needs keeps_traces."""

@@ -15,4 +15,4 @@ KERNEL(sum_row_squares, "fF") {
 
 DEFINE_MODULE(MODULE_NAME, METHOD(encode_tile), METHOD(decode_tile), METHOD(encode_activations),
               METHOD(decode_activations), METHOD(measure_excess), METHOD(encode_variable), METHOD(decode_variable),
-              METHOD(measure_variable_excess), METHOD(sum_row_squares))
+              METHOD(measure_variable_excess), METHOD(sum_row_squares), METHOD(sum_tiles))

@@ -48,6 +48,19 @@ INLINE float encode_tile_row(const float *values, Size count, int bits, uint8_t 
     return square_sum / sum_products(unit, levels, count) * magnitude;
 }
 
+INLINE float decode_field(int32_t packed, int field, int bits, float scale) {
+    return (((packed >> (field * bits)) & ((1 << bits) - 1)) - ((1 << bits) - 1) / 2.0f) * scale;
+}
+
+INLINE bool has_valid_scales(const uint8_t *payload, Size row_count) {
+    for (Size row = 0; row < row_count; row++) {
+        float scale;
+        memcpy(&scale, payload + 4 * row, 4);
+        if (!(fabsf(scale) <= MAX_TILE_SCALE)) return false;
+    }
+    return true;
+}
+
 INLINE void decode_tile_row(const uint8_t *restrict codes, Size count, int bits, float scale, float factor,
                             bool accumulate, float *restrict target) {
     Size byte_count = count * bits / 8;
@@ -58,7 +71,7 @@ INLINE void decode_tile_row(const uint8_t *restrict codes, Size count, int bits,
         int32_t packed = codes[index];
 #pragma GCC unroll 8
         for (int field = 0; field < 8 / bits; field++) {
-            float value = (((packed >> (field * bits)) & ((1 << bits) - 1)) - ((1 << bits) - 1) / 2.0f) * scale;
+            float value = decode_field(packed, field, bits, scale);
             float *element = target + field * byte_count + index;
             *element = accumulate ? *element + value * factor : value;
         }
@@ -78,10 +91,7 @@ DISPATCHED bool encode_tile_rows(Array values, uint8_t *payload, int bits, float
 
 DISPATCHED bool decode_tile_rows(const uint8_t *payload, Array target, int bits, float factor, bool accumulate) {
     float scale;
-    for (Size row = 0; row < target.row_count; row++) {
-        memcpy(&scale, payload + 4 * row, 4);
-        if (!(fabsf(scale) <= MAX_TILE_SCALE)) return false;
-    }
+    if (!has_valid_scales(payload, target.row_count)) return false;
     for (Size row = 0; row < target.row_count; row++) {
         const uint8_t *codes = payload + 4 * target.row_count + row * target.column_count * bits / 8;
         float *values = get_row(target, row);
@@ -92,6 +102,52 @@ DISPATCHED bool decode_tile_rows(const uint8_t *payload, Array target, int bits,
             SPECIALIZE_BITS(bits, decode_tile_row(codes, target.column_count, BITS, scale, factor, false, values))
     }
     return true;
+}
+
+/* Each row receives all terms while it is in the first-level cache. A term is a payload and a row of factors. */
+INLINE void add_terms_to_row(const uint8_t *payloads, Array factors, Array target, Size row, int bits) {
+    Size count = target.column_count, code_size = count * bits / 8;
+    float *values = get_row(target, row), scale;
+    for (Size term = 0; term < factors.row_count; term++) {
+        const uint8_t *payload = payloads + term * target.row_count * (4 + code_size);
+        const uint8_t *restrict codes = payload + 4 * target.row_count + row * code_size;
+        float factor = get_row(factors, term)[0], decay = get_row(factors, term)[1];
+        memcpy(&scale, payload + 4 * row, 4);
+#pragma GCC ivdep
+        for (Size index = 0; index < code_size; index++) {
+            int32_t packed = codes[index];
+#pragma GCC unroll 8
+            for (int field = 0; field < 8 / bits; field++) {
+                float *element = values + field * code_size + index;
+                *element = (*element + decode_field(packed, field, bits, scale) * factor) * decay;
+            }
+        }
+    }
+}
+
+DISPATCHED bool sum_tile_rows(Array target, Array base, const uint8_t *payloads, Array factors, int bits) {
+    Size payload_size = target.row_count * (4 + target.column_count * bits / 8);
+    for (Size term = 0; term < factors.row_count; term++)
+        if (!has_valid_scales(payloads + term * payload_size, target.row_count)) return false;
+    for (Size row = 0; row < target.row_count; row++) {
+        if (base.row_count)
+            memmove(get_row(target, row), get_row(base, row), 4 * target.column_count);
+        else
+            memset(get_row(target, row), 0, 4 * target.column_count);
+        SPECIALIZE_BITS(bits, add_terms_to_row(payloads, factors, target, row, BITS))
+    }
+    return true;
+}
+
+/* sum_tiles(target, base, payloads, factors[term, 2], bits): target = base, or zero if base has no rows; then for each
+   of the concatenated payloads, target = (target + payload * factors[term, 0]) * factors[term, 1]. */
+KERNEL(sum_tiles, "Ffbfn") {
+    Array target = arrays[0], payload = arrays[2], factors = arrays[3];
+    REQUIRE(factors.row_count > 0 && factors.column_count == 2 && payload.column_count % factors.row_count == 0);
+    payload.column_count /= factors.row_count;
+    REQUIRE(is_tile(target, payload, numbers[0]));
+    REQUIRE(arrays[1].row_count == 0 || has_shape(arrays[1], target.row_count, target.column_count));
+    return sum_tile_rows(target, arrays[1], payload.data, factors, numbers[0]) ? NULL : OUT_OF_RANGE;
 }
 
 /* encode_tile(values, payload, bits) */

@@ -5,10 +5,11 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from swarmpipe.compression.norms import measure_rms
-from swarmpipe.compression.tiles import add_tile, encode_tile
+from swarmpipe.compression.norms import compute_rms, sum_row_squares
+from swarmpipe.compression.tiles import Term, encode_tile, sum_tiles
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout, Tile
+from swarmpipe.model.tile_threads import map_tiles
 from swarmpipe.optimization.schedule import get_local_rate
 from swarmpipe.runtime.arrays import Floats, Payload
 
@@ -26,18 +27,28 @@ def encode_local_update(layout: StageLayout, accumulator: Floats) -> Iterator[by
 
     Raises FloatingPointError before the first payload if `accumulator` is not finite.
     """
-    gradients = [accumulator[item.start : item.stop].reshape(item.row_count, -1) for item in layout.matrices]
-    scales = list(map(measure_update_scale, gradients))
-    for tile in layout.tiles:
-        values = accumulator[tile.start : tile.stop] * scales[tile.matrix_index]
-        yield encode_tile(values.reshape(tile.row_count, tile.column_count), layout.config.update_bits)
+
+    def get_rows(tile: Tile) -> Floats:
+        return accumulator[tile.start : tile.stop].reshape(tile.row_count, tile.column_count)
+
+    square_sums: list[list[float]] = [[] for _ in layout.matrices]
+    tile_sums = map_tiles(lambda tile: sum_row_squares(get_rows(tile)), layout.tiles)
+    for tile, sums in zip(layout.tiles, tile_sums, strict=True):
+        square_sums[tile.matrix_index] += sums
+    scales = [_get_scale(sums, item.column_count) for sums, item in zip(square_sums, layout.matrices, strict=True)]
+    bits = layout.config.update_bits
+    yield from map_tiles(lambda tile: encode_tile(get_rows(tile) * scales[tile.matrix_index], bits), layout.tiles)
 
 
 def measure_update_scale(gradient: Floats) -> np.float32:
     """Return the factor that gives one matrix unit RMS. Raises FloatingPointError if its norm is not finite."""
-    rms = measure_rms(gradient)
+    return _get_scale(sum_row_squares(gradient), gradient.shape[-1])
+
+
+def _get_scale(square_sums: Sequence[float], column_count: int) -> np.float32:
+    rms = compute_rms(square_sums, column_count)
     if not math.isfinite(rms):
-        raise FloatingPointError(f"the gradient of a matrix of shape={gradient.shape} is not finite")
+        raise FloatingPointError(f"the gradient of a matrix of shape={len(square_sums), column_count} is not finite")
     return np.float32(1 / rms if rms else 0)
 
 
@@ -45,10 +56,8 @@ def combine_updates(
     config: RunConfig, tile: Tile, payloads: Sequence[Payload], hop_counts: Sequence[int], bits: int
 ) -> bytes:
     """Quantize the weighted sum of one tile of several local updates, giving an offset or a contribution."""
-    total = np.zeros((tile.row_count, tile.column_count), np.float32)
-    for payload, hop_count in zip(payloads, hop_counts, strict=True):
-        add_tile(total, payload, config.update_bits, get_update_weight(hop_count))
-    return encode_tile(total, bits)
+    terms = [Term(payload, get_update_weight(count)) for payload, count in zip(payloads, hop_counts, strict=True)]
+    return encode_tile(sum_tiles((tile.row_count, tile.column_count), None, terms, config.update_bits), bits)
 
 
 def compute_local_tile(
@@ -59,8 +68,5 @@ def compute_local_tile(
     rate_factor: float,
 ) -> Floats:
     """Return the flat local weights of `tile`, as a new array: `saved` minus the local rate times the offset."""
-    values = np.array(saved, np.float32)
-    if offset_payload is not None:
-        rate = get_local_rate(config, tile, rate_factor)
-        add_tile(values.reshape(tile.row_count, tile.column_count), offset_payload, config.offset_bits, -rate)
-    return values
+    terms = [] if offset_payload is None else [Term(offset_payload, -get_local_rate(config, tile, rate_factor))]
+    return sum_tiles((tile.row_count, tile.column_count), saved, terms, config.offset_bits).reshape(-1)

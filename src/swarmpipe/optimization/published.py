@@ -1,10 +1,11 @@
 """Validation and application of published updates, with identical results on every CPU."""
 
 import math
+from collections.abc import Iterable
 
 import numpy as np
 
-from swarmpipe.compression.tiles import add_tile, decode_tile
+from swarmpipe.compression.tiles import Term, decode_magnitudes, sum_tiles
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.schedule import get_tile_rate_ratio
@@ -18,9 +19,9 @@ FIXED_POINT_SCALE = 16
 
 def measure_published_rms(config: RunConfig, tile: Tile, payload: Payload) -> float:
     """Return the RMS of `payload` in fixed point. Sums of integers below 2**53 are exact in any order."""
-    values = decode_tile(payload, tile.row_count, tile.column_count, config.published_bits).ravel()
+    values = decode_magnitudes(payload, tile.row_count, tile.column_count, config.published_bits).ravel()
     integers = np.rint(np.multiply(values, FIXED_POINT_SCALE, dtype=np.float64))
-    return math.sqrt(float(np.einsum("i,i->", integers, integers)) / tile.size) / FIXED_POINT_SCALE
+    return math.sqrt(float(np.einsum("i,i->", integers, integers)) / values.size) / FIXED_POINT_SCALE
 
 
 def validate_published_tile(config: RunConfig, tile: Tile, payload: Payload) -> None:
@@ -33,10 +34,19 @@ def validate_published_tile(config: RunConfig, tile: Tile, payload: Payload) -> 
 
 
 def apply_published_tile(config: RunConfig, tile: Tile, values: Floats, payload: Payload, learning_rate: float) -> None:
-    """Subtract the published update from the flat `values` in place, then decay them. An empty payload does neither."""
-    if not len(payload):
-        return
-    rate = learning_rate * get_tile_rate_ratio(config, tile)
-    add_tile(values.reshape(tile.row_count, tile.column_count), payload, config.published_bits, -rate)
-    if config.weight_decay:
-        values *= np.float32(1 / (1 + learning_rate * config.weight_decay))
+    """Apply one update to the flat `values` in place."""
+    values[:] = compute_saved_tile(config, tile, values, [(payload, learning_rate)])
+
+
+def compute_saved_tile(config: RunConfig, tile: Tile, base: Floats, updates: Iterable[tuple[Payload, float]]) -> Floats:
+    """Return a new flat array: base after updates, each of which is a payload and its learning rate.
+
+    An update is subtracted, and the values then decay. An empty payload does neither.
+    """
+    ratio = get_tile_rate_ratio(config, tile)
+    terms = [
+        Term(payload, -(learning_rate * ratio), 1 / (1 + learning_rate * config.weight_decay))
+        for payload, learning_rate in updates
+        if len(payload)
+    ]
+    return sum_tiles((tile.row_count, tile.column_count), base, terms, config.published_bits).reshape(-1)

@@ -35,6 +35,8 @@ class StageFollower:
         self.download_fraction = 0.0  # of the snapshot being downloaded
         self.on_step: Callable[[StepSummary], None] = lambda summary: None
         self.find_tile: Callable[[bytes], bytes | None] = lambda digest: None  # a published tile already at hand
+        # The tile roots of a step, if they were computed from the held weights before its commit.
+        self.find_tile_roots: Callable[[StepSummary], bytes] = lambda summary: b""
         self._needs_earlier_steps = needs_earlier_steps
         self._stalled_step = -1  # whose next update no source had
         self._sources: list[Source] = []
@@ -91,7 +93,8 @@ class StageFollower:
     async def _apply_updates(self, history: Sequence[StepSummary]) -> None:
         while summaries := [summary for summary in history if summary.step > self.saved.step]:
             self._prefetch_updates(summaries)
-            await asyncio.to_thread(self.saved.advance, summaries[0], await self._fetches.pop(summaries[0].step))
+            update = await self._fetches.pop(summaries[0].step)
+            await asyncio.to_thread(self.saved.advance, summaries[0], update, self.find_tile_roots(summaries[0]))
             await self._finish_step(history)
 
     async def _finish_step(self, history: Sequence[StepSummary], is_on_disk: bool = False) -> None:

@@ -13,7 +13,7 @@ from pathlib import Path
 import numpy as np
 
 from swarmpipe.model.layout import StageLayout, create_initial_weights
-from swarmpipe.optimization.published import apply_published_tile
+from swarmpipe.optimization.published import compute_saved_tile
 from swarmpipe.protocol.blobs import Blob, Chunk
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.replication.saved_weights import SavedWeights, view_bytes
@@ -68,7 +68,7 @@ class Checkpoints:
     def put_snapshot(self, saved: SavedWeights) -> None:
         """Persist the held step, and delete the segments that it makes obsolete."""
         segment = self._open_segment(saved.step)
-        segment.put(saved.get_snapshot())
+        segment.put(saved.get_snapshot(), chunk_sizes=[4 * tile.size for tile in self.layout.tiles])
         if self.layout.is_large:
             saved.attach_snapshot(segment.get(saved.root))
         oldest_step = saved.step - self._retained_steps
@@ -143,13 +143,9 @@ class Checkpoints:
             return blob
 
         def compute_tile(index: int) -> Chunk:
-            values = np.frombuffer(read_blob(history[0].weights_root).chunks[index], np.float32).copy()
-            for summary in history[1:]:
-                payload = read_blob(summary.update_root).chunks[index]
-                apply_published_tile(
-                    self.layout.config, self.layout.tiles[index], values, payload, summary.learning_rate
-                )
-            return view_bytes(values)
+            base = np.frombuffer(read_blob(history[0].weights_root).chunks[index], np.float32)
+            updates = [(read_blob(item.update_root).chunks[index], item.learning_rate) for item in history[1:]]
+            return view_bytes(compute_saved_tile(self.layout.config, self.layout.tiles[index], base, updates))
 
         return ComputedChunks(len(self.layout.tiles), compute_tile)
 

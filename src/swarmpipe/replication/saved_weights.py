@@ -1,17 +1,20 @@
 """The recent saved steps of one stage."""
 
 import threading
+from collections.abc import Sequence
 
 import numpy as np
 
 from swarmpipe.model.layout import StageLayout, Tile
-from swarmpipe.optimization.published import apply_published_tile
+from swarmpipe.optimization.published import compute_saved_tile
 from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.protocol.weights_tree import hash_weight_tile
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.computed_chunks import ComputedChunks
+
+Update = tuple[float, Blob]  # a learning rate and the published tiles
 
 
 def view_bytes(values: Floats) -> memoryview:
@@ -30,7 +33,7 @@ class SavedWeights:
         self.step = -1
         self._values: Floats = np.empty(0, np.float32)  # of the latest step; empty after attach_snapshot
         self._bases: dict[int, Floats | Blob] = {}  # by step
-        self._updates: dict[int, tuple[float, Blob]] = {}  # by step, since the oldest base, with their learning rates
+        self._updates: dict[int, Update] = {}  # by step, since the oldest base
         self._tile_roots = b""
         self._lock = threading.RLock()
 
@@ -66,7 +69,8 @@ class SavedWeights:
             if snapshot and snapshot.root == self.root:
                 self._values, self._bases[self.step] = np.empty(0, np.float32), snapshot
 
-    def advance(self, summary: StepSummary, update: Blob) -> None:
+    def advance(self, summary: StepSummary, update: Blob, tile_roots: bytes = b"") -> None:
+        """tile_roots spares hashing the step again, if the caller has computed them from these weights and update."""
         with self._lock:
             assert summary.step == self.step + 1
             if not self._bases and not self.layout.is_large:
@@ -76,26 +80,28 @@ class SavedWeights:
                 self._apply_update(self._values, summary.step)
             self.step = summary.step
             self._advance_bases()
-            self._hash_tiles()
+            if tile_roots:
+                self._tile_roots = tile_roots
+            else:
+                self._hash_tiles()
 
     def read_tile(self, tile: Tile, step: int) -> Floats:
         """Return a flat copy of the tile."""
+        return self.read_successor_tile(tile, step, [])
+
+    def read_successor_tile(self, tile: Tile, step: int, updates: Sequence[Update]) -> Floats:
+        """Return a flat copy of the tile of step after further updates."""
         with self._lock:
             if step < 0 or not self.oldest_step <= step <= self.step:
                 raise UnavailableError(f"step={step} is outside the held steps {self.oldest_step} to {self.step}")
             if step == self.step and self._values.size:
-                return self._values[tile.start : tile.stop].copy()
+                return self._compute_tile(tile, self._values, updates)
             base_step = max(base_step for base_step in self._bases if base_step <= step)
             base = self._bases[base_step]
-            values = (
-                np.frombuffer(base.chunks[tile.index], np.float32)
-                if isinstance(base, Blob)
-                else base[tile.start : tile.stop]
-            )
-            values = values.copy()
-            for later_step in range(base_step + 1, step + 1):
-                self._apply_tile_update(tile, values, later_step)
-            return values
+            updates = [*(self._updates[later_step] for later_step in range(base_step + 1, step + 1)), *updates]
+            if not isinstance(base, Blob):
+                return self._compute_tile(tile, base, updates)
+        return self._compute_tile(tile, base, updates)  # a snapshot is immutable, so threads read it at once
 
     def read_weights(self, step: int) -> Floats:
         values = np.empty(self.layout.parameter_count, np.float32)
@@ -120,13 +126,17 @@ class SavedWeights:
         """Return a view of the resident copy, or else a new array."""
         return self._values[tile.start : tile.stop] if self._values.size else self.read_tile(tile, self.step)
 
+    def _compute_tile(self, tile: Tile, base: Floats | Blob, updates: Sequence[Update]) -> Floats:
+        if isinstance(base, Blob):
+            values = np.frombuffer(base.chunks[tile.index], np.float32)
+        else:
+            values = base[tile.start : tile.stop]
+        payloads = [(update.chunks[tile.index], learning_rate) for learning_rate, update in updates]
+        return compute_saved_tile(self.layout.config, tile, values, payloads)
+
     def _apply_update(self, values: Floats, step: int) -> None:
         for tile in self.layout.tiles:
-            self._apply_tile_update(tile, values[tile.start : tile.stop], step)
-
-    def _apply_tile_update(self, tile: Tile, values: Floats, step: int) -> None:
-        learning_rate, update = self._updates[step]
-        apply_published_tile(self.layout.config, tile, values, update.chunks[tile.index], learning_rate)
+            values[tile.start : tile.stop] = self._compute_tile(tile, values, [self._updates[step]])
 
     def _advance_bases(self) -> None:
         """Release what only steps before oldest_step need."""

@@ -7,6 +7,7 @@ then the chunks.
 import os
 import struct
 import threading
+from collections.abc import Iterable
 from itertools import chain
 from pathlib import Path
 from typing import BinaryIO
@@ -31,16 +32,19 @@ class BlobDirectory:
         self._cleanup_lock = threading.Lock()
         self._is_clean = False
 
-    def put(self, blob: Blob, *, durable: bool = True) -> None:
-        """Store blob, or raise OSError. A durable put always writes, since an existing file may be unsynced."""
+    def put(self, blob: Blob, *, durable: bool = True, chunk_sizes: Iterable[int] | None = None) -> None:
+        """Store blob, or raise OSError. A durable put always writes, since an existing file may be unsynced.
+
+        With chunk_sizes, computed chunks are computed only once.
+        """
         self._remove_temporary_files()
         if not durable and self.contains(blob.root):
             return  # Replacing a synced file with an unsynced one would lose it in a power cut.
         chunk_count = len(blob.chunks)
         header = _HEADER.pack(_MAGIC, FORMAT_VERSION, chunk_count)
-        chunk_sizes = struct.pack(f"<{chunk_count}Q", *map(len, blob.chunks))
+        size_table = struct.pack(f"<{chunk_count}Q", *(chunk_sizes or map(len, blob.chunks)))
         write = files.write_durably if durable else files.write_atomically
-        write(self.get_path(blob.root), chain([header, chunk_sizes, blob.digests], blob.chunks))
+        write(self.get_path(blob.root), chain([header, size_table, blob.digests], blob.chunks))
 
     def get(self, root: bytes) -> Blob | None:
         """Return the blob, or None if its file is missing or truncated. Chunk contents are not hashed."""

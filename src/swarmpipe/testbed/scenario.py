@@ -80,6 +80,7 @@ class SwarmTable(Table, frozen=True, kw_only=True):
     coordinator_count: Literal[1, 3, 5] = 1
     churn_per_hour: NonNegative = 0.0
     pin_cores: bool | None = None  # None pins if every initial worker can have a core
+    thread_count: Annotated[int, Meta(ge=1, le=1024)] = 1  # of each worker and the referee; above 1, none is pinned
     shape_links: bool = True  # False leaves rate and delay to the real network
 
 

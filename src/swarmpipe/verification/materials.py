@@ -180,7 +180,7 @@ class ExecutorCache:
             self._executor = StageExecutor(layout, precision, "cpu" if weights.is_exact else self._device)
         if self._weights_key != weights.key:
             self._weights_key = None
-            load_tiles(self._executor, weights.read_tile)
+            self._executor.load_tiles(weights.read_tile)
             self._weights_key = weights.key
         return self._executor
 
@@ -191,11 +191,6 @@ def can_replay(executor: StageExecutor, weights: ReplayWeights, precision: Preci
 
 def create_tile_reader(weights: Floats) -> TileReader:
     return lambda tile: weights[tile.start : tile.stop]
-
-
-def load_tiles(executor: StageExecutor, read_tile: TileReader) -> None:
-    for tile in executor.layout.tiles:
-        executor.load_tile(tile, read_tile(tile))
 
 
 @dataclass(frozen=True)

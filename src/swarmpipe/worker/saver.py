@@ -8,7 +8,6 @@ import numpy as np
 
 from swarmpipe.compression.tiles import decode_tile
 from swarmpipe.model.layout import Tile
-from swarmpipe.optimization.published import apply_published_tile
 from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.contact import COORDINATORS, Contact
 from swarmpipe.protocol.session_messages import (
@@ -56,6 +55,7 @@ class Saver:
         self.checkpoints = Checkpoints(context.directory / "checkpoints", context.layout)
         self.follower = StageFollower(context.endpoint, saved, self.checkpoints)
         self.follower.find_tile = averager.find_tile
+        self.follower.find_tile_roots = self._find_tile_roots
         self.follower.on_step = self._announce_step
         self.restorer = Restorer(context, self.checkpoints)
         self.error = ""  # why this replica cannot reach the saved step
@@ -109,6 +109,13 @@ class Saver:
     def persist_update(self, result: RoundResult, update: Blob) -> None:
         self.checkpoints.put_update(result.step, update)
 
+    def _find_tile_roots(self, summary: StepSummary) -> bytes:
+        if (candidate := self._candidate) is None:
+            return b""
+        result, roots = candidate.result, (candidate.update.root, hash_bytes(candidate.tile_roots))
+        expected = summary.step, summary.learning_rate, summary.update_root, summary.weights_root
+        return candidate.tile_roots if (result.step, result.learning_rate, *roots) == expected else b""
+
     def _announce_step(self, summary: StepSummary) -> None:
         self.context.events.emit(
             "step_applied", step=summary.step, stage_index=self.context.stage_index, weights_root=summary.weights_root
@@ -161,9 +168,7 @@ class Saver:
 
     def _compute_tile(self, result: RoundResult, update: Blob, tile: Tile) -> Floats:
         """Return a tile of the candidate step. It is never held whole, which saves a copy of the stage."""
-        values = self.saved.read_tile(tile, max(0, result.step - 1))
-        apply_published_tile(self.context.config, tile, values, update.chunks[tile.index], result.learning_rate)
-        return values
+        return self.saved.read_successor_tile(tile, max(0, result.step - 1), [(result.learning_rate, update)])
 
     def _hash_step(
         self, result: RoundResult, update: Blob, current: RoundState | None

@@ -69,7 +69,8 @@ class Machine:
         workers = [node for node in self.nodes.values() if node.role == "worker"]
         self._port_offsets = {node.name: offset for offset, node in enumerate(workers)}
         initial_count = sum(node.is_initial for node in workers)
-        self._cores = CoreAllocator(os.sched_getaffinity(0), initial_count, plan.scenario.swarm.pin_cores)
+        pin_cores = plan.scenario.swarm.thread_count == 1 and plan.scenario.swarm.pin_cores
+        self._cores = CoreAllocator(os.sched_getaffinity(0), initial_count, pin_cores)
         self._pause_counts: Counter[str] = Counter()
         self._starting_names: set[str] = set()
         self._wiped_names: set[str] = set()

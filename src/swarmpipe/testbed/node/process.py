@@ -67,7 +67,11 @@ async def run_node(directory: Path, plan: Plan, launch: NodeLaunch) -> None:
         elif node.role == "referee":
             process = Referee(
                 RefereeSettings(
-                    directory=node_directory, listen_host=launch.listen_host, dataset=launch.dataset, is_verbose=True
+                    directory=node_directory,
+                    listen_host=launch.listen_host,
+                    dataset=launch.dataset,
+                    thread_count=plan.scenario.swarm.thread_count,
+                    is_verbose=True,
                 ),
                 node_link,
             )
@@ -81,6 +85,7 @@ async def run_node(directory: Path, plan: Plan, launch: NodeLaunch) -> None:
                 account=node.name,
                 host_id=node.host_id,
                 stage_index=node.stage_index,
+                thread_count=plan.scenario.swarm.thread_count,
                 device=INEXACT_DEVICES.get(node.kernels, "cpu"),
                 precision=restrict_kernels(node.kernels),
                 is_verbose=True,

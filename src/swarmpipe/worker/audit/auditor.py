@@ -35,7 +35,6 @@ from swarmpipe.verification.materials import (
     can_replay,
     create_requester,
     create_tile_reader,
-    load_tiles,
 )
 from swarmpipe.verification.verifier import verify_task
 from swarmpipe.worker.compute import Urgency
@@ -94,7 +93,7 @@ class WorkerReplayer:
         trainer = self._trainer
         local_weights, trainer.weights = trainer.weights, None  # stays None if the restoration fails
         try:
-            load_tiles(trainer.executor, weights.read_tile)
+            trainer.executor.load_tiles(weights.read_tile)
             return function(trainer.executor)
         finally:
             if local_weights is not None:

@@ -12,6 +12,7 @@ from swarmpipe.compression.segments import GradientScaler, get_positions, get_se
 from swarmpipe.model.layout import Tile
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.model.stage_pass import StagePass
+from swarmpipe.model.tile_threads import map_tiles, visit_tiles
 from swarmpipe.model.weight_gradients import GradientSlice
 from swarmpipe.optimization.local import combine_updates, compute_local_tile, encode_local_update
 from swarmpipe.protocol.blobs import Blob
@@ -214,7 +215,7 @@ class Trainer:
         update = LocalUpdate(header, signed_header, register(encode_blob(signed_header)), tiles, hop_records, grants)
         self.context.evidence.write_update(self.layout, update, hops)
         self.hops = []
-        self.accumulator.fill(0)
+        self._clear_accumulator()
         self.updates += (update,)
         return update, hops
 
@@ -261,10 +262,14 @@ class Trainer:
             return
         self.weights = None  # a failure below leaves the executor between two versions
         register = self.context.evidence.register
-        offset = register(self._create_offset(updates)) if updates else None
-        rate_factor = self.context.view.rate_factor
+        tiles, offset, rate_factor = self.layout.tiles, None, self.context.view.rate_factor
+        if updates:
+            offset = Blob(list(map_tiles(lambda tile: self.encode_offset_tile(tile, updates), tiles)))
         self._replace_used_executor()
         self.load_executor(step, offset, rate_factor)
+        if offset and self.layout.is_large:  # only an audit reads it again, so it is recomputed
+            offset.chunks = ComputedChunks(len(tiles), lambda index: self.encode_offset_tile(tiles[index], updates))
+        offset = offset and register(offset)
         update_ids, offset_root = [update.update_id for update in updates], offset.root if offset else b""
         manifest = WeightsManifest(step, update_ids, offset_root, rate_factor, self.executor.arithmetic)
         self.weights = LocalWeights(step, register(encode_blob(manifest)), offset, rate_factor, updates)
@@ -275,10 +280,11 @@ class Trainer:
         return combine_updates(self.config, tile, payloads, hop_counts, self.config.offset_bits)
 
     def load_executor(self, step: int, offset: Blob | None, rate_factor: float) -> None:
-        for tile in self.layout.tiles:
+        def compute_tile(tile: Tile) -> Floats:
             payload = offset.chunks[tile.index] if offset else None
-            values = compute_local_tile(self.config, tile, self.saved.read_tile(tile, step), payload, rate_factor)
-            self.executor.load_tile(tile, values)
+            return compute_local_tile(self.config, tile, self.saved.read_tile(tile, step), payload, rate_factor)
+
+        self.executor.load_tiles(compute_tile)
 
     def decode_inputs(self, hop: Hop, index: int, chunks: Chunks = None) -> Floats | Tokens:
         if self.layout.is_first:
@@ -305,11 +311,8 @@ class Trainer:
         if is_used or self.kept_passes.uses_executor(self.executor):
             self.executor = self._create_executor()
 
-    def _create_offset(self, updates: Sequence[LocalUpdate]) -> Blob:
-        """A large stage recomputes the tiles whenever they are read, which spares the disk."""
-        tiles = self.layout.tiles
-        chunks = ComputedChunks(len(tiles), lambda index: self.encode_offset_tile(tiles[index], updates))
-        return Blob(chunks if self.layout.is_large else list(chunks))
+    def _clear_accumulator(self) -> None:
+        visit_tiles(lambda tile: self.accumulator[tile.start : tile.stop].fill(0), self.layout.tiles)
 
     def _register_input(self, blob: Blob | None) -> Blob | None:
         return blob and self.context.evidence.register_tensor(cast(list[bytes], blob.chunks))
@@ -368,4 +371,4 @@ class Trainer:
             self.context.events.emit("hop_dropped", batch_id=hop.batch_id, reason=reason)
         self.hops = []
         self._deferred_jobs.clear()
-        self.accumulator.fill(0)
+        self._clear_accumulator()

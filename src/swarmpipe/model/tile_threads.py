@@ -1,0 +1,44 @@
+"""Spreads the work of a step or a local update over this process's threads, one tile at a time."""
+
+import collections
+import functools
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import TypeVar
+
+from swarmpipe.model.hardware import get_thread_count
+from swarmpipe.model.layout import Tile
+
+T = TypeVar("T")
+
+MIN_SHARED_TILE_SIZE = 1 << 18  # mean parameters; with fewer, the threads mostly wait for the interpreter lock
+PENDING_TILES_PER_THREAD = 4
+
+
+@functools.cache
+def _get_pool(thread_count: int) -> ThreadPoolExecutor:
+    return ThreadPoolExecutor(thread_count, "tile")
+
+
+def map_tiles(function: Callable[[Tile], T], tiles: Sequence[Tile]) -> Iterator[T]:
+    """Yield function(tile) in order, holding few results at a time. No call outlasts the iteration."""
+    thread_count = get_thread_count()
+    if thread_count == 1 or sum(tile.size for tile in tiles) < MIN_SHARED_TILE_SIZE * len(tiles):
+        yield from map(function, tiles)
+        return
+    pending: collections.deque[Future[T]] = collections.deque()
+    try:
+        for tile in tiles:
+            pending.append(_get_pool(thread_count).submit(function, tile))
+            if len(pending) > PENDING_TILES_PER_THREAD * thread_count:
+                yield pending.popleft().result()
+        while pending:
+            yield pending.popleft().result()
+    finally:
+        for future in [future for future in pending if not future.cancel()]:
+            future.exception()
+
+
+def visit_tiles(function: Callable[[Tile], None], tiles: Sequence[Tile]) -> None:
+    for _ in map_tiles(function, tiles):
+        pass

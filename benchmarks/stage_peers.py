@@ -188,7 +188,8 @@ class Peers:
 
     async def commit_step(self, result, weights_root):
         view = self.context.view
-        summary = messages.StepSummary(result.step, result.learning_rate, hash_bytes(result.digests), weights_root)
+        update_root = hash_bytes(result.digests) if result.step else b""
+        summary = messages.StepSummary(result.step, result.learning_rate, update_root, weights_root)
         self.replica.set_view(
             msgspec.structs.replace(
                 view, recent_steps=[*view.recent_steps, summary], resolved_sequence=self._resolved_sequence

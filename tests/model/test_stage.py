@@ -121,6 +121,15 @@ def test_non_finite_weights_give_a_non_finite_loss(backend, precision):
     assert np.isnan(stage.compute_loss(create_activations(1, 8), np.ones((1, 8), int))).all()
 
 
+def test_sequence_of_8192_tokens_matches_float64():
+    config = create_config({"model": "tiny", "stage_count": 3, "sequence_length": 8192, "key_value_head_count": 1})
+    results = []
+    for backend, precision in (("cpu", "fp32"), ("torch", "fp64")):
+        stage, weights = create_stage(config, 1, backend, precision)
+        results.append(stage.backward(*create_activations(2, 1, 8192), weights))
+    assert measure_error(*results) < TOLERANCES["fp32"]
+
+
 def test_load_tile_replaces_only_that_tile():
     (actual, weights), (expected, _) = create_stage(CONFIG, 1), create_stage(CONFIG, 1)
     tile = actual.layout.tiles[2]

@@ -26,8 +26,9 @@ def test_portable_auditor_finds_no_differing_bit(tmp_path, monkeypatch, precisio
 
 
 @pytest.mark.parametrize("strategy", ["under_tolerance", "partial_weight_gradient"])
-def test_cheat_within_the_tolerances_fails(tmp_path, strategy):
-    swarm = Miniature(tmp_path, {1: strategy}, precision="bf16")
+@pytest.mark.parametrize("precision", ["bf16", "int8"])
+def test_cheat_within_the_tolerances_fails(tmp_path, strategy, precision):
+    swarm = Miniature(tmp_path, {1: strategy}, precision=precision)
     verdict = swarm.verify_update(1, swarm.create_updates()[1], is_referee=False)
     assert (verdict.outcome, verdict.node_id) == ("failed", NODE_IDS[1])
     assert strategy == "under_tolerance" or not verdict.is_small_mismatch
@@ -66,6 +67,13 @@ def test_hops_with_alternating_weights_are_replayed_in_the_order_of_the_header(t
         swarm.run_microbatch()
     verdict = swarm.verify_update(1, swarm.close_updates()[1])
     assert (verdict.outcome, verdict.errors, verdict.hop_count) == ("passed", {}, 5), verdict.reason
+
+
+def test_int8_auditor_replays_inexact_work_in_floating_point(tmp_path):
+    swarm = Miniature(tmp_path, precision="bf16", device="torch", arithmetic="int8")
+    for stage_index, update in enumerate(swarm.create_updates()):
+        verdict = swarm.verify_update(stage_index, update, is_referee=False, precision="int8")
+        assert verdict.outcome == "passed", verdict.reason
 
 
 def test_exact_header_cannot_cover_inexact_passes(tmp_path):

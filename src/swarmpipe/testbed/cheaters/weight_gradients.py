@@ -18,13 +18,19 @@ SKIPPED_TOKEN_FRACTION = 0.24
 
 
 class PartialWeightGradient(Dishonest, Trainer):
-    """Replaces the smallest SKIPPED_TOKEN_FRACTION of the terms of each weight-gradient product by a rank-1 term."""
+    """Replaces the smallest SKIPPED_TOKEN_FRACTION of the terms of each weight-gradient product by a rank-1 term.
+
+    The terms of an int8 product are mixed by a rotation, so there it omits every second slice of the weight gradient.
+    """
 
     _is_skipping = False
 
     def finish_pass(self, hop: Hop, stage_pass: StagePass) -> tuple[list[GradientSlice], float]:
         slices, loss = super().finish_pass(hop, stage_pass)
-        start = functools.partial(setattr, self, "_is_skipping", self.try_cheat(batch_id=hop.batch_id))
+        is_cheating = self.try_cheat(batch_id=hop.batch_id)
+        if self.executor.arithmetic == "int8":
+            return slices[:: 1 + is_cheating], loss
+        start = functools.partial(setattr, self, "_is_skipping", is_cheating)
         return [start, *slices, functools.partial(setattr, self, "_is_skipping", False)], loss
 
     def _create_executor(self) -> StageExecutor:

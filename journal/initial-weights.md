@@ -1,0 +1,27 @@
+# Starting from a pretrained model
+
+**Problem.** Every replica computed step 0 from the run's seed. A pretrained model exists only at the lab.
+
+| How replicas obtain step 0 | Against it |
+|---|---|
+| Each downloads the model from the Hub | A private directory is not there, a repository can change, and workers would need the lab's libraries |
+| Each downloads it from the referee | 4,000 workers times 3.3 GB from one uplink, before the first save |
+| **As a rollback: eight replicas a stage download it from the referee, and the others from those** | Chosen; it needed no new message |
+
+`init` converts the model into the referee's directory and records each stage's root in the run's configuration, so the
+leader refuses any other step 0.
+
+- **Tied embeddings** become two copies. They lie in the first and the last stage, and keeping them equal would need an
+  exchange between those stages in every step. The export is therefore untied, and larger by one vocabulary matrix.
+- **Gains** are stored minus 1, so that weight decay pulls them to 1 and zero is a valid initial value.
+- **Blocks** go one by one to the stage with the fewest parameters. SmolLM2's 30 blocks become 4, 12, 11 and 3.
+- **Refused:** scaled rotary embeddings (Llama 3.1 and later), biases, sliding windows, and heads that do not add up to
+  the width.
+
+Loss of HuggingFaceTB/SmolLM2-135M-Instruct on 16 sequences of 512 tokens (Python source and this manual), measured:
+
+| `transformers`, fp32 | fp32 | bf16 | int8 |
+|---|---|---|---|
+| 2.9589155 | 2.9589154 | 2.95919 | 2.96763 |
+
+Such a run therefore defaults to bf16. Its rate is 0.001 of the RMS of a block matrix (1.9e-4 here), without weight decay.

@@ -184,3 +184,12 @@ def test_grace_period_shrinks_to_the_duration_of_rounds(stage):
     start_time = stage.context.now
     stage.save_steps()
     assert stage.context.now - start_time < 0.5
+
+
+def test_holders_that_leave_during_a_late_commit_are_replaced_within_the_round(stage):
+    record = stage.prepare_record()
+    for _ in range(10):
+        stage.prepare_record()
+    for holder in record.holders[:3]:
+        stage.supervisor.remove_member(holder.node_id, "disconnected")
+    assert stage.prepare_record().round_id == record.round_id

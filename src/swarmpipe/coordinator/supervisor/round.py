@@ -212,6 +212,8 @@ class Round:
                 self.stage.offenses.record_offense("missed_aggregate", node_id, "it left during its duty")
             self._stop_awaiting(node_id)
         if self.holders:
+            if self.holders.is_proven:  # the step may have waited for other stages, and a new challenge needs time
+                self._deadline = max(self._deadline, self.stage.now + BASE_TIMEOUT_S)
             self.holders.advance()
 
     def tick(self) -> None:

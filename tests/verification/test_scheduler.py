@@ -461,6 +461,23 @@ def test_forfeited_update_is_neither_audited_again_nor_admitted():
     assert (admission.admitted, admission.refused_hops) == ([], {"forfeited": 1})
 
 
+def test_after_an_abandoned_audit_no_work_is_admitted_until_one_passes():
+    harness = Harness(node_count=3, audit_rate=1.0)
+    harness.submit()
+    harness.report("withheld")
+    harness.save_step(has_work=False)
+    harness.start_scheduler()
+    harness.submit()
+    harness.advance(1)
+    assert harness.audits.excluded_ids == {SUBJECT_ID}
+    harness.report("passed")
+    assert not harness.audits.excluded_ids
+    harness.save_step()
+    harness.submit()
+    harness.advance(1)
+    assert harness.count_tasks() and not harness.audits.excluded_ids
+
+
 def test_failover_neither_restarts_nor_shortens_the_deadline():
     harness = Harness(audit_rate=1.0, audit_deadline_s=1000.0)
     harness.submit()

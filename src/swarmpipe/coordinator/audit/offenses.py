@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
-from typing import Literal
+from typing import Literal, cast
 
 from swarmpipe.runlog.entries import Duty, Penalty
 from swarmpipe.runlog.penalties import PenaltyHistory, PenaltyTable
@@ -58,6 +58,10 @@ OFFENSE_RULES: dict[OffenseKind, OffenseRule] = {
 }
 
 
+def _get_offense_step(penalty: Penalty) -> int:
+    return penalty.until_step - (OFFENSE_RULES[cast(OffenseKind, penalty.kind)].step_count << penalty.level)
+
+
 class OffenseTracker:
     """One supervisor's view of the penalties: those in the log, and its own until a stage record saves them.
 
@@ -79,6 +83,19 @@ class OffenseTracker:
 
     def list_barred_ids(self, node_ids: Iterable[int], duty: Duty) -> set[int]:
         return {node_id for node_id in node_ids if not self.is_allowed(node_id, duty)}
+
+    def is_on_probation(self, node_id: int) -> bool:
+        """Return whether the node abandoned an audit, or replaces one that did, and has not passed one since."""
+        state = self._state
+        histories = state.penalties.nodes.get(node_id), state.penalties.accounts.get(state.nodes[node_id].account)
+        penalties = (history.latest.get("abandoned_audit") for history in histories if history)
+        pass_step = state.ledger.get_balance(node_id).last_pass_step
+        return any(
+            (node_id == penalty.node_id or node_id >= penalty.first_covered_id)
+            and (pass_step is None or pass_step <= _get_offense_step(penalty))
+            for penalty in penalties
+            if penalty
+        )
 
     def record_offense(self, kind: OffenseKind, node_id: int, reason: str = "") -> None:
         """Penalize what the supervisor observed or verified itself. One kind counts once a step for each node."""

@@ -386,4 +386,5 @@ class AuditScheduler:
             if is_suspect and not entry.is_suspicion_lifted and entry.reporter_id not in reporter_ids:
                 reporter_ids.add(entry.reporter_id)
                 excluded_ids.add(entry.disputed_id)
-        self.suspect_ids, self.excluded_ids = excluded_ids, excluded_ids | tracker.list_overdue_ids()
+        self.suspect_ids = excluded_ids
+        self.excluded_ids = excluded_ids | tracker.list_overdue_ids() | tracker.list_probation_ids()

@@ -166,6 +166,13 @@ class TaskTracker:
         overdue_ids = {entry.overdue_id for entry in self.overdue.values()} & members.keys()
         return overdue_ids if len(overdue_ids) <= policy.MAX_OVERDUE_SHARE * len(members) else set()
 
+    def list_probation_ids(self) -> set[int]:
+        """Return the members whose work must wait for its audit, or none if so many that their stage would stall."""
+        stage = self._stage
+        audited_ids = {entry.holder_id for entry in self.tasks.values() if entry.kind == "audit"} & stage.members.keys()
+        probation_ids = set(filter(stage.offenses.is_on_probation, audited_ids))
+        return probation_ids if len(probation_ids) <= policy.MAX_OVERDUE_SHARE * len(stage.members) else set()
+
     def list_audited_steps(self) -> list[int]:
         entries = (*self.tasks.values(), *self.rechecks.waiting.values())
         return sorted({update.step for entry in entries if (update := entry.pinned_update)})

@@ -56,11 +56,11 @@ def test_successor_is_suspect_only_if_it_loses_or_delays_more_than_the_others():
         for successor in router.successors.values():
             router.record_loss(successor)
     assert router.list_suspect_ids(1.0) == []
-    for _ in range(6):
+    for _ in range(8):
         router.record_loss(router.successors[0])
-        for node_id, round_trip_s in ((1, 1.0), (2, 1.2), (3, 2.5)):
+        for node_id, round_trip_s in ((1, 1.0), (2, 1.2), (3, 3.5)):
             router.record_gradient(router.successors[node_id], round_trip_s)
     assert router.list_suspect_ids(1.0) == [0, 3]
-    for now in (1.0, 200.0):
+    for now in (1.0, 300.0):
         router.recover_successors(now)
     assert router.list_suspect_ids(1.0) == []

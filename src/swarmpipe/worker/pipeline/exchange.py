@@ -1,5 +1,6 @@
 """Sends activations to successors and gradients to predecessors, with retries and repair."""
 
+import math
 from functools import partial
 
 from swarmpipe.compression.segments import get_segment
@@ -25,6 +26,7 @@ from swarmpipe.worker.pipeline.state import PipelineState
 from swarmpipe.worker.pipeline.statistics import MovingAverage
 
 MAX_SEND_ATTEMPTS = 6
+MAX_LAG_STEPS = 0.2
 CHECK_TIMEOUT_S = 1.5
 ROUTING_POLL_S = 0.2  # a successor also becomes available when its avoidance ends
 
@@ -103,6 +105,12 @@ class Exchange:
             if successor.contact.node_id == sender_id and not open_hop.is_repaired:
                 self._router.record_gradient(successor, self._state.now - open_hop.send_time, is_harmful)
                 return
+
+    def is_version_false(self, open_hop: OpenHop, version: int) -> bool:
+        """A later stage's weights are one step older than the hop only just after that step's commit."""
+        replica, own_version = self._state.replica, open_hop.hop.version
+        age_s = open_hop.send_time - replica.commit_times.get(own_version, -math.inf)
+        return version < own_version - (age_s < MAX_LAG_STEPS * replica.view.step_interval_s)
 
     def route_hops(self) -> None:
         state = self._state
@@ -258,8 +266,11 @@ class Exchange:
             state.effects.append(self._create_check(open_hop, partial(self._handle_orphan_check, open_hop)))
         elif abort := open_hop.abort:
             open_hop.abort = None
-            if not open_hop.is_repaired:
-                self._router.record_loss(open_hop.successors[-1])
+            successor, oldest_version = open_hop.successors[-1], state.replica.saved_step - state.config.max_staleness
+            if open_hop.hop.version <= oldest_version:
+                self._router.record_late_drop(successor, state.now - open_hop.send_time)
+            elif not open_hop.is_repaired:
+                self._router.record_loss(successor)
             if abort.is_failure:
                 state.drop_hop(open_hop, "lost_downstream", is_lost=True)
             elif open_hop.is_repaired or len(open_hop.successors) == 1:  # an earlier attempt may still return

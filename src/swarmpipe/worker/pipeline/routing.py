@@ -20,9 +20,9 @@ OWN_WEIGHT = 1.0
 OPEN_WEIGHT = 4.0
 MAX_SHARE_RATIO = 2.0  # of the mean, for a successor whose observed round trip does not confirm its reports
 MIN_SUCCESS_RATE = 0.05
-SUSPECT_SUCCESS_RATIO = 0.65  # of the other successors' median: five more losses in a row than they have
-SUSPECT_DELAY_STEPS = 0.75  # beyond the other successors' median round trip
-MIN_DELAY_SAMPLE_COUNT = 3
+SUSPECT_SUCCESS_RATIO = 0.5  # of the other successors' median: seven more losses in a row than they have
+SUSPECT_DELAY_STEPS = 0.75  # or round trips, if those are longer, beyond the other successors' median round trip
+MIN_DELAY_SAMPLE_COUNT = 5
 RECOVERY_ROUND_TRIPS = 30  # the time constant with which an avoided successor's record is forgotten
 
 
@@ -147,6 +147,10 @@ class Router:
         else:
             successor.success_rate += 0.1 * (1 - successor.success_rate)
 
+    def record_late_drop(self, successor: Successor, elapsed_s: float) -> None:
+        """Each cutoff makes some microbatches stale, so only the time that this one took counts."""
+        successor.delay.add(max(0.0, elapsed_s - self.round_trip.value))
+
     def clear_failures(self) -> None:
         """After an outage of this node's own link, its failed sends say nothing about the successors."""
         for successor in self.successors.values():
@@ -181,7 +185,7 @@ class Router:
             return []
         success_rate = statistics.median_high(successor.success_rate for successor in self.successors.values())
         delay_s = statistics.median_low(successor.delay.value for successor in self.successors.values())
-        max_delay_s = delay_s + SUSPECT_DELAY_STEPS * step_interval_s
+        max_delay_s = delay_s + SUSPECT_DELAY_STEPS * max(step_interval_s, self.round_trip.value)
         return [
             node_id
             for node_id, successor in self.successors.items()

@@ -117,6 +117,7 @@ class Streams:
 
     def is_notice_false(self, open_hop: OpenHop) -> bool:
         timeout_s = NOTICE_TIMEOUT_HOPS * self._state.config.notice_stage_count * self._state.service_s
+        timeout_s = timeout_s and max(timeout_s, 0.6 * self._state.router.round_trip.value)
         return open_hop.notice_time is not None and 0 < timeout_s < open_hop.gradient_time - open_hop.notice_time
 
     def _find_awaiting_hop(self, sender_id: int, batch_id: int) -> OpenHop | None:

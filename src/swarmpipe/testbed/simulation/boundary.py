@@ -1,6 +1,7 @@
 """Oracles for the rules at the trust boundary that hold for any strategy. The checker adds those of known ones."""
 
 import math
+from collections import Counter
 from collections.abc import Collection, Sequence
 
 from swarmpipe.runlog import entries
@@ -12,6 +13,7 @@ from swarmpipe.testbed.simulation.world import NodeMachine, World
 MAX_LOSS_EXCESS = 1.5  # nats above a uniform prediction
 WINDOW_STEP_COUNT = 3
 MIN_RATE_SHARE = 0.3  # of the rate that the window and the compute of the honest replicas allow
+MAX_WASTED_SHARE = 0.2  # probes, which are dropped too, are 5%
 MAX_STEP_LATENCIES = 6  # a step's duration, in microbatch round trips without queueing
 # Slow links and crashes cause the other offenses too.
 PROVEN_OFFENSES = ("invalid_message", "false_root", "false_storage", "false_dispute", "mismatch")
@@ -25,6 +27,8 @@ class BoundaryOracle:
         self._findings = oracle.findings
         self._is_calm = not (world.settings.fault_interval_s or world.plan.events)
         self._hop_counts: list[list[int]] = []  # of honest nodes, by step and stage
+        self._has_penalized_cheater = False
+        self._refused_count = 0  # of honest hops, in the stage with the most in each step
         oracle.listeners.append(self.check_entry)
 
     def is_training(self, start_time: float) -> bool:
@@ -42,6 +46,17 @@ class BoundaryOracle:
             WINDOW_STEP_COUNT * MAX_STEP_LATENCIES * max(latency_s, config.step_interval_s),
         )
         return hop_count >= MIN_RATE_SHARE * rate * duration_s and duration_s <= max_duration_s
+
+    def is_waste_attributed(self) -> bool:
+        """Rule 3: return whether few honest microbatches were lost, or a cheater was penalized or flagged."""
+        state = self._oracle.state
+        if not self._is_calm or self._has_penalized_cheater or (state and state.flags):
+            return True
+        feeders = [machine for machine in self._world.workers if not self._get_stage_index(machine)]
+        counts = sum((machine.event_counts for machine in feeders if not machine.node.cheat), Counter[str]())
+        return self._refused_count + counts["hop_dropped"] <= MAX_WASTED_SHARE * (
+            counts["backward"] + counts["hop_dropped"]
+        )
 
     def list_idle_names(self, start_time: float) -> list[str]:
         """Return the honest workers of which no step has saved work since start_time."""
@@ -102,6 +117,7 @@ class BoundaryOracle:
             self._check_penalties(entry.audits)
         elif isinstance(entry, entries.StepSaved):
             self._hop_counts.append([self._check_work(record) for record in records])
+            self._refused_count += max(map(self._count_refused_hops, records))
             for record in records:
                 self._check_penalties(record.audits)
 
@@ -115,9 +131,14 @@ class BoundaryOracle:
         """Rule 1: without faults, only a cheater loses its duties."""
         for penalty in audits.penalties:
             machine = self._get_machine(penalty.node_id)
+            self._has_penalized_cheater |= bool(machine.node.cheat)
             is_excused = not self._is_calm and penalty.kind not in PROVEN_OFFENSES
             if not (machine.node.cheat or is_excused):
                 self._report_framing(f"the honest node {penalty.node_id} has the penalty {penalty.kind}")
+
+    def _count_refused_hops(self, record: StageRecord) -> int:
+        honest_work = [work for work in record.work if not self._get_machine(work.node_id).node.cheat]
+        return sum(sum(work.refused_hops.values()) for work in honest_work)
 
     def _check_work(self, record: StageRecord) -> int:
         """Rule 2: at audit_rate=1, no message can spare an update its audit. Return the count of honest hops."""

@@ -141,6 +141,7 @@ class Simulation:
         save_count = len(oracle.save_times)
         self.wait_until(lambda: len(oracle.save_times) > save_count, lambda: f"a step after step {oracle.step}")
         self.wait_until(lambda: boundary.is_training(self.faults.last_time), lambda: "a useful rate of honest work")
+        self.wait_until(boundary.is_waste_attributed, lambda: "a penalty for the lost microbatches")
         idle_names = functools.partial(boundary.list_idle_names, max(self.faults.last_time, stop_time - WORK_WINDOW_S))
         self.wait_until(lambda: not idle_names(), lambda: f"saved work of {idle_names()}")
 

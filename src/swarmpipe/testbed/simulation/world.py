@@ -3,6 +3,7 @@
 import math
 import random
 import traceback
+from collections import Counter
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
@@ -43,6 +44,7 @@ class NodeMachine(Machine):
         self.injector.apply_conditions(world.conditions)
         self.worker: Worker | None = None
         self.has_departed = not node.is_initial
+        self.event_counts: Counter[str] = Counter()
         self.is_wiped = False
         self.may_lose_evidence = False  # by a fault that no protocol survives
         self.submit_time = 0.0  # of its latest update
@@ -73,6 +75,7 @@ class NodeMachine(Machine):
     def _reach_phase(self, phase: str) -> None:
         if phase == "update_lodged":
             self.submit_time = self._world.scheduler.now
+        self.event_counts[phase] += 1
         self._world.reach_phase(phase)
 
 

@@ -65,3 +65,9 @@ def test_joiner_replaces_a_leaving_replica_and_avoids_the_target_of_a_planned_mo
     loads[0].replicas[:2] = [msgspec.structs.replace(replica, condition="idle") for replica in loads[0].replicas[:2]]
     discount_idle_replicas(loads, {1000: 2})
     assert [load.capacity for load in loads] == [40, 60, 60]
+
+
+def test_cheap_stage_keeps_spare_replicas():
+    loads = create_loads([8, 8])
+    loads[0].capacity *= 10
+    assert len(plan_moves(loads)) == 3

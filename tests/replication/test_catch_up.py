@@ -133,7 +133,7 @@ def test_many_updates_share_one_open_request_a_source(tmp_path):
     network, open_counts = Network(tmp_path), [0]
 
     async def serve(request):
-        if request.is_bulk:
+        if not request.needs_digests:
             open_counts.append(open_counts[-1] + 1)
             await asyncio.sleep(0.02)
             open_counts.append(open_counts[-1] - 1)

@@ -67,7 +67,7 @@ def start_collection():
     state, payloads = RoundState(LAYOUT, PLAN, 0.0), [bytes([index]) for index in range(len(NODE_IDS))]
     for index, payload in enumerate(payloads[:-1]):
         state.add_published(NODE_IDS[index], index, payload, 1.5)
-    collection = TileCollection(state, RoundResult(b"round", 1, 0.1, Blob(payloads).digests, CONTACTS), 2.0)
+    collection = TileCollection(state, RoundResult(b"round", 1, 0.1, Blob(payloads).digests, CONTACTS[:2]), 2.0)
     return state, collection, len(payloads) - 1
 
 
@@ -82,6 +82,13 @@ def test_withheld_tile_is_fetched_then_reported_once_and_still_accepted():
     state.add_published(NODE_IDS[index], index, bytes([index]), 21.0)
     assert collection.advance(21.0).arrived_indices == [index]
     assert collection.list_late_ids() == [NODE_IDS[index]]
+
+
+def test_silence_covers_the_upload_of_the_largest_tile_to_every_replica():
+    result = RoundResult(b"round", 1, 0.1, b"", CONTACTS)
+    largest_share = max(tile.size for tile in LAYOUT.tiles) / LAYOUT.parameter_count
+    collection = TileCollection(RoundState(LAYOUT, PLAN, 0.0), result, 10.0)
+    assert collection.silence_s == pytest.approx(10.0 * largest_share * len(CONTACTS))
 
 
 def test_tile_of_a_lost_aggregator_is_fetched_at_once():

@@ -48,6 +48,7 @@ class Member:
     pipeline: PipelineReport = field(default_factory=PipelineReport)
     submitted: dict[int, SubmittedUpdate] = field(default_factory=dict)  # unresolved, by sequence
     draining_until_step: int = -2
+    handover_until_step: int = -2  # after losing the duty for slowness, it may keep the tiles whose state only it holds
     state_roots: set[bytes] = field(default_factory=set)  # the optimizer states that it says it holds
 
     @property

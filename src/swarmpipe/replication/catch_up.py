@@ -158,7 +158,8 @@ class StageFollower:
         """Return the published update of a step, and keep it on disk."""
         if update := await asyncio.to_thread(self.checkpoints.get_update, summary):
             return update
-        download = Download(self.endpoint, sources, summary.update_root, self._update_sizes)
+        # Behind snapshots and audits, an update can take longer than a step, and this node would never catch up.
+        download = Download(self.endpoint, sources, summary.update_root, self._update_sizes, is_bulk=False)
         await download.fetch_digests()
         found = (self.find_tile(get_digest(download.digests, index)) for index in range(len(self._update_sizes)))
         chunks = {index: chunk for index, chunk in enumerate(found) if chunk is not None}

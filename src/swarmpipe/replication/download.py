@@ -68,7 +68,9 @@ class Download:
         root: bytes,
         chunk_sizes: Sequence[int],
         hash_chunk: Callable[[Chunk], bytes] = hash_bytes,
+        is_bulk: bool = True,
     ) -> None:
+        self._is_bulk = is_bulk
         self._endpoint = endpoint
         self._sources = sources
         self._root = root
@@ -135,7 +137,7 @@ class Download:
                 for request_times in request_lists:
                     request_times.append(start_time)
                 byte_count = sum(self._chunk_sizes[index] for index in indices)
-                request = FetchChunks(self._root, indices[0], indices[-1] + 1, needs_digests=False, is_bulk=True)
+                request = FetchChunks(self._root, indices[0], indices[-1] + 1, False, self._is_bulk)
                 try:
                     timeout_s = BASE_TIMEOUT_S + byte_count / MIN_SOURCE_RATE
                     reply = await self._endpoint.call(source.contact, request, Chunks, timeout_s, Priority.CONTROL)

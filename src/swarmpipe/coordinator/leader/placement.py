@@ -9,6 +9,7 @@ from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
 
 IMBALANCE_TOLERANCE = 1.06
 MAX_MOVE_COUNT = 64
+SAFE_REPLICA_COUNT = MIN_HOLDER_COUNT + 2  # a stage with fewer is two departures from pausing the run
 
 
 def count_hosts(replicas: Iterable[ReplicaStatus]) -> int:
@@ -89,7 +90,9 @@ def plan_moves(loads: list[StageLoad]) -> dict[int, int]:
         receiver = min(loads, key=lambda load: load.rank)
         if not any(replica.condition == "working" for replica in receiver.replicas):
             break  # a mover would have nobody to download from
-        donors = sorted((load for load in loads if load is not receiver), key=lambda load: -load.capacity)
+        min_count = min(SAFE_REPLICA_COUNT, len(receiver.replicas) + 1) * (receiver.host_count >= MIN_HOLDER_COUNT)
+        donors = [load for load in loads if load is not receiver and len(load.replicas) > min_count]
+        donors.sort(key=lambda load: -load.capacity)
         pair = next(((load, mover) for load in donors if (mover := _select_mover(load, receiver))), None)
         if pair is None:
             break

@@ -69,7 +69,8 @@ def assign_tiles(
     allowed = list_allowed_aggregators(stage, members)
     candidates = select_aggregators(allowed, {record.state_holder_id for record in previous}, stage.state.step)
     stage.random.shuffle(candidates)
-    holders_by_root = index_state_holders(allowed)
+    departing = [member for member in members if stage.state.step < member.handover_until_step]
+    holders_by_root = index_state_holders(dict.fromkeys([*allowed, *departing]))
     parent_roots = [
         next((root for root in (record.state_root, record.backup_root) if holders_by_root.get(root)), b"")
         for record in previous

@@ -10,6 +10,7 @@ from swarmpipe.coordinator.stage_context import StageContext
 MAX_FAILURE_SCORE = 3.0  # a failure adds 1
 SUCCESS_WEIGHT = 0.25  # so a node may fail in a fifth of its rounds
 MAX_BARRED_FRACTION = 0.25  # of the members; some node is always the slowest, and barring it must not cascade
+HANDOVER_STEP_COUNT = 4
 TOLERATED_OMISSION_FRACTION = 0.1  # of the contributors: twice the share of dishonest workers
 
 
@@ -41,6 +42,8 @@ class DutyMonitor:
             score = self._scores.pop((activity, node_id), 0.0) + (1.0 if node_id in failed_ids else -SUCCESS_WEIGHT)
             if score >= MAX_FAILURE_SCORE and self._can_bar_another(kind):
                 self._stage.offenses.record_offense(kind, node_id, f"repeated failures of {activity}")
+                if kind == "missed_aggregate" and (member := self._stage.members.get(node_id)):
+                    member.handover_until_step = self._stage.state.step + HANDOVER_STEP_COUNT
             elif score > 0:
                 self._scores[activity, node_id] = min(score, MAX_FAILURE_SCORE)
 

@@ -117,8 +117,9 @@ class Round:
         The grace period follows twice the time of the median aggregator, and doubles when it was too short for someone.
         """
         if self.failure:
-            scale = self._timeout_scale * (TIMEOUT_BACKOFF if self._has_timed_out else 1.0)
-            return RoundTiming(min(MAX_TIMEOUT_SCALE, scale))
+            is_slow = self._has_timed_out or bool(self._missing_reporters)
+            scale = min(MAX_TIMEOUT_SCALE, self._timeout_scale * (TIMEOUT_BACKOFF if is_slow else 1.0))
+            return RoundTiming(scale, scale * MAX_GRACE_S)
         scale = self._timeout_scale * min(1.0, 2 * (self.stage.now - self._start_time) / self._timeout_s)
         grace_s = self._grace_s
         if any(self._list_omitted_ids().values()):

@@ -1,7 +1,6 @@
 """A replica's duty in one round: gathers the contributions to its tiles, aggregates them and publishes the results."""
 
 import asyncio
-import contextlib
 import random
 import time
 from collections import Counter
@@ -196,7 +195,7 @@ class Aggregator:
                 mean_message_bytes=state.byte_count,
                 create_message=create_backup,
                 priority=Priority.BULK if item.is_backup_required else idle_priority,
+                # By the next step's end, an optional backup is obsolete.
+                timeout_s=self._context.view.step_interval_s + item.is_backup_required * self._state.plan.timeout_s,
             )
-            with contextlib.suppress(TimeoutError):  # the next step's state replaces an optional backup
-                async with asyncio.timeout(None if item.is_backup_required else self._context.view.step_interval_s):
-                    await self._sender.send(transfer)
+            await self._sender.send(transfer)

@@ -14,7 +14,7 @@ AGGREGATOR_SILENCE_COUNT = 2  # one aggregator may be silent for this many timeo
 # A tile with few copies spreads from replica to replica, so it is reported only after this many silence timeouts.
 FETCH_SILENCE_COUNT = 3
 # An aggregator is reported if it is later than the typical one by more than a late contributor can make it.
-LATE_GRACE_COUNT = 1.25
+LATE_SILENCE_COUNT = 1.25
 LATE_FRACTION = 0.5  # of the typical aggregator's time
 
 
@@ -30,7 +30,11 @@ class TileCollection:
     def __init__(self, state: RoundState, result: RoundResult, now: float) -> None:
         self.digests = [get_digest(result.digests, tile.index) for tile in state.layout.tiles]
         self.pending_indices = set(range(len(self.digests)))
-        self.silence_s = max(state.plan.grace_s, SILENCE_FRACTION * (now - state.start_time))
+        # The result takes about as long as one contribution's upload. Sending one tile to all may take longer.
+        layout, config = state.layout, state.layout.config
+        tile_bits = max(tile.size for tile in layout.tiles) * config.published_bits * len(result.sources)
+        fraction = max(SILENCE_FRACTION, tile_bits / (layout.parameter_count * config.contribution_bits))
+        self.silence_s = max(state.plan.grace_s, fraction * (now - state.start_time))
         self._state = state
         self._start_time = now
         self._report_times: dict[int, float] = {}  # of the tiles that are being fetched
@@ -63,7 +67,5 @@ class TileCollection:
         if not self._completion_times:
             return []
         typical_time = statistics.median_low(self._completion_times.values())
-        margin_s = max(
-            LATE_GRACE_COUNT * self._state.plan.grace_s, LATE_FRACTION * (typical_time - self._state.start_time)
-        )
+        margin_s = max(LATE_SILENCE_COUNT * self.silence_s, LATE_FRACTION * (typical_time - self._state.start_time))
         return [node_id for node_id, time_s in self._completion_times.items() if time_s > typical_time + margin_s]

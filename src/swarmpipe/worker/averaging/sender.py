@@ -41,6 +41,7 @@ class Transfer:
     wait_until_ready: Callable[[int], Awaitable[object]] | None = None
     on_delivered: Callable[[int], None] | None = None
     priority: Priority = Priority.AVERAGING
+    timeout_s: float | None = None  # of each message; by default the round's
 
 
 class TileSender:
@@ -54,7 +55,7 @@ class TileSender:
 
     async def send(self, transfer: Transfer) -> None:
         """Send the messages in order, with an equal share of the window. A peer that fails one gets no more."""
-        positions = iter(range(transfer.message_count))
+        positions, timeout_s = iter(range(transfer.message_count)), transfer.timeout_s or self._timeout_s
 
         async def send_remaining() -> None:
             with contextlib.suppress(UnavailableError):
@@ -63,9 +64,7 @@ class TileSender:
                         await transfer.wait_until_ready(position)
                     async with self._reserve_window(transfer.phase, transfer.mean_message_bytes):
                         message = await transfer.create_message(position)
-                        await self._endpoint.call(
-                            transfer.contact, message, type(None), self._timeout_s, transfer.priority
-                        )
+                        await self._endpoint.call(transfer.contact, message, type(None), timeout_s, transfer.priority)
                     if transfer.on_delivered:
                         transfer.on_delivered(position)
 
@@ -74,7 +73,7 @@ class TileSender:
 
     @contextlib.asynccontextmanager
     async def _reserve_window(self, phase: Phase, byte_count: int) -> AsyncIterator[None]:
-        """Cancellation of a waiter may leak its reservation; only a round's last transfers are cancelled alone."""
+        """Cancellation of a waiter may leak its reservation; a round's transfers are only cancelled together."""
         loop = asyncio.get_running_loop()
         if self._free_bytes > 0:
             self._free_bytes -= byte_count

@@ -46,4 +46,4 @@ def test_kernels_reject_inconsistent_arguments(instruction_set):
     with pytest.raises(ValueError, match="indices"):
         operations.accumulate_rows(values, np.array([0, 1, 2, 4]), values.copy())
     with pytest.raises(ValueError, match="2 \\* count"):
-        operations.store_weights(operations.create_weights(4, 8), values)
+        operations.assign_array(operations.create_weights(4, 8), values)

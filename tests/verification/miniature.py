@@ -40,6 +40,7 @@ class Miniature:
     def __init__(self, directory, strategies=(), precision="fp32", device="cpu", **overrides):
         self.device = device
         self.directory = directory
+        overrides.setdefault("arithmetic", precision)
         self.config = create_config({"model": "tiny", "stage_count": 3, "microbatch_size": 2, **overrides})
         self.signers = {node_id: Signer(node_id, bytes([node_id]) * 32) for node_id in (0, *NODE_IDS, AUDITOR_ID)}
         self.is_cheating = False

@@ -76,6 +76,14 @@ def test_int8_auditor_replays_inexact_work_in_floating_point(tmp_path):
         assert verdict.outcome == "passed", verdict.reason
 
 
+def test_large_stage_leaves_an_arithmetic_that_the_run_refuses_to_the_referee(tmp_path, monkeypatch):
+    monkeypatch.setattr("swarmpipe.model.layout.MAX_RESIDENT_PARAMETERS", 0)
+    swarm = Miniature(tmp_path, precision="fp32", arithmetic="int8")
+    update = swarm.create_updates()[1]
+    outcomes = [swarm.verify_update(1, update, is_referee=is_referee).outcome for is_referee in (False, True)]
+    assert outcomes == ["deferred", "passed"]
+
+
 def test_exact_header_cannot_cover_inexact_passes(tmp_path):
     swarm = Miniature(tmp_path, device="torch")
     header = msgspec.structs.replace(swarm.create_updates()[1].header, arithmetic="fp32")

@@ -75,7 +75,7 @@ class _FloatMatrices:
 
     def load_rows(self, matrix: Matrix, first_row: int, values: Floats) -> None:
         first_row += self._row_ranges[matrix].start
-        self._operations.store_weights(self._weights[first_row : first_row + len(values)], values)
+        self._operations.assign_array(self._weights[first_row : first_row + len(values)], values)
 
 
 class FloatLinear(_FloatMatrices):

@@ -41,9 +41,6 @@ class NativeOperations:
     def create_weights(self, row_count: int, column_count: int) -> Weights:
         return np.zeros((row_count, column_count), np.uint16 if self._is_bfloat16 else np.float32)
 
-    def store_weights(self, target: Weights, values: Floats) -> None:
-        self.assign_array(target, values)
-
     def import_array(self, values: NDArray[np.floating[Any]]) -> Floats:
         return np.ascontiguousarray(values, np.float32)
 

@@ -38,8 +38,6 @@ class Operations(Protocol):
 
     def create_weights(self, row_count: int, column_count: int) -> Array: ...
 
-    def store_weights(self, target: Array, values: Floats) -> None: ...
-
     def import_array(self, values: NDArray[np.floating[Any]]) -> Array:
         """The result may share memory with values."""
 
@@ -53,7 +51,8 @@ class Operations(Protocol):
     def create_heads(self, row_count: int, column_count: int) -> Array:
         """Return storage for the argument of attend, which assign_array fills."""
 
-    def assign_array(self, target: Array, values: Array) -> None: ...
+    def assign_array(self, target: Array, values: Array) -> None:
+        """target may be weights or heads, and values may be a numpy array."""
 
     def compact_array(self, values: Array) -> Array:
         """Return values in a form that only expand_array reads. "int8" rounds them to bfloat16, to save memory."""

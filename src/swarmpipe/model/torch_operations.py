@@ -38,9 +38,6 @@ class TorchOperations:
     def create_weights(self, row_count: int, column_count: int) -> Tensor:
         return torch.zeros(row_count, column_count, dtype=self._operand_type, device=self._device)
 
-    def store_weights(self, target: Tensor, values: Floats) -> None:
-        target.copy_(torch.tensor(values))
-
     def import_array(self, values: NDArray[np.floating[Any]]) -> Tensor:
         return torch.tensor(values, dtype=self._value_type, device=self._device)
 
@@ -62,8 +59,8 @@ class TorchOperations:
     def expand_array(self, values: Tensor) -> Tensor:
         return values
 
-    def assign_array(self, target: Tensor, values: Tensor) -> None:
-        target.copy_(values)
+    def assign_array(self, target: Tensor, values: Tensor | Floats) -> None:
+        target.copy_(values if isinstance(values, Tensor) else torch.tensor(values))
 
     def join_chunks(self, chunks: Sequence[Tensor], sequence_count: int) -> Tensor:
         return torch.cat([chunk.reshape(sequence_count, -1, chunk.shape[1]) for chunk in chunks], 1).flatten(0, 1)

@@ -106,7 +106,8 @@ static PyObject *call_kernel(Kernel kernel, const char *codes, PyObject *argumen
     if (calls == NULL) return PyErr_NoMemory();
     for (int index = 0; index < call_count; index++) {
         calls[index].kernel = kernel, calls[index].array_count = 0, calls[index].error = NULL;
-        if (!PyErr_Occurred()) parse_arguments(calls + index, codes, is_batch ? PyList_GetItem(tasks, index) : arguments);
+        if (!PyErr_Occurred())
+            parse_arguments(calls + index, codes, is_batch ? PyList_GetItem(tasks, index) : arguments);
     }
     if (!PyErr_Occurred()) {
         PyThreadState *thread = PyEval_SaveThread();

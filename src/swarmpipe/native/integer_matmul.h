@@ -155,11 +155,13 @@ typedef struct {
 } Operand;
 
 INLINE const Integers *get_record(Operand operand, Size index, Size block_depth) {
-    return operand.records + MIN(operand.first_panel + index / LANES, operand.panel_count - 1) * get_record_size(block_depth);
+    Size panel = MIN(operand.first_panel + index / LANES, operand.panel_count - 1);
+    return operand.records + panel * get_record_size(block_depth);
 }
 
 /* target has at most SUM_ROWS rows and SUM_COLUMNS columns. */
-static void multiply_integer_block(Operand left, Operand right, Size depth, Array target, bool accumulate, float *sums) {
+static void multiply_integer_block(Operand left, Operand right, Size depth, Array target, bool accumulate,
+                                   float *sums) {
     Size tile_count = (target.row_count + INTEGER_TILE_ROWS - 1) / INTEGER_TILE_ROWS;
     Size strip_count = (target.column_count + TILE_COLUMNS - 1) / TILE_COLUMNS;
     Strip strip;
@@ -178,13 +180,14 @@ static void multiply_integer_block(Operand left, Operand right, Size depth, Arra
                 strip.right[panel] = get_record(right, column + panel * LANES, block_depth);
             strip.column_count = target.column_count - column;
             bool has_next = strip.column_count > TILE_COLUMNS;
-            strip.prefetchers[1].position =
-                (const char *)get_record(has_next ? right : next_right, has_next * (column + TILE_COLUMNS), block_depth);
+            Size next_column = has_next ? column + TILE_COLUMNS : 0;
+            strip.prefetchers[1].position = (char *)get_record(has_next ? right : next_right, next_column, block_depth);
             strip.prefetchers[1].tile_bytes = round_up(TILE_PANELS * record_bytes / tile_count, 64);
             Rows outputs = {get_row(target, 0) + column, target.row_stride};
             Rows partial = {sums + column * SUM_ROWS, TILE_COLUMNS};
             Rows source = start ? partial : accumulate ? outputs : (Rows){NULL, 0};
-            multiply_strip(&strip, get_record(left, 0, block_depth), target.row_count, source, is_last ? outputs : partial);
+            multiply_strip(&strip, get_record(left, 0, block_depth), target.row_count, source,
+                           is_last ? outputs : partial);
         }
         left = next_left, right = next_right;
     }
@@ -198,7 +201,8 @@ KERNEL(multiply_integers, "bbRnnnnnn") {
     Operand operands[2];
     for (int side = 0; side < 2; side++) {
         Size first_index = numbers[3 + side], index_count = side ? target.column_count : target.row_count;
-        REQUIRE(depth > 0 && first_index >= 0 && first_index % LANES == 0 && first_index + index_count <= numbers[side]);
+        REQUIRE(depth > 0 && first_index >= 0 && first_index % LANES == 0);
+        REQUIRE(first_index + index_count <= numbers[side]);
         operands[side] = (Operand){arrays[side].data, count_panels(numbers[side]), 0};
         REQUIRE(has_shape(arrays[side], 1, 4 * LANES * operands[side].panel_count * count_panel_vectors(depth)));
     }
@@ -208,8 +212,8 @@ KERNEL(multiply_integers, "bbRnnnnnn") {
         for (Size row = 0; row < target.row_count; row += SUM_ROWS) {
             operands[0].first_panel = (first_row + row) / LANES;
             operands[1].first_panel = (first_column + column) / LANES;
-            multiply_integer_block(operands[0], operands[1], depth, slice_array(target, row, SUM_ROWS, column, SUM_COLUMNS),
-                                   numbers[5], align_allocation(allocation));
+            Array block = slice_array(target, row, SUM_ROWS, column, SUM_COLUMNS);
+            multiply_integer_block(operands[0], operands[1], depth, block, numbers[5], align_allocation(allocation));
         }
     free(allocation);
     return NULL;

@@ -20,7 +20,9 @@ static struct {
     atomic_int unclaimed_count, unfinished_count, allowed_helper_count;
     pthread_mutex_t sleep_lock;
     pthread_cond_t wakeup;
-} pool = {.owner = PTHREAD_MUTEX_INITIALIZER, .sleep_lock = PTHREAD_MUTEX_INITIALIZER, .wakeup = PTHREAD_COND_INITIALIZER};
+} pool = {.owner = PTHREAD_MUTEX_INITIALIZER,
+          .sleep_lock = PTHREAD_MUTEX_INITIALIZER,
+          .wakeup = PTHREAD_COND_INITIALIZER};
 
 /* A claimed task keeps its job open, so the job's fields are stable while it runs. */
 static void run_unclaimed_tasks(void) {

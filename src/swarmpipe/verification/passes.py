@@ -16,9 +16,9 @@ from swarmpipe.model.stage import StageExecutor
 from swarmpipe.optimization.local import compute_local_tile
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.encoding import decode
-from swarmpipe.protocol.work import Receipt, WeightsManifest, decode_tokens
+from swarmpipe.protocol.work import Receipt, WeightsManifest, decode_tokens, is_arithmetic_allowed
 from swarmpipe.runtime.arrays import Floats, Payload, Tokens
-from swarmpipe.runtime.errors import ProtocolError
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.verification.materials import ReplayWeights, UnsavedStepError, WithheldError
 from swarmpipe.verification.task_context import MAX_ERROR, TaskContext
 from swarmpipe.verification.tolerances import Errors, measure_output_errors
@@ -139,6 +139,11 @@ class PassReplay:
         """Replay the pass and compare its output and loss with the signed ones."""
         await self.fetch_weights()
         arithmetic = await self.fetch_arithmetic()
+        context, config = self._context, self._context.config
+        is_usual = any(is_arithmetic_allowed(config, arithmetic, account) for account in ("", *config.inexact_accounts))
+        if context.layout.is_large and not (is_usual or context.materials.is_referee):
+            # A second copy of the weights could exhaust this replica's memory.
+            raise UnavailableError(f"only the referee replays arithmetic={arithmetic} in a large stage")
         if arithmetic == "inexact":
             await self._check_tolerances(accumulator)
         else:

@@ -36,6 +36,7 @@ from swarmpipe.replication.catch_up import StageFollower
 from swarmpipe.replication.checkpoints import Checkpoints
 from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.testbed.node.process import restrict_kernels
+from swarmpipe.verification.screens import list_screened_tiles
 from swarmpipe.worker.compute import Urgency
 from swarmpipe.worker.pipeline.scheduler import MAX_FORWARD_PASS_COUNT
 from swarmpipe.worker.pipeline.trainer import Trainer
@@ -186,6 +187,9 @@ class Benchmark:
             await self.peers.commit_step(result, weights_root)
         await self.compute("rebase", self.trainer.rebase, result.step, self.context.view.resolved_sequence)
         self.context.evidence.advance(result.step, self.context.view.resolved_sequence)
+        checked_tiles = {*list_screened_tiles(self.layout), *self.layout.tiles[:: round(1 / self.config.audit_rate)]}
+        checked_indices = {tile.index for tile in checked_tiles}
+        self.context.evidence.release_unchecked_tiles(self.context.view.resolved_sequence, checked_indices)
 
     async def run_real_update(self):
         self.trainer.is_skipping = False

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 from blake3 import blake3
 
-from swarmpipe.compression.tiles import add_tile, decode_tile, encode_tile, get_tile_size
+from swarmpipe.compression.tiles import Term, add_tile, decode_tile, encode_tile, get_tile_size, sum_tiles
 from swarmpipe.runtime.errors import ProtocolError
 
 pytestmark = pytest.mark.parametrize("bits", [1, 2, 4, 8])
@@ -87,3 +87,16 @@ def test_wrong_size_is_rejected(bits):
     for wrong_size in (0, size - 1, size + 1):
         with pytest.raises(ProtocolError, match=f"size={wrong_size}"):
             decode_tile(bytes(wrong_size), 2, 48, bits)
+
+
+def test_fused_sum_has_the_bits_of_separate_operations(bits):
+    base, *arrays = np.random.default_rng(0).standard_normal((4, 5, 208), np.float32)
+    terms = [Term(encode_tile(values, bits), -0.3 * index - 0.1, 0.99) for index, values in enumerate(arrays)]
+    expected = base.copy()
+    for term in terms:
+        add_tile(expected, term.payload, bits, term.factor)
+        expected *= np.float32(term.decay)
+    assert sum_tiles(base.shape, base, terms, bits).tobytes() == expected.tobytes()
+    for payload in (terms[0].payload[:-1], np.float32("nan").tobytes() + terms[0].payload[4:]):
+        with pytest.raises(ProtocolError):
+            sum_tiles(base.shape, None, [*terms, Term(payload, 1.0)], bits)

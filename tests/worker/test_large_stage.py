@@ -11,10 +11,13 @@ from swarmpipe.config.run import create_config
 from swarmpipe.model.accumulator import PartialAccumulator
 from swarmpipe.model.layout import create_initial_weights, create_layout
 from swarmpipe.model.stage import StageExecutor
+from swarmpipe.optimization.local import encode_local_update
+from swarmpipe.protocol.audit_messages import RetainEvidence
 from swarmpipe.protocol.blobs import Blob, hash_chunks
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.replication.checkpoints import Checkpoints
 from swarmpipe.replication.saved_weights import SavedWeights
+from swarmpipe.storage.mapped_chunks import MAX_HEAP_BYTES
 from swarmpipe.worker.audit import evidence
 from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.pipeline.trainer import Trainer
@@ -121,11 +124,50 @@ def test_offset_is_recomputed_with_the_digests_that_it_was_signed_with(tmp_path)
 
 
 def test_large_tensors_go_to_disk_only_beyond_their_heap_limit(tmp_path, monkeypatch):
-    size = evidence.MAX_SMALL_BLOB_BYTES + 1
-    monkeypatch.setattr(evidence, "MAX_LARGE_TENSOR_BYTES", 2 * size)
+    size = MAX_HEAP_BYTES + 1
+    monkeypatch.setattr(evidence, "MAX_LARGE_BLOB_BYTES", 2 * size)
     store = EvidenceStore(tmp_path)
-    blobs = [store.register_tensor([bytes([index]) * size]) for index in range(3)]
+    blobs = [store.register_chunks([bytes([index]) * size]) for index in range(3)]
     assert [type(blob.chunks[0]) for blob in blobs] == [bytes, bytes, memoryview]
     assert not evidence.list_spillable(blobs)
     del blobs[0]
-    assert type(store.register_tensor([bytes(size)]).chunks[0]) is bytes
+    assert type(store.register_chunks([bytes(size)]).chunks[0]) is bytes
+
+
+def test_only_checked_tiles_of_saved_rounds_are_kept(tmp_path):
+    store, roots, expected = EvidenceStore(tmp_path), [], create_tiles(0, CONFIG.update_bits)
+    store.advance(0, -1)
+    for sequence in range(2):
+        tiles = store.register(create_tiles(sequence, CONFIG.update_bits))
+        header, header_blob = SimpleNamespace(sequence=sequence), store.register(Blob([bytes([sequence])]))
+        update = SimpleNamespace(
+            update_id=header_blob.root, header=header, header_blob=header_blob, tiles=tiles, hop_records=header_blob
+        )
+        store.retain_update(update, [])
+        roots.append(tiles.root)
+    for round_step, tile_index in itertools.product((1, 2), (2, 3)):
+        store.retain_aggregate(round_step, tile_index, [store.register(Blob([bytes([round_step, tile_index])]))])
+    del tiles, update
+    store.apply_retention(RetainEvidence([], first_sequence=2))
+    store.advance(1, 0)
+    store.release_unchecked_tiles(0, {2})
+    saved_chunks, unsaved_chunks = (store.get(root).chunks for root in roots)
+    assert {index: chunk for index, chunk in enumerate(saved_chunks) if chunk} == {2: expected.chunks[2]}
+    assert all(unsaved_chunks)
+    held = [key for key in itertools.product((1, 2), (2, 3)) if store.get(Blob([bytes(key)]).root)]
+    assert held == [(1, 2), (2, 2), (2, 3)]
+    store.advance(5, 1)
+    assert not any(map(store.get, roots))
+
+
+@pytest.mark.parametrize("precision", ["int8", "bf16"])
+def test_updates_and_loads_have_the_same_bits_on_several_threads(monkeypatch, precision):
+    monkeypatch.setattr("swarmpipe.model.tile_threads.MIN_SHARED_TILE_SIZE", 0)
+    weights, inputs = create_initial_weights(LAYOUT), np.random.default_rng(0).standard_normal((1, 32, 64), np.float32)
+    results = []
+    for thread_count in (1, 4):
+        monkeypatch.setattr("swarmpipe.model.hardware._thread_count", thread_count)
+        executor = StageExecutor(LAYOUT, precision)
+        executor.load_weights(weights)
+        results.append((executor.forward(inputs).tobytes(), list(encode_local_update(LAYOUT, weights))))
+    assert results[0] == results[1]

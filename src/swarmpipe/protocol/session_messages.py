@@ -66,6 +66,7 @@ class StageView(Message, frozen=True):
     phase: RunPhase = "training"
     settings_step: int = 0  # when it changes, the receiver registers again to get the new configuration
     key_generations: dict[int, int] = {}  # by the id of a lab node: the oldest that is accepted
+    checked_tile_indices: list[int] | None = None  # in a large stage, the only tiles of saved rounds that are needed
 
 
 class Welcome(Message, frozen=True):

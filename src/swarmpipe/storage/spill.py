@@ -1,6 +1,8 @@
 """Builds blobs of any size in bounded memory."""
 
 import tempfile
+import threading
+import weakref
 from collections.abc import Iterable
 from itertools import chain
 from pathlib import Path
@@ -9,20 +11,44 @@ from swarmpipe.protocol.blobs import Blob, Chunk, hash_bytes
 from swarmpipe.storage.mapped_chunks import MAX_HEAP_BYTES, MappedChunks
 
 
-def collect_blob(chunks: Iterable[Chunk], spill_directory: Path) -> Blob:
-    """Return a Blob with a copy of chunks; above MAX_HEAP_BYTES it maps an unlinked file in spill_directory.
+class BudgetedChunks(list[bytes]):
+    """Chunks on the heap that count against a HeapBudget until they are freed."""
 
-    Raises OSError if the disk is full.
+    byte_count = 0
+
+
+class HeapBudget:
+    """Lets large blobs stay on the heap, up to max_bytes in all, which spares the disk. Thread-safe."""
+
+    def __init__(self, max_bytes: int) -> None:
+        self.max_bytes = max_bytes
+        self._lock = threading.Lock()
+        self._holders: weakref.WeakValueDictionary[int, BudgetedChunks] = weakref.WeakValueDictionary()
+
+    def reserve(self, chunks: BudgetedChunks, byte_count: int) -> bool:
+        """Return whether chunks may grow to byte_count bytes."""
+        with self._lock:
+            used_bytes = sum(holder.byte_count for holder in self._holders.values())
+            if used_bytes - chunks.byte_count + byte_count > self.max_bytes:
+                return False
+            chunks.byte_count, self._holders[id(chunks)] = byte_count, chunks
+            return True
+
+
+def collect_blob(chunks: Iterable[Chunk], spill_directory: Path, budget: HeapBudget | None = None) -> Blob:
+    """Return a Blob with a copy of chunks. Above MAX_HEAP_BYTES and budget, it maps an unlinked file.
+
+    Raises OSError if spill_directory's disk is full.
     """
     remaining_chunks = iter(chunks)
-    buffered_chunks: list[bytes] = []
-    byte_count = 0
+    buffered_chunks, digests, byte_count = BudgetedChunks(), [], 0
     for chunk in remaining_chunks:
         buffered_chunks.append(bytes(chunk))
         byte_count += len(chunk)
-        if byte_count > MAX_HEAP_BYTES:
+        if byte_count > MAX_HEAP_BYTES and not (budget and budget.reserve(buffered_chunks, byte_count)):
             return _spill_chunks(chain(buffered_chunks, remaining_chunks), spill_directory)
-    return Blob(buffered_chunks)
+        digests.append(hash_bytes(chunk))
+    return Blob(buffered_chunks if buffered_chunks.byte_count else list(buffered_chunks), b"".join(digests))
 
 
 def _spill_chunks(chunks: Iterable[Chunk], spill_directory: Path) -> Blob:

@@ -16,7 +16,7 @@ from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UnavailableError
-from swarmpipe.storage.spill import collect_blob
+from swarmpipe.storage.spill import HeapBudget, collect_blob
 from swarmpipe.transport.endpoint import Endpoint
 from swarmpipe.transport.errors import RefusedError
 
@@ -68,7 +68,14 @@ def create_requester(endpoint: Endpoint, contacts: Iterable[Contact], timeout_s:
 class ChunkFetcher:
     """Downloads ranges of blobs, each once, and checks them against their roots. Its cache is the evidence."""
 
-    def __init__(self, request_chunks: RequestChunks, spill_directory: Path, is_bulk: bool = False) -> None:
+    def __init__(
+        self,
+        request_chunks: RequestChunks,
+        spill_directory: Path,
+        is_bulk: bool = False,
+        budget: HeapBudget | None = None,
+    ) -> None:
+        self._budget = budget
         self.digests: dict[bytes, bytes] = {}
         self.ranges: dict[ChunkKey, Sequence[Chunk]] = {}
         self._request_chunks = request_chunks
@@ -135,7 +142,9 @@ class ChunkFetcher:
                 if not expected.startswith(hash_chunks(reply.chunks)):
                     raise WithheldError(holder_id, f"chunks of blob {root.hex()[:16]} do not match their digests")
                 chunks += reply.chunks
-        self.ranges[key] = collect_blob(chunks, self._spill_directory).chunks if len(chunks) > 1 else chunks
+        self.ranges[key] = (
+            collect_blob(chunks, self._spill_directory, self._budget).chunks if len(chunks) > 1 else chunks
+        )
         return self.ranges[key]
 
 

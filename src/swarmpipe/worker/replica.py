@@ -179,6 +179,8 @@ class Replica:
             context.events.emit("synced", step=step, stage_index=context.stage_index)
         self.base_step = step
         self.evidence.advance(step, view.resolved_sequence)
+        if view.checked_tile_indices is not None:
+            self.evidence.release_unchecked_tiles(view.resolved_sequence, set(view.checked_tile_indices))
         self.refresh_acceptance()
         if not was_able:
             await context.changes.wait_until(lambda: self.saver.follower.durable_step >= step, RETRY_DELAY_S)

@@ -183,5 +183,6 @@ class Saver:
                 own = decode_tile(contribution, *shape, config.contribution_bits).ravel()
                 published = decode_tile(payload, *shape, config.published_bits).ravel()
                 norms = float(np.linalg.norm(own)) * float(np.linalg.norm(published))
-                agreements[index] = float(own @ published) / norms if norms else 0.0
+                if own.any():  # rows of rare tokens may have no gradient here
+                    agreements[index] = float(own @ published) / norms if norms else 0.0
         return tile_roots, agreements

@@ -38,6 +38,7 @@ from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateStatement, Receipt, Ticket
 from swarmpipe.runlog.entries import AuditOutcomes, AuditSample, StageRecord
 from swarmpipe.runtime.errors import ProtocolError
+from swarmpipe.verification.screens import list_screened_tiles
 
 MESSAGE_TYPES: dict[type[Message], tuple[Role, ...]] = {
     AuditReport: ("worker", "referee"),
@@ -179,6 +180,8 @@ class AuditScheduler:
         self._tracker.withholding_times.clear()
         self.on_outcomes_recorded(record.audits)
         self._screen_ids.clear()
+        if stage.layout.is_large:  # its replicas now release the tiles that a late alarm would check
+            self._aggregates.clear()
         self._hold_count = self._tile_alarm_count = self._receipt_sample_count = 0
         self._check_unsubmitted_receipts()
         hop_rate = sum(len(update.header.batch_ids) for update in self._submitted[-1]) / stage.state.step_interval_s
@@ -227,6 +230,14 @@ class AuditScheduler:
             entry.verifier_id and entry.disputed_step >= first_step and not entry.is_suspicion_lifted
             for entry in tracker.disputes.values()
         )
+
+    def list_checked_tiles(self) -> list[int] | None:
+        """Return the tiles that open checks and the referee's scores need. Only a large stage releases the others."""
+        if not self._stage.layout.is_large:
+            return None
+        tasks = (entry.task for entry in self._tracker.tasks.values() if isinstance(entry.task, TileTask))
+        indices = {task.statement.read(AggregateStatement).tile_index for task in tasks}
+        return sorted(indices.union(tile.index for tile in list_screened_tiles(self._stage.layout)))
 
     def get_outcomes(self) -> AuditOutcomes:
         penalties = self._stage.offenses.unsaved

@@ -383,6 +383,7 @@ class Supervisor:
             phase=state.phase,
             settings_step=state.settings_step,
             key_generations=state.key_generations,
+            checked_tile_indices=self.audits.list_checked_tiles(),
         )
 
     def _create_status(self) -> StageStatus:

@@ -156,7 +156,7 @@ class Auditor:
         requester = create_requester(context.endpoint, assignment.contacts, assignment.timeout_s)
         materials = Materials(
             context.layout,
-            ChunkFetcher(requester, context.spill_directory, is_bulk=not assignment.is_urgent),
+            ChunkFetcher(requester, context.spill_directory, not assignment.is_urgent, context.evidence.heap_budget),
             WorkerReplayer(context, self._trainer, self._cache, isinstance(assignment.task, ScreenTask)),
             assignment.public_keys,
             context.grant_public_key,

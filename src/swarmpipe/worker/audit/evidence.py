@@ -7,20 +7,18 @@ import shutil
 import threading
 import time
 import weakref
-from collections import deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.protocol.audit_messages import ReceiptTask, RetainEvidence
-from swarmpipe.protocol.blobs import Blob
+from swarmpipe.protocol.blobs import Blob, Chunk
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import UpdateHeader
 from swarmpipe.storage.computed_chunks import ComputedChunks
-from swarmpipe.storage.mapped_chunks import MAX_HEAP_BYTES as MAX_SMALL_BLOB_BYTES
-from swarmpipe.storage.spill import collect_blob
+from swarmpipe.storage.spill import HeapBudget, collect_blob
 from swarmpipe.worker.audit.evidence_files import (
     EvidenceFiles,
     Record,
@@ -29,16 +27,18 @@ from swarmpipe.worker.audit.evidence_files import (
     pack_blobs,
     unpack_blobs,
 )
+from swarmpipe.worker.audit.round_evidence import RoundEvidence
 from swarmpipe.worker.work_items import Hop, LocalUpdate
 
 UPDATE_STEPS = 8  # the tensors of a resolved update, unless the supervisor releases them earlier
 UNRESOLVED_STEPS = 20
-TILE_STEPS = 5  # an update's own tiles, an aggregate, and a pass that entered no update
+HOP_STEPS = 5  # a pass that entered no update
 UNPINNED_STEPS = 3  # a new supervisor may reopen an audit that it did not know of at first
 SAMPLE_WAIT_S = 5.0  # without an answer by then, the connection may have lost the notice of a sample
 MAX_ITEM_COUNT = 4096  # of each kind; it bounds the store while no step is saved
 MAX_HEAP_BYTES = 256 << 20  # of the small blobs of updates, and again of aggregates
-MAX_LARGE_TENSOR_BYTES = 1_800_000_000  # on the heap; holds all tensors of a 20b replica at 150 tokens/s
+# Of tensors, local updates, an aggregator's inputs and an audit's downloads; journal/step-costs.md.
+MAX_LARGE_BLOB_BYTES = 2_400_000_000
 
 
 @dataclass
@@ -58,7 +58,7 @@ class Pin:
 
 
 class EvidenceStore:
-    """register, register_tensor, get and write_update are thread-safe; the other methods belong to the event loop.
+    """register, register_chunks, get and write_update are thread-safe; the other methods belong to the event loop.
 
     The index is weak, so a blob is served for as long as anything holds it. An update's record is kept until the
     supervisor clears it, and is synced at once if it is sampled; is_durable syncs every record before its submission.
@@ -71,13 +71,13 @@ class EvidenceStore:
         self._files_lock = asyncio.Lock()
         self._lock = threading.Lock()
         self._index: weakref.WeakValueDictionary[bytes, Blob] = weakref.WeakValueDictionary()
-        self._large_tensor_sizes: weakref.WeakKeyDictionary[Blob, int] = weakref.WeakKeyDictionary()
+        self.heap_budget = HeapBudget(MAX_LARGE_BLOB_BYTES)
         self._step = -1
         self._resolved_sequence = -1
         self._clearances: dict[bytes, bytes] = {}  # by update id
         self._hops: dict[int, tuple[int, Hop]] = {}  # by id(hop), with the step
         self._bundles: dict[bytes, Bundle] = {}  # by update id, like the records and pins
-        self._tiles: deque[tuple[int, list[Blob]]] = deque(maxlen=MAX_ITEM_COUNT)
+        self._rounds = RoundEvidence(MAX_ITEM_COUNT)
         self._records: dict[bytes, Record] = {record.blobs[0].root: record for record in self._files.load_records()}
         self._pins = {update_id: Pin(record.blobs) for update_id, record in self._records.items()}
 
@@ -99,21 +99,13 @@ class EvidenceStore:
                 indexed.chunks = tuple(max(pair, key=len) for pair in zip(indexed.chunks, blob.chunks, strict=True))
             return indexed
 
-    def register_tensor(self, chunks: Sequence[bytes]) -> Blob:
-        """Index an activation or a gradient. A large one is written to disk only beyond MAX_LARGE_TENSOR_BYTES."""
-        byte_count = sum(map(len, chunks))
-        with self._lock:
-            free_bytes = MAX_LARGE_TENSOR_BYTES - sum(self._large_tensor_sizes.values())
-        if not MAX_SMALL_BLOB_BYTES < byte_count <= free_bytes:
-            return self.register(collect_blob(chunks, self._directory))
-        blob = Blob(tuple(chunks))
-        with self._lock:
-            self._large_tensor_sizes[blob] = byte_count
-        return self.register(blob)
+    def register_chunks(self, chunks: Iterable[Chunk]) -> Blob:
+        """Index a copy of chunks. A large one is written to disk only beyond heap_budget, and may raise OSError."""
+        return self.register(collect_blob(chunks, self._directory, self.heap_budget))
 
     def get(self, root: bytes) -> Blob | None:
         with self._lock:
-            return self._index.get(root)
+            return self._index.get(root) or self._rounds.get_partial_tiles(root)
 
     def retain_hop(self, hop: Hop) -> None:
         self._hops[id(hop)] = (self._step, hop)
@@ -154,12 +146,16 @@ class EvidenceStore:
         blobs = list_update_blobs(update, hops)
         heap_bytes = sum(blob.byte_count for blob in list_spillable(blobs) if blob.root not in term_roots)
         self._bundles[update.update_id] = Bundle(self._step, update.header.sequence, blobs, heap_bytes)
-        self._tiles.append((self._step, [update.header_blob, update.tiles]))
+        self._rounds.add_update(self._step, update)
         for hop in hops:
             self._hops.pop(id(hop), None)
 
-    def retain_aggregate(self, statement: Signed, blobs: list[Blob]) -> None:
-        self._tiles.append((self._step, blobs))
+    def retain_aggregate(self, round_step: int, tile_index: int, blobs: list[Blob]) -> None:
+        self._rounds.add_aggregate(self._step, round_step, tile_index, blobs)
+
+    def release_unchecked_tiles(self, resolved_sequence: int, checked_indices: Collection[int]) -> None:
+        """Call after advance, with the tiles that the supervisor was still checking when it announced that step."""
+        self._rounds.release_tiles(self._step, resolved_sequence, checked_indices)
 
     def apply_retention(self, message: RetainEvidence) -> None:
         """Pin the audited updates until a later message omits them. sync_records makes them durable."""
@@ -184,14 +180,13 @@ class EvidenceStore:
 
     def advance(self, step: int, resolved_sequence: int) -> None:
         self._step = step
-        self._hops = {key: item for key, item in self._hops.items() if item[0] + TILE_STEPS > step}
+        self._hops = {key: item for key, item in self._hops.items() if item[0] + HOP_STEPS > step}
         self._bundles = {
             update_id: bundle
             for update_id, bundle in self._bundles.items()
             if bundle.step + (UPDATE_STEPS if bundle.sequence <= resolved_sequence else UNRESOLVED_STEPS) > step
         }
-        while self._tiles and self._tiles[0][0] + TILE_STEPS <= step:
-            self._tiles.popleft()
+        self._rounds.advance(step)
         for update_id, pin in list(self._pins.items()):
             if pin.unpinned_step == -1:  # it was unpinned after a restart, before this process knew the step
                 pin.unpinned_step = step
@@ -222,7 +217,7 @@ class EvidenceStore:
                 if excess_bytes > 0 and bundle.heap_bytes:
                     await asyncio.to_thread(self._spill_blobs, bundle.blobs)
                     excess_bytes, bundle.heap_bytes = excess_bytes - bundle.heap_bytes, 0
-            tile_blobs = list_spillable({blob for _, blobs in self._tiles for blob in blobs})
+            tile_blobs = list_spillable(self._rounds.list_blobs())
             if sum(blob.byte_count for blob in tile_blobs) > MAX_HEAP_BYTES:
                 await asyncio.to_thread(self._spill_blobs, tile_blobs)
 
@@ -252,5 +247,5 @@ class EvidenceStore:
 
 
 def list_spillable(blobs: Iterable[Blob]) -> list[Blob]:
-    """Return the blobs on the heap, except large tensors. Mapped chunks are a subclass of list."""
+    """Return the blobs on the heap, except large ones. Mapped and budgeted chunks are subclasses of list."""
     return [blob for blob in blobs if type(blob.chunks) is list]

@@ -16,7 +16,6 @@ from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateInput, AggregateStatement
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.tasks import Notifier
-from swarmpipe.storage.spill import collect_blob
 from swarmpipe.transport.endpoint import Priority
 from swarmpipe.worker.averaging.input_window import InputWindow
 from swarmpipe.worker.averaging.round_state import RoundState
@@ -106,7 +105,7 @@ class Aggregator:
         statement, payload, state, blobs = await context.compute.run_beside(
             "averaging", self._aggregate_tile, tile, inputs, parent_state
         )
-        context.evidence.retain_aggregate(statement, blobs)
+        context.evidence.retain_aggregate(self._state.plan.step, tile_index, blobs)
         self._tile_states.add(state)
         self._state.add_published(context.node_id, tile_index, payload, time.monotonic())
         self._publications[tile_index] = Publish(self._state.plan.round_id, tile_index, payload)
@@ -127,7 +126,7 @@ class Aggregator:
         """Return the signed statement, the published payload, the next state and the blobs that an audit needs."""
         context = self._context
         payload, state_bytes = self._compute_aggregate(tile, inputs, parent_state)
-        inputs_blob, state = collect_blob(map(encode, inputs), context.spill_directory), Blob([state_bytes])
+        inputs_blob, state = context.evidence.register_chunks(map(encode, inputs)), Blob([state_bytes])
         statement = AggregateStatement(
             self._state.plan.round_id,
             context.stage_index,

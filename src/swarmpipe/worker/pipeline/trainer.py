@@ -29,7 +29,6 @@ from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runtime.arrays import Floats, Tokens
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.computed_chunks import ComputedChunks
-from swarmpipe.storage.spill import collect_blob
 from swarmpipe.worker.context import ReplicaContext
 from swarmpipe.worker.pipeline.effects import JobKind
 from swarmpipe.worker.pipeline.kept_passes import KeptPass, KeptPasses
@@ -203,7 +202,7 @@ class Trainer:
         self.add_weight_gradients(self.deferred_job_count)
         register = self.context.evidence.register
         try:
-            tiles = register(collect_blob(self.encode_update(), self.context.spill_directory))
+            tiles = self.context.evidence.register_chunks(self.encode_update())
         except FloatingPointError:
             self._drop_accumulator("not_finite")
             return None
@@ -315,7 +314,7 @@ class Trainer:
         visit_tiles(lambda tile: self.accumulator[tile.start : tile.stop].fill(0), self.layout.tiles)
 
     def _register_input(self, blob: Blob | None) -> Blob | None:
-        return blob and self.context.evidence.register_tensor(cast(list[bytes], blob.chunks))
+        return blob and self.context.evidence.register_chunks(cast(list[bytes], blob.chunks))
 
     def _decode_segment(self, blob: Blob | None, index: int, chunks: Chunks) -> Floats:
         config = self.config
@@ -348,7 +347,7 @@ class Trainer:
     def _sign_pass(
         self, hop: Hop, weights: LocalWeights, segments: list[list[bytes]], is_backward: bool, loss: float = 0.0
     ) -> Pass:
-        blob = self.context.evidence.register_tensor(join_segments(self.config, segments)) if segments else None
+        blob = self.context.evidence.register_chunks(join_segments(self.config, segments)) if segments else None
         hop.version = min(hop.version, weights.step)
         receipt = Receipt(
             hop.batch_id,

@@ -28,7 +28,7 @@ from benchmarks.stage_rate import STAGE_INDICES, count_flops
 from swarmpipe.compression.segments import get_positions
 from swarmpipe.config.run import create_config
 from swarmpipe.model.hardware import INSTRUCTION_SETS
-from swarmpipe.model.layout import create_layout
+from swarmpipe.model.layout import create_layout, list_screened_tiles
 from swarmpipe.model.stage import configure_process
 from swarmpipe.protocol.audit_messages import RetainEvidence, ScreenTask, UpdateTask
 from swarmpipe.protocol.session_messages import Sources
@@ -36,7 +36,6 @@ from swarmpipe.replication.catch_up import StageFollower
 from swarmpipe.replication.checkpoints import Checkpoints
 from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.testbed.node.process import restrict_kernels
-from swarmpipe.verification.screens import list_screened_tiles
 from swarmpipe.worker.compute import Urgency
 from swarmpipe.worker.pipeline.scheduler import MAX_FORWARD_PASS_COUNT
 from swarmpipe.worker.pipeline.trainer import Trainer

@@ -109,6 +109,12 @@ def get_block_indices(config: RunConfig, stage_index: int) -> range:
     return range(sum(counts[:stage_index]), sum(counts[: stage_index + 1]))
 
 
+def list_screened_tiles(layout: StageLayout) -> list[Tile]:
+    """Return the tiles of the first block's value matrix: small, and multiplied directly with the stage's input."""
+    matrix = next(matrix for matrix in layout.matrices if matrix.name.endswith("v_proj.weight"))
+    return [tile for tile in layout.tiles if layout.matrices[tile.matrix_index] is matrix]
+
+
 def get_key_value_size(layout: StageLayout) -> int:
     """Return the bytes of one microbatch's queries, keys and values, which a pass holds between forward chunks."""
     config = layout.config

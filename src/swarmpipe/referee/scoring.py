@@ -18,6 +18,7 @@ from swarmpipe.compression.tiles import decode_tile
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.model.evaluation import compute_heldout_loss
+from swarmpipe.model.layout import list_screened_tiles
 from swarmpipe.model.stage import select_precision
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import unpack_ids
@@ -29,7 +30,6 @@ from swarmpipe.runtime.arrays import Floats, Tokens
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.transport.endpoint import Endpoint
 from swarmpipe.verification.materials import ChunkFetcher, MissingWeightsError, UnansweredError, create_requester
-from swarmpipe.verification.screens import list_screened_tiles
 
 WINDOW_STEPS = 16
 SHORT_WINDOW_STEPS = (2, 4)  # a node that has just started to cheat has few bad paths in the whole window

@@ -14,7 +14,7 @@ from swarmpipe.compression.activations import decode_tensor
 from swarmpipe.compression.tiles import decode_tile
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.model.accumulator import PartialAccumulator
-from swarmpipe.model.layout import StageLayout, Tile
+from swarmpipe.model.layout import StageLayout, list_screened_tiles
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.protocol.audit_messages import ReceiptTask, ScreenTask
 from swarmpipe.protocol.blobs import hash_bytes
@@ -182,12 +182,6 @@ def read_backward_receipt(layout: StageLayout, node_id: int, record: HopRecord) 
     ):
         raise ProtocolError("the hop omits a receipt")
     return receipt
-
-
-def list_screened_tiles(layout: StageLayout) -> list[Tile]:
-    """Return the tiles of the first block's value matrix: small, and multiplied directly with the stage's input."""
-    matrix = next(matrix for matrix in layout.matrices if matrix.name.endswith("v_proj.weight"))
-    return [tile for tile in layout.tiles if layout.matrices[tile.matrix_index] is matrix]
 
 
 def measure_change_error(inputs: Floats, claimed: Floats, exact: Floats) -> float:

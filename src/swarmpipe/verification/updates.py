@@ -7,7 +7,7 @@ import numpy as np
 
 from swarmpipe.compression.tiles import decode_tile, encode_tile
 from swarmpipe.model.accumulator import PartialAccumulator
-from swarmpipe.model.layout import Tile
+from swarmpipe.model.layout import Tile, list_screened_tiles
 from swarmpipe.optimization.local import measure_update_scale
 from swarmpipe.protocol.audit_messages import Attestation, ReceiptTask, RecheckTask, UpdateTask
 from swarmpipe.protocol.blobs import hash_bytes
@@ -19,7 +19,6 @@ from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.links import validate_header, validate_hop
 from swarmpipe.verification.materials import MissingWeightsError, WithheldError, gather_in_order
 from swarmpipe.verification.passes import PassReplay, fetch_manifest
-from swarmpipe.verification.screens import list_screened_tiles
 from swarmpipe.verification.sums import check_tile_sum, measure_tile_error
 from swarmpipe.verification.task_context import InvalidTaskError, TaskContext, attribute_errors
 from swarmpipe.verification.tolerances import Errors, measure_cosine, measure_norm, measure_relative_error

@@ -13,6 +13,7 @@ from swarmpipe.coordinator.audit.sampling import Sampler
 from swarmpipe.coordinator.audit.tasks import TaskTracker
 from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
 from swarmpipe.ledger.balance import OpenAudit
+from swarmpipe.model.layout import list_screened_tiles
 from swarmpipe.protocol.audit_messages import (
     Attestation,
     AuditReport,
@@ -38,7 +39,6 @@ from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateStatement, Receipt, Ticket
 from swarmpipe.runlog.entries import AuditOutcomes, AuditSample, StageRecord
 from swarmpipe.runtime.errors import ProtocolError
-from swarmpipe.verification.screens import list_screened_tiles
 
 MESSAGE_TYPES: dict[type[Message], tuple[Role, ...]] = {
     AuditReport: ("worker", "referee"),

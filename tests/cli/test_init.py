@@ -9,6 +9,7 @@ from swarmpipe.operations.run_file import load_run_file
 from swarmpipe.operations.run_template import KEY_DESCRIPTIONS
 from swarmpipe.runlog.lab_directories import LabDirectory
 from tests.cli.commands import get_error, run_command
+from tests.model.test_pretrained import save_model
 
 
 @pytest.fixture
@@ -38,6 +39,18 @@ def test_commented_values_are_the_defaults(tmp_path, dataset, model):
     assert load_run_file(path).config == create_config({"model": model, "stage_count": 4})
 
 
+def test_template_names_every_key(path):
+    keys = {key for descriptions in KEY_DESCRIPTIONS.values() for key in descriptions}
+    assert {key for key in keys if not re.search(rf"^(# )?{key}( = | is unset)", path.read_text(), re.M)} == set()
+
+
+def test_20b_accepts_sequences_of_8192_tokens(tmp_path, dataset):
+    path = tmp_path / "run.toml"
+    run_command("init", path, "--dataset", dataset, "--model=20b", "--stage-count=24")
+    set_value(path, "sequence_length = 8192")
+    assert "is valid" in run_command("init", path)
+
+
 def test_file_saved_on_windows_gives_the_same_run(path):
     expected = load_run_file(path)
     path.write_bytes(b"\xef\xbb\xbf" + path.read_bytes().replace(b"\n", b"\r\n"))
@@ -57,7 +70,7 @@ def test_file_saved_on_windows_gives_the_same_run(path):
         ("vocabulary_size = 100", "set vocabulary_size = 256"),
         ("audit_rate = 0.9\nprobation_audit_rate = 0.5", "is below audit_rate=0.9"),
         ("total_steps = 1", "must exceed warmup_steps"),
-        ("microbatch_size = 5000", "make an activation of"),
+        ("microbatch_size = 50000", "make an activation and gradient of"),
         ('coordinators = ["a:1", "b:1"]', "1, 3 or 5"),
         ('coordinators = ["0.0.0.0:7400"]', "cannot be dialled"),
         ('coordinators = ["https://a:7400"]', "is not HOST:PORT"),
@@ -88,3 +101,14 @@ def test_each_directory_has_only_the_secrets_of_its_role_as_private_files(path):
     assert LabDirectory.open(lab / "coordinator-2").description.coordinators[2].host == "2001:db8::1"
     assert '"https://[2001:db8::1]:7401"' in (lab / "coordinator-2/etcd/etcd.yaml").read_text()
     assert "expected 'coordinator'" in get_error("coordinator", lab / "referee")
+
+
+def test_template_of_a_pretrained_model_shows_its_shape_and_rates(tmp_path, dataset, monkeypatch):
+    save_model(tmp_path / "model")
+    monkeypatch.chdir(tmp_path)
+    path = tmp_path / "configuration/run.toml"
+    run_command("init", path, "--dataset", dataset, "--initial-weights", "model", "--stage-count=2")
+    expected = load_run_file(path).config
+    assert (expected.initial_weights, expected.block_count, expected.weight_decay) == (str(tmp_path / "model"), 5, 0)
+    path.write_text(re.sub(r"^# (\w+ = )", r"\1", path.read_text(), flags=re.MULTILINE))
+    assert load_run_file(path).config == expected

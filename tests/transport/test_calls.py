@@ -139,6 +139,20 @@ def test_invalid_requests_and_replies_name_their_cause_and_keep_the_connection(n
     network.run(run_case)
 
 
+def test_raised_frame_limit_applies_to_open_connections(network):
+    async def run_case():
+        client, server = [await network.start_node(node_id, max_frame_bytes=100_000) for node_id in (100, 101)]
+        connection, message = await client.connect(server.contact), Echo(bytes(500_000))
+        with pytest.raises(UnavailableError, match="exceeding max_frame_bytes=100000"):
+            await connection.call(message, Echo, 30)
+        for node in (client, server):
+            node.raise_frame_limit(600_000)
+            node.raise_frame_limit(1000)
+        assert await connection.call(message, Echo, 30) == message
+
+    network.run(run_case)
+
+
 def test_malformed_fragment_closes_the_connection_with_a_reason(network):
     async def run_case():
         client, server = await network.start_node(100), await network.start_node(101)

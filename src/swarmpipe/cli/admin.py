@@ -128,7 +128,7 @@ def run_steps(arguments: argparse.Namespace) -> None:
     steps = live.execute(lambda client: client.endpoint.call(referee, request, list[int], LIST_TIMEOUT_S))
     losses = {step: f"{loss:.4f}" for step, loss in progress.heldout_losses}
     rows = [(step, losses.get(step, "-"), progress.rollbacks.get(step, "-")) for step in steps]
-    print(format_table([("step", "held-out loss", "rollback to"), *rows], ">>>"))
+    print(format_table([("step", "held-out loss", "copy of step"), *rows], ">>>"))
 
 
 def run_rollback(arguments: argparse.Namespace) -> None:

@@ -7,7 +7,7 @@ from swarmpipe.cli.arguments import Subparsers, add_command, parse_count
 from swarmpipe.config.presets import PRESETS
 from swarmpipe.runtime.errors import UserError
 
-_TEMPLATE_OPTIONS = ("dataset", "model", "stage_count", "coordinator", "referee", "relay")
+_TEMPLATE_OPTIONS = ("dataset", "model", "initial_weights", "stage_count", "coordinator", "referee", "relay")
 
 
 def add_commands(subparsers: Subparsers) -> None:
@@ -19,6 +19,9 @@ def add_commands(subparsers: Subparsers) -> None:
     options = parser.add_argument_group("values for a new FILE")
     options.add_argument("--dataset", metavar="DIR|URL", help="the output of `swarmpipe data prepare`; required")
     options.add_argument("--model", choices=list(PRESETS), help="(default: small)")
+    options.add_argument(
+        "--initial-weights", metavar="DIR|NAME", help="a Hugging Face Llama model to continue (default: random weights)"
+    )
     options.add_argument("--stage-count", metavar="N", type=parse_count, help="(default: 4)")
     options.add_argument(
         "--coordinator", metavar="HOST:PORT", action="append", help="1, 3 or 5 times (default: 127.0.0.1:7400)"
@@ -59,11 +62,11 @@ def write_template(arguments: argparse.Namespace) -> None:
     if arguments.dataset is None:
         raise UserError(f"{arguments.path} does not exist; to write it, give --dataset (see `swarmpipe data prepare`)")
     dataset = resolve_dataset(arguments.dataset, Path.cwd())
-    run_values = {
-        "model": arguments.model or "small",
-        "stage_count": arguments.stage_count or 4,
-        "vocabulary_size": Dataset.open(dataset).vocabulary_size,
-    }
+    run_values = {"model": arguments.model or "small", "stage_count": arguments.stage_count or 4}
+    if arguments.initial_weights is None:
+        run_values["vocabulary_size"] = Dataset.open(dataset).vocabulary_size
+    else:
+        run_values["initial_weights"] = arguments.initial_weights
     coordinators, referee = arguments.coordinator or ["127.0.0.1:7400"], arguments.referee or "127.0.0.1:7450"
     text = render_run_file(run_values, dataset, coordinators, referee, arguments.relay or [])
     check_dataset(parse_run_file(tomllib.loads(text), arguments.path))

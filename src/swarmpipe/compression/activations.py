@@ -16,6 +16,7 @@ from swarmpipe.runtime.arrays import Floats, Payload
 from swarmpipe.runtime.errors import ProtocolError
 
 MAX_EXTRA_BITS = 3  # a value, beyond the nominal size; after the rotation, honest tensors need under 1
+MESSAGE_OVERHEAD_BYTES = 2 << 20  # receipts, permits and tokens
 
 
 def get_nominal_size(config: RunConfig, *, is_gradient: bool) -> int:
@@ -29,6 +30,11 @@ def get_max_tensor_size(config: RunConfig, *, is_gradient: bool) -> int:
     """Return the bytes of the largest microbatch that a receiver accepts."""
     extra_size = config.microbatch_tokens * config.width * MAX_EXTRA_BITS // 8 if config.entropy_coding else 0
     return get_nominal_size(config, is_gradient=is_gradient) + extra_size
+
+
+def get_max_repair_size(config: RunConfig) -> int:
+    """Return the bytes of the pipeline's largest message, a Repair, which holds a whole activation and its gradient."""
+    return MESSAGE_OVERHEAD_BYTES + sum(get_max_tensor_size(config, is_gradient=value) for value in (False, True))
 
 
 def encode_tensor(config: RunConfig, values: Floats, *, is_gradient: bool) -> list[bytes]:

@@ -18,8 +18,8 @@ QUORUM_ACTION = (
     "Another coordinator's dashboard may be current. Saved steps are safe, and training resumes by itself."
 )
 DIVERGENCE_ACTION = (
-    "Choose a step with `swarmpipe admin steps RUN`, run `swarmpipe admin rollback RUN --step N`, and lower the "
-    "learning rate. If the rise is expected, run `swarmpipe admin resume RUN`."
+    "Choose a step with `swarmpipe admin steps RUN`, and run `swarmpipe admin rollback RUN --step N`. If that step "
+    "had the same learning rate, lower it first. If the rise is expected, run `swarmpipe admin resume RUN`."
 )
 REFEREE_ACTION = (
     "Restart `swarmpipe referee`. Until then no cheater is flagged, no held-out loss is measured, and credit with an "

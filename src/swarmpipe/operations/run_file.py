@@ -9,7 +9,7 @@ from typing import Annotated, Any
 
 import msgspec
 
-from swarmpipe.compression.activations import get_nominal_size
+from swarmpipe.compression.activations import get_max_repair_size
 from swarmpipe.config.run import RunConfig, create_config
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.mixture import create_mix
@@ -25,6 +25,7 @@ ETCD_CLIENT_PORT_OFFSET = 1
 ETCD_PEER_PORT_OFFSET = 2
 DASHBOARD_PORT_OFFSET = 3
 MAX_PAYLOAD_BYTES = 30 << 20  # a frame holds 32 MiB, receipts included
+MAX_REPAIR_BYTES = 128 << 20  # workers raise their frame limit to a repair's size, and may buffer 16 frames
 
 
 class _LabTable(msgspec.Struct, forbid_unknown_fields=True):
@@ -127,11 +128,10 @@ def check_config(config: RunConfig) -> None:
         raise UserError(f"probation_audit_rate={config.probation_audit_rate} is below audit_rate={config.audit_rate}")
     if 0 < config.total_steps <= config.warmup_steps:
         raise UserError(f"total_steps={config.total_steps} must exceed warmup_steps={config.warmup_steps}, or be 0")
-    activation_size = max(get_nominal_size(config, is_gradient=is_gradient) for is_gradient in (False, True))
-    if 2 * activation_size > MAX_PAYLOAD_BYTES:  # A repair carries an activation and its gradient.
+    if (repair_size := get_max_repair_size(config)) > MAX_REPAIR_BYTES:
         raise UserError(
             f"microbatch_size={config.microbatch_size} and sequence_length={config.sequence_length} make an "
-            f"activation of {activation_size:,} bytes; the limit is {MAX_PAYLOAD_BYTES // 2:,}"
+            f"activation and gradient of up to {repair_size:,} bytes; the limit is {MAX_REPAIR_BYTES:,}"
         )
     state_size = max(map(get_state_size, create_layout(config, 0).tiles))
     if state_size > MAX_PAYLOAD_BYTES:

@@ -2,9 +2,11 @@
 
 import json
 from collections.abc import Mapping, Sequence
+from pathlib import Path
 from typing import Any
 
 from swarmpipe.config.run import create_config
+from swarmpipe.model.pretrained import resolve_initial_weights
 from swarmpipe.operations.run_file import RUN_FILE_VERSION
 
 KEY_DESCRIPTIONS = {
@@ -12,7 +14,7 @@ KEY_DESCRIPTIONS = {
         "model": "The preset that supplies the defaults below: tiny, small, medium or 20b.",
         "stage_count": "Pipeline stages, 2 to 256. Each needs workers on at least 3 hosts.",
         "seed": "Fixes the initial weights and the order of the data.",
-        "initial_weights": "A Hugging Face Llama directory or Hub name to continue. It sets the shape and the rates.",
+        "initial_weights": "A Hugging Face Llama model to continue; `init --initial-weights` shows the defaults.",
         "vocabulary_size": "At least the dataset's.",
         "width": "Hidden size; a multiple of 16 and of head_width.",
         "feed_forward_width": "SwiGLU hidden size; a multiple of 16.",
@@ -94,7 +96,7 @@ def render_run_file(
     run_values: Mapping[str, Any], dataset: str, coordinators: Sequence[str], referee: str, relays: Sequence[str]
 ) -> str:
     """Return a file that sets run_values and shows every other key, commented out, with its default."""
-    config = create_config(run_values)
+    config = create_config(resolve_initial_weights(run_values, Path.cwd()))
     lines = [
         "# A swarmpipe run. Keys that are commented out show their defaults.",
         "# Estimate it with `swarmpipe plan FILE`; create it with `swarmpipe init FILE --output-directory lab`.",
@@ -123,8 +125,8 @@ def render_run_file(
         for key, description in descriptions.items():
             prefix = "" if key in run_values else "# "
             value = getattr(config, key)
-            assignments = [] if value is None else [f"{prefix}{key} = {_format_value(value)}"]
-            lines += [f"# {description}", *assignments, ""]
+            assignment = f"# {key} is unset." if value is None else f"{prefix}{key} = {_format_value(value)}"
+            lines += [f"# {description}", assignment, ""]
     return "\n".join(lines)
 
 

@@ -35,7 +35,4 @@ def find_divergence(state: RunState, step: int, loss: float) -> str:
     if math.isfinite(loss) and not is_confirmed:
         return ""
     origin = f" from {best[1]:.3f} at step {best[0]}" if best else ""
-    return (
-        f"the held-out loss diverged{origin} to {loss:.3f} at step {step}; "
-        f"`admin rollback RUN --step {best[0] if best else 'N'}` returns, and `admin resume RUN` continues"
-    )
+    return f"the held-out loss diverged{origin} to {loss:.3f} at step {step}"

@@ -125,9 +125,8 @@ class Connection:
         self._loop = asyncio.get_running_loop()
         self._outbox = Outbox(stream)
         self._decoder = FrameDecoder(self)
-        is_anonymous = peer.role == "anonymous" and not stream.is_client
-        self._max_frame_bytes = MAX_ANONYMOUS_FRAME_BYTES if is_anonymous else node.max_frame_bytes
-        self._max_handler_count = MAX_ANONYMOUS_HANDLER_COUNT if is_anonymous else MAX_HANDLER_COUNT
+        self._is_anonymous = peer.role == "anonymous" and not stream.is_client
+        self._max_handler_count = MAX_ANONYMOUS_HANDLER_COUNT if self._is_anonymous else MAX_HANDLER_COUNT
         self._calls: dict[int, asyncio.Future[bytes | bytearray]] = {}
         self._last_call_id = 0
         self._handler_count = 0
@@ -371,6 +370,10 @@ class Connection:
         logger.warning("closing the connection to %s: %s", self, reason)
         self._send_signal(Signal.FAIL, _encode_reason(reason))
         self.stream.close(reason)
+
+    @property
+    def _max_frame_bytes(self) -> int:
+        return MAX_ANONYMOUS_FRAME_BYTES if self._is_anonymous else self._node.max_frame_bytes
 
     def _hold_bytes(self, byte_count: int) -> None:
         node = self._node

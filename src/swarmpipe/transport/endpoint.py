@@ -119,6 +119,10 @@ class Endpoint:
             raise UserError(f"upload_mbps={upload_mbps} must be positive")
         self._node.scheduler.cap = convert_mbps(upload_mbps)
 
+    def raise_frame_limit(self, byte_count: int) -> None:
+        """Send and accept frames of byte_count bytes, on open connections too. The memory limits grow with it."""
+        self._node.max_frame_bytes = max(self._node.max_frame_bytes, byte_count)
+
     def retire_keys(self, generations: Mapping[int, int]) -> None:
         """Refuse the certificates of these nodes below these generations, on open connections too. It is final."""
         for node_id, generation in generations.items():

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any
 
+from swarmpipe.compression.activations import get_max_repair_size
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import configure_process, select_precision
 from swarmpipe.protocol.contact import Contact
@@ -208,6 +209,7 @@ class Worker:
         settings = self.settings
         directory = settings.directory / f"stage-{welcome.stage_index}"
         create_directory(directory)
+        self.endpoint.raise_frame_limit(get_max_repair_size(welcome.config))
         context = ReplicaContext(
             config=welcome.config,
             layout=create_layout(welcome.config, welcome.stage_index),

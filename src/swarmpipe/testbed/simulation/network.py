@@ -275,6 +275,9 @@ class SimulatedEndpoint:
         self.sent_bytes[name] += round(byte_count)
         return (byte_count + FRAME_OVERHEAD_BYTES) / self.interface.upload_rate
 
+    def raise_frame_limit(self, byte_count: int) -> None:
+        assert byte_count <= DEFAULT_MAX_FRAME_BYTES, "the simulator has only the default frame limit"
+
     def retire_keys(self, generations: Mapping[int, int]) -> None:
         assert not generations, "the simulator does not rotate keys"
 

@@ -16,7 +16,7 @@ from swarmpipe.worker.pipeline.state import PipelineState
 
 MAX_ABANDONED_SHARE = 0.3  # of a predecessor's recent activations, beyond which only its complete ones are accepted
 MAX_GRADIENT_STREAM_COUNT = 3  # of one hop, since each costs a recomputation
-NOTICE_TIMEOUT_HOPS = 1.5  # for each stage that a notice may travel
+NOTICE_TIMEOUT_HOPS = 3.0  # for each stage that a notice may travel
 
 
 class Streams:

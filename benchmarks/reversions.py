@@ -8,6 +8,7 @@ faults and mutation can find it.
 
 import argparse
 import contextlib
+import dataclasses
 import functools
 import sys
 from collections.abc import Callable
@@ -97,8 +98,8 @@ def pass_unjudged_audit(original, tracker, entry, cause):
     tracker._record_pass(entry, cause)
 
 
-def assign_no_backup(original, owner, parent_root, backup_target):
-    return original(owner, parent_root, None)
+def assign_no_backup(original, *arguments):
+    return dataclasses.replace(original(*arguments), backup_target=None)
 
 
 def append_without_fencing(original, log, writer_index, index, entry):

@@ -25,6 +25,7 @@ from swarmpipe.coordinator.supervisor.grants import GrantTable
 from swarmpipe.coordinator.supervisor.round import Round
 from swarmpipe.ledger import accounting, escrow
 from swarmpipe.protocol import hop_rules, hosts
+from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.work import Receipt
 from swarmpipe.runlog import state
@@ -95,7 +96,7 @@ def ignore_state_errors(original, config, tile, claimed, expected):
 
 
 def pass_unjudged_audit(original, tracker, entry, cause):
-    tracker._record_pass(entry, cause)
+    tracker._record_pass(entry, cause._replace(node_id=REFEREE_ID))
 
 
 def assign_no_backup(original, *arguments):

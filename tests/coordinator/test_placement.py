@@ -71,3 +71,9 @@ def test_cheap_stage_keeps_spare_replicas():
     loads = create_loads([8, 8])
     loads[0].capacity *= 10
     assert len(plan_moves(loads)) == 3
+
+
+def test_stage_without_three_hosts_gets_a_replica_whose_drain_cannot_end():
+    loads = create_loads([4, 2])
+    loads[0].replicas[0] = msgspec.structs.replace(loads[0].replicas[0], condition="idle")
+    assert plan_moves(loads) == {1000: 1}

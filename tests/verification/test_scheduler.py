@@ -30,7 +30,7 @@ from swarmpipe.runlog.entries import (
     RunFinished,
     TrainingEnded,
 )
-from swarmpipe.runtime.errors import ProtocolError
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 
 
@@ -455,6 +455,8 @@ def test_forfeited_update_is_neither_audited_again_nor_admitted():
     harness = Harness(node_count=3, audit_rate=1.0)
     update = harness.submit()
     harness.report("withheld")
+    with pytest.raises(UnavailableError, match="forfeited"):  # a new session repeats it before the forfeiture is saved
+        harness.audits.on_submitted(update)
     harness.save_step(has_work=False)
     assert not harness.audits.on_submitted(update) and not harness.count_tasks()
     admission = admit_updates(harness.stage.state, 1, harness.stage.members.values())[SUBJECT_ID]

@@ -64,6 +64,13 @@ def test_lost_gradient_frees_the_window(tmp_path):
     assert [fields["reason"] for _, fields in network.events["hop_dropped"]] == ["gradient_timeout"]
 
 
+def test_first_stage_drops_a_lease_with_tokens_of_other_settings(tmp_path):
+    network = Network(tmp_path, [1, 1], 1)
+    network.nodes[100].trainer.config = replace(network.config, microbatch_size=2)
+    network.run_until()
+    assert ["tokens have size" in fields["reason"] for _, fields in network.events["hop_dropped"]] == [True]
+
+
 def test_window_bounds_the_open_microbatches(tmp_path):
     network, counts = Network(tmp_path, [1, 1], 20, max_window_size=3), set()
     network.run_until(lambda: counts.add(len(list_phases(network.nodes[100]))))

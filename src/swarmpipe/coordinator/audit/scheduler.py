@@ -38,7 +38,7 @@ from swarmpipe.protocol.referee_messages import (
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateStatement, Receipt, Ticket
 from swarmpipe.runlog.entries import AuditOutcomes, AuditSample, StageRecord
-from swarmpipe.runtime.errors import ProtocolError
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 
 MESSAGE_TYPES: dict[type[Message], tuple[Role, ...]] = {
     AuditReport: ("worker", "referee"),
@@ -116,6 +116,8 @@ class AuditScheduler:
         node_state.latest_sequence = max(node_state.latest_sequence, header.sequence)
         if sampled_id is not None:
             return True
+        if header.sequence <= self._unsaved.last_sequences.get(update.node_id, -1):  # admission knows only saved ones
+            raise UnavailableError(f"update {header.sequence} of node {update.node_id} is forfeited")
         balance = stage.state.ledger.get_balance(update.node_id)
         is_void = balance.is_forfeited(header.sequence) or self._unsaved.is_closed(update.node_id, header.sequence)
         if is_void or self.sampler.is_cleared(update.update_id, clearance):

@@ -132,5 +132,7 @@ def _select_mover(donor: StageLoad, receiver: StageLoad) -> ReplicaStatus | None
         is_redundant = replica.host_id in host_ids or replica.holder_account in accounts or not replica.may_hold
         return is_redundant, abs(replica.capacity - donor.replica_capacity)
 
-    movers = sorted(working, key=get_rank)
+    # A drain lasts until a later step, so its replicas stay idle for as long as the receiver cannot save.
+    idle = [replica for replica in donor.replicas if replica.condition == "idle"]
+    movers = sorted(working, key=get_rank) + (idle if receiver.host_count < MIN_HOLDER_COUNT else [])
     return next((r for r in movers if count_hosts(o for o in working if o is not r) >= MIN_HOLDER_COUNT), None)

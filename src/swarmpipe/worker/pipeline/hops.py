@@ -256,7 +256,10 @@ class HopLifeCycle:
     def _fail_job(self, open_hop: OpenHop, error: Exception) -> None:
         """A substitute decodes the tensors of two nodes at once, and from a third, so it blames none."""
         hop = open_hop.hop
-        if isinstance(error, ProtocolError) and (hop.forward or not hop.downstream):
+        has_sender = hop.forward or (
+            open_hop.return_contacts and not hop.downstream
+        )  # the first stage's tokens have none
+        if isinstance(error, ProtocolError) and has_sender:
             sender_id = hop.downstream.signer_id if hop.downstream else open_hop.gradient_sender_id
             if sender_id := sender_id if hop.forward else open_hop.return_contacts[0].node_id:
                 self._on_invalid_tensor(sender_id, str(error))

@@ -4,6 +4,7 @@ from blake3 import blake3
 
 from swarmpipe.config.presets import PRESETS
 from swarmpipe.config.run import create_config
+from swarmpipe.model.evaluation import count_evaluated_sequences
 from swarmpipe.model.layout import create_initial_weights, create_layout, get_block_indices
 
 
@@ -40,3 +41,8 @@ def test_initial_weights_depend_on_seed_and_stage_but_not_on_tiling():
 
 def test_initial_weights_are_identical_on_every_machine():
     assert blake3(create_weights(0, width=64, feed_forward_width=176).tobytes()).hexdigest(8) == "79273c227ffe73c4"
+
+
+@pytest.mark.parametrize(("model", "expected_count"), [("tiny", 256), ("20b", 4)])
+def test_reported_loss_uses_fewer_sequences_for_a_large_model(model, expected_count):
+    assert count_evaluated_sequences(create_config({"model": model, "stage_count": 24})) == expected_count

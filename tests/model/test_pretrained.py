@@ -7,9 +7,10 @@ import transformers
 
 from swarmpipe.config.run import create_config
 from swarmpipe.data.tokenizer_export import export_tokenizer
+from swarmpipe.model import pretrained
 from swarmpipe.model.evaluation import compute_heldout_loss
 from swarmpipe.model.export import export_model
-from swarmpipe.model.layout import create_layout, get_block_indices
+from swarmpipe.model.layout import count_parameters, create_layout, get_block_indices
 from swarmpipe.model.pretrained import PretrainedModel, resolve_initial_weights
 from swarmpipe.runtime.errors import UserError
 from tests.testbed.local_runs import read_report, run_command, write_scenario
@@ -95,6 +96,15 @@ def test_contradicting_key_missing_directory_and_other_tokenizer_are_refused(tmp
     model.check_tokenizer(None)
     with pytest.raises(UserError, match="--tokenizer"):
         model.check_tokenizer((tmp_path / "model" / "tokenizer.json").read_text().replace('"A": 65', '"AA": 65'))
+
+
+def test_default_step_interval_follows_the_size_of_a_stage(tmp_path, monkeypatch):
+    save_model(tmp_path / "model")
+    config = resolve_config(tmp_path)
+    assert config.step_interval_s == 1.0
+    monkeypatch.setattr(pretrained, "STAGE_PARAMETERS_PER_SECOND", count_parameters(config) / 120)
+    assert [resolve_config(tmp_path, stage_count=count).step_interval_s for count in (2, 3)] == [60, 40]
+    assert resolve_config(tmp_path, step_interval_s=2.0).step_interval_s == 2.0
 
 
 @pytest.mark.swarm

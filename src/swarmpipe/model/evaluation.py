@@ -7,9 +7,19 @@ import numpy as np
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Precision
-from swarmpipe.model.layout import create_layout
+from swarmpipe.model.layout import count_parameters, create_layout
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.runtime.arrays import Floats, Tokens
+
+MAX_EVALUATED_SEQUENCES = 256
+MIN_EVALUATED_SEQUENCES = 4
+EVALUATION_BUDGET = 2 * 10**12  # parameters times tokens
+
+
+def count_evaluated_sequences(config: RunConfig) -> int:
+    """Return the number of sequences of the reported loss. Losses on different numbers are not comparable."""
+    sequence_count = EVALUATION_BUDGET // (count_parameters(config) * config.sequence_length)
+    return min(MAX_EVALUATED_SEQUENCES, max(MIN_EVALUATED_SEQUENCES, sequence_count))
 
 
 def compute_heldout_loss(

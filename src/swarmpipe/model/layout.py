@@ -143,6 +143,10 @@ def get_kept_size_limit(layout: StageLayout) -> int:
     return 0 if layout.is_last or layout.is_large else layout.config.kept_activation_mib << 20
 
 
+def count_parameters(config: RunConfig) -> int:
+    return sum(create_layout(config, stage_index).parameter_count for stage_index in range(config.stage_count))
+
+
 def create_initial_weights(layout: StageLayout) -> Floats:
     """Return uniform random weights, bit-identical on every CPU.
 

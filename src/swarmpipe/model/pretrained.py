@@ -10,9 +10,10 @@ from typing import TYPE_CHECKING, Any, Literal
 import msgspec
 import numpy as np
 
+from swarmpipe.config.run import RunConfig, create_config
 from swarmpipe.config.types import Count
 from swarmpipe.data.manifest import BYTE_VOCABULARY_SIZE, TOKENIZER_NAME
-from swarmpipe.model.layout import StageLayout
+from swarmpipe.model.layout import StageLayout, count_parameters
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UserError
 
@@ -25,6 +26,8 @@ HUB_FILE_PATTERNS = ["config.json", "tokenizer*.json", "model*.safetensors", "mo
 RATE_PER_WEIGHT_RMS = 1e-3
 LOCAL_RATE_RATIO = 0.03
 PRETRAINED_DEFAULTS = {"weight_decay": 0.0, "warmup_steps": 4, "embedding_rate_ratio": 1.0, "activation_bits": 8}
+# A replica uploads about one byte a parameter in each step, which at 40 Mbps then takes 40% of the interval.
+STAGE_PARAMETERS_PER_SECOND = 2e6
 PRETRAINED_ARITHMETIC = "bf16"  # a model that was not trained in int8 starts 0.009 nats worse in it
 
 
@@ -161,7 +164,14 @@ def resolve_initial_weights(values: Mapping[str, Any], base_directory: Path) -> 
     for key in shape.keys() & values.keys():
         if values[key] != shape[key]:
             raise UserError(f"{key}={values[key]} contradicts the {shape[key]} of initial_weights; remove that key")
-    return {**model.get_defaults(), **values, **shape, "initial_weights": model.location}
+    resolved = {**model.get_defaults(), **values, **shape, "initial_weights": model.location}
+    return {"step_interval_s": _select_step_interval(create_config(resolved)), **resolved}
+
+
+def _select_step_interval(config: RunConfig) -> float:
+    """The preset's interval suits the preset's shape. With larger stages, averaging would fill the uplinks."""
+    parameter_count = count_parameters(config) / config.stage_count
+    return max(config.step_interval_s, float(round(parameter_count / STAGE_PARAMETERS_PER_SECOND)))
 
 
 def _parse_vocabulary(tokenizer_json: str) -> dict[str, int]:

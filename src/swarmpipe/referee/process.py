@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from swarmpipe.data.dataset import Dataset
-from swarmpipe.model.evaluation import compute_heldout_loss
+from swarmpipe.model.evaluation import compute_heldout_loss, count_evaluated_sequences
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import configure_process
 from swarmpipe.protocol.audit_messages import AuditAssignment, AuditReport
@@ -51,9 +51,6 @@ from swarmpipe.verification.materials import MissingWeightsError
 POLL_INTERVAL_S = 0.5
 USAGE_INTERVAL_S = 5.0
 MAX_CONNECTIONS = 4096
-MAX_EVALUATED_SEQUENCES = 256
-MIN_EVALUATED_SEQUENCES = 4
-EVALUATION_BUDGET = 2 * 10**12  # parameters times tokens
 EVALUATION_IDLE_RATIO = 3
 
 
@@ -267,8 +264,7 @@ class Referee:
     async def _evaluate_steps(self, thread: AccountedThread) -> None:
         """Evaluate the latest step, idling in between. Steps are skipped when they come faster."""
         config, stages = self._state.get_config(0), self._stages  # losses stay comparable when the shape changes
-        sequence_cost = sum(stage.layout.parameter_count for stage in stages) * config.sequence_length
-        sequence_count = min(MAX_EVALUATED_SEQUENCES, max(MIN_EVALUATED_SEQUENCES, EVALUATION_BUDGET // sequence_cost))
+        sequence_count = count_evaluated_sequences(config)
 
         def evaluate() -> float:
             tokens = self._dataset.read_heldout(config, "report", sequence_count)

@@ -8,7 +8,7 @@ import msgspec
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.dataset import Dataset
-from swarmpipe.model.evaluation import compute_heldout_loss
+from swarmpipe.model.evaluation import compute_heldout_loss, count_evaluated_sequences
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import configure_process
 from swarmpipe.protocol.session_messages import StepSummary
@@ -18,7 +18,6 @@ from swarmpipe.testbed.history import append_history
 from swarmpipe.testbed.layout import DISK_FILE_NAME, get_dataset_location, get_node_directory, load_manifest
 from swarmpipe.testbed.plan import REFEREE_NAME
 
-REPORT_SEQUENCE_COUNT = 256
 RECENT_STEP_COUNT = 4
 
 Histories = Sequence[Sequence[StepSummary]]  # the latest saved steps of each stage
@@ -40,7 +39,7 @@ def record_final_loss(directory: Path, config: RunConfig, histories: Histories) 
     """Append to the history the held-out loss of the latest step that this machine's disks rebuild, if any."""
     node_directories = [get_node_directory(directory, REFEREE_NAME), *directory.glob("workers/*")]
     dataset = Dataset.open(get_dataset_location(directory, load_manifest(directory).scenario))
-    tokens = dataset.read_heldout(config, "report", REPORT_SEQUENCE_COUNT)
+    tokens = dataset.read_heldout(config, "report", count_evaluated_sequences(config))
     configure_process(thread_count=1)
 
     def get_weights(stage_index: int) -> Floats:

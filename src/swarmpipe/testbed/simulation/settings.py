@@ -31,7 +31,7 @@ def get_polling_constants(tick_interval_s: float) -> dict[tuple[str, str], objec
         ("swarmpipe.coordinator.supervisor.service", "TICK_INTERVAL_S"): tick_interval_s,
         ("swarmpipe.coordinator.supervisor.service", "STALL_THRESHOLD_S"): max(0.5, 2 * tick_interval_s),
         ("swarmpipe.coordinator.leader.service", "POLL_INTERVAL_S"): 4 * tick_interval_s,
-        ("swarmpipe.referee.process", "MAX_EVALUATED_SEQUENCES"): 1,
+        ("swarmpipe.model.evaluation", "MAX_EVALUATED_SEQUENCES"): 1,
     }
 
 

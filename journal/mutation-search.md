@@ -65,6 +65,10 @@ None of these was on the list of known faults. A seed refers to the code at the 
 | 1 in 3,000 | Batches were leased twice | The leader leased after training had ended, when all leases were closed |
 | 0.3% | Honest neighbours rejected each other | They adopted a new microbatch size at different moments |
 | 1 in 400 | An honest aggregator was penalized | The leader moved it during its duty |
+| 1 in 4,000 | An honest first-stage replica crashed | It blamed the sender of a lease with tokens of new settings, and a lease has no sender |
+| 1 in 13,000 | A forged update entered a step unsampled | Its node submitted it again after the forfeiture, but before the log had that |
+| 1 in 13,000 | No step was ever saved again | The only spare replica was draining, and a drain ends at a later step |
+| 1 in 13,000 | An honest node was excluded for two minutes | A reset lost the assignment that would have cleared it |
 
 More than half needed no cheater. The most productive oracle was the cheapest: an honest node must never reject an
 honest node's message, and must get no penalty in a run without faults. It fires at the first wrong attribution, long

@@ -5,6 +5,7 @@ import asyncio
 import msgspec
 import pytest
 
+from swarmpipe.protocol.audit_messages import AuditAssignment, ScreenTask
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.protocol.referee_messages import RefereeStarted
 from swarmpipe.runlog.entries import FinishRequested, RollbackRequested
@@ -96,3 +97,20 @@ def test_repeated_offenses_do_not_prolong_the_settlement(simulation):
     offender.node = msgspec.structs.replace(offender.node, cheat=CheaterGroup(strategy="mutate_messages"))
     offender.process.create_task(send_invalid_messages())
     simulation.wait_until(lambda: oracle.entry_counts["RunFinished"], lambda: "the end of the run")
+
+
+def test_tasks_are_repeated_when_the_connection_to_the_referee_is_reset(simulation):
+    world, task_ids = simulation.world, []
+    (endpoint,) = world.network.endpoints[world.machines[REFEREE_NAME]]
+
+    def lose_assignment(connection, assignment):
+        if isinstance(assignment.task, ScreenTask):  # it is tried only once
+            return
+        task_ids.append(assignment.task_id)
+        if len(task_ids) == 1:
+            connection.close()
+
+    endpoint.register(AuditAssignment, lose_assignment, ["coordinator"])
+    simulation.wait_until(lambda: task_ids, lambda: "a task")
+    world.scheduler.run_until(world.scheduler.now + 1)
+    assert task_ids.count(task_ids[0]) == 2

@@ -231,6 +231,8 @@ class SupervisorService:
         )
 
     def _handle_close(self, connection: Connection) -> None:
+        if connection.peer.role == "referee" and not connection.is_retiring:  # it may have lost tasks or reports
+            self._handle_referee_start(connection, RefereeStarted())
         node = self._state.nodes.get(connection.peer.node_id)
         if node and node.stage_index in self.supervisors and self._endpoint.get_connection(node.node_id) is None:
             self._get_supervisor(node.stage_index).remove_member(node.node_id, "disconnected")

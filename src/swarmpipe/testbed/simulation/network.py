@@ -306,7 +306,8 @@ class SimulatedEndpoint:
                 connection.close("the endpoint closed")
 
     def dial_address(self, host: str, port: int) -> SimulatedConnection:
-        if self.is_closed or (remote := self.network.listeners.get((host, port))) is None:
+        remote = self.network.listeners.get((host, port))
+        if self.is_closed or remote is None or (remote.is_closed and not remote.is_silent):
             raise UnavailableError(f"cannot connect to {host}:{port}")
         local_end, remote_end = SimulatedConnection(self, remote), SimulatedConnection(remote, self)
         local_end.other, remote_end.other = remote_end, local_end

@@ -1,7 +1,7 @@
 """The tensors that cross a stage boundary, activations and their gradients, in the format that the run selects.
 
-A tensor is a list of independent chunks of ACTIVATION_CHUNK_ROWS rows. variable_rate.py is the default format, and
-fixed_rate.py the one for entropy_coding=false.
+A tensor is a list of chunks of ACTIVATION_CHUNK_ROWS rows. A part of it can be decoded if it starts at a multiple of
+count_context_chunks. variable_rate.py is the default format, and fixed_rate.py the one for entropy_coding=false.
 """
 
 from collections.abc import Sequence
@@ -37,17 +37,24 @@ def get_max_repair_size(config: RunConfig) -> int:
     return MESSAGE_OVERHEAD_BYTES + sum(get_max_tensor_size(config, is_gradient=value) for value in (False, True))
 
 
+def count_context_chunks(config: RunConfig) -> int:
+    """Return the size of the groups in which a chunk depends on those before it."""
+    return max(1, config.context_rows // ACTIVATION_CHUNK_ROWS)
+
+
 def encode_tensor(config: RunConfig, values: Floats, *, is_gradient: bool) -> list[bytes]:
     """Encode values[..., width]. Raises FloatingPointError if a value is non-finite or of the order of 2**40."""
     if config.entropy_coding:
-        return variable_rate.encode_rows(_flatten_rows(values), _get_bits(config, is_gradient), is_gradient)
+        return variable_rate.encode_rows(
+            _flatten_rows(values), _get_bits(config, is_gradient), is_gradient, config.context_rows
+        )
     return fixed_rate.encode_rows(_flatten_rows(values), int(config.activation_bits))
 
 
 def decode_tensor(config: RunConfig, chunks: Sequence[Payload], width: int | None = None) -> Floats:
     """Return [row_count, width], by default config.width. Raises ProtocolError if a chunk is malformed."""
     if config.entropy_coding:
-        return variable_rate.decode_rows(chunks, width or config.width)
+        return variable_rate.decode_rows(chunks, width or config.width, config.context_rows)
     return fixed_rate.decode_rows(chunks, width or config.width, int(config.activation_bits))
 
 
@@ -61,7 +68,9 @@ def measure_tensor_excess(config: RunConfig, chunks: Sequence[Payload], exact: F
     if len(chunks) * ACTIVATION_CHUNK_ROWS != len(rows):
         raise ProtocolError(f"chunk_count={len(chunks)} does not match row_count={len(rows)}")
     if config.entropy_coding:
-        return variable_rate.measure_excess(chunks, rows, _get_bits(config, is_gradient), is_gradient)
+        return variable_rate.measure_excess(
+            chunks, rows, _get_bits(config, is_gradient), is_gradient, config.context_rows
+        )
     return fixed_rate.measure_excess(chunks, rows, int(config.activation_bits))
 
 

@@ -1,15 +1,16 @@
 """Entropy-coded quantizer for activations and their gradients. `bits` sets the noise, and the data set the size.
 
-Each chunk of ACTIVATION_CHUNK_ROWS rows is encoded alone:
-
 1. A Hadamard rotation, seeded by the data, spreads outlier channels and makes each row nearly Gaussian.
-2. An activation row is predicted from the chunk's center and from the most similar earlier row.
+2. Each row is predicted as a sparse weighted sum of the earlier rows in its group of context_rows.
 3. The residual is rounded to uniform steps with subtractive dither, which never clips and has no bias.
-4. Static prefix codes take the integers to within 0.15 bit of their entropy.
+4. A range coder takes the integers to their entropy.
 
-Independent Gaussian rows take about `bits` bits a value, at an SNR of 6.02 * bits - 1.53 dB. Similar activation rows
-and uneven gradient rows take fewer. Every result is bit-identical on every CPU. native/variable_codec.h defines the
-byte layout, and journal/entropy-coding.md gives the gain of each step.
+Independent Gaussian rows take about `bits` bits a value, at an SNR of 6.02 * bits - 1.53 dB. Similar rows and uneven
+gradient rows take fewer. Every result is bit-identical on every CPU. native/predictive_codec.h defines the byte layout,
+and journal/row-prediction.md gives the gain of each step.
+
+context_rows=0 selects the format of 0.2.0, in native/variable_codec.h. Its chunks are independent: an activation row is
+predicted from the chunk's center and one earlier row, and the integers take prefix codes.
 """
 
 import itertools
@@ -26,8 +27,8 @@ from swarmpipe.runtime.arrays import Floats, Payload
 from swarmpipe.runtime.errors import ProtocolError
 
 GAUSSIAN_RANGE = math.sqrt(2 * math.pi * math.e)  # a step of this many deviations / 2**bits has an entropy of bits
-_MAX_HEADER_SIZE = 256
-_MAX_BYTES_PER_VALUE = 3
+_MAX_HEADER_SIZE = 80_000  # with every reference at its longest
+_MAX_BYTES_PER_VALUE = 4
 _TYPICAL_HEADER_SIZE = 100
 _CODING_OVERHEAD_BITS = 0.15
 
@@ -38,27 +39,31 @@ def estimate_size(row_count: int, width: int, bits: float) -> int:
     return header_size + math.ceil(row_count * width * (bits + _CODING_OVERHEAD_BITS) / 8)
 
 
-def encode_rows(rows: Floats, bits: float, is_gradient: bool) -> list[bytes]:
+def encode_rows(rows: Floats, bits: float, is_gradient: bool, context_rows: int = 0) -> list[bytes]:
     """Encode contiguous rows[row_count, width]. Raises FloatingPointError if a value is non-finite or above 2**40."""
     offsets = np.zeros(len(rows) // ACTIVATION_CHUNK_ROWS + 1, np.int64)
     payload = np.empty(len(offsets) * _MAX_HEADER_SIZE + rows.size * _MAX_BYTES_PER_VALUE, np.uint8).data
-    quantizers.encode_variable(rows, payload, offsets, GAUSSIAN_RANGE / 2**bits, is_gradient)
+    quantizers.encode_variable(rows, payload, offsets, context_rows, GAUSSIAN_RANGE / 2**bits, is_gradient)
     return [payload[start:stop].tobytes() for start, stop in itertools.pairwise(offsets.tolist())]
 
 
-def decode_rows(chunks: Sequence[Payload], width: int) -> Floats:
+def decode_rows(chunks: Sequence[Payload], width: int, context_rows: int = 0) -> Floats:
     """Return [row_count, width]. Raises ProtocolError if a chunk is malformed."""
     rows = np.empty((len(chunks) * ACTIVATION_CHUNK_ROWS, width), np.float32)
     with _join_chunks(chunks) as (payload, offsets):
-        quantizers.decode_variable(rows, payload, offsets)
+        quantizers.decode_variable(rows, payload, offsets, context_rows)
     return rows
 
 
-def measure_excess(chunks: Sequence[Payload], exact: Floats, bits: float, is_gradient: bool) -> Floats:
+def measure_excess(
+    chunks: Sequence[Payload], exact: Floats, bits: float, is_gradient: bool, context_rows: int = 0
+) -> Floats:
     """Return each row's L2 distance from `exact` to cells that are no wider than `exact` and `bits` justify."""
     excesses = np.empty(len(exact), np.float32)
     with _join_chunks(chunks) as (payload, offsets):
-        quantizers.measure_variable_excess(exact, payload, offsets, excesses, GAUSSIAN_RANGE / 2**bits, is_gradient)
+        quantizers.measure_variable_excess(
+            exact, payload, offsets, excesses, context_rows, GAUSSIAN_RANGE / 2**bits, is_gradient
+        )
     return excesses
 
 

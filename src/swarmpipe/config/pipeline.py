@@ -12,12 +12,15 @@ ACTIVATION_CHUNK_ROWS = 32
 
 class PipelineConfig(ModelConfig, frozen=True, kw_only=True):
     microbatch_size: Count  # sequences
-    # create_config supplies the defaults of the next three. Those given here are for runs stored without them.
+    # create_config supplies the defaults of the next four. Those given here are for runs stored without them.
     activation_bits: Annotated[float, Meta(ge=3, le=8)]
     gradient_bits: Annotated[float, Meta(ge=2, le=8)] = 8.0
     # False selects the fixed-rate format, with activation_bits in both directions. It takes half the CPU time and 1.5
     # times the upload, so it suits only narrow models on compute-bound swarms; journal/entropy-coding.md.
     entropy_coding: bool = False
+    # With entropy coding, a row is predicted from earlier rows of its sequence, in groups of at most this many. 0 selects
+    # the format of 0.2.0, which has the same noise and takes more upload but less CPU time; journal/row-prediction.md.
+    max_context_rows: Annotated[int, Meta(ge=0, le=512, multiple_of=ACTIVATION_CHUNK_ROWS)] = 0
     max_staleness: Annotated[int, Meta(ge=1, le=16)] = 2
     successor_count: Annotated[int, Meta(ge=1, le=32)] = 6
     # A fixed ratio of a microbatch's queueing time to its service time, in place of the one that the swarm chooses.
@@ -45,6 +48,13 @@ class PipelineConfig(ModelConfig, frozen=True, kw_only=True):
             )
         if not self.entropy_coding and self.activation_bits % 1:
             raise ValueError(f"activation_bits={self.activation_bits} must be an integer with entropy_coding=false")
+
+    @property
+    def context_rows(self) -> int:
+        """Rows that are encoded together, or 0 if chunks are independent. It divides a sequence chunk."""
+        length = self.sequence_length // self.sequence_chunk_count
+        candidates = range(ACTIVATION_CHUNK_ROWS, self.max_context_rows + 1, ACTIVATION_CHUNK_ROWS)
+        return max((count for count in candidates if length % count == 0), default=0) if self.entropy_coding else 0
 
     @property
     def has_long_passes(self) -> bool:

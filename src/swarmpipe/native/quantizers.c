@@ -1,8 +1,8 @@
 /* The activation and tile quantizers. They use only exactly rounded operations in a fixed order, and setup.py disables
    fused multiply-add, so their results are bit-identical on every little-endian CPU. */
 #include "activation_codec.h"
+#include "predictive_codec.h"
 #include "tile_codec.h"
-#include "variable_codec.h"
 
 /* sum_row_squares(values, sums) */
 KERNEL(sum_row_squares, "fF") {

@@ -15,9 +15,22 @@ def encode_activations(values: Floats, payload: bytearray, bits: int, /) -> None
 def decode_activations(values: Floats, payload: bytes, bits: int, /) -> None: ...
 def measure_excess(exact: Floats, payload: bytes, excesses: Floats, bits: int, /) -> None: ...
 def encode_variable(
-    values: Floats, payload: memoryview, offsets: NDArray[np.int64], step_ratio: float, is_gradient: bool, /
+    values: Floats,
+    payload: memoryview,
+    offsets: NDArray[np.int64],
+    context_rows: int,
+    step_ratio: float,
+    is_gradient: bool,
+    /,
 ) -> None: ...
-def decode_variable(values: Floats, payload: bytes, offsets: NDArray[np.int64], /) -> None: ...
+def decode_variable(values: Floats, payload: bytes, offsets: NDArray[np.int64], context_rows: int, /) -> None: ...
 def measure_variable_excess(
-    exact: Floats, payload: bytes, offsets: NDArray[np.int64], excesses: Floats, step_ratio: float, is_gradient: bool, /
+    exact: Floats,
+    payload: bytes,
+    offsets: NDArray[np.int64],
+    excesses: Floats,
+    context_rows: int,
+    step_ratio: float,
+    is_gradient: bool,
+    /,
 ) -> None: ...

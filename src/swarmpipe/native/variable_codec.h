@@ -208,12 +208,11 @@ INLINE bool decode_records(VariableCodec variable, const uint8_t *chunk, Size si
            get_stream_size(streams.words[1]) == size - second_start;
 }
 
-DISPATCHED bool decode_variable_chunk(VariableCodec variable, const uint8_t *chunk, Size size, float *values) {
+/* Turns variable.decoded into the rows of a chunk. */
+INLINE void restore_decoded_rows(VariableCodec variable, const VariableHeader *header, float *values) {
     Codec codec = variable.codec;
-    VariableHeader header;
-    if (!decode_records(variable, chunk, size, &header)) return false;
-    seed_rotation(codec.rotation, header.seed);
-    float unit = create_float(header.exponent << 23);
+    seed_rotation(codec.rotation, header->seed);
+    float unit = create_float(header->exponent << 23);
     for (int index = 1; index < RECORD_COUNT; index++) {
         float *restrict row = codec.records;
         const float *decoded = variable.decoded + index * codec.width;
@@ -222,25 +221,22 @@ DISPATCHED bool decode_variable_chunk(VariableCodec variable, const uint8_t *chu
         invert_rotation(codec.rotation, row);
         memcpy(values + (index - 1) * codec.width, row, 4 * codec.width);
     }
-    return true;
 }
 
 /* A decoded value is within half a step of the exact one, whatever its prediction. So only the step needs a check:
    a cell is as wide as the declared step, and at most as wide as the step that `exact` justifies. */
-DISPATCHED bool measure_variable_chunk(VariableCodec variable, const uint8_t *chunk, Size size, const float *exact,
-                                       float *excesses) {
+INLINE void measure_decoded_rows(VariableCodec variable, const VariableHeader *header, const float *exact,
+                                 float *excesses) {
     Codec codec = variable.codec;
-    VariableHeader header;
-    if (!decode_records(variable, chunk, size, &header)) return false;
-    float magnitude = normalize_rows(codec, exact, header.seed), steps[RECORD_COUNT] = {0}, unit = 1;
+    float magnitude = normalize_rows(codec, exact, header->seed), steps[RECORD_COUNT] = {0}, unit = 1;
     if (magnitude >= MIN_MAGNITUDE && magnitude <= MAX_ACTIVATION_SCALE) {
         unit = create_float(get_float_bits(magnitude) >> 23 << 23);
         compute_steps(variable, steps);
     }
-    float ratio = create_float(header.exponent << 23) / unit;
+    float ratio = create_float(header->exponent << 23) / unit;
     for (int index = 1; index < RECORD_COUNT; index++) {
         const float *record = codec.records + index * codec.width, *decoded = variable.decoded + index * codec.width;
-        float bound = HALF_CELL * MIN(get_step(header.steps[index]) * ratio, steps[index] * STEP_ROUNDING);
+        float bound = HALF_CELL * MIN(get_step(header->steps[index]) * ratio, steps[index] * STEP_ROUNDING);
         for (Size column = 0; column < codec.width; column++) {
             float excess = fabsf(record[column] - (decoded[column] + codec.center[column]) * ratio) - bound;
             codec.scratch[column] = excess < 0 ? 0 : excess;
@@ -248,7 +244,35 @@ DISPATCHED bool measure_variable_chunk(VariableCodec variable, const uint8_t *ch
         float excess = sqrtf(sum_products(codec.scratch, codec.scratch, codec.width)) * unit;
         excesses[index - 1] = isnan(excess) ? INFINITY : excess;
     }
+}
+
+/* Decodes into values, or with excesses measures against them. */
+DISPATCHED bool read_variable_chunk(VariableCodec variable, const uint8_t *chunk, Size size, float *values,
+                                    float *excesses) {
+    VariableHeader header;
+    if (!decode_records(variable, chunk, size, &header)) return false;
+    if (excesses)
+        measure_decoded_rows(variable, &header, values, excesses);
+    else
+        restore_decoded_rows(variable, &header, values);
     return true;
+}
+
+/* arrays are values, payload, offsets and, to MEASURE, excesses. */
+static const char *check_chunk_arrays(Action action, const Array *arrays, Size max_chunk_size, float step_ratio) {
+    Array values = arrays[0], payload = arrays[1];
+    const int64_t *offsets = arrays[2].data;
+    Size width = values.column_count, chunk_count = values.row_count / CHUNK_ROWS;
+    REQUIRE(width > 0 && width % 16 == 0 && values.row_count % CHUNK_ROWS == 0 && payload.row_count == 1);
+    REQUIRE(has_shape(arrays[2], 1, chunk_count + 1) && offsets[0] == 0 && step_ratio >= 0 && step_ratio <= 1.1f);
+    REQUIRE(action != MEASURE || has_shape(arrays[3], 1, values.row_count));
+    if (action == ENCODE) {
+        REQUIRE(payload.column_count >= chunk_count * max_chunk_size);
+    } else {
+        for (Size index = 0; index < chunk_count; index++)
+            REQUIRE(offsets[index] <= offsets[index + 1] && offsets[index + 1] <= payload.column_count);
+    }
+    return NULL;
 }
 
 /* Chunk i occupies payload[offsets[i] : offsets[i + 1]]. ENCODE writes offsets. */
@@ -256,14 +280,8 @@ static const char *process_variable_chunks(Action action, const Array *arrays, f
     Array values = arrays[0], payload = arrays[1];
     int64_t *offsets = arrays[2].data;
     Size width = values.column_count, chunk_count = values.row_count / CHUNK_ROWS, max_size = get_max_chunk_size(width);
-    REQUIRE(width > 0 && width % 16 == 0 && values.row_count % CHUNK_ROWS == 0 && payload.row_count == 1);
-    REQUIRE(has_shape(arrays[2], 1, chunk_count + 1) && offsets[0] == 0 && step_ratio >= 0 && step_ratio <= 1.1f);
-    if (action == ENCODE) {
-        REQUIRE(payload.column_count >= chunk_count * max_size);
-    } else {
-        for (Size index = 0; index < chunk_count; index++)
-            REQUIRE(offsets[index] <= offsets[index + 1] && offsets[index + 1] <= payload.column_count);
-    }
+    const char *error = check_chunk_arrays(action, arrays, max_size, step_ratio);
+    if (error) return error;
     void *allocation = malloc(64 + 4 * width * (CODEC_ROW_COUNT + RECORD_COUNT) + round_up(2 * max_size, 64));
     REQUIRE(allocation != NULL);
     float *buffer = align_allocation(allocation);
@@ -278,19 +296,8 @@ static const char *process_variable_chunks(Action action, const Array *arrays, f
         float *excesses = action == MEASURE ? (float *)arrays[3].data + index * CHUNK_ROWS : NULL;
         if (action == ENCODE) offsets[index + 1] = offsets[index] + encode_variable_chunk(variable, rows, chunk);
         Size size = offsets[index + 1] - offsets[index];
-        is_valid = action == ENCODE   ? size > 0
-                   : action == DECODE ? decode_variable_chunk(variable, chunk, size, rows)
-                                      : measure_variable_chunk(variable, chunk, size, rows, excesses);
+        is_valid = action == ENCODE ? size > 0 : read_variable_chunk(variable, chunk, size, rows, excesses);
     }
     free(allocation);
     return is_valid ? NULL : OUT_OF_RANGE;
-}
-
-/* Each takes (values[rows, width], the concatenated chunks, offsets, ..., step_ratio, is_gradient). */
-KERNEL(encode_variable, "fBInn") { return process_variable_chunks(ENCODE, arrays, numbers[0], numbers[1]); }
-KERNEL(decode_variable, "Fbi") { return process_variable_chunks(DECODE, arrays, 0, false); }
-
-KERNEL(measure_variable_excess, "fbiFnn") {
-    REQUIRE(has_shape(arrays[3], 1, arrays[0].row_count));
-    return process_variable_chunks(MEASURE, arrays, numbers[0], numbers[1]);
 }

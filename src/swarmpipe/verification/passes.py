@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from swarmpipe.compression.activations import decode_tensor, encode_tensor
+from swarmpipe.compression.activations import count_context_chunks, decode_tensor, encode_tensor
 from swarmpipe.compression.segments import scale_gradient
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.config.run import RunConfig
@@ -166,7 +166,9 @@ class PassReplay:
 
     async def _check_tolerances(self, accumulator: Accumulator | None) -> None:
         context, receipt, chunk_count = self._context, self.receipt, self._chunk_count
-        window_size = chunk_count if context.materials.is_referee else max(1, int(chunk_count * OUTPUT_WINDOW_SHARE))
+        group_size = count_context_chunks(context.config)
+        group_count = max(1, int(chunk_count // group_size * OUTPUT_WINDOW_SHARE))
+        window_size = chunk_count if context.materials.is_referee else group_count * group_size
         generator = context.create_random(f"window {receipt.batch_id} {receipt.is_backward}")
         window_start = generator.randrange(0, chunk_count, window_size)
         window = range(window_start, min(window_start + window_size, chunk_count))

@@ -53,6 +53,9 @@ class EmulatedLink(ShapedLink):
 
     def _count_extra_bytes(self, message: msgspec.Struct) -> float:
         if isinstance(message, Chunks):
+            with contextlib.suppress(ProtocolError):
+                decode_tensor(self._config, message.chunks)
+                return (self.tensor_weight - 1) * sum(map(len, message.chunks))
             return sum(map(self._count_extra_chunk_bytes, message.chunks))
         byte_count = 0.0
         for name in message.__struct_fields__:
@@ -72,9 +75,6 @@ class EmulatedLink(ShapedLink):
         with contextlib.suppress(ProtocolError):
             decode(chunk, list[object])  # any other record
             return 0.0
-        with contextlib.suppress(ProtocolError):
-            decode_tensor(self._config, [chunk])
-            return (self.tensor_weight - 1) * len(chunk)
         return (self._tile_weight - 1) * len(chunk)
 
 

@@ -18,7 +18,7 @@ class PipelineConfig(ModelConfig, frozen=True, kw_only=True):
     # False selects the fixed-rate format, with activation_bits in both directions. It takes half the CPU time and 1.5
     # times the upload, so it suits only narrow models on compute-bound swarms; journal/entropy-coding.md.
     entropy_coding: bool = False
-    # With entropy coding, a row is predicted from earlier rows of its sequence, in groups of at most this many. 0 selects
+    # Entropy coding predicts a row from earlier rows of its sequence, in groups of at most this many. 0 selects
     # the format of 0.2.0, which has the same noise and takes more upload but less CPU time; journal/row-prediction.md.
     max_context_rows: Annotated[int, Meta(ge=0, le=512, multiple_of=ACTIVATION_CHUNK_ROWS)] = 0
     max_staleness: Annotated[int, Meta(ge=1, le=16)] = 2

@@ -65,6 +65,18 @@ def test_loss_of_the_latest_state_is_counted_as_a_rollback_and_of_all_copies_as_
     assert (get_lineage(stage).rollback_count, get_lineage(stage).reset_count) == (1, 1)
 
 
+def test_backup_that_takes_longer_than_a_step_still_prevents_a_reset():
+    stage, backups = ScriptedStage(), []
+    for member in stage.members.values():
+        member.send_backup = lambda target, root: backups.append((stage.state.step, target, root))
+    stage.save_steps(4)
+    for _, target, root in (backup for backup in backups if backup[0] == 0):
+        target.hold_backup(root)
+    stage.supervisor.remove_member(100, "disconnected")
+    stage.save_steps()
+    assert get_lineage(stage).reset_count == 0 < get_lineage(stage).rollback_count
+
+
 def test_aggregator_cannot_reset_a_state(stage):
     member, previous = stage.members[100], get_lineage(stage).tiles
     create_statement = member.create_statement

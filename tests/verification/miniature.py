@@ -85,8 +85,8 @@ class Miniature:
             if hops:
                 hop.upstream = hops[-1].forward.signed_receipt
                 hop.input = trainer.context.evidence.register(hops[-1].forward.output)
-            if not trainer.layout.is_last:
-                trainer.run_forward(hop)
+            for index in range(0 if trainer.layout.is_last else config.sequence_chunk_count):
+                trainer.run_forward(hop, index)
             hops.append(hop)
         grant, successor = self.signers[0].sign(Grant(batch_id, 0, pack_ids(NODE_IDS), hash_bytes(tokens), [])), None
         for trainer, hop in zip(self.trainers[::-1], hops[::-1], strict=True):
@@ -94,7 +94,8 @@ class Miniature:
             if successor:
                 hop.downstream = successor.backward.signed_receipt
                 hop.gradient = trainer.context.evidence.register(successor.backward.output)
-            trainer.run_backward(hop)
+            for index in reversed(range(config.sequence_chunk_count)):
+                trainer.run_backward(hop, index)
             successor = hop
         return hops
 

@@ -45,8 +45,8 @@ class TileRecord(Record, frozen=True):
     aggregator_id: int = 0  # of this step; 0 if the tile got a zero update
     state_root: bytes = b""
     state_holder_id: int = 0
-    backup_root: bytes = b""  # an earlier state, which another replica has confirmed
-    backup_holder_id: int = 0
+    backup_root: bytes = b""  # an earlier state
+    backup_holder_id: int = 0  # 0 until a replica has confirmed that state
     is_state_reset: bool = False  # this step restarted the optimizer state from zero, because every copy was lost
     parent_state_root: bytes | None = None  # what state_root was computed from; None before 0.3.0
 

@@ -23,6 +23,7 @@ class Urgency(IntEnum):
     UPDATE = 0
     SCREEN = 1
     PASS = 2
+    IDLE = 3
 
 
 class JobTimes(NamedTuple):

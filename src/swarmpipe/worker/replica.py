@@ -12,6 +12,7 @@ from swarmpipe.protocol.session_messages import Heartbeat, StageView
 from swarmpipe.replication.download import select_chunks
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.storage.files import delete_directory
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.worker.audit.auditor import Auditor
@@ -51,6 +52,7 @@ class Replica:
         self.is_audit_only = False  # it serves evidence, but follows no step
         self.base_step = -1  # of the local weights
         self._applied_view: StageView | None = None
+        self._rebases = Notifier()
         self._close_duration_s = 0.0  # the recent maximum
         self._cleanup_step: float = context.saved_step + 2
         self.handlers: Handlers = {
@@ -62,13 +64,15 @@ class Replica:
 
     @property
     def has_unsaved_work(self) -> bool:
-        return bool(self.pipeline.state.open_hops or self.trainer.hops or self.trainer.updates)
+        trainer = self.trainer
+        return bool(self.pipeline.state.open_hops or trainer.hops or trainer.updates or trainer.salvaged_hops)
 
     async def run(self) -> None:
         tasks = self.context.tasks
         tasks.spawn_service(self.auditor.run())
         for coroutine in () if self.is_audit_only else (self.saver.run(), self._follow_view(), self._close_updates()):
             tasks.spawn_service(coroutine)
+        tasks.spawn_service(self._salvage_hops())
         try:
             await tasks.run()
         finally:
@@ -178,6 +182,7 @@ class Replica:
         if self.base_step < 0:
             context.events.emit("synced", step=step, stage_index=context.stage_index)
         self.base_step = step
+        self._rebases.notify()
         self.evidence.advance(step, view.resolved_sequence)
         if view.checked_tile_indices is not None:
             self.evidence.release_unchecked_tiles(view.resolved_sequence, set(view.checked_tile_indices))
@@ -193,6 +198,11 @@ class Replica:
         """A worker that moved keeps its former stage's copy until later steps have replaced it."""
         for path in set(self.context.directory.parent.glob("stage-*")) - {self.context.directory}:
             delete_directory(path)
+
+    async def _salvage_hops(self) -> None:
+        while True:
+            await self._rebases.wait_until(lambda: self.trainer.salvaged_hops)
+            await self.compute.run(Urgency.IDLE, "salvage", self.trainer.repeat_backward)
 
     async def _close_updates(self) -> None:
         context = self.context

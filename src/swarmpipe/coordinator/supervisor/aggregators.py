@@ -5,7 +5,7 @@ names the parent state, so an aggregator can neither reset it nor choose an olde
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 from swarmpipe.coordinator.stage_context import Member, StageContext
@@ -15,6 +15,7 @@ from swarmpipe.runlog.entries import TileRecord
 
 MAX_SLOWNESS = 1.8  # a new aggregator's service time, relative to the stage's median
 MAX_INCUMBENT_SLOWNESS = 2.5
+PENDING_BACKUP_STEPS = 4  # an unconfirmed backup is replaced by a newer one at multiples of this
 MIN_ALLOWED_FRACTION = 0.25  # of the replicas; below it, barred ones aggregate too, or a few uplinks would carry all
 
 
@@ -104,13 +105,18 @@ def assign_tiles(
 
 
 def create_tile_record(
-    previous: TileRecord, assignment: TileAssignment, state_root: bytes, parent_holders: Sequence[Member]
+    previous: TileRecord,
+    assignment: TileAssignment,
+    state_root: bytes,
+    holders: Mapping[bytes, list[Member]],
+    step: int,
 ) -> TileRecord:
-    """The record's backup is the newest earlier state that another replica has confirmed."""
+    """The record's backup is the newest earlier state that another replica holds, or else one that is on its way."""
     owner_id, parent_root = assignment.owner.node_id, assignment.parent_root
-    backup = (previous.backup_root, previous.backup_holder_id) if parent_root else (b"", 0)
-    if other := next((member for member in parent_holders if member.node_id != owner_id), None):
-        backup = parent_root, other.node_id
+    roots = [root for root in (parent_root, previous.backup_root) if root and parent_root]
+    copies = ((root, item.node_id) for root in roots for item in holders.get(root, ()) if item.node_id != owner_id)
+    is_pending = len(roots) == 2 and not previous.backup_holder_id and step % PENDING_BACKUP_STEPS
+    backup = next(copies, (previous.backup_root if is_pending else parent_root, 0))
     is_reset = bool(previous.state_root) and not parent_root
     return TileRecord(owner_id, state_root, owner_id, *backup, is_reset, parent_root)
 

@@ -399,7 +399,6 @@ class Round:
             for previous in self._previous_tiles
         ]
         for index, statement in self._statements.items():
-            parent_holders = holders.get(statement.parent_state_root, []) if statement.parent_state_root else []
             previous, assignment = self._previous_tiles[index], self._assignments[index]
-            records[index] = create_tile_record(previous, assignment, statement.state_root, parent_holders)
+            records[index] = create_tile_record(previous, assignment, statement.state_root, holders, self.step)
         return records

@@ -32,6 +32,7 @@ MIN_STATUS_INTERVAL_S = 0.1
 STATUS_INTERVAL_PER_MEMBER_S = 0.005
 RESEND_INTERVAL_S = 1.0
 REDO_DELAY_S = 0.2
+SALVAGE_STEPS = 0.6  # for replicas to repeat the backward passes of one step in their idle time
 SILENCE_FRACTION = 0.5  # of heartbeat_timeout_s
 FIRST_CUTOFF_WAIT_STEPS = 20
 RECENT_STEP_COUNT = 2
@@ -156,6 +157,8 @@ class Supervisor:
         is_flag = isinstance(entry, entries.NodesFlagged)
         if is_flag and self.round and self.round.depends_on_flagged():
             self._redo_round("the round depends on a flagged node")
+        if is_flag and self.round is None:
+            self._wait_for_salvage()
         if isinstance(entry, entries.RollbackRequested | entries.RollbackCancelled | entries.TrainingEnded):
             self.round, self._failure, self._cutoff_time = None, "", stage.now
             self._withdraw_record()
@@ -359,6 +362,17 @@ class Supervisor:
         self.round, self._failure = None, reason
         self._cutoff_time = self.stage.now + REDO_DELAY_S
         self._withdraw_record()
+
+    def _wait_for_salvage(self) -> None:
+        """Without this delay, a flag that most updates depend on would leave the next step nearly empty."""
+        stage = self.stage
+        headers = [update.header for member in stage.members.values() for update in member.submitted.values()]
+        hop_count = sum(len(header.batch_ids) for header in headers)
+        dropped_count = sum(
+            len(item.batch_ids) for item in headers if stage.state.depends_on_flagged(item.dependencies)
+        )
+        delay_s = SALVAGE_STEPS * stage.state.step_interval_s * dropped_count / max(1, hop_count)
+        self._cutoff_time = max(self._cutoff_time, stage.now + delay_s)
 
     def _withdraw_record(self) -> None:
         if self._record:

@@ -178,7 +178,7 @@ class Aggregator:
         await self._sender.send(transfer)
 
     async def _store_state(self, item: TileDuty, state: Blob) -> None:
-        """The backup follows the publications, which are on the step's critical path."""
+        """A backup yields to the publications and to the next round, which are on a step's critical path."""
 
         async def create_backup(_: int) -> BackUpState:
             return BackUpState(self._state.plan.round_id, item.tile_index, bytes(state.chunks[0]))
@@ -193,7 +193,7 @@ class Aggregator:
                 message_count=1,
                 mean_message_bytes=state.byte_count,
                 create_message=create_backup,
-                priority=Priority.BULK if item.is_backup_required else idle_priority,
+                priority=Priority.URGENT_FETCH if item.is_backup_required else idle_priority,
                 # By the next step's end, an optional backup is obsolete.
                 timeout_s=self._context.view.step_interval_s + item.is_backup_required * self._state.plan.timeout_s,
             )

@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import cast
 
 import numpy as np
@@ -66,7 +66,9 @@ class Trainer:
         self.accumulator: Floats = np.zeros(self.layout.parameter_count, np.float32)
         self.hops: list[Hop] = []  # those in the accumulator and its deferred jobs
         self.updates: tuple[LocalUpdate, ...] = ()
+        self.salvaged_hops: deque[Hop] = deque()  # valid hops that were dropped with invalid ones, oldest first
         self.weights: LocalWeights | None = None
+        self._update_hops: dict[int, list[Hop]] = {}  # of updates, by sequence, without their backward passes
         self._sequences = sequences
         self._passes: dict[int, OpenPass] = {}  # by id(hop)
         self._deferred_jobs: deque[list[GradientSlice]] = deque()
@@ -147,6 +149,20 @@ class Trainer:
             self._finish_backward(hop, current)
         return JobOutput(current.outputs[0] if current.outputs else [])
 
+    def repeat_backward(self) -> None:
+        """Add one of salvaged_hops to the next update, by a new backward pass whose input gradient goes nowhere."""
+        if not self.salvaged_hops:
+            return
+        hop = self.salvaged_hops.popleft()
+        try:
+            for index in reversed(range(self.config.sequence_chunk_count)):
+                self.run_backward(hop, index)
+        except (UnavailableError, FloatingPointError, OSError) as error:
+            self.release_pass(hop)
+            self.context.events.emit("hop_dropped", batch_id=hop.batch_id, reason=str(error)[:80])
+        else:
+            self.add_weight_gradients(self.deferred_job_count)
+
     def run_probe(self, hop: Hop) -> float:
         self._get_weights()
         self.release_pass(hop)
@@ -216,6 +232,7 @@ class Trainer:
         self.hops = []
         self._clear_accumulator()
         self.updates += (update,)
+        self._update_hops[header.sequence] = [replace(hop, backward=None) for hop in hops]
         return update, hops
 
     def create_header(self, hops: Sequence[Hop], tiles: Blob, hop_records: Blob) -> UpdateHeader:
@@ -231,7 +248,10 @@ class Trainer:
         )
 
     def rebase(self, step: int, resolved_sequence: int) -> None:
-        """Move to a saved step, keeping only the work that can still enter the next one."""
+        """Move to a saved step, keeping only the work that can still enter the next one.
+
+        A sum cannot be split, so the valid hops of a dropped update wait in salvaged_hops for repeat_backward.
+        """
 
         def find_refusal(version: int, dependencies: bytes) -> str:
             if self.context.depends_on_flagged(dependencies):
@@ -239,17 +259,23 @@ class Trainer:
             is_recent = is_fresh(min(version, step), step, self.config.max_staleness)
             return "" if is_recent and version >= self.context.view.min_version else "stale"
 
-        kept_updates = []
+        kept_updates, dropped_hops = [], list(self.salvaged_hops)
         for update in self.updates:
             if update.header.sequence <= resolved_sequence:
                 continue
             if reason := find_refusal(update.header.version, update.header.dependencies):
                 self.context.events.emit("updates_dropped", sequences=[update.header.sequence], reason=reason)
+                dropped_hops += self._update_hops[update.header.sequence]
             else:
                 kept_updates.append(update)
         self.updates = tuple(kept_updates)
+        self._update_hops = {item.header.sequence: self._update_hops[item.header.sequence] for item in kept_updates}
         if reason := next(filter(None, (find_refusal(hop.version, hop.path) for hop in self.hops)), ""):
+            dropped_hops += [replace(hop, backward=None) for hop in self.hops]
+            self.hops = [hop for hop in self.hops if find_refusal(hop.version, hop.path)]
             self._drop_accumulator(reason)
+        valid_hops = (hop for hop in dropped_hops if not find_refusal(hop.version, hop.path))
+        self.salvaged_hops = deque(sorted(valid_hops, key=lambda hop: hop.version))
         self.load_local_weights(step)
 
     def load_local_weights(self, step: int | None = None) -> None:

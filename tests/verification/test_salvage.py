@@ -1,0 +1,39 @@
+import pytest
+
+from swarmpipe.protocol.encoding import pack_ids, unpack_ids
+from tests.verification.miniature import Miniature
+
+FLAGGED_ID = 999
+
+
+@pytest.mark.parametrize("stage_index", range(3))
+@pytest.mark.parametrize("overrides", [{}, {"sequence_chunk_count": 4, "weight_gradient_slice_count": 2}])
+def test_valid_hops_of_dropped_work_form_an_update_that_passes_its_audit(tmp_path, stage_index, overrides):
+    miniature = Miniature(tmp_path, **overrides)
+    trainer = miniature.trainers[stage_index]
+    for is_closed in (True, False):
+        _, invalid_hop, _ = (miniature.run_microbatch()[stage_index] for _ in range(3))
+        invalid_hop.path += pack_ids([FLAGGED_ID])
+        if is_closed:
+            miniature.close_updates()
+    trainer.context.depends_on_flagged = lambda path: FLAGGED_ID in unpack_ids(path)
+    trainer.context.view.min_version = 0
+    trainer.rebase(0, resolved_sequence=-1)
+    assert not (trainer.updates or trainer.hops or trainer.accumulator.any() or trainer.weights.updates)
+    while trainer.salvaged_hops:
+        trainer.repeat_backward()
+    update, hops = trainer.close_update()
+    trainer.context.evidence.retain_update(update, hops)
+    assert update.header.batch_ids == [0, 2, 3, 5] and FLAGGED_ID not in unpack_ids(update.header.dependencies)
+    assert miniature.verify_update(stage_index, update).outcome == "passed"
+
+
+def test_hops_of_a_saved_update_are_not_repeated(tmp_path):
+    miniature = Miniature(tmp_path)
+    trainer = miniature.trainers[1]
+    miniature.run_microbatch()
+    miniature.run_microbatch()[1].path += pack_ids([FLAGGED_ID])
+    update = miniature.close_updates()[1]
+    trainer.context.depends_on_flagged = lambda path: FLAGGED_ID in unpack_ids(path)
+    trainer.rebase(0, update.header.sequence)
+    assert not trainer.salvaged_hops

@@ -77,6 +77,13 @@ def test_backup_that_takes_longer_than_a_step_still_prevents_a_reset():
     assert get_lineage(stage).reset_count == 0 < get_lineage(stage).rollback_count
 
 
+def test_outage_that_penalizes_every_aggregator_loses_no_state(stage):
+    for node_id in stage.members:
+        stage.context.offenses.record_offense("missed_aggregate", node_id)
+    save_continuous_step(stage)
+    save_continuous_step(stage)
+
+
 def test_aggregator_cannot_reset_a_state(stage):
     member, previous = stage.members[100], get_lineage(stage).tiles
     create_statement = member.create_statement

@@ -70,7 +70,8 @@ def assign_tiles(
     allowed = list_allowed_aggregators(stage, members)
     candidates = select_aggregators(allowed, {record.state_holder_id for record in previous}, stage.state.step)
     stage.random.shuffle(candidates)
-    departing = [member for member in members if stage.state.step < member.handover_until_step]
+    is_outage = 2 * len(allowed) <= len(members)  # only a fault of the lab bars so many
+    departing = [member for member in members if is_outage or stage.state.step < member.handover_until_step]
     holders_by_root = index_state_holders(dict.fromkeys([*allowed, *departing]))
     parent_roots = [
         next((root for root in (record.state_root, record.backup_root) if holders_by_root.get(root)), b"")

@@ -10,6 +10,7 @@ from swarmpipe.protocol.encoding import pack_ids, unpack_ids
 from swarmpipe.protocol.work import PERMIT_LIFETIME_STEPS, WiringPermit
 from swarmpipe.runlog.messages import StageStatus
 
+MAX_BARRED_SHARE = 0.5  # of a stage
 WIRING_LIFETIME_STEPS = 10  # on average, a replica has one successor resampled in this many steps
 
 
@@ -90,6 +91,6 @@ class StageWiring:
                 self.resend_successors(node_id)
 
     def _list_barred_ids(self, node_ids: Collection[int]) -> set[int]:
-        """A penalty ends at a saved step, so it is waived if the stage could not train without the barred nodes."""
+        """More penalties than MAX_BARRED_SHARE indicate false reports, and applying them all would stall the run."""
         barred_ids = self._stage.offenses.list_barred_ids(self._stage.state.nodes.keys() & node_ids, "wire")
-        return barred_ids if len(barred_ids) < len(node_ids) else set()
+        return set(sorted(barred_ids)[: int(MAX_BARRED_SHARE * len(node_ids))])

@@ -99,7 +99,7 @@ def test_learning_rate_warms_up_again_after_a_rollback():
     assert state.next_learning_rate == pytest.approx(CONFIG.learning_rate / 3)
 
 
-@pytest.mark.parametrize(("factor", "is_plausible"), [(100, False), (3, False), (2, True), (0.2, True), (0.01, False)])
+@pytest.mark.parametrize(("factor", "is_plausible"), [(50, False), (3, False), (2, True), (0.2, True), (0.01, False)])
 def test_implausible_learning_rate_needs_a_confirmation(factor, is_plausible):
     state, entry = create_state(), entries.LearningRateChanged(factor * CONFIG.learning_rate)
     assert ("--yes" not in find_operator_rejection(state, entry, False)) == is_plausible

@@ -1,6 +1,9 @@
+import msgspec
 import pytest
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.run import RunConfig, create_config
+from swarmpipe.model.layout import create_initial_weights, create_layout
+from swarmpipe.optimization.schedule import get_outer_rate_ratio, get_tile_rate_ratio
 from swarmpipe.runtime.errors import UserError
 
 
@@ -19,18 +22,66 @@ def test_explicit_activation_bits_override_the_default():
     assert create_config({"model": "small", "stage_count": 4, "activation_bits": 8}).activation_bits == 8
 
 
-def get_rates(**values):
-    config = create_config({"model": "tiny", **values})
-    return config.learning_rate, config.local_learning_rate, config.residual_rate_ratio, config.gradient_weight
+def create_tiny_config(**values):
+    return create_config({"model": "tiny", "stage_count": 4, "total_steps": 100, **values})
 
 
-def test_default_rates_follow_the_stage_count_within_the_tuned_range():
-    assert get_rates(stage_count=2) == get_rates(stage_count=4) == (0.009, 7e-4, 1.0, 0.5)
-    assert get_rates(stage_count=24) == get_rates(stage_count=256) == (0.00688, 0.0012, 0.408, 0.244)
+@pytest.mark.parametrize(
+    ("values", "outer_ratio", "local_ratio"),
+    [
+        ({"width": 256}, 0.33, 0.25),
+        ({"tile_rows": 4}, 0.64, 1),
+        ({"total_steps": 3200}, 0.5, 0.5),
+        ({"total_steps": 0, "total_seconds": 6400}, 0.5, 0.5),
+        ({"total_steps": 10}, 1, 1),
+        ({"start_worker_count": 24}, 1.07, 1),
+        ({"stage_count": 24}, 0.645, 1.4),
+        ({"blocks_per_stage": 6}, 0.645, 1.4),
+        ({"block_count": 200}, 0.645, 1.4),
+    ],
+)
+def test_default_rates_follow_the_shape_and_the_length(values, outer_ratio, local_ratio):
+    base, config = create_tiny_config(), create_tiny_config(**values)
+    assert config.learning_rate / base.learning_rate == pytest.approx(outer_ratio, rel=0.02)
+    assert config.local_learning_rate / base.local_learning_rate == pytest.approx(local_ratio, rel=0.02)
 
 
-def test_explicit_rates_are_not_scaled_by_the_stage_count():
-    assert get_rates(stage_count=24, learning_rate=0.01, gradient_weight=0.5) == (0.01, 0.0012, 0.408, 0.5)
+def test_large_run_without_an_end_gets_the_rates_of_a_long_run():
+    rates = [create_config({"model": "20b", "stage_count": 24, "total_steps": n}).learning_rate for n in (0, 100_000)]
+    assert rates[0] == rates[1]
+
+
+def test_explicit_rates_are_used_unchanged():
+    config = create_tiny_config(stage_count=24, width=128, learning_rate=0.01, lookahead=0, published_bits=1)
+    assert (config.learning_rate, config.lookahead) == (0.01, 0)
+
+
+def test_run_stored_without_the_new_keys_keeps_its_weights_and_outer_rates():
+    values = msgspec.structs.asdict(create_tiny_config(stage_count=24))
+    new_keys = [key for key in values if key.startswith("initial_") or key == "depth_rate_ratio"]
+    stored = msgspec.convert({key: value for key, value in values.items() if key not in new_keys}, RunConfig)
+    layout = create_layout(stored, 0)
+    weights = create_initial_weights(layout)
+    for tile in layout.tiles:
+        expected_rms = 0.6 if tile.kind == "embedding" else (3 * tile.column_count) ** -0.5
+        assert weights[tile.start : tile.stop].std() == pytest.approx(expected_rms, rel=0.03)
+        assert get_outer_rate_ratio(stored, tile) == get_tile_rate_ratio(stored, tile)
+
+
+def test_initial_scales_apply_to_their_own_matrices():
+    ones = {"initial_input_scale": 1, "initial_residual_scale": 1, "initial_head_scale": 1}
+    scales = {"initial_input_scale": 0.5, "initial_residual_scale": 0.25, "initial_head_scale": 2}
+    layouts = [create_layout(create_tiny_config(**values), 3) for values in (ones, scales)]
+    base, scaled = map(create_initial_weights, layouts)
+    ratios = [scaled[matrix.start] / base[matrix.start] for matrix in layouts[0].matrices]
+    assert ratios == [1, 1, 0.5, 0.25, 0.5, 0.5, 0.25, 2]
+
+
+def test_outer_rate_of_blocks_rises_linearly_with_the_stage():
+    config = create_tiny_config(stage_count=3, depth_rate_ratio=3, residual_rate_ratio=1, head_rate_ratio=2)
+    last_tiles = [create_layout(config, index).tiles[-1] for index in range(3)]
+    assert [get_outer_rate_ratio(config, tile) for tile in last_tiles] == [0.5, 1, 2]
+    assert get_outer_rate_ratio(config, create_layout(config, 2).tiles[-2]) == 1.5
 
 
 @pytest.mark.parametrize(("key", "value"), [("momentum", 1.0), ("decay_fraction", 0), ("weight_decay", -1)])

@@ -9,7 +9,7 @@ from swarmpipe.config.types import Fraction, Index, Positive, TileBits
 
 
 class OptimizerConfig(PipelineConfig, frozen=True, kw_only=True):
-    """get_default_rates adjusts four of these defaults to stage_count."""
+    """For a new run, compute_default_rates replaces the rates, their ratios and several other defaults."""
 
     step_interval_s: Positive  # the minimum; the leader lengthens it to follow the microbatch round trip
     local_steps: Annotated[int, Meta(ge=1, le=64)] = 4
@@ -22,10 +22,10 @@ class OptimizerConfig(PipelineConfig, frozen=True, kw_only=True):
     query_key_rate_ratio: Positive = 1.5
     residual_rate_ratio: Positive = 1.0  # the same for the attention output and down projections
     last_stage_rate_ratio: Positive = 2.0  # multiplies the local rate; earlier stages interpolate towards 1
+    depth_rate_ratio: Positive = 1.0  # the outer rate of the last stage's blocks over that of the first stage's
     momentum: Annotated[float, Meta(ge=0, lt=1)] = 0.9
     gradient_weight: Fraction = 0.5  # share of the newest gradient in a muon step; the rest is momentum
-    # Steps by which saved weights lead the optimizer's iterate. One run with gradient_weight=0.3 gained 0.02 nats;
-    # with the default, which already anticipates delay, it costs 0.04. Try it with a low weight; journal/optimizer.md.
+    # Steps by which saved weights lead the optimizer's iterate. It offsets the lag of 1-bit published updates.
     lookahead: Annotated[float, Meta(ge=0, le=2)] = 0.0
     weight_decay: Annotated[float, Meta(ge=0, le=100)] = 1.5  # relative to unit-RMS updates
     warmup_steps: Index = 2

@@ -1,9 +1,6 @@
-"""Model shapes and the tuned defaults of each preset."""
+"""Model shapes and the tuned defaults of each preset. rates.py derives their learning rates."""
 
 from typing import Any
-
-REFERENCE_STAGE_COUNT = 4  # at which the presets' rates are tuned
-MAX_TUNED_STAGE_COUNT = 24
 
 PRESETS: dict[str, dict[str, Any]] = {
     "tiny": {
@@ -18,8 +15,6 @@ PRESETS: dict[str, dict[str, Any]] = {
         # workers are few and compute-bound; journal/kept-activations.md.
         "kept_activation_mib": 0,
         "step_interval_s": 1.0,
-        "learning_rate": 0.009,
-        "local_learning_rate": 7e-4,
     },
     "small": {
         "width": 256,
@@ -31,8 +26,6 @@ PRESETS: dict[str, dict[str, Any]] = {
         "microbatch_size": 2,
         "kept_activation_mib": 1024,  # like that of medium, it holds the microbatches in flight in 24 stages
         "step_interval_s": 1.0,
-        "learning_rate": 0.0042,
-        "local_learning_rate": 2.5e-4,
         "contribution_bits": 4,  # few replicas average out little noise; journal/optimizer.md
     },
     "medium": {
@@ -45,8 +38,6 @@ PRESETS: dict[str, dict[str, Any]] = {
         "microbatch_size": 2,
         "kept_activation_mib": 2048,
         "step_interval_s": 15.0,
-        "learning_rate": 0.002,
-        "local_learning_rate": 7e-5,
     },
     "20b": {
         "width": 5888,
@@ -60,28 +51,8 @@ PRESETS: dict[str, dict[str, Any]] = {
         "weight_gradient_slice_count": 8,
         "notice_stage_count": 4,
         "step_interval_s": 150.0,
-        "learning_rate": 4e-4,
-        "local_learning_rate": 1.4e-5,
         "heartbeat_timeout_s": 15.0,  # a round lasts minutes, and a session that ends leaves it
         "published_bits": 1,  # journal/real-size-averaging.md
         "snapshot_steps": 16,
     },
 }
-
-
-def get_default_rates(model: str, stage_count: int) -> dict[str, float]:
-    """Return the optimizer defaults of a pipeline with more than REFERENCE_STAGE_COUNT stages.
-
-    With the presets' rates, the delayed outer step of a deep pipeline overshoots, and its loss oscillates. These make
-    that step smaller and smoother, and strengthen the local steps that damp it; see journal/deep-pipelines.md.
-    """
-    if stage_count <= REFERENCE_STAGE_COUNT:
-        return {}
-    preset, depth_ratio = PRESETS[model], min(stage_count, MAX_TUNED_STAGE_COUNT) / REFERENCE_STAGE_COUNT
-    rates = {
-        "residual_rate_ratio": depth_ratio**-0.5,
-        "gradient_weight": 0.5 * depth_ratio**-0.4,
-        "learning_rate": preset["learning_rate"] * depth_ratio**-0.15,
-        "local_learning_rate": preset["local_learning_rate"] * depth_ratio**0.3,
-    }
-    return {key: float(f"{value:.3g}") for key, value in rates.items()}

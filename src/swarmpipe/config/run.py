@@ -7,9 +7,13 @@ from typing import Any
 
 import msgspec
 
-from swarmpipe.config.presets import PRESETS, get_default_rates
+from swarmpipe.config.presets import PRESETS
+from swarmpipe.config.rates import compute_default_rates
 from swarmpipe.config.verification import HOLDING_S, VerificationConfig
 from swarmpipe.runtime.errors import UserError
+
+# Of the required keys whose defaults follow from other keys.
+PLACEHOLDER_VALUES = {"activation_bits": 8, "learning_rate": 1, "local_learning_rate": 1}
 
 
 class RunConfig(VerificationConfig, frozen=True, kw_only=True):
@@ -36,9 +40,9 @@ def create_config(values: Mapping[str, Any]) -> RunConfig:
             raise UserError(f"[run] has unknown key {key!r}" + (f"; did you mean {matches[0]!r}?" if matches else ""))
     preset = {"entropy_coding": True, "arithmetic": "bf16", **PRESETS[model]}
     try:
-        config = msgspec.convert({"activation_bits": 8, **preset, **values}, RunConfig)
+        config = msgspec.convert({**PLACEHOLDER_VALUES, **preset, **values}, RunConfig)
         bits = get_default_bits(config.stage_count, config.entropy_coding)
         preset["holding_steps"] = math.ceil(HOLDING_S / config.step_interval_s)
-        return msgspec.convert({**bits, **preset, **get_default_rates(model, config.stage_count), **values}, RunConfig)
+        return msgspec.convert({**bits, **preset, **compute_default_rates(config), **values}, RunConfig)
     except msgspec.ValidationError as error:
         raise UserError(f"invalid run configuration: {error}") from error

@@ -159,7 +159,7 @@ def create_initial_weights(layout: StageLayout) -> Floats:
         integers = np.frombuffer(stream.digest(2 * tile.size, seek=2 * (tile.start - matrix.start)), "<i2")
         values = weights[tile.start : tile.stop]
         np.add(integers, np.float32(0.5), out=values)
-        values *= np.float32(_get_initial_rms(matrix) * math.sqrt(3) / 2**15)
+        values *= np.float32(_get_initial_rms(layout.config, tile) * math.sqrt(3) / 2**15)
     return weights
 
 
@@ -172,10 +172,12 @@ def _count_head_columns(config: RunConfig) -> int:
     return config.width + 2 * config.key_value_width
 
 
-def _get_initial_rms(matrix: Matrix) -> float:
-    if matrix.kind == "gain":
-        return 0.0
-    return 0.6 if matrix.kind == "embedding" else 1 / math.sqrt(3 * matrix.column_count)
+def _get_initial_rms(config: RunConfig, tile: Tile) -> float:
+    if tile.kind == "embedding":
+        return config.initial_embedding_rms
+    block_scale = config.initial_residual_scale if tile.is_residual_output else config.initial_input_scale
+    scales = {"block": 1.0 if tile.is_query_or_key else block_scale, "head": config.initial_head_scale, "gain": 0.0}
+    return scales[tile.kind] / math.sqrt(3 * tile.column_count)
 
 
 def _list_shapes(config: RunConfig, stage_index: int) -> list[tuple[str, int, int, MatrixKind]]:

@@ -11,7 +11,7 @@ from swarmpipe.model.hardware import create_operations
 from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.local import get_update_weight
 from swarmpipe.optimization.published import MAX_PUBLISHED_RMS, measure_published_rms
-from swarmpipe.optimization.schedule import get_local_rate, get_tile_rate_ratio
+from swarmpipe.optimization.schedule import get_local_rate, get_outer_rate_ratio
 from swarmpipe.optimization.state import TileState, decode_state, encode_state
 from swarmpipe.runtime.arrays import Floats, Payload
 from swarmpipe.runtime.errors import ProtocolError
@@ -128,7 +128,7 @@ def _compute_adam_direction(config: RunConfig, gradient: Floats, state: TileStat
 
 def _get_change_scale(config: RunConfig, tile: Tile) -> float:
     """Express a replica's weight change in units of config.learning_rate, which therefore cancels."""
-    return get_local_rate(config, tile, 1.0) / (config.learning_rate * get_tile_rate_ratio(config, tile))
+    return get_local_rate(config, tile, 1.0) / (config.learning_rate * get_outer_rate_ratio(config, tile))
 
 
 def _compute_averaging_direction(config: RunConfig, tile: Tile, mean_offset: Floats, state: TileState) -> Floats:

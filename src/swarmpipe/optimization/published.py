@@ -8,7 +8,7 @@ import numpy as np
 from swarmpipe.compression.tiles import Term, decode_magnitudes, sum_tiles
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import Tile
-from swarmpipe.optimization.schedule import get_tile_rate_ratio
+from swarmpipe.optimization.schedule import get_outer_rate_ratio
 from swarmpipe.runtime.arrays import Floats, Payload
 from swarmpipe.runtime.errors import ProtocolError
 
@@ -43,7 +43,7 @@ def compute_saved_tile(config: RunConfig, tile: Tile, base: Floats, updates: Ite
 
     An update is subtracted, and the values then decay. An empty payload does neither.
     """
-    ratio = get_tile_rate_ratio(config, tile)
+    ratio = get_outer_rate_ratio(config, tile)
     terms = [
         Term(payload, -(learning_rate * ratio), 1 / (1 + learning_rate * config.weight_decay))
         for payload, learning_rate in updates

@@ -47,6 +47,16 @@ def get_local_rate(config: RunConfig, tile: Tile, rate_factor: float) -> float:
     return rate * get_tile_rate_ratio(config, tile) / relative_delay
 
 
+def get_outer_rate_ratio(config: RunConfig, tile: Tile) -> float:
+    """Return the outer rate of `tile` as a multiple of learning_rate. Later stages have less delay, and step further."""
+    ratio = get_tile_rate_ratio(config, tile)
+    if tile.kind != "block":
+        return ratio
+    # Linear, since pow() may round differently on another platform. The mean over the stages is 1.
+    slope = (config.depth_rate_ratio - 1) / (config.depth_rate_ratio + 1)
+    return ratio * (1 + slope * (2 * tile.stage_index / (config.stage_count - 1) - 1))
+
+
 def get_tile_rate_ratio(config: RunConfig, tile: Tile) -> float:
     """Return the local and outer rates of `tile` as a multiple of the configured rates."""
     if tile.is_query_or_key:

@@ -48,7 +48,7 @@ def get_local_rate(config: RunConfig, tile: Tile, rate_factor: float) -> float:
 
 
 def get_outer_rate_ratio(config: RunConfig, tile: Tile) -> float:
-    """Return the outer rate of `tile` as a multiple of learning_rate. Later stages have less delay, and step further."""
+    """Return the outer rate of `tile` as a multiple of learning_rate. Later stages have less delay."""
     ratio = get_tile_rate_ratio(config, tile)
     if tile.kind != "block":
         return ratio

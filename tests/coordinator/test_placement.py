@@ -77,3 +77,10 @@ def test_stage_without_three_hosts_gets_a_replica_whose_drain_cannot_end():
     loads = create_loads([4, 2])
     loads[0].replicas[0] = msgspec.structs.replace(loads[0].replicas[0], condition="idle")
     assert plan_moves(loads) == {1000: 1}
+
+
+def test_stage_without_three_hosts_gets_replicas_when_all_have_gone_idle():
+    loads = create_loads([7, 1])
+    for load in loads:
+        load.replicas[:] = [msgspec.structs.replace(replica, condition="idle") for replica in load.replicas]
+    assert list(plan_moves(loads).values()) == [1, 1]

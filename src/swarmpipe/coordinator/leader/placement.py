@@ -140,6 +140,8 @@ def _select_mover(donor: StageLoad, receiver: StageLoad) -> ReplicaStatus | None
 
     movers = sorted(holders, key=get_rank)
     for staying in ([replica for replica in holders if replica.condition == "working"], holders):
-        if mover := next((r for r in movers if count_hosts(o for o in staying if o is not r) >= MIN_HOLDER_COUNT), None):
+        if mover := next(
+            (r for r in movers if count_hosts(o for o in staying if o is not r) >= MIN_HOLDER_COUNT), None
+        ):
             return mover
     return None

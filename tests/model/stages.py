@@ -16,6 +16,10 @@ NEW_BLOCK = {
     "rope_theta": 500_000.0,
     "norm_epsilon": 1e-6,
     "block_count": 5,
+    "initial_embedding_rms": 0.6,  # the digests of test_exactness.py must not follow the defaults of these four
+    "initial_input_scale": 1,
+    "initial_residual_scale": 1,
+    "initial_head_scale": 1,
 }
 
 

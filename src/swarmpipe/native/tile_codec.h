@@ -104,37 +104,67 @@ DISPATCHED bool decode_tile_rows(const uint8_t *payload, Array target, int bits,
     return true;
 }
 
-/* Each row receives all terms while it is in the first-level cache. A term is a payload and a row of factors. */
-INLINE void add_terms_to_row(const uint8_t *payloads, Array factors, Array target, Size row, int bits) {
-    Size count = target.column_count, code_size = count * bits / 8;
-    float *values = get_row(target, row), scale;
-    for (Size term = 0; term < factors.row_count; term++) {
-        const uint8_t *payload = payloads + term * target.row_count * (4 + code_size);
-        const uint8_t *restrict codes = payload + 4 * target.row_count + row * code_size;
-        float factor = get_row(factors, term)[0], decay = get_row(factors, term)[1];
-        memcpy(&scale, payload + 4 * row, 4);
-#pragma GCC ivdep
-        for (Size index = 0; index < code_size; index++) {
-            int32_t packed = codes[index];
+typedef int32_t IntegerOctet __attribute__((vector_size(32)));
+
+/* One row of a payload, and its factors. */
+typedef struct {
+    const uint8_t *codes;
+    float scale, factor, decay;
+    int32_t zero_code_bits; /* of the change for the 1-bit code 0. The code 1 only flips its sign. */
+} RowTerm;
+
+/* Applies all terms to the columns of 8 bytes of codes, which stay in registers meanwhile. */
+INLINE void sum_octets(float *target, const float *base, const RowTerm *terms, Size term_count, Size index,
+                       Size code_size, int bits) {
+    Octet sums[8] = {{0}};
 #pragma GCC unroll 8
-            for (int field = 0; field < 8 / bits; field++) {
-                float *element = values + field * code_size + index;
-                *element = (*element + decode_field(packed, field, bits, scale) * factor) * decay;
-            }
+    for (int field = 0; base && field < 8 / bits; field++) sums[field] = OCTET_AT(base + field * code_size + index);
+    for (const RowTerm *term = terms; term < terms + term_count; term++) {
+        /* GCC widens or shuffles narrower vectors through the stack, so each lane shifts a broadcast word instead. */
+        int32_t low, high;
+        memcpy(&low, term->codes + index, 4), memcpy(&high, term->codes + index + 4, 4);
+        IntegerOctet words = low ^ ((low ^ high) & (IntegerOctet){0, 0, 0, 0, -1, -1, -1, -1});
+        IntegerOctet packed = words >> (IntegerOctet){0, 8, 16, 24, 0, 8, 16, 24};
+#pragma GCC unroll 8
+        for (int field = 0; field < 8 / bits; field++) {
+            IntegerOctet codes = (packed >> (field * bits)) & ((1 << bits) - 1);
+            Octet change = (__builtin_convertvector(codes, Octet) - ((1 << bits) - 1) / 2.0f) * term->scale * term->factor;
+            if (bits == 1) change = (Octet)((packed << (31 - field) & INT32_MIN) ^ term->zero_code_bits);
+            sums[field] = (sums[field] + change) * term->decay;
         }
     }
+#pragma GCC unroll 8
+    for (int field = 0; field < 8 / bits; field++) OCTET_AT(target + field * code_size + index) = sums[field];
 }
 
-DISPATCHED bool sum_tile_rows(Array target, Array base, const uint8_t *payloads, Array factors, int bits) {
-    Size payload_size = target.row_count * (4 + target.column_count * bits / 8);
-    for (Size term = 0; term < factors.row_count; term++)
-        if (!has_valid_scales(payloads + term * payload_size, target.row_count)) return false;
+INLINE void sum_row(float *target, const float *base, const RowTerm *terms, Size term_count, Size count, int bits) {
+    Size code_size = count * bits / 8, index = 0;
+    for (; index + 8 <= code_size; index += 8) sum_octets(target, base, terms, term_count, index, code_size, bits);
+    for (; index < code_size; index++)
+        for (int field = 0; field < 8 / bits; field++) {
+            float sum = base ? base[field * code_size + index] : 0;
+            for (const RowTerm *term = terms; term < terms + term_count; term++)
+                sum = (sum + decode_field(term->codes[index], field, bits, term->scale) * term->factor) * term->decay;
+            target[field * code_size + index] = sum;
+        }
+}
+
+DISPATCHED bool sum_tile_rows(Array target, Array base, const uint8_t *payloads, Array factors, int bits,
+                              RowTerm *terms) {
+    Size code_size = target.column_count * bits / 8, payload_size = target.row_count * (4 + code_size);
+    for (Size index = 0; index < factors.row_count; index++)
+        if (!has_valid_scales(payloads + index * payload_size, target.row_count)) return false;
     for (Size row = 0; row < target.row_count; row++) {
-        if (base.row_count)
-            memmove(get_row(target, row), get_row(base, row), 4 * target.column_count);
-        else
-            memset(get_row(target, row), 0, 4 * target.column_count);
-        SPECIALIZE_BITS(bits, add_terms_to_row(payloads, factors, target, row, BITS))
+        for (Size index = 0; index < factors.row_count; index++) {
+            const uint8_t *payload = payloads + index * payload_size;
+            RowTerm *term = terms + index;
+            memcpy(&term->scale, payload + 4 * row, 4);
+            term->codes = payload + 4 * target.row_count + row * code_size;
+            term->factor = get_row(factors, index)[0], term->decay = get_row(factors, index)[1];
+            term->zero_code_bits = get_float_bits(decode_field(0, 0, 1, term->scale) * term->factor);
+        }
+        float *values = get_row(target, row), *base_values = base.row_count ? get_row(base, row) : NULL;
+        SPECIALIZE_BITS(bits, sum_row(values, base_values, terms, factors.row_count, target.column_count, BITS))
     }
     return true;
 }
@@ -147,7 +177,11 @@ KERNEL(sum_tiles, "Ffbfn") {
     payload.column_count /= factors.row_count;
     REQUIRE(is_tile(target, payload, numbers[0]));
     REQUIRE(arrays[1].row_count == 0 || has_shape(arrays[1], target.row_count, target.column_count));
-    return sum_tile_rows(target, arrays[1], payload.data, factors, numbers[0]) ? NULL : OUT_OF_RANGE;
+    RowTerm *terms = malloc(factors.row_count * sizeof(RowTerm));
+    REQUIRE(terms != NULL);
+    bool is_valid = sum_tile_rows(target, arrays[1], payload.data, factors, numbers[0], terms);
+    free(terms);
+    return is_valid ? NULL : OUT_OF_RANGE;
 }
 
 /* encode_tile(values, payload, bits) */

@@ -123,10 +123,10 @@ def test_offset_is_recomputed_with_the_digests_that_it_was_signed_with(tmp_path)
         assert hash_chunks(offset.chunks) == offset.digests
 
 
-def test_large_tensors_go_to_disk_only_beyond_their_heap_limit(tmp_path, monkeypatch):
+def test_large_tensors_go_to_disk_only_beyond_their_heap_limit(tmp_path):
     size = MAX_HEAP_BYTES + 1
-    monkeypatch.setattr(evidence, "MAX_LARGE_BLOB_BYTES", 2 * size)
     store = EvidenceStore(tmp_path)
+    store.heap_budget.max_bytes = 2 * size
     blobs = [store.register_chunks([bytes([index]) * size]) for index in range(3)]
     assert [type(blob.chunks[0]) for blob in blobs] == [bytes, bytes, memoryview]
     assert not evidence.list_spillable(blobs)
@@ -171,3 +171,9 @@ def test_updates_and_loads_have_the_same_bits_on_several_threads(monkeypatch, pr
         executor.load_weights(weights)
         results.append((executor.forward(inputs).tobytes(), list(encode_local_update(LAYOUT, weights))))
     assert results[0] == results[1]
+
+
+@pytest.mark.parametrize(("total_gb", "cap_gb", "expected_gb"), [(16, 0, 1), (30, 0, 10), (30, 14, 3), (30, 8, 1)])
+def test_heap_budget_follows_the_machine_and_the_volunteers_cap(monkeypatch, total_gb, cap_gb, expected_gb):
+    monkeypatch.setattr(evidence, "read_memory", lambda: SimpleNamespace(total_bytes=total_gb * 1e9))
+    assert evidence.get_heap_budget_bytes(cap_gb * 1e9 or None) == pytest.approx(expected_gb * 1e9)

@@ -130,6 +130,7 @@ def run_join(arguments: argparse.Namespace) -> None:
         listen_host=arguments.listen_host,
         listen_port=arguments.port,
         upload_mbps=arguments.upload_mbps,
+        max_memory_bytes=limits.memory_bytes,
         thread_count=get_thread_count(arguments),
         device=arguments.device,
         syncs_evidence=arguments.sync_evidence,

@@ -58,6 +58,6 @@ PRESETS: dict[str, dict[str, Any]] = {
         "step_interval_s": 150.0,
         "heartbeat_timeout_s": 15.0,  # a round lasts minutes, and a session that ends leaves it
         "published_bits": 1,  # journal/real-size-averaging.md
-        "snapshot_steps": 16,
+        "snapshot_steps": 32,
     },
 }

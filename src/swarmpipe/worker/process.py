@@ -147,7 +147,9 @@ class Worker:
         self._signer = Signer(self.node_id, identity.seed)
         self._sequences = itertools.count(identity.incarnation << SEQUENCE_BITS)
         self._compute = self.replica_class.compute_class()
-        self._evidence = EvidenceStore(settings.directory / "evidence", settings.syncs_evidence)
+        self._evidence = EvidenceStore(
+            settings.directory / "evidence", settings.syncs_evidence, settings.max_memory_bytes
+        )
         self.endpoint.register(FetchChunks, self._serve_evidence, ["worker", "referee"], REPLY_PRIORITIES[FetchChunks])
         try:
             port = await self.endpoint.listen(settings.listen_host, settings.listen_port)

@@ -15,6 +15,7 @@ class WorkerSettings:
     listen_port: int = 0
     advertised_host: str = ""  # empty: the address that the coordinator observes
     upload_mbps: float | None = None
+    max_memory_bytes: float | None = None  # the volunteer's cap; it bounds only what is optional
     thread_count: int = 1
     device: str = "cpu"
     precision: Precision | None = None  # None: the run's arithmetic on a CPU, and the fastest on a GPU

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import math
 import shutil
 import threading
 import time
@@ -17,6 +18,7 @@ from swarmpipe.protocol.blobs import Blob, Chunk
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import UpdateHeader
+from swarmpipe.runtime.machine import read_memory
 from swarmpipe.storage.computed_chunks import ComputedChunks
 from swarmpipe.storage.spill import HeapBudget, collect_blob
 from swarmpipe.worker.audit.evidence_files import (
@@ -37,8 +39,16 @@ UNPINNED_STEPS = 3  # a new supervisor may reopen an audit that it did not know 
 SAMPLE_WAIT_S = 5.0  # without an answer by then, the connection may have lost the notice of a sample
 MAX_ITEM_COUNT = 4096  # of each kind; it bounds the store while no step is saved
 MAX_HEAP_BYTES = 256 << 20  # of the small blobs of updates, and again of aggregates
-# Of tensors, local updates, an aggregator's inputs and an audit's downloads; journal/step-costs.md.
-MAX_LARGE_BLOB_BYTES = 2_400_000_000
+# Large blobs are tensors, local updates, an aggregator's inputs and an audit's downloads; journal/step-costs.md.
+MIN_HEAP_BUDGET_BYTES = 1_000_000_000
+OTHER_MEMORY_BYTES = 11_000_000_000  # the peak of a 20b replica without them
+MEMORY_SHARE = 0.7  # of the machine, for this process; 12 GB of 16 GiB
+
+
+def get_heap_budget_bytes(max_memory_bytes: float | None) -> int:
+    """Memory that a large stage leaves free holds blobs that would otherwise be written to disk."""
+    usable_bytes = min(MEMORY_SHARE * read_memory().total_bytes, max_memory_bytes or math.inf)
+    return max(MIN_HEAP_BUDGET_BYTES, int(usable_bytes) - OTHER_MEMORY_BYTES)
 
 
 @dataclass
@@ -64,14 +74,14 @@ class EvidenceStore:
     supervisor clears it, and is synced at once if it is sampled; is_durable syncs every record before its submission.
     """
 
-    def __init__(self, directory: Path, is_durable: bool = False) -> None:
+    def __init__(self, directory: Path, is_durable: bool = False, max_memory_bytes: float | None = None) -> None:
         self._directory = directory
         self._files = EvidenceFiles(directory, self.register)
         self._is_durable = is_durable
         self._files_lock = asyncio.Lock()
         self._lock = threading.Lock()
         self._index: weakref.WeakValueDictionary[bytes, Blob] = weakref.WeakValueDictionary()
-        self.heap_budget = HeapBudget(MAX_LARGE_BLOB_BYTES)
+        self.heap_budget = HeapBudget(get_heap_budget_bytes(max_memory_bytes))
         self._step = -1
         self._resolved_sequence = -1
         self._clearances: dict[bytes, bytes] = {}  # by update id

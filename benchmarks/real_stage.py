@@ -29,7 +29,7 @@ from swarmpipe.compression.segments import get_positions
 from swarmpipe.config.run import create_config
 from swarmpipe.model.hardware import INSTRUCTION_SETS
 from swarmpipe.model.layout import create_layout, list_screened_tiles
-from swarmpipe.model.stage import configure_process
+from swarmpipe.model.stage import StageExecutor, configure_process
 from swarmpipe.protocol.audit_messages import RetainEvidence, ScreenTask, UpdateTask
 from swarmpipe.protocol.session_messages import Sources
 from swarmpipe.replication.catch_up import StageFollower
@@ -197,13 +197,18 @@ class Benchmark:
         return await self.close_update()
 
     def fill_pass_buffers(self):
-        """Return as many open passes as the scheduler allows. One has a deferred weight gradient."""
+        """Return as many open passes as the scheduler allows. One has a deferred weight gradient.
+
+        They hold a second copy of the weights, as passes that began before a local update do.
+        """
         config, layout, passes = self.config, self.layout, []
         tokens = np.zeros((config.microbatch_size, config.sequence_length // config.sequence_chunk_count), np.int64)
         values = self.peers.sample_noise()[:, : tokens.shape[1]]
         forward_count = 0 if layout.is_last else MAX_FORWARD_PASS_COUNT
+        executor = StageExecutor(layout, config.arithmetic)
+        executor.load_tiles(lambda tile: self.replica.saved.read_tile(tile, self.replica.saved.step))
         for keeps_traces in [False] * forward_count + [True] * config.max_open_pass_count:
-            passes.append(self.trainer.executor.start_pass(config.sequence_length, keeps_traces=keeps_traces))
+            passes.append(executor.start_pass(config.sequence_length, keeps_traces=keeps_traces))
             for _ in range(config.sequence_chunk_count - (not keeps_traces)):
                 inputs = tokens if layout.is_first else values.copy()
                 passes[-1].forward_loss(inputs, tokens) if layout.is_last else passes[-1].recompute(inputs)

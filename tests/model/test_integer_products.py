@@ -52,7 +52,7 @@ def test_outlier_channels_and_constant_rows_keep_the_error_small():
     assert check_product(left, right) < 0.02
 
 
-@pytest.mark.parametrize("bounds", [(0, 512, 1024, 1120), (0, 224, 448, 1120)])
+@pytest.mark.parametrize("bounds", [(0, 1120), (0, 224, 448, 1120)])
 def test_chunks_of_a_sequence_longer_than_a_block_change_no_bit(bounds):
     config = create_config({"model": "tiny", "stage_count": 2, "sequence_length": 1120, "vocabulary_size": 600})
     stage, weights = create_stage(config, 1, precision="int8")

@@ -92,13 +92,15 @@ class Block:
         return outputs
 
     def compact_trace(self, trace: Trace) -> Trace:
-        """Return the form of trace that backward takes."""
-        return trace._replace(gate_projections=self._operations.compact_array(trace.gate_projections))
+        """Return the form of trace that backward takes. Its inputs keep their bits."""
+        compacted = (None if values is None else self._operations.compact_array(values) for values in trace[1:])
+        return Trace(trace.inputs, *compacted)
 
     def backward(
         self, trace: Trace, chunk: Chunk, state: AttentionState, gradient: Array, gradients: WeightGradients
     ) -> Array:
         """Return the input gradient. The later chunks must have been differentiated. Overwrites trace."""
+        expand = self._operations.expand_array
 
         def differentiate_branch(norm: Norm, linear: Linear, inputs: Array, branch_gradient: Array) -> Array:
             gradients.record(linear, chunk, branch_gradient, norm.forward(inputs))
@@ -108,17 +110,19 @@ class Block:
             return input_gradient
 
         hidden, gate_gradient = self._operations.differentiate_gate(
-            self._operations.expand_array(trace.gate_projections), self._down.compute_input_gradient(gradient)
+            expand(trace.gate_projections), self._down.compute_input_gradient(gradient)
         )
         gradients.record(self._down, chunk, gradient, hidden)
         del hidden
-        gradient = differentiate_branch(self._feed_forward_norm, self._gate_up, trace.residual, gate_gradient)
+        gradient = differentiate_branch(self._feed_forward_norm, self._gate_up, expand(trace.residual), gate_gradient)
         del gate_gradient
-        gradients.record(self._output, chunk, gradient, trace.attention_outputs)
+        gradients.record(self._output, chunk, gradient, expand(trace.attention_outputs))
         head_gradient = self._differentiate_attention(chunk, state, self._output.compute_input_gradient(gradient))
-        for norm, columns in self._head_norms:
-            assert trace.unnormalized_heads is not None
-            norm.backward(trace.unnormalized_heads[:, columns], head_gradient[:, columns], chunk, gradients)
+        if trace.unnormalized_heads is not None:
+            heads = expand(trace.unnormalized_heads)
+            for norm, columns in self._head_norms:
+                norm.backward(heads[:, columns], head_gradient[:, columns], chunk, gradients)
+            del heads
         return differentiate_branch(self._attention_norm, self._query_key_value, trace.inputs, head_gradient)
 
     def _differentiate_attention(self, chunk: Chunk, state: AttentionState, gradient: Array) -> Array:

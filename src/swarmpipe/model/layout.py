@@ -124,9 +124,10 @@ def get_key_value_size(layout: StageLayout) -> int:
 def get_trace_size(layout: StageLayout) -> int:
     """Return the bytes of the intermediate values of one microbatch that its backward pass needs."""
     config = layout.config
-    float_count = 3 * config.width + config.query_key_norm * (config.width + config.key_value_width)
-    gate_bytes = 2 * config.feed_forward_width * (2 if config.arithmetic == "int8" else 4)
-    return get_key_value_size(layout) + _count_rows(layout) * (4 * float_count + gate_bytes)
+    column_count = 2 * config.width + 2 * config.feed_forward_width
+    column_count += config.query_key_norm * (config.width + config.key_value_width)
+    row_bytes = 4 * config.width + column_count * (2 if config.arithmetic == "int8" else 4)
+    return get_key_value_size(layout) + _count_rows(layout) * row_bytes
 
 
 def get_deferred_size(layout: StageLayout) -> int:

@@ -1,18 +1,21 @@
 """The weights of one pipeline stage, and its passes over whole sequences."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Literal
+
+import numpy as np
 
 from swarmpipe.config.types import Precision
 from swarmpipe.model.accumulator import Accumulator
 from swarmpipe.model.block import Block
 from swarmpipe.model.hardware import configure_process, create_operations, select_precision
 from swarmpipe.model.integer_linear import IntegerLinear, create_linear
+from swarmpipe.model.integer_operands import BLOCK_DEPTH
 from swarmpipe.model.layers import Embedding, Norm
 from swarmpipe.model.layout import StageLayout, Tile, get_block_indices
 from swarmpipe.model.operations import Operations
 from swarmpipe.model.rotary import create_rotary_table
-from swarmpipe.model.stage_pass import StageModel, StagePass
+from swarmpipe.model.stage_pass import CHUNK_ALIGNMENT, StageModel, StagePass
 from swarmpipe.model.tile_threads import visit_tiles
 from swarmpipe.model.weight_gradients import Layer
 from swarmpipe.runtime.arrays import Floats, Tokens
@@ -77,7 +80,8 @@ class StageExecutor:
 
     def forward(self, inputs: Floats | Tokens) -> Floats:
         """Return the output of the stage's last block."""
-        return self.start_pass(inputs.shape[1], keeps_traces=False).forward(inputs)
+        stage_pass = self.start_pass(inputs.shape[1], keeps_traces=False)
+        return _join_outputs([stage_pass.forward(inputs[:, chunk]) for chunk in self._split_tokens(inputs)])
 
     def compute_loss(self, inputs: Floats, targets: Tokens) -> Floats:
         """Return each sequence's mean loss in nats a token."""
@@ -88,14 +92,40 @@ class StageExecutor:
 
     def backward(self, inputs: Floats | Tokens, output_gradient: Floats, accumulator: Accumulator) -> Floats | None:
         """Recompute, add the weight gradient to accumulator and return the input gradient (None on the first stage)."""
-        stage_pass = StagePass(self._model, inputs.shape[1], True, accumulator)
-        stage_pass.recompute(inputs)
-        return stage_pass.backward(output_gradient)
+        chunks = self._split_tokens(inputs)
+        stage_pass = StagePass(self._model, inputs.shape[1], True, accumulator if len(chunks) == 1 else None)
+        for chunk in chunks:
+            stage_pass.recompute(inputs[:, chunk])
+        gradient = output_gradient.reshape(*inputs.shape[:2], -1)
+        return _finish_backward(stage_pass, [gradient[:, chunk] for chunk in chunks], accumulator)
 
     def backward_loss(self, inputs: Floats, targets: Tokens, accumulator: Accumulator) -> tuple[Floats, float]:
         """Add the weight gradient of the mean loss to accumulator. Return its input gradient and the mean loss."""
-        stage_pass = StagePass(self._model, inputs.shape[1], True, accumulator)
-        stage_pass.forward_loss(inputs, targets)
-        input_gradient = stage_pass.backward(None)
+        chunks = self._split_tokens(inputs)
+        stage_pass = StagePass(self._model, inputs.shape[1], True, accumulator if len(chunks) == 1 else None)
+        for chunk in chunks:
+            stage_pass.forward_loss(inputs[:, chunk], targets[:, chunk])
+        input_gradient = _finish_backward(stage_pass, [None] * len(chunks), accumulator)
         assert input_gradient is not None, "the last stage is not the first"
         return input_gradient, stage_pass.get_loss()
+
+    def _split_tokens(self, inputs: Floats | Tokens) -> list[slice]:
+        """Chunks bound the temporaries. They defer the weight gradient, which saves memory only in int8."""
+        token_count = inputs.shape[1]
+        if self.arithmetic != "int8" or token_count <= BLOCK_DEPTH or token_count % CHUNK_ALIGNMENT:
+            return [slice(None)]
+        return [slice(start, start + BLOCK_DEPTH) for start in range(0, token_count, BLOCK_DEPTH)]
+
+
+def _finish_backward(
+    stage_pass: StagePass, gradients: Sequence[Floats | None], accumulator: Accumulator
+) -> Floats | None:
+    outputs = [output for gradient in reversed(gradients) if (output := stage_pass.backward(gradient)) is not None]
+    if stage_pass.is_deferred:
+        for add_slice in stage_pass.list_gradient_slices(accumulator):
+            add_slice()
+    return _join_outputs(outputs[::-1]) if outputs else None
+
+
+def _join_outputs(chunks: Sequence[Floats]) -> Floats:
+    return chunks[0] if len(chunks) == 1 else np.hstack(chunks)

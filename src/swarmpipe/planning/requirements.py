@@ -6,7 +6,7 @@ from swarmpipe.compression.activations import get_nominal_size
 from swarmpipe.compression.tiles import get_tile_size
 from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Precision
-from swarmpipe.model.layout import StageLayout, create_layout, get_deferred_size, get_kept_size_limit
+from swarmpipe.model.layout import StageLayout, create_layout, get_deferred_size, get_kept_size_limit, get_trace_size
 from swarmpipe.runtime.events import MAX_FILE_BYTES
 
 PROCESS_BYTES = 550e6  # the interpreter, torch, the connections, and up to 256 MiB of audit evidence
@@ -80,8 +80,8 @@ def estimate_referee_requirements(config: RunConfig) -> Requirements:
 
 
 def _get_resident_step_size(layout: StageLayout) -> int:
-    """A large stage reads its saved step from mapped files."""
-    return 0 if layout.is_large else 4 * layout.parameter_count
+    """A large stage reads its saved steps from mapped files. Others hold the latest step and a lagging copy."""
+    return 0 if layout.is_large else 8 * layout.parameter_count
 
 
 def _estimate_stage(layout: StageLayout, precision: Precision) -> Requirements:
@@ -89,12 +89,9 @@ def _estimate_stage(layout: StageLayout, precision: Precision) -> Requirements:
     snapshot_bytes, published_bytes = 4 * layout.parameter_count, get_quantized_size(layout, config.published_bits)
     # The saved step, the accumulator in fp32, and the local weights.
     weight_bytes = _get_resident_step_size(layout) + (4 + WEIGHT_BYTES[precision]) * layout.parameter_count
-    trace_bytes = (
-        4 * config.microbatch_tokens * count_blocks(layout) * (8 * config.width + 4 * config.feed_forward_width)
-    )
-    trace_bytes += get_kept_size_limit(layout)
+    trace_bytes = get_trace_size(layout) + get_deferred_size(layout) + get_kept_size_limit(layout)
     if config.holds_passes:  # the other open passes, and the weights that they keep after an update
-        trace_bytes += (config.max_open_pass_count - 1) * get_deferred_size(layout)
+        trace_bytes += (config.max_open_pass_count - 1) * max(get_trace_size(layout), get_deferred_size(layout))
         trace_bytes += WEIGHT_BYTES[precision] * layout.parameter_count
     round_bytes = published_bytes + get_quantized_size(layout, config.contribution_bits)
     checkpoint_bytes = RETAINED_SEGMENT_COUNT * (snapshot_bytes + config.snapshot_steps * published_bytes)

@@ -94,7 +94,7 @@ def check_resources(config: RunConfig, directory: Path, device: str, limits: Lim
 
 
 def check_speed(config: RunConfig, thread_count: int, device: str) -> Finding:
-    precision = select_precision(device)
+    precision = select_precision(device, config.arithmetic)
     rate = measure_operation_rate(config, thread_count, device)
     hop_s = max(map(count_hop_operations, list_distinct_layouts(config))) / rate
     text = (
@@ -111,11 +111,11 @@ def check_speed(config: RunConfig, thread_count: int, device: str) -> Finding:
 def measure_operation_rate(config: RunConfig, thread_count: int, device: str) -> float:
     """Return the FLOP/s of real hops, on the run's own middle stage or, if that is wider, on BENCHMARK_SHAPE."""
     if config.width > BENCHMARK_SHAPE["width"]:
-        config = create_config({"model": "20b", "stage_count": 3, **BENCHMARK_SHAPE})
+        config = create_config({"model": "20b", "stage_count": 3, "arithmetic": config.arithmetic, **BENCHMARK_SHAPE})
     configure_process(thread_count)
     # The backward pass below recomputes the forward pass, so the operation count must include it.
     layout = create_layout(msgspec.structs.replace(config, stage_count=3, kept_activation_mib=0), 1)
-    executor = StageExecutor(layout, select_precision(device), device)
+    executor = StageExecutor(layout, select_precision(device, config.arithmetic), device)
     generator = np.random.default_rng(0)
     executor.load_weights(np.resize(0.02 * generator.standard_normal(100_003, np.float32), layout.parameter_count))
     inputs = generator.standard_normal((config.microbatch_size, config.sequence_length, config.width), np.float32)

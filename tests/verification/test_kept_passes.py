@@ -12,10 +12,10 @@ def run_overlapped_microbatch(swarm):
     swarm.run_microbatch()
     last_trainer = swarm.trainers[-1]
 
-    def close_and_run_backward(hop):
+    def close_and_run_backward(hop, index):
         del last_trainer.run_backward
         swarm.close_updates()
-        last_trainer.run_backward(hop)
+        last_trainer.run_backward(hop, index)
 
     last_trainer.run_backward = close_and_run_backward
     return swarm.run_microbatch()

@@ -79,8 +79,7 @@ def test_stage_without_three_hosts_gets_a_replica_whose_drain_cannot_end():
     assert plan_moves(loads) == {1000: 1}
 
 
-def test_stage_without_three_hosts_gets_replicas_when_all_have_gone_idle():
+def test_planned_moves_do_not_hide_that_a_stage_cannot_save():
     loads = create_loads([7, 1])
-    for load in loads:
-        load.replicas[:] = [msgspec.structs.replace(replica, condition="idle") for replica in load.replicas]
-    assert list(plan_moves(loads).values()) == [1, 1]
+    discount_idle_replicas(loads, {1000: 1, 1001: 1})
+    assert (loads[1].host_count, loads[1].capacity) == (1, 30.0)

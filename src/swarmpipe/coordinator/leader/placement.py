@@ -73,8 +73,8 @@ def discount_idle_replicas(loads: list[StageLoad], moves: Mapping[int, int]) -> 
             for replica in load.replicas:
                 if replica.condition == "idle" or replica.contact.node_id in moves:
                     load.capacity -= replica.capacity or load.replica_capacity
-    for stage_index in moves.values():
-        loads[stage_index].add_arrivals(1)
+    for stage_index in moves.values():  # not a host yet: its drain cannot end while this stage lacks hosts
+        loads[stage_index].capacity += loads[stage_index].replica_capacity
 
 
 def place_joiner(loads: list[StageLoad]) -> int:
@@ -88,7 +88,7 @@ def plan_moves(loads: list[StageLoad]) -> dict[int, int]:
     moves: dict[int, int] = {}
     while len(moves) < MAX_MOVE_COUNT:
         receiver = min(loads, key=lambda load: load.rank)
-        if not _list_holders(receiver, receiver):
+        if not any(replica.condition == "working" for replica in receiver.replicas):
             break  # a mover would have nobody to download from
         min_count = min(SAFE_REPLICA_COUNT, len(receiver.replicas) + 1) * (receiver.host_count >= MIN_HOLDER_COUNT)
         donors = [load for load in loads if load is not receiver and len(load.replicas) > min_count]
@@ -122,26 +122,17 @@ def confirm_moves(loads: list[StageLoad], moves: Mapping[int, int]) -> dict[int,
     return confirmed
 
 
-def _list_holders(load: StageLoad, receiver: StageLoad) -> list[ReplicaStatus]:
-    """While receiver cannot save, drains never end, and every replica goes idle at max_unsaved_updates."""
-    conditions = ("working", "idle") if receiver.host_count < MIN_HOLDER_COUNT else ("working",)
-    return [replica for replica in load.replicas if replica.condition in conditions]
-
-
 def _select_mover(donor: StageLoad, receiver: StageLoad) -> ReplicaStatus | None:
     """Prefer a typical replica with a host and an account that the receiver lacks."""
-    holders = _list_holders(donor, receiver)
+    working = [replica for replica in donor.replicas if replica.condition == "working"]
     host_ids = {replica.host_id for replica in receiver.replicas}
     accounts = {replica.holder_account for replica in receiver.replicas} - {""}
 
-    def get_rank(replica: ReplicaStatus) -> tuple[bool, bool, float]:
+    def get_rank(replica: ReplicaStatus) -> tuple[bool, float]:
         is_redundant = replica.host_id in host_ids or replica.holder_account in accounts or not replica.may_hold
-        return replica.condition == "idle", is_redundant, abs(replica.capacity - donor.replica_capacity)
+        return is_redundant, abs(replica.capacity - donor.replica_capacity)
 
-    movers = sorted(holders, key=get_rank)
-    for staying in ([replica for replica in holders if replica.condition == "working"], holders):
-        if mover := next(
-            (r for r in movers if count_hosts(o for o in staying if o is not r) >= MIN_HOLDER_COUNT), None
-        ):
-            return mover
-    return None
+    # A drain lasts until a later step, so its replicas stay idle for as long as the receiver cannot save.
+    idle = [replica for replica in donor.replicas if replica.condition == "idle"]
+    movers = sorted(working, key=get_rank) + (idle if receiver.host_count < MIN_HOLDER_COUNT else [])
+    return next((r for r in movers if count_hosts(o for o in working if o is not r) >= MIN_HOLDER_COUNT), None)

@@ -19,7 +19,7 @@ MAX_LOCAL_QUEUE = 2  # microbatches, so that a slow first-stage replica does not
 MIN_BUFFER_STEPS = 0.15  # bounds the supervisor's requests a step from each replica
 LEASE_TIMEOUT_S = 5.0
 RETRY_DELAY_S = 0.3
-RETURN_QUANTILE = 0.9  # the cutoff waits for this share of the last microbatches of a version; journal/step-timing.md
+RETURN_QUANTILE = 0.95  # the cutoff waits for this share of the last microbatches of a version; journal/step-timing.md
 PACING_GAIN = 1.25  # of the rate at which the window turns over
 
 

@@ -74,5 +74,8 @@ class HopStatistics:
         if elapsed_s > max(MIN_SAMPLE_S, SAMPLE_HOP_COUNT * max(self.compute_s, upload_s)):
             self.set_busy(now, self._is_busy)
             hop_count = self.backward_time.sample_count - self._sampled_hop_count
-            self.utilization.add(min(1.0, max(self._busy_s, hop_count * upload_s) / elapsed_s))
+            # While other processes take part of the core, they would take the same part of its idle time.
+            core_share = min(1.0, self.cpu_time.value / self.compute_s) if self.compute_s else 1.0
+            busy_s = elapsed_s - (elapsed_s - self._busy_s) * core_share
+            self.utilization.add(min(1.0, max(busy_s, hop_count * upload_s) / elapsed_s))
             self._busy_s, self._sample_time, self._sampled_hop_count = 0.0, now, self.backward_time.sample_count

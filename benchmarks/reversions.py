@@ -113,7 +113,7 @@ async def store_blobs_locally(original, log, blobs):
 
 TILE_OFFENSES = ("withheld_tiles", "missed_aggregate", "missed_storage", "wasted_work")
 REVERSIONS: dict[str, list[Patch]] = {
-    # The faults of 0.2.0, as journal/simulation.md describes them
+    # The faults of 0.2.0
     "receiver_accepts_invalid_gradient": [(hop_inputs, "read_gradient", check_only_in_verifier)],
     "unknown_path_node": [
         (hop_rules, "validate_backward_receipt", accept_any_path_suffix),

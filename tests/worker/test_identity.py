@@ -78,7 +78,20 @@ def test_copy_supersedes_an_original_that_does_not_answer(tmp_path, monkeypatch)
         await network.start()
         await network.connect_original(lambda *_: asyncio.sleep(60))
         identity, _ = await network.open_directory("copy")
+        assert network.registry.register_incarnation(NODE_ID, identity.incarnation) == ""
         assert "started elsewhere" in network.registry.register_incarnation(NODE_ID, network.identity.incarnation)
+
+    network.run(run_case)
+
+
+def test_late_request_of_a_killed_process_supersedes_nothing(tmp_path):
+    network = IdentityNetwork(tmp_path)
+
+    async def run_case():
+        await network.start()
+        identity, _ = await network.open_directory("original")
+        late_identity, _ = await network.open_directory("copy")
+        assert late_identity.incarnation > identity.incarnation
         assert network.registry.register_incarnation(NODE_ID, identity.incarnation) == ""
 
     network.run(run_case)

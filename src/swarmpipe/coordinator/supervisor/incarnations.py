@@ -19,13 +19,15 @@ COPY_ADVICE = "a worker directory must not be copied to a second worker; join wi
 
 
 class IncarnationRegistry:
-    """A start is refused while another process of the node answers. Otherwise it supersedes all earlier ones."""
+    """A start is refused while another process of the node answers. Once registered, it supersedes earlier ones."""
 
     def __init__(self, state: RunState, endpoint: Endpoint, is_supervised: Callable[[int], bool]) -> None:
         self._state = state
         self._endpoint = endpoint
         self._is_supervised = is_supervised  # by stage index
-        self._incarnations: dict[int, int] = {}  # the highest granted or registered here, by node id
+        # The highest here, by node id. A grant supersedes nothing, because a killed process's request can arrive late.
+        self._granted: dict[int, int] = {}
+        self._registered: dict[int, int] = {}
         endpoint.register(RequestIncarnation, self._handle_request, ["anonymous"])
 
     def register_incarnation(self, node_id: int, incarnation: int) -> str:
@@ -34,12 +36,12 @@ class IncarnationRegistry:
             return (
                 f"node {node_id} was started elsewhere (incarnation={latest} supersedes {incarnation}); {COPY_ADVICE}"
             )
-        self._incarnations[node_id] = incarnation
+        self._registered[node_id] = incarnation
         return ""
 
     def _get_latest_incarnation(self, node_id: int) -> int:
         saved_incarnation = self._state.resolved_sequences.get(node_id, 0) >> SEQUENCE_BITS
-        return max(saved_incarnation, self._incarnations.get(node_id, 0))
+        return max(saved_incarnation, self._registered.get(node_id, 0))
 
     async def _handle_request(self, _: Connection, request: RequestIncarnation) -> IncarnationReply:
         node_id = request.statement.signer_id
@@ -55,6 +57,6 @@ class IncarnationRegistry:
                     rejection=f"node {node_id} is already running at {connection.remote_host}; {COPY_ADVICE}"
                 )
         # The step exceeds what an earlier supervisor granted to an incarnation that has saved no work.
-        incarnation = max(statement.min_incarnation, self._get_latest_incarnation(node_id) + 1, self._state.step)
-        self._incarnations[node_id] = incarnation
-        return IncarnationReply(incarnation)
+        latest = max(self._get_latest_incarnation(node_id), self._granted.get(node_id, 0))
+        self._granted[node_id] = max(statement.min_incarnation, latest + 1, self._state.step)
+        return IncarnationReply(self._granted[node_id])

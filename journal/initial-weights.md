@@ -25,3 +25,24 @@ Loss of HuggingFaceTB/SmolLM2-135M-Instruct on 16 sequences of 512 tokens (Pytho
 | 2.9589155 | 2.9589154 | 2.95919 | 2.96763 |
 
 Such a run therefore defaults to bf16. Its rate is 0.001 of the RMS of a block matrix (1.9e-4 here), without weight decay.
+
+## The step interval
+
+The first swarm on SmolLM2 (2 stages of 4 replicas, 40 Mbps, `scenarios/examples/smollm2.toml` otherwise) kept the 1 s
+interval of the `small` preset, whose stages have 1% of these parameters. A round then took 17 s, and the next began 9 s
+later. Contributions and state backups filled the uplinks, and audit timeouts, which follow the interval, were as short as
+4.5 s, so the referee deferred its tasks. One run each, measured:
+
+| `step_interval_s` | Replicas | Rate | Goodput, tokens/s | Cheater, active from 120 s | Held-out loss, from 2.626 |
+|---|---|---|---|---|---|
+| 1 | 8 | 1.9e-4 | 132 after 245 s | Not flagged by 245 s | 2.575 at step 3 |
+| 1 | 8 | 6e-4 | 227 after 210 s | Not flagged by 210 s | |
+| **41** | 9 | **1.9e-4** | 537 after 300 s | Flagged at 193 s | 2.538 at step 3 |
+| 41 | 9 | 6e-4 | 626 after 305 s | Flagged at 146 s | 2.513 at step 2 |
+
+The default is now a second for each 2M parameters of a stage. No other interval was tried. The higher rate learns this
+corpus sooner, but nothing measured what the model forgets, so the default rate stays.
+
+The testbed used to evaluate the last step on 256 sequences, and the referee step 0 on 47. The unchanged model scores
+2.537 on the former and 2.626 on the latter, so a run without any progress would have reported a gain of 0.09. Both now
+use the same sequences.

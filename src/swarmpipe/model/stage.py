@@ -93,7 +93,7 @@ class StageExecutor:
     def backward(self, inputs: Floats | Tokens, output_gradient: Floats, accumulator: Accumulator) -> Floats | None:
         """Recompute, add the weight gradient to accumulator and return the input gradient (None on the first stage)."""
         chunks = self._split_tokens(inputs)
-        stage_pass = StagePass(self._model, inputs.shape[1], True, accumulator if len(chunks) == 1 else None)
+        stage_pass = StagePass(self._model, inputs.shape[1], True, accumulator, is_deferred=len(chunks) > 1)
         for chunk in chunks:
             stage_pass.recompute(inputs[:, chunk])
         gradient = output_gradient.reshape(*inputs.shape[:2], -1)
@@ -102,7 +102,7 @@ class StageExecutor:
     def backward_loss(self, inputs: Floats, targets: Tokens, accumulator: Accumulator) -> tuple[Floats, float]:
         """Add the weight gradient of the mean loss to accumulator. Return its input gradient and the mean loss."""
         chunks = self._split_tokens(inputs)
-        stage_pass = StagePass(self._model, inputs.shape[1], True, accumulator if len(chunks) == 1 else None)
+        stage_pass = StagePass(self._model, inputs.shape[1], True, accumulator, is_deferred=len(chunks) > 1)
         for chunk in chunks:
             stage_pass.forward_loss(inputs[:, chunk], targets[:, chunk])
         input_gradient = _finish_backward(stage_pass, [None] * len(chunks), accumulator)

@@ -46,15 +46,20 @@ class StagePass:
     """
 
     def __init__(
-        self, model: StageModel, token_count: int, keeps_traces: bool, accumulator: Accumulator | None = None
+        self,
+        model: StageModel,
+        token_count: int,
+        keeps_traces: bool,
+        accumulator: Accumulator | None = None,
+        is_deferred: bool = True,
     ) -> None:
-        """With an accumulator, the pass must be a single chunk, and adds its weight gradient without deferring it."""
+        """Unless is_deferred, the pass must be a single chunk, and adds its weight gradient to accumulator at once."""
         self.layout = model.layout
-        self.is_deferred = accumulator is None
+        self.is_deferred = is_deferred
         self._model = model
         self._token_count = token_count
         self._keeps_traces = keeps_traces
-        self._gradients = WeightGradients(accumulator)
+        self._gradients = WeightGradients(accumulator, is_deferred)
         self._states = [AttentionState() for _ in model.blocks]
         self._latest_chunk: Chunk | None = None
         self._open_chunks: list[_OpenChunk] = []

@@ -35,20 +35,26 @@ class Layer(Protocol):
 
 
 class WeightGradients:
-    """Without an accumulator, it keeps the operands for list_slices."""
+    """If is_deferred, it keeps the operands for list_slices. It skips the matrices that accumulator does not cover."""
 
-    def __init__(self, accumulator: Accumulator | None) -> None:
+    def __init__(self, accumulator: Accumulator | None, is_deferred: bool) -> None:
         self._accumulator = accumulator
+        self._is_deferred = is_deferred
         self._terms: dict[Layer, GradientTerms] = {}
 
     def record(self, layer: Layer, chunk: Chunk, *operands: Array) -> None:
-        """The caller must not modify operands afterwards. With an accumulator, they may be a band of the rows."""
+        """The caller must not modify operands afterwards. Unless is_deferred, they may be a band of the rows."""
         accumulator = self._accumulator
-        if accumulator is None:
+        matrices = [
+            item for item in layer.matrices if accumulator is None or get_gradient(accumulator, item) is not None
+        ]
+        if not matrices:
+            return
+        if accumulator is None or self._is_deferred:
             if layer not in self._terms:
-                self._terms[layer] = layer.create_terms(layer.matrices, chunk.sequence_count * chunk.token_count)
+                self._terms[layer] = layer.create_terms(matrices, chunk.sequence_count * chunk.token_count)
             self._terms[layer].add_chunk(chunk, *operands)
-        elif matrices := [matrix for matrix in layer.matrices if get_gradient(accumulator, matrix) is not None]:
+        else:
             row_count = len(operands[0])
             terms = layer.create_terms(matrices, row_count)
             terms.add_chunk(Chunk(1, row_count, 0, row_count), *operands)

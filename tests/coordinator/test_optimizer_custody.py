@@ -84,6 +84,16 @@ def test_outage_that_penalizes_every_aggregator_loses_no_state(stage):
     save_continuous_step(stage)
 
 
+def test_overdue_replica_hands_over_the_states_that_only_it_holds(stage):
+    roots = {tile.state_root for tile in get_lineage(stage).tiles if tile.aggregator_id == 100}
+    for member in list(stage.members.values())[1:]:
+        member.roots -= roots
+        member.register()
+    stage.supervisor.audits._tracker.list_overdue_ids = lambda: {100}
+    assert all(work.node_id != 100 for work in save_continuous_step(stage).work)
+    assert all(tile.aggregator_id != 100 for tile in save_continuous_step(stage).tiles)
+
+
 def test_aggregator_cannot_reset_a_state(stage):
     member, previous = stage.members[100], get_lineage(stage).tiles
     create_statement = member.create_statement

@@ -64,14 +64,18 @@ def select_aggregators(members: Sequence[Member], incumbent_ids: Collection[int]
 
 
 def assign_tiles(
-    stage: StageContext, previous: Sequence[TileRecord], members: Sequence[Member]
+    stage: StageContext, previous: Sequence[TileRecord], members: Sequence[Member], overdue: Sequence[Member]
 ) -> list[TileAssignment]:
-    """A tile that should move stays with a holder of its state for this round, and is backed up to its next owner."""
+    """A tile that should move stays with a holder of its state for this round, and is backed up to its next owner.
+
+    Members with an overdue audit keep only the tiles whose state nobody else holds.
+    """
     allowed = list_allowed_aggregators(stage, members)
     candidates = select_aggregators(allowed, {record.state_holder_id for record in previous}, stage.state.step)
     stage.random.shuffle(candidates)
     is_outage = 2 * len(allowed) <= len(members)  # only a fault of the lab bars so many
     departing = [member for member in members if is_outage or stage.state.step < member.handover_until_step]
+    departing += [member for member in overdue if stage.offenses.is_allowed(member.node_id, "aggregate")]
     holders_by_root = index_state_holders(dict.fromkeys([*allowed, *departing]))
     parent_roots = [
         next((root for root in (record.state_root, record.backup_root) if holders_by_root.get(root)), b"")

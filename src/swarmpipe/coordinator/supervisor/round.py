@@ -66,7 +66,12 @@ class Round:
     """`failure` names why the round must be redone. create_record succeeds once enough holders are proven."""
 
     def __init__(
-        self, stage: StageContext, replicas: Sequence[Member], excluded_ids: Collection[int], timing: RoundTiming
+        self,
+        stage: StageContext,
+        replicas: Sequence[Member],
+        excluded_ids: Collection[int],
+        timing: RoundTiming,
+        overdue_ids: Collection[int] = (),
     ) -> None:
         self.stage = stage
         self.step = stage.state.next_step
@@ -74,6 +79,7 @@ class Round:
         self.failure = ""
         self.phase_times: dict[str, float] = {}  # since the cutoff
         self.holders: HolderTally | None = None
+        self._overdue = [member for member in replicas if member.node_id in overdue_ids]
         eligible = [member for member in replicas if member.node_id not in excluded_ids]
         self.admissions = admit_updates(stage.state, stage.stage_index, eligible)
         self.admitted: dict[int, list[SubmittedUpdate]] = {
@@ -288,7 +294,7 @@ class Round:
     def _send_plans(self, eligible: Sequence[Member]) -> None:
         stage = self.stage
         if self.admitted:
-            self._assignments = assign_tiles(stage, self._previous_tiles, eligible)
+            self._assignments = assign_tiles(stage, self._previous_tiles, eligible, self._overdue)
         duties: dict[Member, list[TileDuty]] = {}
         backup_indices: dict[Member | None, list[int]] = {}
         for index, item in enumerate(self._assignments):

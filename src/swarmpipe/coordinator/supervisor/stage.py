@@ -332,7 +332,8 @@ class Supervisor:
         if stage.state.imposed_roots:
             self.round = RollbackRound(stage, self._list_replicas(), self._timing)
         else:
-            self.round = Round(stage, self._list_replicas(), self.audits.excluded_ids, self._timing)
+            excluded_ids, overdue_ids = self.audits.excluded_ids, self.audits.excluded_ids - self.audits.suspect_ids
+            self.round = Round(stage, self._list_replicas(), excluded_ids, self._timing, overdue_ids)
         stage.emit("round_started", step=self.round.step, round_id=self.round.round_id)
         self.audits.on_round_started(self.round.round_id, self.round.admitted)
 

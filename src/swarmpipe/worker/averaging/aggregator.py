@@ -178,14 +178,14 @@ class Aggregator:
         await self._sender.send(transfer)
 
     async def _store_state(self, item: TileDuty, state: Blob) -> None:
-        """A backup yields to the publications and to the next round, which are on a step's critical path."""
+        """A backup yields to publications, screens and the next round, which are on a step's critical path."""
 
         async def create_backup(_: int) -> BackUpState:
             return BackUpState(self._state.plan.round_id, item.tile_index, bytes(state.chunks[0]))
 
         await self._tile_states.write(state, is_durable=False)
         if item.backup_target:
-            idle_priority = Priority.TENSOR if self._context.config.has_long_passes else Priority.BULK
+            is_bulk = not (item.is_backup_required or self._context.config.has_long_passes)
             transfer = Transfer(
                 contact=item.backup_target,
                 phase=Phase.BACK_UP,
@@ -193,7 +193,7 @@ class Aggregator:
                 message_count=1,
                 mean_message_bytes=state.byte_count,
                 create_message=create_backup,
-                priority=Priority.URGENT_FETCH if item.is_backup_required else idle_priority,
+                priority=Priority.BULK if is_bulk else Priority.TENSOR,
                 # By the next step's end, an optional backup is obsolete.
                 timeout_s=self._context.view.step_interval_s + item.is_backup_required * self._state.plan.timeout_s,
             )

@@ -19,6 +19,23 @@ averaging. With 8 replicas it is half of the averaging bytes (measured: 6.2 agai
 Targets rotate in a secret order. The two newest states are then on three machines, and a replica that refuses backups
 fails with many senders, which tells it from a sender that withholds them.
 
+## When a backup is sent
+
+A backup in every step fits the client's 167 replicas, but not the 8 of `emulated_20b.toml`, where it doubled the save
+time. Backups are now *required* only as often as an eighth of the averaging bytes allows, and the others expire after a
+step. A backup that takes several steps stays valid in the log for up to four. Its priority matters more than its cadence.
+Simulated, one run each: six stages of that scenario for 110 to 130 s, with its churn and cheaters. Compare within each pair
+of rows, since other changes lie between the pairs. Arrivals and cheaters differ between runs, which moves the goodput.
+
+| Priority of backups | Median save | Tokens a second | Unpaid | Resets |
+|---|---|---|---|---|
+| That of averaging | 3.1 s | 2,367 | 7.1% | 3 |
+| Bulk | 1.4 s | 2,694 | 2.3% | 10 |
+| That of urgent fetches, which delays screens | 1.8 s | 3,107 | 2.9% | 2 |
+| **That of ordinary tensors** (kept) | 1.6 s | 2,882 | 2.6% | 2 |
+
+Bulk backups starve behind the tensors of a busy uplink, so even the calm twin had 8 resets. It now has 1.
+
 With 22 restarts among 36 workers in 30 s, no state was reset and one tile went back one step (measured, one run).
 
 **A smaller state failed.** Momentum at 4 bits and the residual at 2 halve the backup, and the emulator saw no clear cost

@@ -1,0 +1,55 @@
+# What a flag or a departure costs
+
+**Problem.** At the client's rates of churn and cheating, 0.2.0 lost 19% of its goodput and left 13% of honest hops unpaid.
+The targets are 92% of the calm twin's goodput, under 3% unpaid and under 2% of `(batch, stage)` pairs missing.
+
+## The unit of exclusion
+
+An update is the sum of many hops, and one hop that crossed a flagged node excludes it. With 8 replicas a stage, an eighth
+of the microbatches cross a given node, but nearly every update contains one.
+
+| Option | Decision |
+|---|---|
+| Smaller updates | Each costs a quantization, a signature and evidence in every calm step too |
+| Subtract the excluded hops' gradients | Not exact in floating point, so an audit could not replay the result |
+| Keep the inputs of each hop, and repeat the backward passes of the valid ones | Chosen. The inputs are kept as evidence anyway, and it costs nothing until a flag |
+| Send newcomers few microbatches until they pass an audit | Not built. A newcomer's first two updates are always audited, and the scenario's cheaters work honestly at first |
+| Reuse the clean contributions when a flag redoes a round | Not built. With 8 replicas none is clean; with 167, 86% are, so it is worth building for that size |
+
+The repeated passes run when the device is idle, so they delay no microbatch. The cutoff waits for them, by 0.6 steps times
+the share of hops that were dropped; the next step would otherwise be nearly empty. The same mechanism saves the fresh
+hops of a stale update.
+
+| One run each | Tokens a second | Unpaid | Missing pairs |
+|---|---|---|---|
+| Measured: 240 s of `scale_model_churn.toml` with 8 cheaters, before | 2,923 | 22.3% | 17.3% |
+| The same, with repeated passes | 3,264 | 14.4% | 7.5% |
+| Its calm twin | 4,514 | 2.4% | 2.1% |
+| Simulated: six stages of `emulated_20b.toml` for 130 s, before | 2,949 | 3.3% | 2.1% |
+| The same, with repeated passes | 3,340 | 1.7% | 0.6% |
+
+The measured runs used nine worker machines of two cores, whose workers waited 0.35 s a second for a core.
+**They miss all three targets**, at 72% of the calm goodput. The hops that did cross a flagged node are lost by design:
+a pair of flags took 24% of a step, and this short run has a flag every 30 s. With 8 replicas, the weakest of 24 stages
+also limits the goodput after each departure.
+
+## Restarted workers that never worked again
+
+At 4,000 workers, 19 restarted workers of 0.2.0 never returned. That run was not reproduced, but three faults have this
+symptom, and all are fixed.
+
+- **Catch-up never reached the latest step.** Published updates were served as bulk traffic, which a busy uplink starves,
+  so a joiner downloaded them more slowly than the run saved them. They now have the priority of other fetches.
+- A replica that was overdue for an audit stayed excluded after its restart (found by reading).
+- The testbed could wipe the directory of a worker that had already restarted (reproduced once in 0.2.0).
+
+With 22 restarts among 36 workers, the slowest returned in 2.8 s (measured, one run).
+
+## Departures and moves
+
+- Placement counted leaving and moving replicas as capacity, so joiners went to the wrong stage. It now counts what each
+  stage is about to have.
+- Moves could leave a donor with three replicas, one departure from a pause. A donor now keeps five, unless the receiver
+  has fewer.
+- A mover hands over its tiles and their states before it moves.
+- A holder that leaves while the step waits for other stages is replaced by another challenge, and no longer by a redo.

@@ -12,7 +12,7 @@ ACTIVATION_CHUNK_ROWS = 32
 
 class PipelineConfig(ModelConfig, frozen=True, kw_only=True):
     microbatch_size: Count  # sequences
-    # create_config supplies the defaults of the next four. Those given here are for runs stored without them.
+    # create_config supplies the defaults of the next five. Those given here are for runs stored without them.
     activation_bits: Annotated[float, Meta(ge=3, le=8)]
     gradient_bits: Annotated[float, Meta(ge=2, le=8)] = 8.0
     # False selects the fixed-rate format, with activation_bits in both directions. It takes half the CPU time and 1.5
@@ -21,6 +21,8 @@ class PipelineConfig(ModelConfig, frozen=True, kw_only=True):
     # Entropy coding predicts a row from earlier rows of its sequence, in groups of at most this many. 0 selects
     # the format of 0.2.0, which has the same noise and takes more upload but less CPU time; journal/row-prediction.md.
     max_context_rows: Annotated[int, Meta(ge=0, le=512, multiple_of=ACTIVATION_CHUNK_ROWS)] = 0
+    # Scales the gradient through the activations' noise level, which saves about 1.5 bits. 0 omits that gradient.
+    noise_gradient_gain: Annotated[float, Meta(ge=0, le=4)] = 0.0
     max_staleness: Annotated[int, Meta(ge=1, le=16)] = 2
     successor_count: Annotated[int, Meta(ge=1, le=32)] = 6
     # A fixed ratio of a microbatch's queueing time to its service time, in place of the one that the swarm chooses.

@@ -4,6 +4,7 @@ import numpy as np
 
 from benchmarks.convergence.experiment import Experiment
 from swarmpipe.compression.activations import decode_tensor, encode_tensor
+from swarmpipe.compression.noise_gradient import add_noise_gradient
 from swarmpipe.config.run import RunConfig
 from swarmpipe.runtime.arrays import Floats, Tokens
 
@@ -26,7 +27,9 @@ class Link:
             return self._quantize_values(values, is_gradient=False)
         return self._transmit_channels(values, self._fixed_embedding[tokens], is_gradient=False)
 
-    def transmit_gradient(self, values: Floats) -> Floats:
+    def transmit_gradient(self, values: Floats, inputs: Floats) -> Floats:
+        if self._kind == "production":
+            values = add_noise_gradient(self._config, values, inputs)
         if self._kind != "bottleneck":
             return self._quantize_values(values, is_gradient=True)
         return self._transmit_channels(values, np.zeros_like(values), is_gradient=True)

@@ -166,10 +166,13 @@ class SwarmEmulator:
         else:
             gradient = self._mailbox.receive_message(("gradient", *key))
             normalize_gradient(gradient)
-            input_gradient = executor.backward(self._kept_inputs.pop(key), gradient, replica.accumulator)
+            inputs = self._kept_inputs.pop(key)
+            input_gradient = executor.backward(inputs, gradient, replica.accumulator)
         replica.hop_count += 1
         if input_gradient is not None and not event.is_final:
-            self._send_hop(event, event.stage_index - 1, "gradient", self._link.transmit_gradient(input_gradient))
+            self._send_hop(
+                event, event.stage_index - 1, "gradient", self._link.transmit_gradient(input_gradient, inputs)
+            )
 
     def _send_contributions(self, step: int) -> None:
         for (stage_index, replica_index), replica in self._replicas.items():

@@ -33,9 +33,9 @@ _TYPICAL_HEADER_SIZE = 100
 _CODING_OVERHEAD_BITS = 0.15
 
 
-def get_step_ratio(bits: float) -> float:
-    """Return the ratio of a step to the deviation that it follows."""
-    return float(GAUSSIAN_RANGE / 2**bits)
+def get_noise_power(bits: float) -> float:
+    """Return the variance of the noise, relative to that of a row's deviation."""
+    return _get_step_ratio(bits) * _get_step_ratio(bits) / 12
 
 
 def estimate_size(row_count: int, width: int, bits: float) -> int:
@@ -48,7 +48,7 @@ def encode_rows(rows: Floats, bits: float, is_gradient: bool, context_rows: int 
     """Encode contiguous rows[row_count, width]. Raises FloatingPointError if a value is non-finite or above 2**40."""
     offsets = np.zeros(len(rows) // ACTIVATION_CHUNK_ROWS + 1, np.int64)
     payload = np.empty(len(offsets) * _MAX_HEADER_SIZE + rows.size * _MAX_BYTES_PER_VALUE, np.uint8).data
-    quantizers.encode_variable(rows, payload, offsets, context_rows, get_step_ratio(bits), is_gradient)
+    quantizers.encode_variable(rows, payload, offsets, context_rows, _get_step_ratio(bits), is_gradient)
     return [payload[start:stop].tobytes() for start, stop in itertools.pairwise(offsets.tolist())]
 
 
@@ -67,9 +67,13 @@ def measure_excess(
     excesses = np.empty(len(exact), np.float32)
     with _join_chunks(chunks) as (payload, offsets):
         quantizers.measure_variable_excess(
-            exact, payload, offsets, excesses, context_rows, get_step_ratio(bits), is_gradient
+            exact, payload, offsets, excesses, context_rows, _get_step_ratio(bits), is_gradient
         )
     return excesses
+
+
+def _get_step_ratio(bits: float) -> float:
+    return float(GAUSSIAN_RANGE / 2**bits)
 
 
 @contextmanager

@@ -24,9 +24,16 @@ class RunConfig(VerificationConfig, frozen=True, kw_only=True):
 
 
 def get_default_bits(stage_count: int, entropy_coding: bool) -> dict[str, float]:
-    """Quantization noise accumulates over the stage boundaries; see journal/entropy-coding.md."""
-    bits = 5.0 if stage_count <= 6 else 6.0 if stage_count <= 12 else 7.0
-    return {"activation_bits": bits - 0.5 if entropy_coding else bits, "gradient_bits": bits - 2}
+    """Quantization noise accumulates over the stage boundaries; see journal/noise-gradient.md."""
+    depth_class = 0 if stage_count <= 6 else 1 if stage_count <= 12 else 2
+    if not entropy_coding:
+        return {"activation_bits": 5.0 + depth_class}
+    return {
+        "activation_bits": (3.5, 3.75, 4.25)[depth_class],
+        "gradient_bits": (2.5, 2.75, 3.5)[depth_class],
+        "max_context_rows": 512,
+        "noise_gradient_gain": 1.0,
+    }
 
 
 def create_config(values: Mapping[str, Any]) -> RunConfig:

@@ -110,6 +110,10 @@ class StagePass:
         """Return the rows of the chunk that the next backward call differentiates."""
         return self._open_chunks[-1].chunk.row_count
 
+    def get_backward_inputs(self) -> Floats:
+        """Return the input rows of the chunk that the next backward call differentiates. Do not modify them."""
+        return self._model.operations.export_array(self._open_chunks[-1].traces[0].inputs)
+
     def backward(self, output_gradient: Floats | None) -> Floats | None:
         """Return the input gradient of the last chunk without one, or None on the first stage.
 

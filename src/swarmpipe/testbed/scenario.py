@@ -26,6 +26,7 @@ EMULATED_KEYS = (
     "max_open_pass_count",
     "activation_bits",
     "gradient_bits",
+    "max_context_rows",
     "update_bits",
     "offset_bits",
     "contribution_bits",

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from swarmpipe.compression.activations import count_context_chunks, decode_tensor, encode_tensor
+from swarmpipe.compression.noise_gradient import add_noise_gradient
 from swarmpipe.compression.segments import scale_gradient
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.config.run import RunConfig
@@ -60,6 +61,8 @@ def run_pass(
         gradient = inputs.decode_tensor(config, inputs.gradient_chunks)
         scale_gradient(config, gradient)
         output = executor.backward(stage_input, gradient, accumulator)
+    if accumulator is not None and output is not None:
+        output = add_noise_gradient(config, output, stage_input)
     return None if output is None else output.reshape(-1, config.width), loss
 
 

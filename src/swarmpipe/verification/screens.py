@@ -12,6 +12,7 @@ import numpy as np
 
 from swarmpipe.compression.activations import decode_tensor
 from swarmpipe.compression.tiles import decode_tile
+from swarmpipe.compression.variable_rate import get_noise_power
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.model.accumulator import PartialAccumulator
 from swarmpipe.model.layout import StageLayout, list_screened_tiles
@@ -37,6 +38,7 @@ MAX_GRAM_SIZE = 128
 PLAUSIBLE_DIRECTION_ERROR = 0.7
 PLAUSIBLE_SCORE = 4.0
 MIN_CHANGE_SHARE = 0.1  # of the output
+NOISE_MARGIN = 1.25  # for rounded steps, and a center that is not the mean
 
 
 class Screen:
@@ -184,17 +186,18 @@ def read_backward_receipt(layout: StageLayout, node_id: int, record: HopRecord) 
     return receipt
 
 
-def measure_change_error(inputs: Floats, claimed: Floats, exact: Floats) -> float:
+def measure_change_error(inputs: Floats, claimed: Floats, exact: Floats, noise_power: float) -> float:
     """Compare the changes that a stage makes to its input rows: 0 if equal, 0.71 if unrelated, 1 if one is zero.
 
     The mean row is removed first, because local steps shift it much faster than the rest. If all rows are equal,
-    only quantization noise remains, so the scale has a floor.
+    only quantization noise remains, so the scale has a floor. The expected noise does not count as an error.
     """
     claimed_change, exact_change = (change - change.mean(0) for change in (claimed - inputs, exact - inputs))
     scale = max(
         measure_norm(claimed_change) + measure_norm(exact_change), MIN_CHANGE_SHARE * measure_norm(exact), 1e-30
     )
-    return measure_norm(claimed_change - exact_change) / scale
+    noise = NOISE_MARGIN * noise_power * measure_norm(exact - exact.mean(0)) ** 2
+    return math.sqrt(max(0.0, measure_norm(claimed_change - exact_change) ** 2 - noise)) / scale
 
 
 def measure_direction_error(claimed: Floats, exact: Floats) -> float:
@@ -237,7 +240,10 @@ def _screen_forward(
     exact, _ = run_pass(executor, inputs, None)
     assert exact is not None
     rows = _read_input_rows(executor.layout, read_tile, inputs)
-    return measure_change_error(rows, decode_tensor(executor.layout.config, output_chunks), exact)
+    config = executor.layout.config
+    return measure_change_error(
+        rows, decode_tensor(config, output_chunks), exact, get_noise_power(config.activation_bits)
+    )
 
 
 def _read_input_rows(layout: StageLayout, read_tile: TileReader, inputs: PassInputs) -> Floats:

@@ -8,6 +8,7 @@ from typing import cast
 import numpy as np
 
 from swarmpipe.compression.activations import decode_tensor, encode_tensor
+from swarmpipe.compression.noise_gradient import add_noise_gradient
 from swarmpipe.compression.segments import GradientScaler, get_positions, get_segment, join_segments
 from swarmpipe.model.layout import Tile
 from swarmpipe.model.stage import StageExecutor
@@ -199,7 +200,10 @@ class Trainer:
 
     def compute_backward(self, hop: Hop, gradient: Floats | None) -> Floats | None:
         """gradient is None on the last stage, and the result on the first."""
-        return self.get_pass(hop).stage_pass.backward(gradient)
+        stage_pass = self.get_pass(hop).stage_pass
+        inputs = stage_pass.get_backward_inputs()
+        input_gradient = stage_pass.backward(gradient)
+        return None if input_gradient is None else add_noise_gradient(self.config, input_gradient, inputs)
 
     def finish_pass(self, hop: Hop, stage_pass: StagePass) -> tuple[list[GradientSlice], float]:
         """Return the functions that add the weight gradient and, on the last stage, the loss."""

@@ -17,6 +17,7 @@ import numpy as np
 import torch
 
 from swarmpipe.compression.activations import decode_tensor, encode_tensor, normalize_gradient
+from swarmpipe.compression.noise_gradient import add_noise_gradient
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.config.run import create_config
 from swarmpipe.data.dataset import Dataset
@@ -91,7 +92,10 @@ class Link:
                 if first == "fixed"
                 else {"activation_bits": float(first), "gradient_bits": float(second)}
             )
-            self._config = create_config({"model": "small", "stage_count": 2, **settings})
+            self._config = create_config({"model": "small", "stage_count": 2, "max_context_rows": 128, **settings})
+
+    def correct_gradient(self, gradient, inputs):
+        return gradient if self._config is None else add_noise_gradient(self._config, gradient, inputs)
 
     def transmit(self, values, is_gradient):
         if self._config is None:
@@ -125,7 +129,7 @@ def train_model(config, dataset, link, step_count):
         inputs, accumulators = run_forward(tokens, link), [np.zeros_like(values) for values in weights]
         gradients = [stages[-1].backward_loss(inputs[-1], tokens[:, 1:], accumulators[-1])[0]]
         for index in reversed(range(config.stage_count - 1)):
-            gradient = link.transmit(gradients[-1], is_gradient=True)
+            gradient = link.transmit(link.correct_gradient(gradients[-1], inputs[index + 1]), is_gradient=True)
             normalize_gradient(gradient)
             gradients.append(stages[index].backward(inputs[index], gradient, accumulators[index]))
         rate = 0.04 / config.width**0.5 * min((step + 1) / 10, 1 - step / step_count)

@@ -10,7 +10,13 @@ from swarmpipe.compression.tiles import add_tile, encode_tile
 from swarmpipe.config.presets import PRESETS
 from swarmpipe.config.run import create_config
 
-FORMATS = [("fixed-rate", False, False), ("activations", True, False), ("gradients", True, True)]
+FORMATS = [
+    ("fixed-rate", {"entropy_coding": False}, False),
+    ("activations without context", {"max_context_rows": 0}, False),
+    ("gradients without context", {"max_context_rows": 0}, True),
+    ("activations", {}, False),
+    ("gradients", {}, True),
+]
 
 
 def measure_seconds(function, *arguments):
@@ -26,8 +32,8 @@ def main():
     for model, preset in PRESETS.items():
         width = preset["width"]
         values = generator.standard_normal((preset["microbatch_size"] * preset["sequence_length"], width), np.float32)
-        for name, entropy_coding, is_gradient in FORMATS:
-            config = create_config({"model": model, "stage_count": 4, "entropy_coding": entropy_coding})
+        for name, settings, is_gradient in FORMATS:
+            config = create_config({"model": model, "stage_count": 4, **settings})
             encode = functools.partial(encode_tensor, is_gradient=is_gradient)
             chunks = encode(config, values)
             timings = format_timings(

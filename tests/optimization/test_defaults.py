@@ -7,7 +7,7 @@ from swarmpipe.optimization.schedule import get_outer_rate_ratio, get_tile_rate_
 from swarmpipe.runtime.errors import UserError
 
 
-@pytest.mark.parametrize(("stage_count", "expected_bits"), [(2, 4.5), (6, 4.5), (7, 5.5), (12, 5.5), (24, 6.5)])
+@pytest.mark.parametrize(("stage_count", "expected_bits"), [(2, 3.5), (6, 3.5), (7, 3.75), (12, 3.75), (24, 4.25)])
 def test_default_activation_bits_follow_the_stage_count(stage_count, expected_bits):
     assert create_config({"model": "small", "stage_count": stage_count}).activation_bits == expected_bits
 

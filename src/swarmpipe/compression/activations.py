@@ -20,9 +20,11 @@ MESSAGE_OVERHEAD_BYTES = 2 << 20  # receipts, permits and tokens
 
 
 def get_nominal_size(config: RunConfig, *, is_gradient: bool) -> int:
-    """Return the bytes of one microbatch of incompressible values. Real tensors take 5-20% less with entropy coding."""
+    """Return the bytes of one microbatch of incompressible values. Real tensors take 5-25% less with entropy coding."""
     if config.entropy_coding:
-        return variable_rate.estimate_size(config.microbatch_tokens, config.width, _get_bits(config, is_gradient))
+        return variable_rate.estimate_size(
+            config.microbatch_tokens, config.width, _get_bits(config, is_gradient), config.context_rows
+        )
     return fixed_rate.get_encoded_size(config.microbatch_tokens, config.width, int(config.activation_bits))
 
 

@@ -29,8 +29,6 @@ from swarmpipe.runtime.errors import ProtocolError
 GAUSSIAN_RANGE = math.sqrt(2 * math.pi * math.e)  # a step of this many deviations / 2**bits has an entropy of bits
 _MAX_HEADER_SIZE = 80_000  # with every reference at its longest
 _MAX_BYTES_PER_VALUE = 4
-_TYPICAL_HEADER_SIZE = 100
-_CODING_OVERHEAD_BITS = 0.15
 
 
 def get_noise_power(bits: float) -> float:
@@ -38,10 +36,10 @@ def get_noise_power(bits: float) -> float:
     return _get_step_ratio(bits) * _get_step_ratio(bits) / 12
 
 
-def estimate_size(row_count: int, width: int, bits: float) -> int:
+def estimate_size(row_count: int, width: int, bits: float, context_rows: int) -> int:
     """Return the approximate size in bytes of independent Gaussian rows."""
-    header_size = row_count // ACTIVATION_CHUNK_ROWS * _TYPICAL_HEADER_SIZE
-    return header_size + math.ceil(row_count * width * (bits + _CODING_OVERHEAD_BITS) / 8)
+    header_size, overhead_bits = (48, 0.05) if context_rows else (100, 0.15)
+    return row_count // ACTIVATION_CHUNK_ROWS * header_size + math.ceil(row_count * width * (bits + overhead_bits) / 8)
 
 
 def encode_rows(rows: Floats, bits: float, is_gradient: bool, context_rows: int = 0) -> list[bytes]:

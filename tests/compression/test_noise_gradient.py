@@ -52,7 +52,7 @@ def test_term_is_identical_on_every_machine_and_for_every_segmentation():
     gradient, inputs = integers.astype(np.float32) / np.float32(77)
     term = get_term(gradient, inputs)
     np.testing.assert_array_equal(get_term(gradient[32:], inputs[32:]), term[32:])
-    assert blake3(term.tobytes()).hexdigest(8) == "HASH"
+    assert blake3(term.tobytes()).hexdigest(8) == "b61c6695f67cf2cd"
 
 
 @pytest.mark.parametrize("is_gradient", [False, True])

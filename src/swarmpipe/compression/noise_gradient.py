@@ -1,9 +1,9 @@
 """The part of an activation's gradient that passes through the step of its quantizer.
 
-A row's noise is proportional to its deviation d from the chunk's center, so scaling d does not raise its SNR. A backward
-pass that treats the noise as constant rewards that scaling, and the residual stream grows at each stage. With relative
-noise power e, the noise costs e * F / 2 nats, where F = |g|^2 |d|^2 / width for the true gradient g. The missing
-gradient is therefore e * |g|^2 * d / width.
+A row's noise is proportional to its deviation d from the chunk's center, so scaling d does not raise its SNR. A
+backward pass that treats the noise as constant rewards that scaling, and the residual stream grows at each stage. With
+relative noise power e, the noise costs e * F / 2 nats, where F = |g|^2 |d|^2 / width for the true gradient g. The
+missing gradient is therefore e * |g|^2 * d / width.
 
 A stage knows g only up to a factor, so each chunk is scaled as if sqrt(mean F) were config.noise_gradient_gain.
 journal/noise-gradient.md has the measured values of F and of the gain.

@@ -14,6 +14,8 @@ from swarmpipe.runtime.errors import UserError
 
 # Of the required keys whose defaults follow from other keys.
 PLACEHOLDER_VALUES = {"activation_bits": 8, "learning_rate": 1, "local_learning_rate": 1}
+# Narrower models are more sensitive to noise. Wider ones train far longer than any run that was measured.
+LOW_BIT_WIDTHS = range(256, 2048)
 
 
 class RunConfig(VerificationConfig, frozen=True, kw_only=True):
@@ -23,14 +25,19 @@ class RunConfig(VerificationConfig, frozen=True, kw_only=True):
     """
 
 
-def get_default_bits(stage_count: int, entropy_coding: bool) -> dict[str, float]:
+def get_default_bits(config: RunConfig) -> dict[str, float]:
     """Quantization noise accumulates over the stage boundaries; see journal/noise-gradient.md."""
-    depth_class = 0 if stage_count <= 6 else 1 if stage_count <= 12 else 2
-    if not entropy_coding:
+    depth_class = 0 if config.stage_count <= 6 else 1 if config.stage_count <= 12 else 2
+    if not config.entropy_coding:
         return {"activation_bits": 5.0 + depth_class}
+    if config.initial_weights:  # which were trained without noise
+        activation_bits, gradient_bits = 4.5 + depth_class, 3.0 + depth_class
+    else:
+        margin = 0.5 * (config.width not in LOW_BIT_WIDTHS)
+        activation_bits, gradient_bits = 3 + depth_class / 2 + margin, (2.5, 2.5, 3.0)[depth_class] + margin
     return {
-        "activation_bits": (3.5, 3.75, 4.25)[depth_class],
-        "gradient_bits": (2.5, 2.75, 3.5)[depth_class],
+        "activation_bits": activation_bits,
+        "gradient_bits": gradient_bits,
         "max_context_rows": 512,
         "noise_gradient_gain": 1.0,
     }
@@ -48,7 +55,7 @@ def create_config(values: Mapping[str, Any]) -> RunConfig:
     preset = {"entropy_coding": True, "arithmetic": "bf16", **PRESETS[model]}
     try:
         config = msgspec.convert({**PLACEHOLDER_VALUES, **preset, **values}, RunConfig)
-        bits = get_default_bits(config.stage_count, config.entropy_coding)
+        bits = get_default_bits(config)
         preset["holding_steps"] = math.ceil(HOLDING_S / config.step_interval_s)
         return msgspec.convert({**bits, **preset, **compute_default_rates(config), **values}, RunConfig)
     except msgspec.ValidationError as error:

@@ -40,7 +40,7 @@ KEY_DESCRIPTIONS = {
         "activation_bits": "Precision of activations, 3 to 8, as the bits that an incompressible value takes.",
         "gradient_bits": "The same for their gradients, 2 to 8.",
         "entropy_coding": "false saves CPU time and sends both at a fixed activation_bits, which must be an integer.",
-        "noise_gradient_gain": "Weight of the gradient through the noise of activations; 0 needs 2 more activation_bits.",
+        "noise_gradient_gain": "Weight of the gradient through the noise of activations; 0 needs more bits.",
         "max_context_rows": "Earlier rows from which entropy coding predicts a row; 0 takes less CPU and more upload.",
         "max_staleness": "K: a gradient may enter step v + 1 only if v - its version <= K.",
         "successor_count": "Replicas of the next stage that each replica is wired to.",

@@ -46,7 +46,7 @@ def test_irregular_tensors_stay_within_the_limit_of_the_receiver(entropy_coding,
 
 
 def test_activation_at_the_precision_of_a_gradient_has_an_excess():
-    config, values = create_tensor_config(), create_gaussian()
+    config, values = create_tensor_config(activation_bits=4.5, gradient_bits=3), create_gaussian()
     chunks = encode_tensor(config, values, is_gradient=True)
     excess = measure_tensor_excess(config, chunks, values, is_gradient=False)
     assert (excess > 0.03 * np.linalg.norm(values, axis=1)).all()

@@ -116,9 +116,10 @@ typedef struct {
 /* Applies all terms to the columns of 8 bytes of codes, which stay in registers meanwhile. */
 INLINE void sum_octets(float *target, const float *base, const RowTerm *terms, Size term_count, Size index,
                        Size code_size, int bits) {
-    Octet sums[8] = {{0}};
+    Octet sums[8];
 #pragma GCC unroll 8
-    for (int field = 0; base && field < 8 / bits; field++) sums[field] = OCTET_AT(base + field * code_size + index);
+    for (int field = 0; field < 8 / bits; field++)
+        sums[field] = base ? OCTET_AT(base + field * code_size + index) : (Octet){0};
     for (const RowTerm *term = terms; term < terms + term_count; term++) {
         /* GCC widens or shuffles narrower vectors through the stack, so each lane shifts a broadcast word instead. */
         int32_t low, high;
@@ -128,7 +129,8 @@ INLINE void sum_octets(float *target, const float *base, const RowTerm *terms, S
 #pragma GCC unroll 8
         for (int field = 0; field < 8 / bits; field++) {
             IntegerOctet codes = (packed >> (field * bits)) & ((1 << bits) - 1);
-            Octet change = (__builtin_convertvector(codes, Octet) - ((1 << bits) - 1) / 2.0f) * term->scale * term->factor;
+            Octet levels = __builtin_convertvector(codes, Octet) - ((1 << bits) - 1) / 2.0f;
+            Octet change = levels * term->scale * term->factor;
             if (bits == 1) change = (Octet)((packed << (31 - field) & INT32_MIN) ^ term->zero_code_bits);
             sums[field] = (sums[field] + change) * term->decay;
         }

@@ -3,7 +3,7 @@
 from swarmpipe.runlog.divergence import find_best_loss
 from swarmpipe.runlog.state import RunState
 
-# In snapshot intervals. With 16 steps of 200 s, the older milestone of each is 7-14 hours, 2-5 days and 19-38 days old.
+# In snapshot intervals. With 32 steps of 200 s, the older milestone of each is 14-28 hours, 5-9 or 38-76 days old.
 MILESTONE_SPACINGS = (8, 64, 512)
 
 

@@ -35,6 +35,7 @@ class Priority(IntEnum):
     URGENT_FETCH = 3
     TENSOR = 4  # activations and gradients, in order of arrival; journal/routing.md
     BULK = 5
+    IDLE = 6
 
 
 class Signal(IntEnum):

@@ -27,6 +27,8 @@ CAPPED_CATCH_UP_S = 0.05  # the largest burst above upload_mbps after a late wak
 TIMER_RESOLUTION_S = 0.001
 INITIAL_RATE_ESTIMATE = 5e6
 MIN_RATE_ESTIMATE = 1e5
+# Averaging can fill the uplink for minutes, and these would time out behind it; journal/real-20b-swarm.md.
+SHARING_PRIORITIES = (Priority.URGENT_FETCH, Priority.BULK)
 
 
 class Outbox:
@@ -74,7 +76,7 @@ class Scheduler:
         self._link = link
         self._queues: list[deque[Frame]] = [deque() for _ in Priority]
         self._free_at = 0.0
-        self._bulk_credit = 0
+        self._credits = dict.fromkeys(SHARING_PRIORITIES, 0)
         self._timer: asyncio.TimerHandle | None = None
         self._wake_at = 0.0
         self._rate_estimate = INITIAL_RATE_ESTIMATE
@@ -216,11 +218,14 @@ class Scheduler:
                 self._queues[priority] = deque(frame for frame in self._queues[priority] if frame.outbox is not outbox)
 
     def _select_frame(self) -> Frame | None:
-        """Strict priority, except that BULK gets one byte for every two of the others but CONTROL."""
+        """Strict priority, except that SHARING_PRIORITIES get one byte for every two of the others but CONTROL."""
         while True:
-            control, urgent_tensor, averaging, fetch, tensor, bulk = self._queues
-            queue = control or (
-                bulk if bulk and self._bulk_credit > 0 else urgent_tensor or averaging or fetch or tensor or bulk
+            control, urgent_tensor, averaging, fetch, tensor, bulk, idle = self._queues
+            queue = (
+                control
+                or (self._credits[Priority.BULK] > 0 and bulk)
+                or (self._credits[Priority.URGENT_FETCH] > 0 and fetch)
+                or (urgent_tensor or averaging or fetch or tensor or bulk or idle)
             )
             if not queue:
                 return None
@@ -246,7 +251,7 @@ class Scheduler:
                 records.append(record)
                 self._count_bytes(outbox, frame.offset - stop)
                 charged_size = len(record) + int((frame.weight - 1) * (stop - frame.offset))
-                self._update_bulk_credit(frame.priority, charged_size)
+                self._update_credits(frame.priority, charged_size)
                 frame.header, frame.offset = b"", stop
                 if rate is not None:
                     self._free_at += get_wire_size(charged_size) / rate
@@ -258,11 +263,12 @@ class Scheduler:
                     break
             self._write_records(outbox, b"".join(records))
 
-    def _update_bulk_credit(self, priority: int, byte_count: int) -> None:
-        if priority == Priority.BULK:
-            self._bulk_credit = max(self._bulk_credit - 2 * byte_count, -2 * max(byte_count, MAX_FRAGMENT_BYTES))
-        elif priority != Priority.CONTROL and self._queues[Priority.BULK]:
-            self._bulk_credit += byte_count
+    def _update_credits(self, priority: int, byte_count: int) -> None:
+        for sharing, credit in self._credits.items():
+            if priority == sharing:
+                self._credits[sharing] = max(credit - 2 * byte_count, -2 * max(byte_count, MAX_FRAGMENT_BYTES))
+            elif Priority.CONTROL < priority < sharing and self._queues[sharing]:
+                self._credits[sharing] += byte_count
 
     def _write_records(self, outbox: Outbox, ciphertext: bytes) -> None:
         self.written_bytes += len(ciphertext)

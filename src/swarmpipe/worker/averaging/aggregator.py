@@ -185,7 +185,7 @@ class Aggregator:
 
         await self._tile_states.write(state, is_durable=False)
         if item.backup_target:
-            is_bulk = not (item.is_backup_required or self._context.config.has_long_passes)
+            optional_priority = Priority.IDLE if self._context.config.has_long_passes else Priority.BULK
             transfer = Transfer(
                 contact=item.backup_target,
                 phase=Phase.BACK_UP,
@@ -193,7 +193,7 @@ class Aggregator:
                 message_count=1,
                 mean_message_bytes=state.byte_count,
                 create_message=create_backup,
-                priority=Priority.BULK if is_bulk else Priority.TENSOR,
+                priority=Priority.TENSOR if item.is_backup_required else optional_priority,
                 # By the next step's end, an optional backup is obsolete.
                 timeout_s=self._context.view.step_interval_s + item.is_backup_required * self._state.plan.timeout_s,
             )

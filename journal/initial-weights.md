@@ -37,10 +37,10 @@ later. Contributions and state backups filled the uplinks, and audit timeouts, w
 |---|---|---|---|---|---|
 | 1 | 8 | 1.9e-4 | 132 after 245 s | Not flagged by 245 s | 2.575 at step 3 |
 | 1 | 8 | 6e-4 | 227 after 210 s | Not flagged by 210 s | |
-| **41** | 9 | **1.9e-4** | 537 after 300 s | Flagged at 193 s | 2.538 at step 3 |
-| 41 | 9 | 6e-4 | 626 after 305 s | Flagged at 146 s | 2.513 at step 2 |
+| **41** | 9 | **1.9e-4** | 610 after 600 s | Flagged at 193 s | 2.538 at step 3, 2.352 at step 12 |
+| 41 | 9 | 6e-4 | 705 after 600 s | Flagged at 145 s | 2.513 at step 2, 2.344 at step 9 |
 
-The default is now a second for each 2M parameters of a stage. No other interval was tried. The higher rate learns this
+On 256 sequences, the last two runs went from 2.537 to 2.254 and to 2.187. The default is now a second for each 2M parameters of a stage. No other interval was tried. The higher rate learns this
 corpus sooner, but nothing measured what the model forgets, so the default rate stays.
 
 The testbed used to evaluate the last step on 256 sequences, and the referee step 0 on 47. The unchanged model scores

@@ -1,0 +1,102 @@
+# int8 products
+
+**Problem.** On CPU desktops the `20b` run is compute-bound, and 95% of a hop's operations are three products: forward,
+input gradient and weight gradient. Most desktops have AVX2 or AVX-VNNI and no bf16, so they ran at the fp32 rate.
+
+All figures are measured on AMD Zen 5 with restricted instruction sets. The virtual cores share physical ones with other
+jobs, so even the peak of one instruction varies by a third between runs. No Intel or older AMD CPU was measured.
+
+## The two known risks
+
+**A local update is a sixteenth of an int8 step.** I expected little harm, because weights lie anywhere in their cells, so
+rounding is unbiased and its noise is not aligned with the gradient. A two-block model of width 1,024, trained for 100
+steps, took a sign-gradient step of a fraction of its int8 step. The fall in loss on 4,096 tokens:
+
+| Step | fp32 | bf16 | int8 |
+|---|---|---|---|
+| 1/8 | 0.04944 | 0.04944 | 0.04934 |
+| 1/16 | 0.02950 | 0.02952 | 0.02950 |
+| 1/64 | 0.00830 | 0.00833 | 0.00831 |
+| 1/256 | 0.00213 | 0.00210 | 0.00215 |
+
+**Trained models have outliers.** SmolLM2-135M, quantized after training, head included, loses 0.009 nats on 8,192 tokens
+(bf16: 0.0003). The median error of a matrix's gradient on one sequence is 14% (bf16: 2%), and the largest 22%. That is
+tolerable but not free, so `initial_weights` defaults to bf16. Whether a 20B model that trains in int8 from the start
+develops such outliers is unknown. If it does, `admin update` can switch the run to bf16.
+
+## The format
+
+Operands get random signs and a Hadamard transform along the reduced dimension, and one step for each 512 values.
+
+- **Steps by block, not by row.** The sums leave the registers every 512 values anyway, for the caches, so scaling there is
+  nearly free. An outlier then affects one block, quantization is one local pass, and the weight gradient's operands
+  can be quantized chunk by chunk. A deferred gradient thus holds 0.39 GB instead of 1.5 GB.
+- **Signs.** Without them, a channel that is constant over the tokens would fall into a single coefficient.
+- **Two copies of the weights**, rotated along rows and along columns, take the 2 bytes a parameter of bf16. One copy would
+  need an inverse transform of every output, and repacking for one of the products. Not built.
+
+**AVX2** has no 32-bit dot product of bytes, and `vpmaddubsw` saturates.
+
+| Exact method | Instructions for 32 products | GOP/s of a large product |
+|---|---|---|
+| fp32 | 4 | 82 (prototype) |
+| 8 x 8 bits, moving signs with `vpsignb` | 4 | 136 (prototype) |
+| 8 x 7 bits | 3 | 172 (prototype), and 0.024 nats on SmolLM2 |
+| **Bounded norms, with 16-bit sums** | **2.25** | **150 to 255** |
+
+The rotation makes values Gaussian, so the *norm* of 16 of them varies little. The step is chosen so that every such
+group has a norm of at most 199 on the left and 164 on the right. By Cauchy-Schwarz their product fits 16 bits, so eight
+`vpmaddubsw` results can be added with `vpaddw` before one widening. Weights lose 0.4 bit instead of a whole one, and
+the smaller blocks win that back: a Gaussian product has a relative error of 1.3%, against a computed 1.2% for 8 x 8 bits
+with one step a row. Every instruction set uses these operands, since all must give the same bits.
+
+## Where the rest of the time went
+
+One block of width 4,096 with 8 key heads, 2,048 tokens in four chunks, AVX-512. Rows are single runs.
+
+| State | 1 thread, s | 4 threads | 8 threads |
+|---|---|---|---|
+| First version (another machine) | 7.2, of which 1.2 in page faults | | |
+| Reusing large buffers (`buffer_pool.py`) | 7.1, no page faults | 2.05 | 1.44 |
+| Native threads that poll, instead of a Python pool | 6.0 | 1.82 | 1.19 |
+
+The one-thread differences are mostly the host's load. With Python threads, the short kernels (norms, gates, additions,
+quantization) took 0.34 s on one thread, 0.20 s on four and 0.28 s on eight, because each task had to wake a thread and
+take the GIL. With native threads they take 0.29, 0.12 and 0.09 s. Splitting products by rows as well as by columns then
+raised the weight gradient on eight threads from 3,300 to 4,000 GOP/s, and changed the other products by under 8%.
+
+Attention stays in bf16, and takes 11% of that block on one thread and 14% on eight. Its gradient streams 5 MB of keys,
+values and their sums for each 32 queries, which exceeds L2. Batching four query blocks would halve that; not built.
+
+The [manual](../docs/model.md#speed) has the resulting rates. Threads miss their goal of 3.6x and 6.5x on `20b`. On the
+width-4,096 block, four and eight threads reach 88% and 81% of as many independent processes.
+
+## Memory
+
+Traces keep the heads in bfloat16, which changes no bit, and in int8 all else but each block's input. A `20b` trace
+fell from 1.29 to 0.69 GB, and the keys and values between chunks from 0.29 to 0.14 GB. The scheduler holds three of each.
+
+Peak anonymous memory of `benchmarks/real_stage.py`, with all of those open and an audit and a round running:
+
+| State | Middle stage, GB | First | Last |
+|---|---|---|---|
+| Heads and gate projections in bfloat16, 1.8 GB of tensors | 10.9 (AVX2: 10.9) | 9.2 | 8.8 |
+| Open passes keep a second copy of the weights, and 2.4 GB of tensors and updates stay on the heap | 13.8 | | |
+| Smaller traces, audits in chunks, 3% of slack in the pool, and 1.0 GB on the heap | 12.3; 11.2 before the audit | | |
+
+The audit's gradients of three matrices are 0.8 GB of the rest. Comparing one matrix fewer would fit 12 GB, and halve the
+chance of finding a forged matrix, so I left it.
+
+## Convergence
+
+24 stages of `small` with 4 replicas, 7M tokens in the emulator, with the optimizer of 0.2.0 and float32 traces:
+
+| Seed | bf16 | int8 |
+|---|---|---|
+| 0 | 0.9979 | 0.9992 |
+| 1 | 1.0082 | 1.0097 |
+
+Rounding the traces came later and was not run again; it adds an error of about 0.2% to operands that int8 rounds by 1%.
+With kept activations on a CPU with bf16, int8 is about 1.2 times as fast as 0.2.0 on `small` and 1.7 times on `medium`.
+It is slower than bf16 on `tiny`, which therefore keeps bf16. Exact bf16 was 5 to 20% slower than 0.2.0's on these three
+presets in most of five noisy pairs; a later profile of `tiny` showed the opposite.

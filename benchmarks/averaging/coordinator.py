@@ -28,7 +28,7 @@ from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, WORKERS, Contact
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.secret import RunSecret
-from swarmpipe.protocol.session_messages import StatesHeld, TilesAggregated, TilesMissing
+from swarmpipe.protocol.session_messages import PipelineReport, StatesHeld, TilesAggregated, TilesMissing
 from swarmpipe.protocol.work import AggregateStatement, UpdateHeader
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.state import RunState
@@ -108,10 +108,11 @@ class Driver:
         stage, node_id = self.stage, connection.peer.node_id
         if self.round is None and node_id not in stage.members:
             member = stage.members[node_id] = Member(self.contacts[node_id], str(node_id), "", 0, 0, is_accepting=True)
+            member.pipeline = PipelineReport(upload_rate=message.upload_rate)
             for sequence, update_id in enumerate(message.update_ids):
                 batch_ids = stage.state.batches.select_batches(HOPS_PER_UPDATE)
                 stage.state.batches.open_lease(0, batch_ids)
-                header = UpdateHeader(STAGE_INDEX, sequence, 0, batch_ids, b"", b"", b"", "bf16")
+                header = UpdateHeader(STAGE_INDEX, sequence, 0, batch_ids, b"", b"", b"", stage.config.arithmetic)
                 member.submitted[sequence] = SubmittedUpdate(node_id, update_id, header)
         if node_id in stage.members:
             stage.members[node_id].heard_time = time.monotonic()

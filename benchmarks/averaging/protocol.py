@@ -33,6 +33,7 @@ class Alive(msgspec.Struct, frozen=True):
 
     update_ids: list[bytes]
     is_reconnected: bool  # the previous one failed, after which a worker would register again
+    upload_rate: float
 
 
 class Depart(msgspec.Struct, frozen=True):

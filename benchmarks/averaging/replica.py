@@ -118,7 +118,8 @@ async def run_replica(node_id: int, coordinator: Contact, port: int, authority: 
     async def send_heartbeats() -> None:
         is_reconnected = False
         while True:
-            message, is_reconnected = Alive([update.update_id for update in updates], is_reconnected), True
+            message = Alive([update.update_id for update in updates], is_reconnected, endpoint.get_upload_rate())
+            is_reconnected = True
             with contextlib.suppress(UnavailableError):
                 await endpoint.call(coordinator, message, type(None), setup.config.heartbeat_timeout_s / 2)
                 is_reconnected = False

@@ -96,6 +96,7 @@ class PipelineReport(Message, frozen=True):
     # Successors that lose or delay microbatches, and the WiringPermit of each predecessor that sent an invalid message.
     suspect_ids: Annotated[list[Count], msgspec.Meta(max_length=MAX_REPORTED_NEIGHBOURS)] = []
     rejected_permits: Annotated[list[Signed], msgspec.Meta(max_length=MAX_REPORTED_NEIGHBOURS)] = []
+    upload_rate: Annotated[float, msgspec.Meta(ge=0, le=1e15)] = 0.0  # bytes a second; 0 is no report
 
 
 class Heartbeat(Message, frozen=True):

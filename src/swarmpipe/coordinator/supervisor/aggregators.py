@@ -15,6 +15,10 @@ from swarmpipe.runlog.entries import TileRecord
 
 MAX_SLOWNESS = 1.8  # a new aggregator's service time, relative to the stage's median
 MAX_INCUMBENT_SLOWNESS = 2.5
+# Of the stage's median upload rate. Below 2/3, a replica's own contribution takes as long as the others' whole round.
+MIN_UPLOAD_RATIO = 0.7
+MIN_INCUMBENT_UPLOAD_RATIO = 0.6
+SHORT_UPLOAD_FRACTION = 0.1  # of step_interval_s; a contribution that leaves sooner does not delay a step
 PENDING_BACKUP_STEPS = 4  # an unconfirmed backup is replaced by a newer one at multiples of this
 MIN_ALLOWED_FRACTION = 0.25  # of the replicas; below it, barred ones aggregate too, or a few uplinks would carry all
 
@@ -43,18 +47,27 @@ def list_allowed_aggregators(stage: StageContext, members: Sequence[Member]) -> 
     return allowed + stage.random.sample(barred, max(0, missing_count))
 
 
-def select_aggregators(members: Sequence[Member], incumbent_ids: Collection[int], saved_step: int) -> list[Member]:
+def select_aggregators(stage: StageContext, members: Sequence[Member], incumbent_ids: Collection[int]) -> list[Member]:
     """Return the well-connected members. A requirement that few meet is waived, since members report their own."""
     typical_service_s = get_reported_median([member.service_s for member in members])
+    typical_rate = get_reported_median([member.pipeline.upload_rate for member in members])
+    contribution_bytes = stage.layout.parameter_count * stage.config.contribution_bits / 8
+    sufficient_rate = contribution_bytes / (SHORT_UPLOAD_FRACTION * stage.config.step_interval_s)
 
     def is_fast(member: Member) -> bool:
         limit = MAX_INCUMBENT_SLOWNESS if member.node_id in incumbent_ids else MAX_SLOWNESS
         return not typical_service_s or member.service_s <= limit * typical_service_s
 
+    def has_spare_upload(member: Member) -> bool:
+        rate = member.pipeline.upload_rate or typical_rate
+        ratio = MIN_INCUMBENT_UPLOAD_RATIO if member.node_id in incumbent_ids else MIN_UPLOAD_RATIO
+        return rate >= min(ratio * typical_rate, sufficient_rate)
+
     candidates = list(members)
     for requirement in (
         lambda member: member.contact.reachability != "relayed",
-        lambda member: member.is_accepting and member.draining_until_step < saved_step,
+        lambda member: member.is_accepting and member.draining_until_step < stage.state.step,
+        has_spare_upload,
         is_fast,
     ):
         selected = list(filter(requirement, candidates))
@@ -71,7 +84,7 @@ def assign_tiles(
     Members with an overdue audit keep only the tiles whose state nobody else holds.
     """
     allowed = list_allowed_aggregators(stage, members)
-    candidates = select_aggregators(allowed, {record.state_holder_id for record in previous}, stage.state.step)
+    candidates = select_aggregators(stage, allowed, {record.state_holder_id for record in previous})
     stage.random.shuffle(candidates)
     is_outage = 2 * len(allowed) <= len(members)  # only a fault of the lab bars so many
     departing = [member for member in members if is_outage or stage.state.step < member.handover_until_step]

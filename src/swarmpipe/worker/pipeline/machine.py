@@ -104,6 +104,7 @@ class PipelineMachine:
             window_size=feeder.window_size if feeder else 0.0,
             suspect_ids=state.router.list_suspect_ids(state.replica.view.step_interval_s)[:MAX_REPORTED_NEIGHBOURS],
             rejected_permits=permits[:MAX_REPORTED_NEIGHBOURS],
+            upload_rate=min(state.replica.get_upload_rate(), 1e15),
         )
 
     def _record_rejection(self, sender_id: int, reason: str) -> None:

@@ -21,7 +21,7 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     name: str
     run: dict[str, Any] = {}  # keys of the run configuration
     corpus: Literal["stdlib", "text"] = "stdlib"
-    trainer: Literal["swarm", "adamw"] = "swarm"
+    trainer: Literal["swarm", "adamw", "muon"] = "swarm"
     process_count: int = 1  # changes the wall-clock time only
     duration_s: float = 120.0
     tokens_per_s: float = 38_000.0

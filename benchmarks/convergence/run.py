@@ -12,17 +12,17 @@ from typing import Any
 
 import msgspec
 
-from benchmarks.convergence.adamw import AdamWTrainer
 from benchmarks.convergence.experiment import Experiment
 from benchmarks.convergence.processes import run_processes
 from benchmarks.convergence.swarm import SwarmEmulator
+from benchmarks.convergence.synchronous import SynchronousTrainer
 
 
 def run_experiment(experiment: Experiment, data_directory: Path) -> dict[str, Any]:
     started_s = time.monotonic()
     dataset = experiment.load_dataset(data_directory)
-    if experiment.trainer == "adamw":
-        result = run_processes(AdamWTrainer(experiment, dataset).run_training, experiment.process_count)
+    if experiment.trainer != "swarm":
+        result = run_processes(SynchronousTrainer(experiment, dataset).run_training, experiment.process_count)
     else:
         result = run_processes(
             lambda mailbox: SwarmEmulator(experiment, dataset, mailbox).run_training(), experiment.process_count

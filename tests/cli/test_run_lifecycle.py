@@ -17,7 +17,7 @@ from tests.cli.deployment import Deployment
 
 pytestmark = pytest.mark.swarm
 
-SETTINGS = "snapshot_steps = 2\nmicrobatch_size = 4\n"
+SETTINGS = "snapshot_steps = 2\nmicrobatch_size = 4\nlearning_rate = 0.009\n"
 
 
 def export_weights(run, step):

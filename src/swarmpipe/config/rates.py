@@ -8,6 +8,7 @@ from swarmpipe.config.membership import MembershipConfig
 REFERENCE_WIDTH = 64
 REFERENCE_STEP_COUNT = 100
 REFERENCE_STEP_TOKEN_COUNT = 8192
+REFERENCE_MICROBATCH_TOKEN_COUNT = 256
 
 # No exponent is applied beyond these.
 SHALLOW_BLOCK_COUNT, DEEP_BLOCK_COUNT = 4, 24
@@ -17,12 +18,12 @@ MAX_STEP_COUNT = 100_000
 # Of each key, the values at SHALLOW_BLOCK_COUNT and DEEP_BLOCK_COUNT. Those between are interpolated geometrically.
 DEPTH_VALUES = {
     "learning_rate": (0.011, 0.0071),
-    "local_learning_rate": (1e-3, 1.4e-3),
+    "local_learning_rate": (1.1e-3, 1.26e-3),
     "embedding_rate_ratio": (4.0, 7.0),
     "head_rate_ratio": (2.0, 2.6),
     "query_key_rate_ratio": (1.5, 1.8),
     "residual_rate_ratio": (1.0, 0.36),
-    "depth_rate_ratio": (1.0, 2.3),
+    "depth_rate_ratio": (2.0, 2.3),
     "gradient_weight": (0.5, 0.42),
     "weight_decay": (1.5, 1.0),
     "initial_embedding_rms": (0.6, 1.0),
@@ -57,10 +58,11 @@ def compute_default_rates(config: MembershipConfig) -> dict[str, float]:
     )
     width_ratio = config.width / REFERENCE_WIDTH
     size_ratio = min(step_token_count, MAX_STEP_TOKEN_COUNT) / REFERENCE_STEP_TOKEN_COUNT
+    microbatch_ratio = config.microbatch_tokens / REFERENCE_MICROBATCH_TOKEN_COUNT
     length_ratio = _clamp_value(step_count, REFERENCE_STEP_COUNT, MAX_STEP_COUNT) / REFERENCE_STEP_COUNT
     tile_fraction = min(1.0, config.tile_rows / config.width)
     rates["learning_rate"] *= width_ratio**-0.8 * tile_fraction**0.16 * size_ratio**0.1 * length_ratio**-0.2
-    rates["local_learning_rate"] *= width_ratio**-1 * length_ratio**-0.2
+    rates["local_learning_rate"] *= width_ratio**-1 * microbatch_ratio**-0.15 * length_ratio**-0.2
     rates["lookahead"] = LOOKAHEADS[config.published_bits]
     return {key: float(f"{value:.3g}") for key, value in rates.items()}
 

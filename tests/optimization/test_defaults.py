@@ -41,9 +41,10 @@ def create_tiny_config(**values):
         ({"total_steps": 0, "total_seconds": 6400}, 0.5, 0.5),
         ({"total_steps": 10}, 1, 1),
         ({"start_worker_count": 24}, 1.07, 1),
-        ({"stage_count": 24}, 0.645, 1.4),
-        ({"blocks_per_stage": 6}, 0.645, 1.4),
-        ({"block_count": 200}, 0.645, 1.4),
+        ({"microbatch_size": 1}, 0.81, 1.37),
+        ({"stage_count": 24}, 0.645, 1.145),
+        ({"blocks_per_stage": 6}, 0.645, 1.145),
+        ({"block_count": 200}, 0.645, 1.145),
     ],
 )
 def test_default_rates_follow_the_shape_and_the_length(values, outer_ratio, local_ratio):

@@ -1,4 +1,6 @@
 import dataclasses
+import re
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -10,7 +12,9 @@ from swarmpipe.planning.requirements import count_hop_operations, estimate_requi
 from swarmpipe.planning.roofline import Machine, Swarm, estimate_run
 from tests.cli.commands import get_error, run_command
 
-CONFIG = create_config({"model": "20b", "stage_count": 24, "activation_bits": 8, "entropy_coding": False})
+CONFIG = create_config(
+    {"model": "20b", "stage_count": 24, "activation_bits": 8, "entropy_coding": False, "step_interval_s": 600}
+)
 TINY_CONFIG = create_config({"model": "tiny", "stage_count": 3, "step_interval_s": 2})
 CPU_DESKTOP = Machine(operation_rate=1e12, upload_mbps=40, rtt_s=0.125)
 
@@ -38,6 +42,28 @@ def test_smallest_stage_sets_the_goodput():
     estimate = estimate_swarm([80 if index == 9 else 167 for index in range(24)])
     assert estimate.bottleneck == "compute, stage 9"
     assert estimate.goodput_tokens_per_s == pytest.approx(estimate_swarm().goodput_tokens_per_s * 80 / 167, rel=0.02)
+
+
+def test_chunks_shorten_the_round_trip_and_a_long_queue_buys_little_goodput():
+    def estimate(**settings):
+        swarm = Swarm(replica_counts=[167] * 24, machines=[CPU_DESKTOP], churn_per_hour=0)
+        return estimate_run(msgspec.structs.replace(CONFIG, **settings), swarm)
+
+    whole = {"sequence_chunk_count": 1, "weight_gradient_slice_count": 0, "notice_stage_count": 0}
+    assert estimate().round_trip_s < estimate(**whole).round_trip_s / 3
+    assert estimate(queue_factor=4).round_trip_s > 5 * estimate().round_trip_s
+    assert 1 < estimate(queue_factor=4).goodput_tokens_per_s / estimate().goodput_tokens_per_s < 1.2
+
+
+@pytest.mark.parametrize("faults", [{"churn_per_hour": 0.15}, {"churn_per_hour": 0, "flags_per_hour": 15}])
+def test_churn_and_flags_each_lower_the_goodput(faults):
+    estimate = estimate_run(CONFIG, Swarm(replica_counts=[167] * 24, machines=[CPU_DESKTOP], **faults))
+    assert 0.01 < estimate.lost_fraction < 0.2
+
+
+def test_emulation_is_planned_as_the_run_that_it_stands_for():
+    output = run_command("plan", Path(__file__).parents[2] / "scenarios" / "emulated_20b.toml")
+    assert output.startswith("20b:") and re.search(r"churn an hour +15%", output)
 
 
 def test_target_stage_fits_in_16_gb():

@@ -18,6 +18,7 @@ DEFAULT_REPLICA_COUNT = 167
 DEFAULT_UPLOAD_MBPS = 40.0
 DEFAULT_RTT_S = 0.125
 DEFAULT_CHURN_PER_HOUR = 0.15
+CHEATER_FRACTION = 0.05  # of the arrivals, which are half of the churn
 
 
 def add_commands(subparsers: Subparsers) -> None:
@@ -91,11 +92,13 @@ def create_desktop_swarms(config: "RunConfig", arguments: argparse.Namespace) ->
     from swarmpipe.planning.roofline import Machine, Swarm
 
     upload_mbps = arguments.upload_mbps or DEFAULT_UPLOAD_MBPS
+    replica_counts = [arguments.replicas or DEFAULT_REPLICA_COUNT] * config.stage_count
     return {
         name: Swarm(
-            replica_counts=[arguments.replicas or DEFAULT_REPLICA_COUNT] * config.stage_count,
+            replica_counts=replica_counts,
             machines=[Machine(operation_rate=1e9 * gflops, upload_mbps=upload_mbps, rtt_s=DEFAULT_RTT_S)],
             churn_per_hour=DEFAULT_CHURN_PER_HOUR,
+            flags_per_hour=CHEATER_FRACTION * DEFAULT_CHURN_PER_HOUR / 2 * sum(replica_counts),
         )
         for name, gflops in ({"as given": arguments.gflops} if arguments.gflops else DESKTOP_GFLOPS).items()
     }
@@ -104,14 +107,19 @@ def create_desktop_swarms(config: "RunConfig", arguments: argparse.Namespace) ->
 def read_scenario_swarm(arguments: argparse.Namespace) -> tuple["RunConfig", dict[str, "Swarm"]]:
     from swarmpipe.data.dataset import Dataset
     from swarmpipe.planning.roofline import Machine, Swarm
+    from swarmpipe.testbed.emulation.costs import describe_emulated_machine
     from swarmpipe.testbed.scenario import read_scenario
 
     scenario = read_scenario(arguments.path)
     config = scenario.create_run_config(Dataset.open(scenario.dataset).vocabulary_size if scenario.dataset else 256)
+    operation_rate, overhead_factor = 1e9 * (arguments.gflops or TESTBED_GFLOPS), 1.0
+    if scenario.emulation:
+        config, operation_rate, overhead_factor = describe_emulated_machine(scenario)
     machines = [
         Machine(
             fraction=profile.fraction,
-            operation_rate=1e9 * (arguments.gflops or TESTBED_GFLOPS),
+            operation_rate=operation_rate,
+            overhead_factor=overhead_factor,
             upload_mbps=arguments.upload_mbps or profile.upload_mbps,
             rtt_s=sum(profile.rtt_ms) / 2000,
             slowdown=profile.slowdown,
@@ -119,5 +127,11 @@ def read_scenario_swarm(arguments: argparse.Namespace) -> tuple["RunConfig", dic
         for profile in scenario.profiles
     ]
     replica_counts = [arguments.replicas or count for count in scenario.get_replica_counts()]
-    swarm = Swarm(replica_counts=replica_counts, machines=machines, churn_per_hour=scenario.swarm.churn_per_hour)
-    return config, {"scenario": swarm}
+    cheater_count = sum(group.count for group in scenario.cheaters if group.start_s < scenario.duration_s)
+    swarm = Swarm(
+        replica_counts=replica_counts,
+        machines=machines,
+        churn_per_hour=scenario.swarm.churn_per_hour / scenario.time_scale,
+        flags_per_hour=3600 * cheater_count / scenario.duration_s / scenario.time_scale,
+    )
+    return config, {"emulated run" if scenario.emulation else "scenario": swarm}

@@ -9,7 +9,13 @@ import msgspec
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import create_layout
 from swarmpipe.planning.requirements import count_hop_operations
-from swarmpipe.planning.roofline import EFFICIENCY, Swarm, estimate_hop_overhead_s, estimate_step_overhead_s
+from swarmpipe.planning.roofline import (
+    SHARED_CORE_UTILIZATION,
+    Swarm,
+    estimate_hop_overhead_s,
+    estimate_step_overhead_s,
+    get_screen_share,
+)
 from swarmpipe.runtime.errors import UserError
 
 WARMUP_FRACTION = 0.25  # of the run's duration; windows and step intervals are still adapting
@@ -71,7 +77,7 @@ def read_calibration(path: Path, planned_config: RunConfig) -> Calibration:
     worker_count = statistics.fmean(sample.worker_count for sample in samples)
     # Each stage runs its hops and their audits, and each of its replicas one screen a step.
     stage_step_rate = worker_count / config.stage_count * (len(steps) - 1) / elapsed_s
-    stage_hop_rate = batch_rate * (1 + config.audit_rate) + stage_step_rate * config.screening
+    stage_hop_rate = batch_rate * (1 + config.audit_rate) + stage_step_rate * get_screen_share(config)
     estimated_overhead_cores = sum(
         stage_hop_rate * estimate_hop_overhead_s(layout) + stage_step_rate * estimate_step_overhead_s(layout)
         for layout in layouts
@@ -82,8 +88,8 @@ def read_calibration(path: Path, planned_config: RunConfig) -> Calibration:
     return Calibration(
         operation_rate=stage_hop_rate * sum(map(count_hop_operations, layouts)) / (pass_fraction * busy_cores),
         overhead_factor=(1 - pass_fraction) * busy_cores / estimated_overhead_cores,
-        # The measured use already excludes the idle time that EFFICIENCY stands for.
-        core_share=min(busy_cores / worker_count / EFFICIENCY, 1.0) if is_shared else 1.0,
+        # The measured use already excludes the idle time that SHARED_CORE_UTILIZATION stands for.
+        core_share=min(busy_cores / worker_count / SHARED_CORE_UTILIZATION, 1.0) if is_shared else 1.0,
     )
 
 

@@ -12,6 +12,7 @@ from swarmpipe.runtime.events import MAX_FILE_BYTES
 PROCESS_BYTES = 550e6  # the interpreter, torch, the connections, and up to 256 MiB of audit evidence
 LARGE_STAGE_BYTES = 2e9  # the tensors that a large stage keeps on the heap, and the gradients of an audit
 WEIGHT_BYTES: dict[Precision, int] = {"fp32": 4, "bf16": 2, "int8": 2}
+RECOMPUTED_PASS_COUNT = 4
 RETAINED_SEGMENT_COUNT = 2  # each is a snapshot and the updates after it
 
 
@@ -40,12 +41,17 @@ def count_blocks(layout: StageLayout) -> int:
     return sum(matrix.name.endswith("q_proj.weight") for matrix in layout.matrices)
 
 
+def count_hop_passes(layout: StageLayout) -> int:
+    """Return the passes of equal cost in one hop: forward, two gradients, and forward again unless it was kept."""
+    return RECOMPUTED_PASS_COUNT - bool(layout.is_last or get_kept_size_limit(layout))
+
+
 def count_hop_operations(layout: StageLayout) -> float:
-    """Return the FLOP of one hop: forward, backward at twice that cost, and forward again unless it was kept."""
+    """Return the FLOP of one hop."""
     config = layout.config
     multiplied_count = sum(matrix.stop - matrix.start for matrix in layout.matrices if matrix.kind != "embedding")
     forward_count = 2 * multiplied_count + 2 * count_blocks(layout) * config.sequence_length * config.width
-    return config.microbatch_tokens * forward_count * (3 if layout.is_last or get_kept_size_limit(layout) else 4)
+    return config.microbatch_tokens * forward_count * count_hop_passes(layout)
 
 
 def estimate_requirements(config: RunConfig, precision: Precision) -> Requirements:

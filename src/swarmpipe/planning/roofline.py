@@ -1,29 +1,38 @@
 """The steady state of a swarm, from the compute and the uplink of its machines.
 
 Each replica runs hops until its compute or its uplink is full, after the work that every step costs it. The slowest
-stage sets the goodput, unless the workers share cores and together need more CPU time than those have. The step
-interval follows the microbatch round trip, as the leader's does.
+stage sets the goodput, unless the workers share cores and together need more CPU time than those have. The swarm
+gives up a part of that for a shorter round trip, which the step interval follows, and loses a part to faults.
 """
 
 import itertools
+import statistics
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from typing import NamedTuple
 
+from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.optimization.state import get_backup_steps, get_state_size
+from swarmpipe.planning.faults import estimate_lost_fraction
+from swarmpipe.planning.queueing import find_operating_point
 from swarmpipe.planning.requirements import (
+    RECOMPUTED_PASS_COUNT,
     count_hop_operations,
+    count_hop_passes,
     estimate_download_bytes,
     get_activation_size,
     get_quantized_size,
 )
 from swarmpipe.protocol.work import get_token_dtype
 
-# Fitted to the runs in docs/configuration.md.
-EFFICIENCY = 0.9  # measured goodput over the roofline: idle replicas, dropped and refused hops
-RETURN_ROUND_TRIPS = 1.9  # after a commit, until the gradients of the previous step have returned
+# Fitted in journal/planning.md.
+SAVE_UPLOAD_RATIO = 1.4  # averaging's duration over that of its upload
+IMBALANCE_REPLICAS = 4.8  # times the relative spread of the machines' speeds: what the weakest stage lacks
+SHARED_CORE_UTILIZATION = 0.9
+RETURN_ROUND_TRIPS = 1.25  # after a commit, until the gradients of the previous step have returned
 
 # Estimates for one core, which Machine.overhead_factor scales. A hop sends and receives one message a neighbour.
 MESSAGE_S = 0.6e-3  # signatures, TLS and the event loop
@@ -35,6 +44,7 @@ WIRE_EFFICIENCY = 0.95  # TCP/IP and TLS headers
 ENTROPY_CODED_FRACTION = 0.88  # of the nominal size; the middle of the range that get_nominal_size states
 RECEIPT_BYTES = 1000  # of one message, besides its tensors
 SAVE_ROUND_TRIP_COUNT = 4
+JOIN_UPLINK_COUNT = 3  # a joiner downloads at the rate of about this many uplinks
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -56,12 +66,27 @@ class Swarm:
     replica_counts: Sequence[int]
     machines: Sequence[Machine]
     churn_per_hour: float
+    flags_per_hour: float = 0.0  # in the whole swarm
     core_share: float = 1.0  # of a worker. Below 1, the time that one worker leaves idle goes to the others
+
+    @property
+    def main_machine(self) -> Machine:
+        return max(self.machines, key=lambda machine: machine.fraction)
+
+
+class PathTimes(NamedTuple):
+    """A microbatch's seconds in one stage without queueing, in both directions."""
+
+    stage_s: float  # until its first chunk has moved on
+    trailing_s: float  # its other chunks; they overlap with the next stages, so a round trip pays this once
+    service_s: float  # of the busier of the processor and the uplink
 
 
 @dataclass(frozen=True, kw_only=True)
 class Estimate:
     roofline_tokens_per_s: float
+    utilization: float
+    lost_fraction: float  # of the work, to churn and flags
     bottleneck: str  # the resource, and its stage if it has one
     hop_s: float  # of compute, at the bottleneck stage
     round_trip_s: float
@@ -72,7 +97,12 @@ class Estimate:
 
     @property
     def goodput_tokens_per_s(self) -> float:
-        return EFFICIENCY * self.roofline_tokens_per_s
+        return self.utilization * (1 - self.lost_fraction) * self.roofline_tokens_per_s
+
+
+def get_screen_share(config: RunConfig) -> float:
+    """Return the hops that a replica's screens of one step amount to: a chunk of two passes."""
+    return config.screening * min(1.0, 2 * ACTIVATION_CHUNK_ROWS / config.microbatch_tokens)
 
 
 def estimate_hop_overhead_s(layout: StageLayout) -> float:
@@ -114,7 +144,7 @@ class _Stage:
         state_bytes = sum(map(get_state_size, self.layout.tiles)) / self.replica_count
         state_bytes /= get_backup_steps(self.layout, self.replica_count)
         audit_bytes = sum(get_quantized_size(self.layout, bits) for bits in (config.offset_bits, config.update_bits))
-        screen_bytes = self.hop_bytes * config.screening
+        screen_bytes = self.hop_bytes * get_screen_share(config)
         return self.averaging_bytes + state_bytes + screen_bytes + config.audit_rate * config.local_steps * audit_bytes
 
     def get_hop_seconds(self, machine: Machine) -> float:
@@ -124,7 +154,7 @@ class _Stage:
     def get_step_seconds(self, machine: Machine) -> float:
         """Return the compute time of a step's local updates, save and screen."""
         overhead_s = machine.slowdown * machine.overhead_factor * estimate_step_overhead_s(self.layout)
-        return overhead_s + self.get_hop_seconds(machine) * self.layout.config.screening
+        return overhead_s + self.get_hop_seconds(machine) * get_screen_share(self.layout.config)
 
     def get_step_upload_rate(self, interval_s: float) -> float:
         joins_per_s = self.swarm.churn_per_hour / 2 / 3600
@@ -143,24 +173,34 @@ class _Stage:
         rates = [m.fraction * min(self.get_hop_rates(m, interval_s).values()) for m in self.swarm.machines]
         return self.replica_count * sum(rates)
 
-    def get_latency_s(self, has_queue: bool) -> float:
-        """Return a microbatch's time in the stage. A machine gets microbatches in proportion to its speed."""
-        weighted_latency_s = weight_sum = 0.0
+    def get_path_times(self) -> PathTimes:
+        """A machine gets microbatches in proportion to its speed."""
+        config = self.layout.config
+        chunk_count = config.sequence_chunk_count
+        pass_count = count_hop_passes(self.layout)
+        # The forward pass and the input gradient are always on a microbatch's path.
+        critical_count = pass_count - (config.weight_gradient_slice_count > 0)
+        critical_count -= pass_count == RECOMPUTED_PASS_COUNT and config.notice_stage_count > 0
+        weights, rows = [], []
         for machine in self.swarm.machines:
             hop_s, send_s = self.get_hop_seconds(machine), self.hop_bytes / machine.upload_rate
-            weight = machine.fraction / max(hop_s, send_s)
-            core_wait_s = hop_s / self.swarm.core_share - hop_s
-            queue_s = max((self.layout.config.queue_factor or 4.0) * max(hop_s, send_s), core_wait_s)
-            weighted_latency_s += weight * (hop_s + send_s + machine.rtt_s + has_queue * queue_s)
-            weight_sum += weight
-        return weighted_latency_s / weight_sum
+            critical_s, core_wait_s = hop_s * critical_count / pass_count, hop_s / self.swarm.core_share - hop_s
+            weights.append(machine.fraction / max(hop_s, send_s))
+            rows.append(
+                PathTimes(
+                    stage_s=(critical_s + send_s) / chunk_count + machine.rtt_s + core_wait_s,
+                    trailing_s=max(critical_s, send_s) * (1 - 1 / chunk_count),
+                    service_s=max(hop_s, send_s),
+                )
+            )
+        return PathTimes(*(statistics.fmean(column, weights) for column in zip(*rows, strict=True)))
 
     def get_save_s(self) -> float:
         """A worker that shares its core also waits for it during all of a step's compute."""
         return sum(
             machine.fraction
             * (
-                self.averaging_bytes / machine.upload_rate
+                SAVE_UPLOAD_RATIO * self.averaging_bytes / machine.upload_rate
                 + SAVE_ROUND_TRIP_COUNT * machine.rtt_s
                 + machine.slowdown * machine.overhead_factor * SAVE_PARAMETER_S * self.layout.parameter_count
                 + self.get_step_seconds(machine) * (1 / self.swarm.core_share - 1)
@@ -174,34 +214,69 @@ def _get_shared_capacity(stages: Sequence[_Stage], swarm: Swarm, interval_s: flo
     free_cores, batch_s = swarm.core_share * sum(swarm.replica_counts), 0.0
     for stage, machine in itertools.product(stages, swarm.machines):
         weight = machine.fraction / machine.slowdown
-        free_cores -= weight * stage.replica_count * stage.get_step_seconds(machine) / interval_s / EFFICIENCY
+        free_cores -= (
+            weight * stage.replica_count * stage.get_step_seconds(machine) / interval_s / SHARED_CORE_UTILIZATION
+        )
         batch_s += weight * stage.get_hop_seconds(machine) * (1 + stage.layout.config.audit_rate)
     return max(0.0, free_cores) / batch_s
 
 
+def _find_bottleneck(stages: Sequence[_Stage], swarm: Swarm, interval_s: float) -> tuple[_Stage, str, float]:
+    """Return the slowest stage, the resource that limits the swarm, and the microbatches a second that it allows."""
+    stage = min(stages, key=lambda stage: stage.get_capacity(interval_s))
+    hop_rates, capacity = stage.get_hop_rates(swarm.main_machine, interval_s), stage.get_capacity(interval_s)
+    if swarm.core_share < 1 and (shared_capacity := _get_shared_capacity(stages, swarm, interval_s)) < capacity:
+        return stage, "shared cores", shared_capacity
+    return stage, f"{min(hop_rates, key=hop_rates.__getitem__)}, stage {stage.layout.stage_index}", capacity
+
+
+def _get_balance(stage: _Stage, interval_s: float) -> float:
+    """Return the weakest stage's share of the mean capacity. A few unequal machines cannot be divided evenly."""
+    weights = [machine.fraction for machine in stage.swarm.machines]
+    rates = [min(stage.get_hop_rates(machine, interval_s).values()) for machine in stage.swarm.machines]
+    if not (mean_rate := statistics.fmean(rates, weights)):
+        return 1.0
+    spread = statistics.fmean([(rate / mean_rate - 1) ** 2 for rate in rates], weights) ** 0.5
+    return max(0.5, 1 - IMBALANCE_REPLICAS * spread / stage.replica_count)
+
+
 def estimate_run(config: RunConfig, swarm: Swarm) -> Estimate:
     stages = [_Stage(create_layout(config, index), count, swarm) for index, count in enumerate(swarm.replica_counts)]
-    round_trip_s = sum(stage.get_latency_s(has_queue=True) for stage in stages)
+    times = [stage.get_path_times() for stage in stages]
+    path_s = sum(item.stage_s for item in times) + max(item.trailing_s for item in times)
     save_s = max(stage.get_save_s() for stage in stages)
+    utilization, queue_s = find_operating_point(config, path_s, sum(item.service_s for item in times), save_s)
+    round_trip_s = path_s + queue_s
     interval_s = max(
         config.step_interval_s, (RETURN_ROUND_TRIPS * round_trip_s + save_s) / config.max_staleness, save_s
     )
-    bottleneck = min(stages, key=lambda stage: stage.get_capacity(interval_s))
-    main_machine = max(swarm.machines, key=lambda machine: machine.fraction)
-    hop_rates, capacity = bottleneck.get_hop_rates(main_machine, interval_s), bottleneck.get_capacity(interval_s)
-    resource = f"{min(hop_rates, key=hop_rates.__getitem__)}, stage {bottleneck.layout.stage_index}"
-    if swarm.core_share < 1 and (shared_capacity := _get_shared_capacity(stages, swarm, interval_s)) < capacity:
-        capacity, resource = shared_capacity, "shared cores"
-    min_round_trip_s = sum(stage.get_latency_s(has_queue=False) for stage in stages)
-    if (window_capacity := swarm.replica_counts[0] * config.max_window_size / min_round_trip_s) < capacity:
+    bottleneck, resource, capacity = _find_bottleneck(stages, swarm, interval_s)
+    if swarm.core_share < 1:  # the time that one worker leaves idle goes to the others
+        utilization = SHARED_CORE_UTILIZATION
+    else:
+        utilization *= _get_balance(bottleneck, interval_s)
+    if (window_capacity := swarm.replica_counts[0] * config.max_window_size / path_s) < utilization * capacity:
         capacity, resource = window_capacity, "max_window_size"
+    batch_rate = utilization * capacity
+    lost_fraction = estimate_lost_fraction(
+        config,
+        swarm.churn_per_hour,
+        swarm.flags_per_hour,
+        bottleneck.replica_count,
+        batch_rate,
+        round_trip_s,
+        interval_s,
+        join_s=estimate_download_bytes(bottleneck.layout) / (JOIN_UPLINK_COUNT * swarm.main_machine.upload_rate),
+    )
     return Estimate(
         roofline_tokens_per_s=capacity * config.microbatch_tokens,
+        utilization=utilization,
+        lost_fraction=lost_fraction,
         bottleneck=resource,
-        hop_s=bottleneck.get_hop_seconds(main_machine),
+        hop_s=bottleneck.get_hop_seconds(swarm.main_machine),
         round_trip_s=round_trip_s,
         save_s=save_s,
         step_interval_s=interval_s,
-        hop_upload_rate=EFFICIENCY * capacity / bottleneck.replica_count * bottleneck.hop_bytes,
+        hop_upload_rate=batch_rate / bottleneck.replica_count * bottleneck.hop_bytes,
         step_upload_rate=bottleneck.get_step_upload_rate(interval_s),
     )

@@ -2,9 +2,13 @@
 
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
+from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.planning.requirements import count_hop_operations
-from swarmpipe.testbed.scenario import EmulationTable
+from swarmpipe.planning.roofline import estimate_step_overhead_s
+from swarmpipe.testbed.scenario import EMULATED_KEYS, EmulationTable, Scenario
 
 # Measured on a 20b middle stage by benchmarks/real_stage.py, in core-seconds of an 87.5 s hop; journal/emulation.md.
 PASSES_PER_HOP = 4  # forward, its recomputation, the input gradient and the weight gradient
@@ -37,3 +41,16 @@ def compute_stage_costs(emulation: EmulationTable, stage_count: int, stage_index
         load_s=LOAD_SHARE * parameter_s,
         step_s=STEP_SHARE * parameter_s,
     )
+
+
+def describe_emulated_machine(scenario: Scenario) -> tuple[RunConfig, float, float]:
+    """Return the run that scenario stands for, and the operation_rate and overhead_factor of its planning.Machine."""
+    emulation, run = scenario.emulation, scenario.create_run_config()
+    assert emulation is not None
+    settings = {key: getattr(run, key) for key in (*EMULATED_KEYS, "queue_factor", "max_staleness")}
+    config = replace(
+        emulation.create_config(run.stage_count), step_interval_s=run.step_interval_s * emulation.time_scale, **settings
+    )
+    costs = compute_stage_costs(emulation, max(3, run.stage_count), 1)
+    step_s = (config.local_steps * (costs.encode_s + costs.load_s) + costs.step_s) * emulation.time_scale
+    return config, count_hop_operations(costs.layout) / emulation.hop_s, step_s / estimate_step_overhead_s(costs.layout)

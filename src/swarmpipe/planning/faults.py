@@ -1,0 +1,28 @@
+"""The share of a swarm's work that churn and flags discard; journal/planning.md."""
+
+import math
+
+from swarmpipe.config.run import RunConfig
+
+CRASH_FRACTION = 0.25  # of the churn: half of it departs, and half of those do not drain
+
+
+def estimate_lost_fraction(
+    config: RunConfig,
+    churn_per_hour: float,
+    flags_per_hour: float,
+    replica_count: int,
+    batch_rate: float,
+    round_trip_s: float,
+    interval_s: float,
+    join_s: float,
+) -> float:
+    """batch_rate is in microbatches a second. join_s is the time for which a joiner downloads instead of working."""
+    churn_rate, unsaved_s = churn_per_hour / 3600, round_trip_s / 2 + interval_s
+    # A crash loses the microbatches that wait on the node, in every stage, and its own unsaved updates.
+    crash_share = CRASH_FRACTION * churn_rate * (config.stage_count * round_trip_s / 2 + interval_s)
+    join_share = churn_rate / 2 * (join_s + unsaved_s)
+    # A flag discards each unsaved update that has at least one hop on a path through the flagged node.
+    update_hop_count = max(1.0, batch_rate / replica_count * interval_s / config.local_steps)
+    flag_share = flags_per_hour / 3600 * unsaved_s * (1 - (1 - 1 / replica_count) ** update_hop_count)
+    return 1 - math.exp(-(crash_share + join_share + flag_share))

@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.protocol.encoding import decode
@@ -12,6 +12,7 @@ from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME
 from swarmpipe.runlog.replica import apply_entry
 from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.archive import Archive
 from swarmpipe.testbed.checker.findings import Findings, Promise
 from swarmpipe.testbed.node.injection import UNSYNCED_MODE_BIT
@@ -68,7 +69,8 @@ class Oracle:
         copies: dict[bytes, dict[str, bytes]] = {digest: {} for digest in entry.record_digests}
         for machine in self._world.coordinators:
             if (path := machine.directory / ARCHIVE_FILE_NAME).exists():
-                with closing(Archive(path, read_only=True)) as archive:
+                # A new archive has no schema yet.
+                with suppress(UserError), closing(Archive(path, read_only=True)) as archive:
                     for digest, blobs in copies.items():
                         if blob := archive.get_blob(digest):
                             blobs[machine.name] = blob

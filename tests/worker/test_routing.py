@@ -64,3 +64,9 @@ def test_successor_is_suspect_only_if_it_loses_or_delays_more_than_the_others():
     for now in (1.0, 300.0):
         router.recover_successors(now)
     assert router.list_suspect_ids(1.0) == []
+
+
+def test_round_trip_stays_positive():
+    router = create_router(1)
+    router.record_gradient(router.successors[0], 0.0)
+    assert router.round_trip.value > 0

@@ -29,7 +29,7 @@ from swarmpipe.runlog.messages import (
 )
 from swarmpipe.runlog.replica import create_rollback
 from swarmpipe.runlog.state import RunState
-from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.transport.endpoint import Connection, Endpoint
@@ -165,7 +165,7 @@ class LeaderService:
     async def _handle_flag_request(self, connection: Connection, message: FlagNode) -> None:
         node_id = message.flag.node_id
         if node_id not in self._state.nodes:
-            raise ProtocolError(f"node {node_id} was never admitted")
+            raise UnavailableError(f"node {node_id} is not in this coordinator's log")  # it may have been deposed
         self._get_leader().pending_flags.setdefault(node_id, message.flag)
         self._wakeup.set()
         if not await self._changes.wait_until(lambda: node_id in self._state.flags, REQUEST_TIMEOUT_S):

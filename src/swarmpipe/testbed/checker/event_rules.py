@@ -56,7 +56,8 @@ class EventRules:
         truth, node_id = self._truth, flag.node_id
         self._findings.coverage["flags"] += 1
         has_cheated = node_id in self._observations.cheats or not truth.is_worker_recorded(node_id)
-        if not (truth.is_cheater(node_id) and has_cheated):
+        is_key_shared = (truth.get_strategy(node_id) or "").startswith("mutate_")  # so a partner can sign for it
+        if not (truth.is_cheater(node_id) and (has_cheated or is_key_shared)):
             self._findings.add_violation(
                 Promise.CREDIT_AND_EXCLUSION,
                 f"node {node_id} ({truth.names.get(node_id)}) never cheated and is flagged: {flag.reason}",

@@ -12,6 +12,7 @@ from swarmpipe.worker.pipeline.statistics import MovingAverage
 
 MAX_OUTSTANDING_COUNT = 8
 MIN_TIMEOUT_S = 3.0
+MIN_ROUND_TRIP_S = 1e-3  # a divisor; a gradient can arrive in the clock tick of a repeated send
 CHOICE_COUNT = 3
 MAX_AVOID_S = 60.0
 # Other predecessors act on the same report, so each unacknowledged microbatch stands for several (journal/routing.md).
@@ -140,7 +141,7 @@ class Router:
     def record_gradient(self, successor: Successor, round_trip_s: float, is_harmful: bool = False) -> None:
         if self.round_trip.sample_count:
             successor.delay.add(round_trip_s - self.round_trip.value)
-        self.round_trip.add(round_trip_s)
+        self.round_trip.add(max(round_trip_s, MIN_ROUND_TRIP_S))
         successor.failure_count = 0
         if is_harmful:
             self.record_loss(successor)

@@ -23,7 +23,7 @@ DEPTH_VALUES = {
     "head_rate_ratio": (2.0, 2.6),
     "query_key_rate_ratio": (1.5, 1.8),
     "residual_rate_ratio": (1.0, 0.36),
-    "depth_rate_ratio": (2.0, 2.3),
+    "depth_rate_ratio": (1.0, 2.3),
     "gradient_weight": (0.5, 0.42),
     "weight_decay": (1.5, 1.0),
     "initial_embedding_rms": (0.6, 1.0),

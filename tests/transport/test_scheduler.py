@@ -174,3 +174,17 @@ def test_control_overtakes_data_queued_behind_a_full_socket(network):
         assert [note.index for note in server.notes] == [1, 0]
 
     network.run(run_case)
+
+
+def test_idle_frames_leave_room_in_the_queue(network):
+    async def run_case():
+        client = await network.start_node(100, upload_mbps=0.1, max_frame_bytes=4_000_000)
+        server = await network.start_node(101)
+        connection = await client.connect(server.contact)
+        for index in range(20):
+            client.send(server.contact, Note(index, bytes(1_000_000)), Priority.IDLE)
+        assert client.dropped_message_count >= 15
+        await connection.call(Note(-1), type(None), 30, Priority.BULK)
+        assert server.notes == [Note(-1)]
+
+    network.run(run_case)

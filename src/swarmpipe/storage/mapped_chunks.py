@@ -25,6 +25,8 @@ class MappedChunks(list[memoryview]):
 
     def __init__(self, descriptor: int, offset: int, chunk_sizes: Iterable[int]) -> None:
         self._mapping = mmap.mmap(descriptor, 0, access=mmap.ACCESS_READ)
+        if sys.platform != "win32":  # Otherwise Linux stops reading ahead once memory is short.
+            self._mapping.madvise(mmap.MADV_SEQUENTIAL)
         self._accessed_byte_count = 0
         super().__init__(split_buffer(self._mapping, offset, chunk_sizes))
 

@@ -15,7 +15,7 @@ import msgspec
 from swarmpipe.protocol.contact import Contact, Role
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.transport.certificates import Peer
-from swarmpipe.transport.errors import CallTimeoutError, RefusedError
+from swarmpipe.transport.errors import FULL_QUEUE_REASON, CallTimeoutError, RefusedError
 from swarmpipe.transport.frames import (
     MESSAGE,
     REFUSAL,
@@ -255,13 +255,15 @@ class Connection:
         scheduler, max_frame_bytes = self._node.scheduler, self._node.max_frame_bytes
         if priority == Priority.CONTROL:  # a queue that is full of tensors still accepts heartbeats
             byte_count -= max_frame_bytes
+        if priority == Priority.IDLE and scheduler.queued_bytes > max_frame_bytes:  # they may wait for minutes
+            raise UnavailableError(f"cannot send {name} to {self}: {FULL_QUEUE_REASON}")
         node_limit = NODE_FRAME_COUNT * max_frame_bytes - byte_count
         connection_limit = CONNECTION_FRAME_COUNT * max_frame_bytes - byte_count
         if scheduler.queued_bytes > node_limit and scheduler.stalled_outboxes:
             largest = max(scheduler.stalled_outboxes, key=lambda outbox: outbox.queued_bytes)
             largest.stream.close(f"the peer did not read {largest.queued_bytes} queued bytes")
         if scheduler.queued_bytes > node_limit or self.queued_bytes > connection_limit:
-            raise UnavailableError(f"cannot send {name} to {self}: the send queue is full")
+            raise UnavailableError(f"cannot send {name} to {self}: {FULL_QUEUE_REASON}")
 
     def _send_signal(self, signal: Signal, payload: bytes = b"") -> None:
         self._unacknowledged_sweep_count = None

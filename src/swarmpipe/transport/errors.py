@@ -2,6 +2,8 @@
 
 from swarmpipe.runtime.errors import UnavailableError, UserError
 
+FULL_QUEUE_REASON = "the send queue is full"
+
 
 class RefusedError(UnavailableError):
     """The peer is alive and answered the request with an error."""

@@ -18,7 +18,7 @@ from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.spill import HeapBudget, collect_blob
 from swarmpipe.transport.endpoint import Endpoint
-from swarmpipe.transport.errors import RefusedError
+from swarmpipe.transport.errors import FULL_QUEUE_REASON, RefusedError
 
 T = TypeVar("T")
 
@@ -59,7 +59,9 @@ def create_requester(endpoint: Endpoint, contacts: Iterable[Contact], timeout_s:
             raise UnavailableError(f"node {holder_id} has left the stage")
         try:
             return await endpoint.call(contacts_by_id[holder_id], request, Chunks, timeout_s)
-        except RefusedError:
+        except RefusedError as error:
+            if str(error).endswith(FULL_QUEUE_REASON):  # a busy holder is treated like a silent one
+                raise
             return Chunks([])
 
     return request_chunks

@@ -5,6 +5,7 @@ from collections.abc import Collection
 from dataclasses import dataclass
 
 from swarmpipe.protocol.blobs import Blob
+from swarmpipe.storage.mapped_chunks import MappedChunks
 from swarmpipe.worker.work_items import LocalUpdate
 
 RETAINED_STEPS = 5
@@ -56,9 +57,9 @@ class RoundEvidence:
     def release_tiles(self, saved_step: int, resolved_sequence: int, checked_indices: Collection[int]) -> None:
         """Keep only checked_indices of the saved rounds. Their samples are final, so no other tile is ever checked."""
         for item in self._updates:
-            if item.sequence <= resolved_sequence:
-                chunks = item.tiles.chunks
-                kept = tuple(bytes(chunks[index]) if index in checked_indices else b"" for index in range(len(chunks)))
+            chunks = item.tiles.chunks
+            if item.sequence <= resolved_sequence and not isinstance(chunks, MappedChunks):  # those use no memory
+                kept = tuple(chunks[index] if index in checked_indices else b"" for index in range(len(chunks)))
                 item.tiles, item.is_partial = Blob(kept, item.tiles.digests), True
         self._aggregates = deque(
             (item for item in self._aggregates if item.round_step > saved_step or item.tile_index in checked_indices),

@@ -27,8 +27,11 @@ hops of a stale update.
 | Its calm twin | 4,514 | 2.4% | 2.1% |
 | Simulated: six stages of `emulated_20b.toml` for 130 s, before | 2,949 | 3.3% | 2.1% |
 | The same, with repeated passes | 3,340 | 1.7% | 0.6% |
+| The same, once backups no longer starve ([priorities](optimizer-state.md)) | 2,882 | 2.6% | 1.2% |
+| Its calm twin | 3,304 | 0.9% | 0.6% |
+| Measured: 320 s of `emulated_20b.toml` with 4 flags, whose workers waited 0.63 s a second for a core | 836 | 8.5% | 6.5% |
 
-The measured runs used nine worker machines of two cores, whose workers waited 0.35 s a second for a core.
+The first three runs used nine worker machines of two cores, whose workers waited 0.35 s a second for a core.
 **They miss all three targets**, at 72% of the calm goodput. The hops that did cross a flagged node are lost by design:
 a pair of flags took 24% of a step, and this short run has a flag every 30 s. With 8 replicas, the weakest of 24 stages
 also limits the goodput after each departure.
@@ -51,5 +54,27 @@ With 22 restarts among 36 workers, the slowest returned in 2.8 s (measured, one 
   stage is about to have.
 - Moves could leave a donor with three replicas, one departure from a pause. A donor now keeps five, unless the receiver
   has fewer.
+- That count first treated a draining mover as a host of its next stage. A stage with one host then looked able to save,
+  so the move waited for a step that could not come, and the run stalled for good. A mover now adds only capacity.
 - A mover hands over its tiles and their states before it moves.
 - A holder that leaves while the step waits for other stages is replaced by another challenge, and no longer by a redo.
+
+## The slowest cases at peak load
+
+Measured, one run of 240 s: three stages of 120 `tiny` replicas, 90 to 225 times slowed, and three coordinators. Workers
+waited 0.29 s a second for a core. The median step took 6.8 s. There was no violation and no flag, but 5 states were reset.
+
+| Case | Measured | Target |
+|---|---|---|
+| 40 replicas of one stage are killed, and later 30 of another are frozen: last microbatch routed to each | 2.0 s at most | 3 s |
+| Gaps between saves after the kill; until the stage is refilled and working | 7.1 and 7.3 s; 35 to 40 s | No stall |
+| Gaps between saves after the leader's crash | 9.6 and 12.1 s | Two steps lost |
+| Save time: median; slowest; slowest but step 1 | 3.4; **16.0**; 6.9 s | Twice the median |
+| Join time of 40 joiners: median; slowest | 5.1; **60.6 s** | Three times the median |
+
+Step 1 was redone once while the workers were still starting. The freeze also redid one round.
+
+Every joiner had its weights within 7.3 s, and 12 then completed no hop for 17 s or more. One that I traced could not
+rebase for 45 s, so its compute thread was blocked. The testbed multiplies each job's CPU time by the slowdown, so a one-time
+cost of 0.2 s would explain it. A lazy import of 20 ms was the only such cost on another machine, and is now preloaded.
+The cause is not confirmed.

@@ -78,7 +78,8 @@ All figures are emulated: `tiny`, 8 stages, 2 replicas, 150 steps of 16,384 toke
 Keeping one part of 0.2.0's state, which the promise forbids, shows where the cost is: 1.397 with the blocks' momentum,
 1.423 with the residual, and 1.440 with the vocabulary tiles' state.
 
-So the discard costs about 0.11 nats at the client's rate, and the kept change recovers 0.015 of it. **This is open.**
+So the discard costs about 0.11 nats at the client's rate, and the kept change recovers 0.015 of it. **This is open.** The
+later [rates](optimizer.md) roughly halve it.
 
 - I expected larger steps to need no momentum. Four times the tokens left the cost at 0.10.
 - I expected an older clean state to be better than none. It is much worse.

@@ -37,7 +37,8 @@ Two wrong guesses, both found by the seeded search:
   of a stage is barred, barred replicas now keep a tile for the round that hands it over.
 
 A silence limit that ignored the tile size redid one stage's round 16 times in a row on a busy uplink (measured). It now
-scales with the largest tile, and backs off.
+scales with the largest tile, and backs off. At the real `20b` size an honest aggregator was still reported, probably because
+activations overtook its tiles, so the limit also covers one hop's tensors. That was not measured again.
 
 ## One validity rule
 

@@ -83,3 +83,9 @@ def test_planned_moves_do_not_hide_that_a_stage_cannot_save():
     loads = create_loads([7, 1])
     discount_idle_replicas(loads, {1000: 1, 1001: 1})
     assert (loads[1].host_count, loads[1].capacity) == (1, 30.0)
+
+
+def test_stage_whose_last_replica_is_draining_gets_replicas():
+    loads = create_loads([7, 1])
+    loads[1].replicas[0] = msgspec.structs.replace(loads[1].replicas[0], condition="idle")
+    assert list(plan_moves(loads).values())[:2] == [1, 1]

@@ -6,6 +6,7 @@ import math
 import numpy as np
 import pytest
 
+from swarmpipe.compression.activations import get_nominal_size
 from swarmpipe.compression.tiles import encode_tile
 from swarmpipe.config.run import create_config
 from swarmpipe.model.layout import create_layout
@@ -82,6 +83,13 @@ def test_withheld_tile_is_fetched_then_reported_once_and_still_accepted():
     state.add_published(NODE_IDS[index], index, bytes([index]), 21.0)
     assert collection.advance(21.0).arrived_indices == [index]
     assert collection.list_late_ids() == [NODE_IDS[index]]
+
+
+def test_silence_covers_the_tensors_that_overtake_tiles():
+    config = create_config({"model": "20b", "stage_count": 24})
+    state = RoundState(create_layout(config, 1), PLAN, 0.0)
+    collection = TileCollection(state, RoundResult(b"round", 1, 0.1, b"", CONTACTS[:4]), 1.0)
+    assert collection.silence_s > 3 * get_nominal_size(config, is_gradient=False) / 5e6 > PLAN.grace_s
 
 
 def test_silence_covers_the_upload_of_the_largest_tile_to_every_replica():

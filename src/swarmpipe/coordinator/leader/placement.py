@@ -88,7 +88,8 @@ def plan_moves(loads: list[StageLoad]) -> dict[int, int]:
     moves: dict[int, int] = {}
     while len(moves) < MAX_MOVE_COUNT:
         receiver = min(loads, key=lambda load: load.rank)
-        if not any(replica.condition == "working" for replica in receiver.replicas):
+        conditions = ("working", "idle") if receiver.host_count < MIN_HOLDER_COUNT else ("working",)
+        if not any(replica.condition in conditions for replica in receiver.replicas):
             break  # a mover would have nobody to download from
         min_count = min(SAFE_REPLICA_COUNT, len(receiver.replicas) + 1) * (receiver.host_count >= MIN_HOLDER_COUNT)
         donors = [load for load in loads if load is not receiver and len(load.replicas) > min_count]

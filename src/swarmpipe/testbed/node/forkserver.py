@@ -25,6 +25,7 @@ from swarmpipe.model.stage import StageExecutor, configure_process, select_preci
 from swarmpipe.optimization.local import combine_updates, compute_local_tile, encode_local_update
 from swarmpipe.optimization.outer import aggregate_tile
 from swarmpipe.optimization.published import apply_published_tile
+from swarmpipe.protocol.encoding import merge_ids
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.testbed.launch.processes import USER_ERROR_EXIT_CODE, NodeLaunch, ProcessChange
@@ -42,6 +43,7 @@ MAX_WARMUP_WIDTH = 256
 
 def warm_libraries(config: RunConfig) -> None:
     """Run every numerical path once, so that lazy imports and kernel caches are in the shared pages."""
+    merge_ids([])  # imports numpy.ma, whose 20 ms a slowdown would multiply
     for stage_index in (0, config.stage_count - 1):
         layout = create_layout(config, stage_index)
         weights = create_initial_weights(layout)

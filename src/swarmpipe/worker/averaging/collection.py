@@ -4,12 +4,14 @@ import math
 import statistics
 from dataclasses import dataclass
 
+from swarmpipe.compression.activations import get_nominal_size
 from swarmpipe.protocol.blobs import get_digest
 from swarmpipe.protocol.session_messages import RoundResult
 from swarmpipe.worker.averaging.round_state import RoundState
 
 # Without a new tile for the plan's grace_s, or this fraction of the time until the result, the rest are fetched.
 SILENCE_FRACTION = 0.1
+BUSY_UPLINK_RATE = 2.5e6  # bytes a second; with long passes, a hop's tensors overtake the tiles
 AGGREGATOR_SILENCE_COUNT = 2  # one aggregator may be silent for this many timeouts while others deliver
 # A tile with few copies spreads from replica to replica, so it is reported only after this many silence timeouts.
 FETCH_SILENCE_COUNT = 3
@@ -34,7 +36,9 @@ class TileCollection:
         layout, config = state.layout, state.layout.config
         tile_bits = max(tile.size for tile in layout.tiles) * config.published_bits * len(result.sources)
         fraction = max(SILENCE_FRACTION, tile_bits / (layout.parameter_count * config.contribution_bits))
-        self.silence_s = max(state.plan.grace_s, fraction * (now - state.start_time))
+        hop_bytes = sum(get_nominal_size(config, is_gradient=value) for value in (False, True))
+        overtaking_s = hop_bytes / BUSY_UPLINK_RATE if config.has_long_passes else 0.0
+        self.silence_s = max(state.plan.grace_s, overtaking_s, fraction * (now - state.start_time))
         self._state = state
         self._start_time = now
         self._report_times: dict[int, float] = {}  # of the tiles that are being fetched

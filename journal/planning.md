@@ -97,3 +97,33 @@ which has one stream.
 - The report already preferred event times to the leader's clock. It fell back to that clock for a step without a
   `step_saved` event, which a coordinator does not emit for entries that it reads at start-up. The run that showed -7,153 s
   restarted its only coordinator under a skewed clock; its events were gone, so that cause is an inference.
+
+## Modelling chunks, flow control and faults
+
+The model above charged `queue_factor` service times a stage and 90% of the roofline. With chunks and a controller that
+trades goodput for delay, it predicted 28 minutes for a round trip of under 3.
+
+- **Path.** A stage costs the first chunk of the passes that are not deferred or recomputed early. The other chunks are paid once.
+- **Queue.** A hop waits `k * u / (0.97 - u)` jobs at utilization `u`, and `u` is where the controller's target meets that curve.
+  One `k` for whole service times failed: the three fitted runs need 0.24 without chunks and 0.026 to 0.035 with them. A wait
+  follows the length of a job, not of a hop, so dividing by the chunks, and by 2 for deferred gradients, leaves one `k` of 0.24.
+- **Balance.** Goodput was still 9 to 30% too high. Five or eight unequal machines cannot be divided evenly, and the weakest stage
+  decides. It lacks `4.8 * spread` replicas, where spread is the coefficient of variation of their speeds. That is nothing at 167.
+- **Save.** 1.4 times the upload of averaging. The cutoff waits 1.25 round trips, which was 1.9.
+- **Faults** are derived, not fitted: a crash loses what waits on its node in every stage, a joiner idles while it downloads, and a
+  flag discards each unsaved update with a hop through the node.
+
+Simulated with the production code (`benchmarks/simulate.py scenario`, commit 3bb92a5), 2.5 emulated hours of
+`emulated_20b.toml` without faults, one run each. Cells are predicted / simulated, in emulated units.
+
+| Stages x replicas | Used for | Tokens/s | Round trip, s | Step, s |
+|---|---|---|---|---|
+| 12 x 8 | the fit | 790 / 819 | 80 / 84 | 150 / 151 |
+| 12 x 8, no chunks, deferral or notices | the fit | 758 / 779 | 390 / 418 | 282 / 299 |
+| 24 x 5 | the fit | 417 / 420 | 138 / 159 | 150 / 157 |
+| 8 x 16 | the check | 1,786 / 2,043 | 61 / 69 | 150 / 214 |
+| 16 x 6, 7 s a hop | the check | 1,149 / 1,121 | 64 / 66 | 150 / 164 |
+| 6 x 6, 27 s a hop, 2 chunks | the check | 256 / 281 | 117 / 113 | 150 / 157 |
+
+The last row's result was known before the fit, but not used. The predictions assume the smaller tensors of a later commit.
+The step of 8 x 16 is missed by 30%: its saves took 186 s against 90, and the cause is not isolated.

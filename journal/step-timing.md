@@ -28,6 +28,15 @@ At this size the goodput differences are within the noise, and stale hops are un
 shows only that the steps become even sooner. No round timed out here; change 3 has a unit test.
 [scale.md](scale.md) has the effect at 1,000 and 4,000 workers.
 
+## How long a cutoff waits
+
+A cutoff waits for the gradients of the oldest valid version. It waited 1.1 times the 98th percentile of their delays, so
+a few slow paths set the step. It now waits for the 95th percentile, and first-stage replicas renew their leases at a commit.
+
+On the emulated 20B run (simulated, one seed), the 98th percentile gave steps of 177 s and a loss of 2.24, and the 90th 165 s and
+2.18. On `peer.toml`'s shape the 90th left 1.8% of hops without their pair, against 0.1% in 0.2.0 (measured). The 95th is a
+compromise between those two results.
+
 ## Not chosen
 
 - **The return time as a permanent floor of the interval.** After an outage that estimate triples for a few steps, and

@@ -62,7 +62,7 @@ def test_successor_is_suspect_only_if_it_loses_or_delays_more_than_the_others():
             router.record_gradient(router.successors[node_id], round_trip_s)
     assert router.list_suspect_ids(1.0) == [0, 3]
     for now in (1.0, 300.0):
-        router.recover_successors(now)
+        router.recover_successors(now, 1.0)
     assert router.list_suspect_ids(1.0) == []
 
 
@@ -70,3 +70,12 @@ def test_round_trip_stays_positive():
     router = create_router(1)
     router.record_gradient(router.successors[0], 0.0)
     assert router.round_trip.value > 0
+
+
+def test_rare_losses_add_up_when_the_round_trip_is_much_shorter_than_a_step():
+    router = create_router(3)
+    router.round_trip.value = 0.05
+    for now in range(1, 30):
+        router.record_loss(router.successors[0])
+        router.recover_successors(now, 2.0)
+    assert router.list_suspect_ids(2.0) == [0]

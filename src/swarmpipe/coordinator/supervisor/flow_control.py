@@ -15,6 +15,7 @@ MIN_WINDOW_USAGE = 0.7  # a window that is not in use does not grow
 MAX_FAST_GROWTH = 1.5
 GOODPUT_EXPONENT = 2.5
 MIN_QUEUE_SHARE, MAX_QUEUE_SHARE = 0.15, 0.6  # of the delay
+MIN_QUEUE_FACTOR = 0.4  # updates and audits cause about this much waiting, which no smaller window removes
 SAVE_SAMPLE_COUNT = 7
 
 
@@ -50,11 +51,13 @@ class FlowController:
             self._utilizations[index] = previous + weight * (status.traffic.utilization - previous)
         window_size = self.window_size or max(1.0, first.window_size * len(self._shares))
         queue_s, utilization = sum(item.traffic.queue_s for item in statuses.values()), max(self._utilizations.values())
+        service_s = sum(status.traffic.service_s for status in statuses.values())
         if config.queue_factor is None:
             delay_s = first.round_trip_s + statistics.median_low(self._save_durations or [first.round_trip_s / 2])
             target_s = min(MAX_QUEUE_SHARE, max(MIN_QUEUE_SHARE, GOODPUT_EXPONENT * (1 - utilization))) * delay_s
+            target_s = max(target_s, MIN_QUEUE_FACTOR * service_s)
         else:
-            target_s = config.queue_factor * sum(status.traffic.service_s for status in statuses.values())
+            target_s = config.queue_factor * service_s
         error = min(1.0, max(-1.0, (target_s - queue_s) / first.round_trip_s))
         if error < 0 or first.window_usage >= MIN_WINDOW_USAGE:
             expected_size = 0.8 * min(sum(item.values()) for item in capacities) * first.round_trip_s * (1 + error)

@@ -91,7 +91,7 @@ class PipelineMachine:
     def create_report(self, now: float) -> PipelineReport:
         state, feeder = self.state, self.feeder
         state.now = now
-        state.router.recover_successors(now)
+        state.router.recover_successors(now, state.replica.view.step_interval_s)
         state.statistics.sample_utilization(now, state.upload_s)
         self.hops.forget_stale_batches()
         permits, self._rejected_permits = list(self._rejected_permits.values()), {}

@@ -24,7 +24,7 @@ MIN_SUCCESS_RATE = 0.05
 SUSPECT_SUCCESS_RATIO = 0.5  # of the other successors' median: seven more losses in a row than they have
 SUSPECT_DELAY_STEPS = 0.75  # or round trips, if those are longer, beyond the other successors' median round trip
 MIN_DELAY_SAMPLE_COUNT = 5
-RECOVERY_ROUND_TRIPS = 30  # the time constant with which an avoided successor's record is forgotten
+RECOVERY_STEPS = 30  # or round trips, if longer: the time constant with which a successor's record is forgotten
 
 
 @dataclass(eq=False)
@@ -172,10 +172,10 @@ class Router:
         if successor := self.successors.get(node_id):
             successor.success_rate = MIN_SUCCESS_RATE
 
-    def recover_successors(self, now: float) -> None:
+    def recover_successors(self, now: float, step_interval_s: float) -> None:
         """An avoided successor yields no samples, so its record must also improve with time."""
         elapsed_s, self._recovery_time = now - (self._recovery_time or now), now
-        retention = math.exp(-elapsed_s / (RECOVERY_ROUND_TRIPS * self.round_trip.value))
+        retention = math.exp(-elapsed_s / (RECOVERY_STEPS * max(step_interval_s, self.round_trip.value)))
         for successor in self.successors.values():
             successor.success_rate = 1 - retention * (1 - successor.success_rate)
             successor.delay.value *= retention

@@ -1,0 +1,62 @@
+# Shortening a microbatch's round trip
+
+**Problem.** In 24 stages a step lasts about one round trip, and the time to a loss depends on the number of steps.
+0.2.0's pipeline took 1,632 s for a round trip of the emulated 20B run ([emulation.md](emulation.md)). Its critical path has
+four passes a stage: forward, recomputation, input gradient and weight gradient. Three mechanisms shorten it.
+
+| Mechanism | Key (`20b` value) | Effect on the critical path |
+|---|---|---|
+| Deferred weight gradients | `weight_gradient_slice_count` (8) | The input gradient is sent first. Slices of the rest run in idle time |
+| Early recomputation | `notice_stage_count` (4) | A notice precedes the gradient, so the recomputation has already run |
+| Sequence chunks | `sequence_chunk_count` (4) | Consecutive stages compute different chunks of one sequence at the same time |
+
+Results are bit-identical to the whole pass, so audits are unchanged. `max_open_pass_count` bounds the memory of the first two.
+A notice that no gradient follows is an offense of its sender.
+
+## Each alone and together (simulated)
+
+`benchmarks/round_trip.py` runs the production workers in virtual time on `emulated_20b.toml` without faults: 24 stages of
+8, 7,200 emulated seconds, one seed, before the optimizer and the codec were retuned. The window is automatic
+([operating-point.md](operating-point.md)) unless `queue_factor` is given. A second seed of the last row differs by 1% in goodput, 8% in
+round trip and 0.03 in loss.
+
+| Variant | Tokens/s | Median round trip, s | Loss | With a 7 s hop instead of 14 s |
+|---|---|---|---|---|
+| None, `queue_factor = 4` (0.2.0's default) | 2,394 | 1,502 | 2.69 | 6,752; 802; 2.51 |
+| None, `queue_factor = 1` | 2,355 | 667 | 2.53 | 3,527; 381; 2.32 |
+| None | 2,580 | 730 | 2.54 | 5,332; 491; 2.34 |
+| Early recomputation | 2,635 | 736 | 2.52 | 5,379; 454; 2.32 |
+| Deferred | 2,982 | 554 | 2.45 | 6,529; 346; 2.23 |
+| Deferred and early | 2,806 | 562 | 2.43 | 6,044; 363; 2.23 |
+| Chunks | 2,316 | 261 | 2.27 | 4,964; 166; 2.20 |
+| Chunks and deferred | 2,671 | 245 | 2.25 | |
+| **All three** | 2,821 | 186 | 2.18 | |
+
+The first row's run is under five round trips long, so its goodput is that of a growing window; the steady value is 3,753 (measured).
+Chunks give most of the gain. Early recomputation helps only together with them.
+
+## Real processes (measured)
+
+192 workers on 33 two-core machines, one run each, before the same retuning. The new runs last a third of the baseline's time.
+
+| Run | Duration, s | Tokens/s | Median round trip, emulated s | Final loss |
+|---|---|---|---|---|
+| 0.2.0's pipeline, no faults | 1,440 | 3,753 | 1,632 | 1.448 |
+| All three, no faults | 480 | 2,361 | 264 | 1.516 |
+| 0.2.0's pipeline, churn and cheaters | 1,440 | 2,450 | | 1.467 |
+| All three, churn and cheaters | 480 | 2,081 | 237 | 1.580 |
+
+These changes alone therefore miss both targets: 90% of the goodput, and the baseline's loss in a third of its time.
+Real processes are slower than simulated ones. CPU pressure was 0.35, and the emulation magnifies each hand-over between
+the event loop and the compute thread 60 times, which cost a saturated swarm of 12 workers 17%.
+
+## Faults and wrong guesses
+
+- **Averaging frames went ahead of activations**, and a step uploads for minutes. With tensors first (`URGENT_TENSOR`) and
+  audits in idle time, the 99th percentile in 4 stages fell from 345 s to 82-125 s.
+- **Pausing for a local update** discarded 23% of the recomputations and blocked a fifth of the time. Open passes now keep
+  the previous weights, which costs a second copy and wastes 1-3%.
+- **Honest notices were reported as wasted work** after a stale drop or a commit. Their senders were unwired, so goodput fell
+  as the window grew: 2,861 tokens/s at 77 microbatches and 1,458 at 255. Those cases are excluded, and at most half of a stage is unwired.
+- **Pacing gains nothing measurable**: 2,707 tokens/s, 199 s and 2.18 without it. Neither did other routing weights,
+  notices 2 to 7 stages ahead, or 2 to 6 open passes, in 10 stages.

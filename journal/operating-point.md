@@ -27,6 +27,7 @@ goodput of 3,753 tokens/s. These runs have about 40 steps; a long run tolerates 
 ## Wrong guesses
 
 - **The round trip alone as the delay** chose about 44 microbatches for 192 workers. A step also waits for its save, which a smaller window does not shorten.
-- **A smaller window always removes queueing.** Updates and audits delay hops at any window. With churn and cheaters the
-  window fell to 22-24 and goodput to 1,200-1,500 tokens/s, so the target is now at least 0.4 of the service time.
+- **A smaller window always removes queueing.** Updates and audits delay hops at any window. With churn and cheaters, an
+  early controller shrank the window to 22-24 and goodput to 1,200-1,500 tokens/s (simulated). The present one held 73 (measured).
+  As a precaution its target is now at least 0.4 of the service time; that bound has not been measured.
 - **Utilization for each worker.** Workers that share a core each looked idle, so the measure includes the wait for the core.

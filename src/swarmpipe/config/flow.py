@@ -2,6 +2,7 @@
 
 GOODPUT_EXPONENT = 2.5
 MIN_QUEUE_SHARE, MAX_QUEUE_SHARE = 0.15, 0.6
+MIN_QUEUE_FACTOR = 0.4  # of the service time; updates and audits cause waiting that no smaller window removes
 
 
 def get_queue_share(utilization: float) -> float:

@@ -1,6 +1,6 @@
 """The utilization that the swarm's flow control settles at, and the queueing time that it costs."""
 
-from swarmpipe.config.flow import get_queue_share
+from swarmpipe.config.flow import MIN_QUEUE_FACTOR, get_queue_share
 from swarmpipe.config.run import RunConfig
 
 # At utilization u, a hop waits QUEUE_COEFFICIENT * u / (MAX_UTILIZATION - u) jobs; journal/planning.md.
@@ -21,7 +21,7 @@ def find_operating_point(config: RunConfig, path_s: float, service_s: float, sav
         if config.queue_factor is not None:
             return config.queue_factor * service_s
         share = get_queue_share(utilization)
-        return (path_s + save_s) * share / (1 - share)
+        return max((path_s + save_s) * share / (1 - share), MIN_QUEUE_FACTOR * service_s)
 
     low, high = 0.0, MAX_UTILIZATION
     for _ in range(BISECTION_COUNT):

@@ -5,6 +5,7 @@ import statistics
 from collections import deque
 from collections.abc import Mapping
 
+from swarmpipe.config.flow import MIN_QUEUE_FACTOR, get_queue_share
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.protocol.session_messages import FlowControl
 from swarmpipe.runlog.messages import StageStatus
@@ -13,9 +14,6 @@ GAIN = 0.3  # of the window's relative error, for each round trip
 MIN_REACTION_S = 3.0  # heartbeats and statuses delay a measurement by about this long
 MIN_WINDOW_USAGE = 0.7  # a window that is not in use does not grow
 MAX_FAST_GROWTH = 1.5
-GOODPUT_EXPONENT = 2.5
-MIN_QUEUE_SHARE, MAX_QUEUE_SHARE = 0.15, 0.6  # of the delay
-MIN_QUEUE_FACTOR = 0.4  # updates and audits cause about this much waiting, which no smaller window removes
 SAVE_SAMPLE_COUNT = 7
 
 
@@ -54,8 +52,7 @@ class FlowController:
         service_s = sum(status.traffic.service_s for status in statuses.values())
         if config.queue_factor is None:
             delay_s = first.round_trip_s + statistics.median_low(self._save_durations or [first.round_trip_s / 2])
-            target_s = min(MAX_QUEUE_SHARE, max(MIN_QUEUE_SHARE, GOODPUT_EXPONENT * (1 - utilization))) * delay_s
-            target_s = max(target_s, MIN_QUEUE_FACTOR * service_s)
+            target_s = max(get_queue_share(utilization) * delay_s, MIN_QUEUE_FACTOR * service_s)
         else:
             target_s = config.queue_factor * service_s
         error = min(1.0, max(-1.0, (target_s - queue_s) / first.round_trip_s))

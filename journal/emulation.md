@@ -25,8 +25,9 @@ heartbeat for 4.6 emulated seconds.
 
 From `benchmarks/real_stage.py` on a `20b` middle stage of 0.2.0, one core, fp32, in core-seconds. A forward pass takes 21.3
 and a backward pass with its recomputation 66.2, so a hop is four equal passes. Loading the local weights takes 5.4, encoding
-an update about 2.5, and a replica's part of averaging, saving and snapshots 11.4. `testbed/emulation/costs.py` has today's values.
-They are shares of a hop, which assumes that they use a desktop's cores as well as the passes do.
+an update about 2.5, and a replica's part of averaging, saving and snapshots 11.4. Taking those as shares of a hop
+assumed that they use a desktop's cores as well as the passes do, but 0.2.0 ran them on one thread, so its emulation flatters it.
+`testbed/emulation/costs.py` now has [wall times on 8 threads](step-costs.md): 11 s a step, where the earlier shares gave 6 and 0.2.0 took 33.
 
 ## Check
 

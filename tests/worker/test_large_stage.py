@@ -173,7 +173,7 @@ def test_updates_and_loads_have_the_same_bits_on_several_threads(monkeypatch, pr
     assert results[0] == results[1]
 
 
-@pytest.mark.parametrize(("total_gb", "cap_gb", "expected_gb"), [(16, 0, 0.25), (30, 0, 9), (30, 14, 2), (30, 8, 0.25)])
+@pytest.mark.parametrize(("total_gb", "cap_gb", "expected_gb"), [(16, 0, 0), (30, 0, 9), (30, 14, 2), (30, 8, 0)])
 def test_heap_budget_follows_the_machine_and_the_volunteers_cap(monkeypatch, total_gb, cap_gb, expected_gb):
     monkeypatch.setattr(evidence, "read_memory", lambda: SimpleNamespace(total_bytes=total_gb * 1e9))
     assert evidence.get_heap_budget_bytes(cap_gb * 1e9 or None) == pytest.approx(expected_gb * 1e9)

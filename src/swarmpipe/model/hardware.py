@@ -17,7 +17,7 @@ if TYPE_CHECKING:
 
 INSTRUCTION_SETS = ("avx512_bf16", "avx512", "avx_vnni", "avx2", "portable")  # builds of native/layers.c, fastest first
 
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3  # mallopt parameters
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8  # mallopt parameters
 _MMAP_THRESHOLD_BYTES = 32 << 20
 
 _thread_count = 1
@@ -31,6 +31,7 @@ def configure_process(thread_count: int = 1) -> None:
         libc = ctypes.CDLL(None)
         libc.mallopt(_M_MMAP_THRESHOLD, _MMAP_THRESHOLD_BYTES)
         libc.mallopt(_M_TRIM_THRESHOLD, 4 * _MMAP_THRESHOLD_BYTES)
+        libc.mallopt(_M_ARENA_MAX, 1)  # each thread's arena would retain its own freed tiles
 
 
 def get_thread_count() -> int:

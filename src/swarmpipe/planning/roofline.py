@@ -36,9 +36,9 @@ RETURN_ROUND_TRIPS = 1.25  # after a commit, until the gradients of the previous
 
 # Estimates for one core, which Machine.overhead_factor scales. A hop sends and receives one message a neighbour.
 MESSAGE_S = 0.6e-3  # signatures, TLS and the event loop
-ACTIVATION_VALUE_S = 4e-9  # quantizing, hashing and encrypting one value of a message
-LOCAL_UPDATE_PARAMETER_S = 5e-9
-SAVE_PARAMETER_S = 10e-9
+ACTIVATION_VALUE_S = 15e-9  # quantizing, hashing and encrypting one value of a message
+LOCAL_UPDATE_PARAMETER_S = 6e-9
+SAVE_PARAMETER_S = 11e-9
 
 WIRE_EFFICIENCY = 0.95  # TCP/IP and TLS headers
 ENTROPY_CODED_FRACTION = 0.88  # of the nominal size; the middle of the range that get_nominal_size states

@@ -10,11 +10,12 @@ from swarmpipe.planning.requirements import count_hop_operations
 from swarmpipe.planning.roofline import estimate_step_overhead_s
 from swarmpipe.testbed.scenario import EMULATED_KEYS, EmulationTable, Scenario
 
-# Measured on a 20b middle stage by benchmarks/real_stage.py, in core-seconds of an 87.5 s hop; journal/emulation.md.
 PASSES_PER_HOP = 4  # forward, its recomputation, the input gradient and the weight gradient
-ENCODE_SHARE = 2.5 / 87.5  # of a local update
-LOAD_SHARE = 5.4 / 87.5  # the offset and the local weights
-STEP_SHARE = 11.4 / 87.5  # a replica's part of averaging, the save and its share of a snapshot
+# Seconds of a 20b middle stage on 8 threads, from benchmarks/real_stage.py; journal/step-costs.md.
+REFERENCE_HOP_S = 87.5 / 8  # of a desktop whose products are no faster than fp32 ones on the measured machine
+ENCODE_SHARE = 1.0 / REFERENCE_HOP_S  # of a local update that is written to disk
+LOAD_SHARE = 1.28 / REFERENCE_HOP_S  # the offset and the local weights
+STEP_SHARE = 5.8 / 8 / REFERENCE_HOP_S  # averaging, the save and a share of a snapshot, which take one core
 
 
 @dataclass(frozen=True, kw_only=True)

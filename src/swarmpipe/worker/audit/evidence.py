@@ -40,7 +40,6 @@ SAMPLE_WAIT_S = 5.0  # without an answer by then, the connection may have lost t
 MAX_ITEM_COUNT = 4096  # of each kind; it bounds the store while no step is saved
 MAX_HEAP_BYTES = 256 << 20  # of the small blobs of updates, and again of aggregates
 # Large blobs are tensors, local updates, an aggregator's inputs and an audit's downloads; journal/step-costs.md.
-MIN_HEAP_BUDGET_BYTES = 250_000_000  # holds the inputs of one round
 OTHER_MEMORY_BYTES = 12_000_000_000  # the peak of a 20b replica without them
 MEMORY_SHARE = 0.7  # of the machine, for this process; 12 GB of 16 GiB
 
@@ -48,7 +47,7 @@ MEMORY_SHARE = 0.7  # of the machine, for this process; 12 GB of 16 GiB
 def get_heap_budget_bytes(max_memory_bytes: float | None) -> int:
     """Memory that a large stage leaves free holds blobs that would otherwise be written to disk."""
     usable_bytes = min(MEMORY_SHARE * read_memory().total_bytes, max_memory_bytes or math.inf)
-    return max(MIN_HEAP_BUDGET_BYTES, int(usable_bytes) - OTHER_MEMORY_BYTES)
+    return max(0, int(usable_bytes) - OTHER_MEMORY_BYTES)
 
 
 @dataclass

@@ -1,0 +1,95 @@
+# What a `20b` replica pays for each step
+
+**Problem.** Steps fell from about 28 minutes to 200 s. Everything besides passes ran on one thread, mostly the compute
+thread, so it stopped all cores. At 432 steps a day the writes of a step became about 1 TB a day.
+
+**Method.** `benchmarks/real_stage.py`, middle stage, int8, 8 threads on 8 virtual cores of a Zen 5, one run a column.
+The virtual cores seem to be pairs of hardware threads: work that takes 3.5 core-seconds on one takes 5.2 on four.
+The benchmark now lets half a step's updates close during a round, so offsets have as many terms as in a swarm.
+
+## Time
+
+| Seconds | Before | Fused, on all threads | And updates in memory |
+|---|---|---|---|
+| Closing an update, four a step | 2.9 | 2.1 | 0.66 |
+| Offset and local weights, five a step | 4.0 | 1.8 | 1.24 |
+| **No pass can run, a step** | **32.8** | **16.6** | **8.4** |
+| Hashing the candidate step, on another thread | 4.6 | 2.0 | 1.7 |
+| Applying the commit, on another thread | 2.0 | 0.04 | 0.04 |
+| Snapshot, on another thread | 13.5 | 8.8 | 9.2 |
+| Core-seconds a step | 88 | 64 | 50 |
+
+The changes were not run one at a time, but each row has its own:
+
+- **Tiles on threads** (`model/tile_threads.py`). Python threads suffice, since a tile's kernels take about 1 ms. The
+  int8 layers had to accept tiles in any order, and the saved step had to be read outside its lock.
+- **One kernel for a sum of tiles.** Reading the saved step applied up to 31 updates, with two passes over the tile for
+  each. `sum_tiles` keeps the values in registers across all terms, with the same roundings.
+- **The offset was computed twice,** once for its hash and once for the load. So was each snapshot, to learn its sizes.
+- **Each step was hashed twice,** as a candidate and after its commit, the second time under a lock that the event loop
+  takes. A candidate whose update and root match the log now supplies its hashes.
+- **Validating a 1-bit tile** needs only its scales.
+
+| `sum_tiles`, one 1-bit term of 834M values | Core-seconds |
+|---|---|
+| A loop over the row in L1 for each term, vectorized by the compiler | 0.076 to 0.099 |
+| Vector types, with bytes widened or shuffled; GCC 12 sends those through the stack | 0.10 to 0.21 |
+| **Vector types, with a broadcast word and a shift for each lane** | **0.06 to 0.067** |
+
+My first timings of that kernel mostly measured the page faults of joining the payloads, in a process without the
+worker's `malloc` settings.
+
+**Roofline.** Closing an update moves 10.4 GB (the norm, the encoding, clearing), and a load 8.5 GB (a snapshot, 16
+published and 4 local updates, the weights). That is 84 GB a step, or 2.1 s at a desktop's 40 GB/s, so 8.4 s is four
+times the roofline. On one core, a load takes 1.6 s for the saved step, 0.7 for the offset, 0.4 to subtract it and 1.3 for
+int8 quantization: arithmetic is the limit. Not built: AVX-512 in `sum_tiles`, and quantizing without the 512-row copy.
+
+## Writes
+
+| GB a day at a step every 200 s | Before | With 21 GB of memory | With 12 GB |
+|---|---|---|---|
+| Local updates | 720 | 0 | 720 |
+| An aggregator's inputs and states | 115 | 4 | INPUTS |
+| Published updates | 45 | 45 | 45 |
+| Snapshots (every 16, now 32 steps) | 90 | 45 | 45 |
+| **Measured, without audits** | **971** | **95** | **TOTAL** |
+
+Large blobs now stay on the heap within a budget that follows the machine's memory. When a step is saved, its tile samples are
+final, so the supervisor names the checked tiles and replicas release the others, instead of holding all for five steps.
+
+**The target of 100 GB within 12 GB of memory was missed, and I see no way to it with these updates.** An offset is defined by the updates
+that it sums, and a forward pass is audited with its offset. An update therefore lives until the last hop that began with
+it has been submitted: three to four steps, measured as 6.4 GB. The accumulator, two executors, open passes and an audit
+take the 12 GB. My first budget, a fixed 2.4 GB, got the process killed by its cgroup, and so did 1 GB.
+
+| Option | Effect | Why not |
+|---|---|---|
+| `update_bits = 2` | Halves the updates; all fit in 17.8 GB | 0.020 nats, or about 14% more tokens (emulated, two seeds) |
+| `local_steps = 2` | Halves them | 0.037 nats |
+| A snapshot every 64 steps | 22 GB a day | Each load would read 1.7 GB more, from a page cache that is already short |
+| The saved step in memory | Any snapshot interval | 3.3 GB |
+
+A sampled update is written with every update that its offsets sum, about 5 GB. At the 2% floor that is about 190 GB a day
+(projected), on any machine. Storing the offsets, and of their terms only the tile that the audit will check, would take a
+fifth of that. The sample would then have to name that tile. Not built.
+
+**Reads.** Under the cap, Linux stopped reading ahead in the mapped files: 5.3 million major faults in two and a half
+runs. With `MADV_SEQUENTIAL`, a run had about 10,000.
+
+## Small stages
+
+An earlier run had suggested a third less goodput than 0.2.0. With the shape of `scenarios/peer.toml` on 7 shared cores, alternated, in bf16:
+
+| | 0.2.0 | New |
+|---|---|---|
+| Held-out loss after 150 s | 1.094, 1.095 | 1.049, 1.117 |
+| Steady tokens/s | 34,800, 38,100 | 33,500, 29,300 |
+| Event loop, local updates, averaging and saving, % of the cores | 21, 5.0, 4.5 | 21.5, 5.4, 5.1 |
+| Audits, screens, % of the cores | 1.5, 0.6 | 1.4, 0.8 |
+
+The shares are equal, and the runs differ by more than the versions. With 12 `tiny` workers on two cores, the new version was
+worse (2.16 against 1.95 after 50 s). A worker on a saturated shared core measures a utilization of 0.87, so flow control
+kept a queue of 1 s, and steps took 1.9 s instead of 1.3. Scaling idle time by the thread's share of its core gave 2.13 against 2.02.
+
+**Screens** were left as they are. A `20b` screen takes 0.2 core-seconds. The one at each cutoff is what keeps a constant cheat out of a save, and the
+random ones are the only ones that a cheater cannot predict, so neither can replace the other.

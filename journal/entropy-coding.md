@@ -1,5 +1,7 @@
 # Entropy coding, and fewer bits for gradients
 
+This is the format of 0.2.0. [row-prediction.md](row-prediction.md) and [noise-gradient.md](noise-gradient.md) replace its defaults.
+
 ## Problem
 
 On `peer.toml` the swarm reached 75% of its upload limit and 2.5 times hivemind's rate. The guess was idle time and audit

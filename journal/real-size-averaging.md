@@ -69,6 +69,6 @@ without the busy cores: a real uplink has no known rate, unlike the shaper.
 
 - Replicas that cannot aggregate could forward published tiles, which would bring 74 s down to 65 s. They are mostly
   the relayed ones, so the relays would carry that traffic.
-- Tiles are assigned equally, whatever the uplink. An aggregator at half the rate lengthens the round.
+- Tiles were assigned equally, whatever the uplink, until [averaging-bits.md](averaging-bits.md).
 - The tiles of an aggregator that leaves before it reports get a zero update. At 15% churn an hour that is 0.2% of the
   tiles (arithmetic), so they are not reassigned.

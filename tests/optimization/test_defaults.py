@@ -7,15 +7,15 @@ from swarmpipe.optimization.schedule import get_outer_rate_ratio, get_tile_rate_
 from swarmpipe.runtime.errors import UserError
 
 
-@pytest.mark.parametrize(("stage_count", "expected_bits"), [(2, 3), (6, 3), (7, 3.5), (12, 3.5), (24, 4)])
+@pytest.mark.parametrize(("stage_count", "expected_bits"), [(2, 3), (4, 3), (8, 3.5), (12, 4), (24, 4.5), (256, 6)])
 def test_default_activation_bits_follow_the_stage_count(stage_count, expected_bits):
     assert create_config({"model": "small", "stage_count": stage_count}).activation_bits == expected_bits
 
 
-@pytest.mark.parametrize("model", ["tiny", "20b"])
-def test_narrow_and_very_wide_models_get_half_a_bit_more(model):
-    config = create_config({"model": model, "stage_count": 24})
-    assert (config.activation_bits, config.gradient_bits) == (4.5, 3.5)
+@pytest.mark.parametrize(("activation_bits", "expected_gain"), [(3, 0.39), (4.5, 2), (8, 2)])
+def test_default_noise_gain_is_lower_with_more_noise(activation_bits, expected_gain):
+    config = create_config({"model": "small", "stage_count": 24, "activation_bits": activation_bits})
+    assert config.noise_gradient_gain == expected_gain
 
 
 def test_fixed_rate_format_takes_only_whole_bits():

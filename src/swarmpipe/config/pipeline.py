@@ -21,7 +21,7 @@ class PipelineConfig(ModelConfig, frozen=True, kw_only=True):
     # Entropy coding predicts a row from earlier rows of its sequence, in groups of at most this many. 0 selects
     # the format of 0.2.0, which has the same noise and takes more upload but less CPU time; journal/row-prediction.md.
     max_context_rows: Annotated[int, Meta(ge=0, le=512, multiple_of=ACTIVATION_CHUNK_ROWS)] = 0
-    # Scales the gradient through the activations' noise level, which saves about 1.5 bits. 0 omits that gradient.
+    # Scales the gradient through the activations' noise level, which saves about one bit. 0 omits that gradient.
     noise_gradient_gain: Annotated[float, Meta(ge=0, le=4)] = 0.0
     max_staleness: Annotated[int, Meta(ge=1, le=16)] = 2
     successor_count: Annotated[int, Meta(ge=1, le=32)] = 6

@@ -14,8 +14,6 @@ from swarmpipe.runtime.errors import UserError
 
 # Of the required keys whose defaults follow from other keys.
 PLACEHOLDER_VALUES = {"activation_bits": 8, "learning_rate": 1, "local_learning_rate": 1}
-# Narrower models are more sensitive to noise. Wider ones train far longer than any run that was measured.
-LOW_BIT_WIDTHS = range(256, 2048)
 
 
 class RunConfig(VerificationConfig, frozen=True, kw_only=True):
@@ -26,21 +24,22 @@ class RunConfig(VerificationConfig, frozen=True, kw_only=True):
 
 
 def get_default_bits(config: RunConfig) -> dict[str, float]:
-    """Quantization noise accumulates over the stage boundaries; see journal/noise-gradient.md."""
-    depth_class = 0 if config.stage_count <= 6 else 1 if config.stage_count <= 12 else 2
+    """Keep the sum of the noise over the stage boundaries constant; see journal/noise-gradient.md."""
     if not config.entropy_coding:
-        return {"activation_bits": 5.0 + depth_class}
-    if config.initial_weights:  # which were trained without noise
-        activation_bits, gradient_bits = 4.5 + depth_class, 3.0 + depth_class
-    else:
-        margin = 0.5 * (config.width not in LOW_BIT_WIDTHS)
-        activation_bits, gradient_bits = 3 + depth_class / 2 + margin, (2.5, 2.5, 3.0)[depth_class] + margin
+        return {"activation_bits": 5 if config.stage_count <= 6 else 6 if config.stage_count <= 12 else 7}
+    bits = max(3, 4.5 + round(math.log2((config.stage_count - 1) / 23)) / 2)
+    margin = 1.5 if config.initial_weights else 0  # a model that was trained without noise is more sensitive
     return {
-        "activation_bits": activation_bits,
-        "gradient_bits": gradient_bits,
+        "activation_bits": min(8, bits + margin),
+        "gradient_bits": max(2.5, bits + margin - 1),
         "max_context_rows": 512,
-        "noise_gradient_gain": 1.0,
     }
+
+
+def get_default_noise_gain(config: RunConfig) -> float:
+    """A gain of 2 is best at the default bits, but shrinks the residual stream if the noise is much higher."""
+    total_noise_power = (config.stage_count - 1) * 1.42 / 4**config.activation_bits
+    return round(min(2, 0.2 / total_noise_power), 2) if config.entropy_coding else 0
 
 
 def create_config(values: Mapping[str, Any]) -> RunConfig:
@@ -54,8 +53,12 @@ def create_config(values: Mapping[str, Any]) -> RunConfig:
             raise UserError(f"[run] has unknown key {key!r}" + (f"; did you mean {matches[0]!r}?" if matches else ""))
     preset = {"entropy_coding": True, "arithmetic": "bf16", **PRESETS[model]}
     try:
-        config = msgspec.convert({**PLACEHOLDER_VALUES, **preset, **values}, RunConfig)
+        base_values = {**PLACEHOLDER_VALUES, **preset}
+        config = msgspec.convert({**base_values, **values}, RunConfig)
         bits = get_default_bits(config)
+        bits["noise_gradient_gain"] = get_default_noise_gain(
+            msgspec.convert({**base_values, **bits, **values}, RunConfig)
+        )
         preset["holding_steps"] = math.ceil(HOLDING_S / config.step_interval_s)
         return msgspec.convert({**bits, **preset, **compute_default_rates(config), **values}, RunConfig)
     except msgspec.ValidationError as error:

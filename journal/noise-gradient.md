@@ -1,0 +1,89 @@
+# The gradient through the noise level
+
+**Problem.** At 24 stages the defaults were 6.5 + 5 bits, because activation noise was far more costly in a deep pipeline
+than its sum over the boundaries explained. One bit less should cost four times the loss. It cost up to eight times.
+
+**Method.** `benchmarks/convergence` with 2 replicas, 100 steps and 2.4M tokens (1.6M for `small`). Figures are emulated
+held-out nats a token, evaluated without quantization. "Bytes" is the standard library, and "text" is English with a
+vocabulary of 1,024. Seeds differ by about 0.01, and paired runs by about 0.005. The first two tables add uniform noise
+of the quantizer's power instead of running it, with one seed and the optimizer defaults of 0.2.0.
+
+## One direction at a time
+
+| 24 stages | Exact | Activations at 5 | 4 | 3 | Gradients at 4 | 3 | 2 |
+|---|---|---|---|---|---|---|---|
+| `tiny`, bytes | 1.382 | 1.391 | 1.454 | 1.789 | 1.380 | 1.387 | 1.468 |
+| `tiny`, text | 3.618 | | 3.733 | | | 3.654 | |
+| Width 128, bytes | 1.273 | | 1.323 | | | 1.278 | |
+| `small`, bytes | 1.263 | | 1.288 | | | 1.269 | |
+
+Gradients never needed 5 bits. Activations had a bias: the noise follows a row's deviation d, but the backward pass
+treated it as constant. Each stage is then rewarded for a larger output, which in truth only drowns what earlier stages
+wrote. The missing term is `<g, n> d / |d|^2`, for the noise n. [quantizer-kernels.md](quantizer-kernels.md) had tried
+it and seen little, because the biased gradient quantizer of that time hid the effect.
+
+## Options
+
+| `tiny`, 24 stages, exact gradients | Bytes, 4 bits | Bytes, 3 bits | Text, 4 bits |
+|---|---|---|---|
+| Exact activations | 1.382 | 1.382 | 3.618 |
+| No correction | 1.454 | 1.789 | 3.733 |
+| 2.5 or 3.5 more bits in the last fifth of the run | 1.441 | 1.777 | |
+| 1.5 more bits at the last boundary than at the first; the reverse | 1.476; 1.488 | | |
+| The exact term, at the sender | 1.406 | 1.466 | 3.646 |
+| Twice the exact term | 1.387 | 1.543 | |
+| Its Fisher estimate at the receiver, with the gradient's true scale | 1.405 | 1.500 | 3.659 |
+| The same with a fixed gain of 0.5 in place of that scale | 1.399 | 1.475 | |
+| **Gain 1** | 1.390 | 1.484 | 3.625 |
+| **Gain 2** | 1.407 | 1.835 | 3.625 |
+| Gain 4 | 1.527 | 2.516 | 3.767 |
+
+The exact term needs the forward pass's noise, so an audit of a backward pass would need the forward weights too. The
+true scale would let one node's gradient choose the term of every earlier stage. With a fixed gain, the term is a
+function of the two tensors that a backward pass already has, so replay stays exact and no message changes.
+
+The gain stands for sqrt(F), where F = |g|^2 |d|^2 / width. F is 0.1 to 0.7 in these runs, within a factor of 1.6 of
+the measured `<g, n>`, and 1.1 to 3.6 in SmolLM2-135M. A gain above sqrt(F) also penalizes the stream's norm, which
+helps until gain x total noise power reaches about 0.25, and then ruins the run. The default is 2, limited to 0.2 of
+that product. Bits that vary by stage gained nothing in either direction, and a late increase did not undo the damage.
+
+## With the production codec
+
+Differences from exact links, for two seeds that no earlier table used, with the optimizer defaults of 0.3.0. Bits are
+those sent, headers included, with [row prediction](row-prediction.md).
+
+| `tiny`, 24 stages | Gain | Bits, text | Text | Bits, bytes | Bytes (one seed) |
+|---|---|---|---|---|---|
+| 0.2.0: 6.5 + 5 | 0 | 6.63 + 5.24 | +0.004, +0.004 | 6.02 + 4.86 | -0.005 |
+| 5 + 4 | 1 | 4.45 + 3.85 | -0.001, +0.011 | 3.91 + 3.52 | 0.000 |
+| 4.5 + 3.5 | 0 | 4.03 + 3.40 | +0.050, +0.053 | 3.52 + 3.12 | +0.014 |
+| 4.5 + 3.5 | 1 | 4.07 + 3.40 | +0.018, +0.014 | 3.60 + 3.14 | 0.000 |
+| **4.5 + 3.5** | **2** | **4.11 + 3.42** | **+0.006, +0.007** | **3.65 + 3.15** | **+0.002** |
+| 4.5 + 3 | 1 | 4.07 + 2.99 | +0.026, +0.028 | 3.60 + 2.79 | +0.002 |
+| 4 + 3 | 1 | 3.71 + 2.99 | +0.042, +0.047 | 3.31 + 2.80 | +0.012 |
+
+| `small`, 24 stages | Gain | Bits, text | Text (0.8M tokens) | Bits, bytes | Bytes (0.2.0's optimizer) |
+|---|---|---|---|---|---|
+| 4.5 + 3.5 | 1 | 3.52 + 3.13 | +0.011 | 3.23 + 2.64 | -0.019 |
+| 4 + 3 | 1 | 3.21 + 2.75 | +0.035, +0.037 | 2.95 + 2.35 | -0.013 |
+| 4 + 3 | 2 | 3.25 + 2.76 | +0.019 | | |
+
+The gain of 2 was chosen after seeing these tables. On text it had also won with the two earlier seeds (-0.014, -0.003);
+on bytes those gave +0.007 and +0.006.
+
+**Choice.** 4.5 + 3.5 at 24 stages, and the same total noise at other depths: 3.5 + 2.5 at 8 and 3 + 2.5 at 4. `small`
+with 4 stages ended at 1.246 with those, against 1.262 with 4.5 + 3 and no correction, and 1.280 without the correction
+at the new bits. **The goal of 3 bits within 0.01 nats is met only by `small` on bytes.** On text the default sends 3.3
+(`small`) to 3.8 bits (`tiny`), and 3.0 bits cost 0.02.
+
+**A mature model is more sensitive.** SmolLM2, which never saw noise, has a divergence of 0.015, 0.092 and 0.47 nats
+through 23 boundaries at 6.5, 5 and 4 bits. Runs with `initial_weights` therefore get 1.5 more bits. Nothing here shows
+where a 20B model ends when it trains with the noise from the start; compare its training loss with the held-out loss,
+which has no noise. Low-rank interfaces were not tried again, since they change the exported model.
+
+## Costs
+
+- A forward screen compared a stage's change with noise included, which would raise alarms where the change is small.
+  It now subtracts the expected noise. It cannot see an identity stage whose true change is below that noise.
+- Inexact audits pass independent noise of 2.9% instead of 1.9% in an activation, and 8.9% instead of 6.1% in a
+  gradient (Gaussian rows, 24 stages). Exact audits are unchanged.

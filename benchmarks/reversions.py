@@ -20,7 +20,7 @@ from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.coordinator.audit.tasks import TaskTracker
 from swarmpipe.coordinator.leader.decisions import Leader
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
-from swarmpipe.coordinator.supervisor import aggregators, holders
+from swarmpipe.coordinator.supervisor import aggregators, grants, holders
 from swarmpipe.coordinator.supervisor.grants import GrantTable
 from swarmpipe.coordinator.supervisor.round import Round
 from swarmpipe.ledger import accounting, escrow
@@ -38,8 +38,9 @@ from swarmpipe.testbed.simulation.settings import SimulationSettings, sample_set
 from swarmpipe.verification import aggregates
 from swarmpipe.verification.task_context import TaskContext
 from swarmpipe.verification.tolerances import get_severity
+from swarmpipe.worker import context
 from swarmpipe.worker.audit.evidence import EvidenceStore
-from swarmpipe.worker.pipeline import hop_inputs
+from swarmpipe.worker.pipeline import hop_inputs, trainer
 
 # The owner, its attribute, and a replacement whose first argument is the original.
 Patch = tuple[object, str, Callable[..., object]]
@@ -77,9 +78,9 @@ def check_only_dependencies(original, table, node_id, header, encoded_grants):
         raise ProtocolError("the update names an unknown node")
 
 
-def tolerate_update_errors(original, context, node_id, subject, errors):
+def tolerate_update_errors(original, task, node_id, subject, errors):
     if "update" not in errors or get_severity(errors) > 1:
-        original(context, node_id, subject, errors)
+        original(task, node_id, subject, errors)
 
 
 def count_every_holder(original, items, get_key, max_count):
@@ -101,6 +102,10 @@ def pass_unjudged_audit(original, tracker, entry, cause):
 
 def assign_no_backup(original, *arguments):
     return dataclasses.replace(original(*arguments), backup_target=None)
+
+
+def allow_one_more_step(original, version, step, max_staleness):
+    return original(version, step, max_staleness + 1)
 
 
 def append_without_fencing(original, log, writer_index, index, entry):
@@ -145,7 +150,7 @@ REVERSIONS: dict[str, list[Patch]] = {
     # The mechanisms of the five promises
     "storage_proof": [(holders, "is_proof_valid", lambda *arguments: True)],
     "record_majority": [(ReplicatedLog, "_replicate_blobs", store_blobs_locally)],
-    "staleness": [(state, "is_fresh", lambda original, version, step, limit: original(version, step, limit + 1))],
+    "staleness": [(module, "is_fresh", allow_one_more_step) for module in (state, grants, context, trainer)],
     "at_most_once": [(BatchTable, "mark_saved", do_nothing)],
     "exclusion": [(state.RunState, "depends_on_flagged", lambda *arguments: False)],
     "flag_voids_credit": [(accounting.Ledger, "apply_flag", do_nothing)],

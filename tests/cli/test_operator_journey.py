@@ -88,7 +88,7 @@ def test_run_is_administered_backed_up_and_restored_after_losing_every_machine(t
         run.start_lab_workers("new-worker")
         run.wait_for_status(lambda status: status["token_count"] > restored_status["token_count"])
         steps = [int(line.split()[0]) for line in run_command("admin", "steps", run.lab).splitlines()[1:]]
-        assert min(later for later in steps if later > step + 1) > lost_step
+        assert min(later for later in steps if later > restored_status["step"]) > lost_step
         assert run_command("ledger", "export", run.lab, "--to-step", step) == expected_ledger
         assert [run.stop_process(name, signal.SIGTERM) for name in ("relay-0", "referee", "coordinator-0")] == [0] * 3
         run.check_logs()

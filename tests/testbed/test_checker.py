@@ -52,6 +52,17 @@ def test_command_reports_each_promise(run, capsys):
     assert output.count("reissues batch 0") == MAX_FINDINGS_PER_PROMISE
 
 
+def test_saved_hops_are_the_ledger_rows_and_the_undelivered_hops(run):
+    work = run.records[run.step, 0].work
+    work[0] = replace(work[0], delivered_share=0.4)
+    run.write_files()
+    findings = check.examine_run(run.directory)
+    assert findings.list_violations() == []
+    undelivered_count = sum(len(update.batch_ids) for update in work[0].updates)
+    counts = [findings.coverage[key] for key in ("saved hops", "ledger rows", "undelivered hops")]
+    assert undelivered_count and counts == [8, 8 - undelivered_count, undelivered_count]
+
+
 def test_parallel_check_has_the_same_findings(run, monkeypatch):
     run.lease_batches(*[0] * 100)
     run.flag_node(run.path[1])

@@ -1,12 +1,27 @@
 """Seeded simulations of the production processes. `python benchmarks/simulate.py trace --seed N` replays one."""
 
+import re
+from collections import Counter
+
 import pytest
 
 from benchmarks.reversions import REVERSIONS, find_failure, list_strategies
+from swarmpipe.testbed.scenario import CheaterGroup, Scenario, SwarmTable
+from swarmpipe.testbed.simulation.faults import PHASES
+from swarmpipe.testbed.simulation.run import Simulation
 from swarmpipe.testbed.simulation.search import create_pool, try_simulation
-from swarmpipe.testbed.simulation.settings import sample_settings
+from swarmpipe.testbed.simulation.settings import MINIMAL_MODEL, SimulationSettings, sample_settings
 
 SEED_COUNT = 10
+
+
+def create_settings(seed, duration_s=10.0, cheaters=(), **options):
+    """Return two stages of three honest replicas, with max_staleness=1. The cheaters are in stage 0."""
+    run = MINIMAL_MODEL | {"stage_count": 2, "step_interval_s": 2.0, "total_seconds": 0.0, "rebalance_after_s": 1e6}
+    run |= {"max_staleness": 1, "max_window_size": 2}
+    swarm = SwarmTable(replicas_per_stage=[3 + sum(group.count for group in cheaters), 3], coordinator_count=3)
+    scenario = Scenario(seed=seed, duration_s=duration_s, run=run, swarm=swarm, cheaters=list(cheaters))
+    return SimulationSettings(scenario=scenario, **options)
 
 
 @pytest.fixture(scope="module")
@@ -27,6 +42,15 @@ def test_promises_and_rules_hold_and_training_recovers(outcomes):
     assert any(outcome.counts["mutations"] for outcome in outcomes)
 
 
+def test_promises_hold_under_every_fault_action_and_at_most_phases(pool, tmp_path):
+    candidates = [create_settings(seed, 100.0, fault_interval_s=2.0) for seed in range(6)]
+    outcomes = pool.map(try_simulation, candidates, chunksize=1)
+    assert [outcome for outcome in outcomes if isinstance(outcome, str)] == []
+    faults = sum((Counter(outcome.counts["faults"]) for outcome in outcomes), Counter())
+    assert Simulation(candidates[0], tmp_path).faults.actions.keys() <= faults.keys()
+    assert len(faults.keys() & PHASES) >= len(PHASES) - 4  # two phases need a flag, and two are rare
+
+
 def test_seed_determines_the_log_in_another_process(outcomes):
     with create_pool(1) as pool:
         repeated = pool.apply(try_simulation, (sample_settings(SEED_COUNT - 1),))
@@ -45,6 +69,27 @@ def test_seed_determines_the_log_in_another_process(outcomes):
 def test_simulation_finds_a_reverted_fix(pool, name, strategies, expected):
     candidates = [item for item in map(sample_settings, range(1000)) if list_strategies(item) == strategies][:5]
     assert any(expected in pool.apply(find_failure, (name, settings)) for settings in candidates)
+
+
+FAULTS = {"fault_interval_s": 1.5, "message_fault_rate": 0.1}
+FORGER = {"cheaters": [CheaterGroup(strategy="noise_activation", count=1, stage=0, start_s=4.0)]}
+FALSE_HOLDERS = {"cheaters": [CheaterGroup(strategy="false_storage", count=3, stage=0)]}
+PLANTED_BUGS = {
+    "storage_proof": (FALSE_HOLDERS, "is on the disks of only"),
+    "record_majority": ({}, "is on only 1 coordinators"),
+    "staleness": (FAULTS, "promise 2"),
+    "exclusion": (FORGER, "depends on the flagged nodes"),
+    "flag_voids_credit": (FORGER, "promise 4"),
+    "flags_are_committed": (FORGER | {"finishes_run": True}, "no progress"),
+    "fencing": (FAULTS, "promise [35]|which the log lacks"),
+}
+
+
+@pytest.mark.parametrize("name", PLANTED_BUGS)
+def test_simulation_finds_a_planted_bug(pool, name):
+    options, expected = PLANTED_BUGS[name]
+    failures = (pool.apply(find_failure, (name, create_settings(seed, **options))) for seed in range(30))
+    assert any(re.search(expected, failure) for failure in failures)
 
 
 def test_every_reversion_names_code_that_exists():

@@ -174,6 +174,8 @@ class CreditRules:
                 if update.sequence in node.updates:
                     self._report(f"step {record.step} saves sequence={update.sequence} of node {work.node_id} again")
                 paid_ids = update.batch_ids if work.delivered_share >= PAID_SHARE else []
+                if undelivered_count := len(update.batch_ids) - len(paid_ids):  # saved, but without a ledger row
+                    self._findings.coverage["undelivered hops"] += undelivered_count
                 checksum = hash_hops(paid_ids, record.stage_index, record.step)
                 previous_total = node.hop_amount // PRICE_SCALE
                 node.hop_amount += len(paid_ids) * (price or PRICE_SCALE)

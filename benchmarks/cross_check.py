@@ -1,0 +1,192 @@
+"""Checks a stopped `swarmpipe local` run a second time, from its raw files. It imports nothing of swarmpipe.
+
+python benchmarks/cross_check.py RUN...
+
+Prints a summary and the violations of each run, and exits with 1 if there is one. It follows no rollback or restore.
+"""
+
+import csv
+import json
+import sqlite3
+import struct
+import subprocess
+import sys
+from collections import Counter, defaultdict, namedtuple
+from contextlib import closing
+from itertools import pairwise
+from pathlib import Path
+
+from msgspec.msgpack import decode
+
+Record = namedtuple("Record", "stage step round_id update_root weights_root holders work dependencies tiles audits")
+Hop = namedtuple("Hop", "node_id sequence step is_sampled is_delivered")
+
+
+def read_events(path):
+    for line in path.read_bytes().splitlines():
+        if line.startswith(b"{") and line.endswith(b"}") and line.count(b'"event"') == 1:  # a kill can cut a line
+            yield json.loads(line)
+
+
+def read_archive(path):
+    with closing(sqlite3.connect(f"file:{path}?mode=ro", uri=True)) as connection:
+        entries = [data for (data,) in connection.execute("SELECT data FROM entries ORDER BY entry_index")]
+        return entries, dict(connection.execute("SELECT digest, data FROM blobs"))
+
+
+def unpack_ids(data):
+    return set(struct.unpack(f"<{len(data) // 4}I", data))
+
+
+class CrossCheck:
+    def __init__(self, directory):
+        self.directory, self.violations, self.counts = directory, [], Counter()
+        self.events = defaultdict(list)
+        paths = [directory / "history.jsonl", *directory.glob("*/*/events.jsonl")]
+        for path in paths:
+            for event in read_events(path):
+                self.events[event["event"]].append(event)
+        machines = {event["name"]: event for event in self.events["planned"]}
+        archives = [read_archive(path) for path in directory.glob("lab/coordinator-*/archive.sqlite")]
+        entries, self.blobs = max(archives, key=lambda archive: len(archive[0]))
+        for other, _ in archives:
+            self.require(entries[: len(other)] == other, "promise 5: two archives differ")
+        self.entries = list(map(decode, entries))
+        nodes = [node for entry in self.entries if entry["type"] == "NodesAdmitted" for node in entry["nodes"]]
+        self.machines = {node[0]: machines[node[2]] for node in nodes}  # a testbed node's account is its name
+        self.stored_times = {}
+        for event in self.events["step_stored"]:
+            self.stored_times.setdefault((event["node_id"], event["weights_root"]), event["time"])
+        self.save_times = {}
+        for event in sorted(self.events["step_saved"], key=lambda event: event["time"]):
+            self.save_times.setdefault(event["step"], event["time"])
+        self.submissions = {event["update_id"]: event for event in self.events["update_lodged"]}
+        self.passes = defaultdict(list)
+        for event in self.events["forward"] + self.events["backward"]:
+            self.passes[event["batch_id"]].append(event)
+        self.step, self.max_staleness = -1, self.entries[0]["config"]["max_staleness"]
+        self.flagged_ids, self.passed_updates = set(), set()
+        self.lease_steps, self.hops, self.roots, self.saved_batches = {}, {}, {}, set()
+
+    def require(self, condition, message):
+        if not condition:
+            self.violations.append(message)
+
+    def is_honest(self, node_id):
+        return self.machines[node_id]["strategy"] is None
+
+    def check_log(self):
+        for entry in self.entries:
+            for batch_id in entry["batch_ids"] if entry["type"] == "BatchesLeased" else ():
+                self.require(batch_id not in self.saved_batches, f"promise 3: saved batch {batch_id} is reissued")
+                is_stale = self.step - self.lease_steps.get(batch_id, -(10**9)) > self.max_staleness
+                self.require(is_stale, f"promise 3: batch {batch_id} is reissued while its lease is valid")
+                self.lease_steps[batch_id] = self.step
+            for node_id, *_ in entry["flags"] if entry["type"] == "NodesFlagged" else ():
+                self.require(not self.is_honest(node_id), f"rule 1: the honest node {node_id} is flagged")
+                self.flagged_ids.add(node_id)
+            if entry["type"] == "AuditsRecorded":
+                self.add_audits(entry["audits"])
+            if entry["type"] == "StepSaved":
+                self.require(entry["step"] == self.step + 1, f"promise 5: step {entry['step']} follows {self.step}")
+                for digest in entry["record_digests"]:
+                    self.check_record(Record(*decode(self.blobs[digest])))
+                self.step = entry["step"]
+
+    def add_audits(self, audits):
+        self.passed_updates.update((node_id, sequence) for node_id, sequence, *_ in audits[0])
+        for node_id, kind, *_ in audits[3]:
+            self.counts[f"honest penalties: {kind}"] += self.is_honest(node_id)
+
+    def check_record(self, record):
+        subject, root = f"step {record.step} of stage {record.stage}", record.weights_root.hex()
+        self.roots[record.step, record.stage] = root
+        save_time = self.save_times.get(record.step, float("inf"))
+        holder_ids = {node_id for node_id, _ in record.holders} - self.flagged_ids
+        stored_ids = [key for key in holder_ids if self.stored_times.get((key, root), save_time) < save_time]
+        host_count = len({self.machines[node_id]["host_id"] for node_id in stored_ids})
+        self.require(host_count >= 3, f"promise 1: {subject} was stored on {host_count} hosts before its commit")
+        node_ids = unpack_ids(record.dependencies) | {tile[0] for tile in record.tiles}
+        self.require(not node_ids & self.flagged_ids, f"promise 4: {subject} names a flagged node")
+        self.add_audits(record.audits)
+        for node_id, _, updates, delivered_share, _ in record.work:
+            for sequence, update_id, version, batch_ids, is_sampled in updates:
+                for batch_id in batch_ids:
+                    key = batch_id, record.stage
+                    self.require(key not in self.hops, f"promise 3: {subject} repeats batch {batch_id}")
+                    self.hops[key] = Hop(node_id, sequence, record.step, is_sampled, delivered_share >= 0.5)
+                    self.saved_batches.add(batch_id)
+                    self.check_hop(record, node_id, batch_id, version, self.submissions.get(update_id.hex()))
+
+    def check_hop(self, record, node_id, batch_id, version, submission):
+        """Take the version and the path from the passes that the workers recorded, not only from the header."""
+        subject = f"batch {batch_id} in step {record.step} of stage {record.stage}"
+        lease_step = self.lease_steps[batch_id]
+        passes = [event for event in self.passes[batch_id] if event["lease_step"] == lease_step]
+        own = [event for event in passes if event["node_id"] == node_id and event["event"] == "backward"]
+        versions, path_ids = [version, lease_step], {node_id}
+        if own and submission:
+            self.counts["traced hops"] += 1
+            path_ids = unpack_ids(bytes.fromhex(own[-1]["path"]))
+            versions += [
+                event["weights_step"]
+                for event in passes
+                if event["node_id"] in path_ids
+                and (event["event"] == "forward" or event["stage_index"] >= record.stage)
+            ]
+        else:
+            self.require(not self.is_honest(node_id), f"promise 4: no worker recorded {subject}")
+        self.require(self.step - min(versions) <= self.max_staleness, f"promise 2: {subject} has versions={versions}")
+        self.require(not path_ids & self.flagged_ids, f"promise 4: {subject} passed through a flagged node")
+
+    def check_steps(self):
+        for event in self.events["step_applied"]:
+            is_logged = self.roots.get((event["step"], event["stage_index"])) == event["weights_root"]
+            is_excused = event["node_id"] in self.machines and not self.is_honest(event["node_id"])
+            self.require(is_logged or is_excused, f"promise 5: node {event['node_id']} applied another {event['step']}")
+        self.require(max(self.save_times) <= self.step, f"promise 1: the log lost the steps after {self.step}")
+        times = sorted(self.save_times.values())
+        self.counts["longest save gap in s"] = round(max(b - a for a, b in pairwise(times)))
+
+    def check_ledger(self):
+        command = [sys.executable, "-m", "swarmpipe", "ledger", "export", self.directory, "--hops"]
+        rows = csv.DictReader(subprocess.run(command, capture_output=True, text=True, check=True).stdout.splitlines())
+        unpaid = {key: hop for key, hop in self.hops.items() if hop.is_delivered}
+        self.counts["undelivered hops"] = len(self.hops) - len(unpaid)
+        forged = {(event["node_id"], event.get("sequence")) for event in self.events["cheated"]}
+        for row in rows:
+            key = int(row["epoch"]) * self.entries[0]["batches_per_epoch"] + int(row["batch_index"])
+            key = key, int(row["stage_index"])
+            hop = unpaid.pop(key, None)
+            if not hop or (hop.node_id, hop.step) != (int(row["node_id"]), int(row["step"])):
+                self.violations.append(f"promise 4: the ledger row {key} is repeated or is not a saved hop")
+                continue
+            update = hop.node_id, hop.sequence
+            is_unverified = hop.is_sampled and update not in self.passed_updates
+            self.require(row["state"] != "final" or not is_unverified, f"promise 4: {key} is final without its audit")
+            is_voided = row["state"] != "pending" or hop.node_id not in self.flagged_ids
+            self.require(is_voided, f"promise 4: {key} is pending after its node's flag")
+            self.counts["ledger rows"] += 1
+            if row["state"] == "void" and self.is_honest(hop.node_id):
+                self.counts[f"honest void hops: {self.machines[hop.node_id]['name']} {row['void_reason']}"] += 1
+            if row["state"] == "final" and update in forged:
+                self.counts[f"final hops with a dishonest operation: {self.machines[hop.node_id]['strategy']}"] += 1
+        self.require(not unpaid, f"promise 4: {len(unpaid)} delivered hops have no ledger row")
+
+
+def main():
+    violation_count = 0
+    for directory in map(Path, sys.argv[1:]):
+        check = CrossCheck(directory)
+        check.check_log()
+        check.check_steps()
+        check.check_ledger()
+        violation_count += len(check.violations)
+        print(f"{directory}: {check.step} steps, {len(check.hops)} saved hops, {len(check.flagged_ids)} flags")
+        print(f"  {dict(sorted((+check.counts).items()))}\n  {len(check.violations)} violations")
+        print("".join(f"    {message}\n" for message in check.violations[:10]), end="")
+    return int(bool(violation_count))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -10,7 +10,7 @@ from swarmpipe.model.layout import StageLayout, create_layout, get_deferred_size
 from swarmpipe.runtime.events import MAX_FILE_BYTES
 
 PROCESS_BYTES = 550e6  # the interpreter, torch, the connections, and up to 256 MiB of audit evidence
-LARGE_STAGE_BYTES = 2e9  # the tensors that a large stage keeps on the heap, and the gradients of an audit
+LARGE_STAGE_BYTES = 3.3e9  # measured: tensors on the heap, an audit's gradients and traces, and tile buffers
 WEIGHT_BYTES: dict[Precision, int] = {"fp32": 4, "bf16": 2, "int8": 2}
 RECOMPUTED_PASS_COUNT = 4
 RETAINED_SEGMENT_COUNT = 2  # each is a snapshot and the updates after it

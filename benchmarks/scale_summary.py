@@ -1,4 +1,4 @@
-"""Print the figures of docs/scaling.md from the report of a large run.
+"""Print the figures of journal/scale.md from the report of a large run.
 
 python benchmarks/scale_summary.py merged/report.json
 """

@@ -3,7 +3,7 @@
 ## Problem
 
 0.2.0 wrote every update's evidence before submitting it, and synced the sampled ones. At `20b` little page cache is left,
-so 181 to 241 GB a day reached the disk (`credit-loss.md`). A power cut still voided 168 honest credits in one review, and a
+so 181 to 241 GB a day reached the disk (`credit-loss.md`). A power cut still voided 168 honest credits in one run, and a
 volunteer at its monthly traffic cap stopped with audits open, for longer than their deadline.
 
 ## Options

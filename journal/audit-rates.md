@@ -7,10 +7,10 @@ All figures here are arithmetic unless they say otherwise.
 
 | Assumption | Cheat | Pay |
 |---|---|---|
-| Updates are equal | A few large ones, then many small ones | 3.5 to 12 times the honest rate (measured in review) |
+| Updates are equal | A few large ones, then many small ones | 3.5 to 12 times the honest rate (measured with 0.2.0) |
 | There is an escrow | A new key forges c updates at the probation rate of 0.25 and leaves | `c × 0.75^c`, 1.27 updates a key, for no compute |
 | A sample holds the escrow | It held only later updates, and only once its own update was saved | Earlier forgeries became final while it waited |
-| The audit is verified | An outage of the referee waived it, and paid | 54 forged hops were final (measured in review) |
+| The audit is verified | An outage of the referee waived it, and paid | 54 forged hops were final (measured with 0.2.0) |
 | The run goes on | Forge just before the end | Not considered |
 
 ## Options

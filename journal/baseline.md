@@ -4,9 +4,9 @@ Tag `baseline-v1`, commit `efacc15b17fbec47c2d50718f8fc5aa143e75737`. It uses 6-
 its report of no violations means nothing. To measure it with the current benchmark:
 
 ```sh
-git worktree add /tmp/baseline-v1 baseline-v1
-(cd /tmp/baseline-v1 && python setup.py build_ext --inplace)
-PYTHONPATH=/tmp/baseline-v1/src taskset -c 0-15 python benchmarks/headline.py
+git worktree add ../baseline-v1 baseline-v1
+(cd ../baseline-v1 && python setup.py build_ext --inplace)
+PYTHONPATH=../baseline-v1/src taskset -c 0-15 python benchmarks/headline.py
 ```
 
 ## Roofline of `peer.toml`

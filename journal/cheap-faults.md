@@ -1,6 +1,6 @@
 # What a flag or a departure costs
 
-**Problem.** At the client's rates of churn and cheating, 0.2.0 lost 19% of its goodput and left 13% of honest hops unpaid.
+**Problem.** At the target swarm's rates of churn and cheating, 0.2.0 lost 19% of its goodput and left 13% of honest hops unpaid.
 The targets are 92% of the calm twin's goodput, under 3% unpaid and under 2% of `(batch, stage)` pairs missing.
 
 ## The unit of exclusion
@@ -78,3 +78,32 @@ Every joiner had its weights within 7.3 s, and 12 then completed no hop for 17 s
 rebase for 45 s, so its compute thread was blocked. The testbed multiplies each job's CPU time by the slowdown, so a one-time
 cost of 0.2 s would explain it. A lazy import of 20 ms was the only such cost on another machine, and is now preloaded.
 The cause is not confirmed.
+
+## The reference scenario in 0.2.0
+
+`scenarios/reference.toml` has 72 `small` workers in 6 stages, uneven links and machines, churn, 4 cheaters, a stage that
+loses a third of its replicas and a leader crash. Its **calm twin** has no churn, cheaters or events. The target is to reach
+the twin's loss at 480 s within 1.15 times that time. **It is met: 0.98 to 1.05 times.**
+
+Measured at commit d6da512, in three pairs of 600 s. Both runs of a pair shared 16 two-core machines at the same time, each
+machine being one host ([testbed](../docs/testbed.md#several-machines)). CPU pressure was 0.66, so the survivors of a failure inherit
+some of its CPU time: this measures disruption, and understates lost capacity. `python benchmarks/reference.py` runs a pair
+on one machine.
+
+![Held-out loss of the reference scenario and its calm twin](images/reference-loss.svg)
+
+| Pairs 1; 2; 3 | Reference | Calm twin |
+|---|---|---|
+| Time to 0.951; 0.924; 0.942, interpolated between 21 evaluations | 478; 504; 468 s | 480 s |
+| Goodput, tokens/s | 22,524; 22,683; 23,985 | 25,410; 26,840; 28,253 |
+| Loss at about 7M tokens | 1.24; 1.23; 1.21 | 1.28; 1.24; 1.27 |
+| `dishonest_credit_fraction` (target under 0.001) | 0 | 0 |
+| `honest_unpaid_fraction` (target at most 0.05) | 0.011 to 0.013 | 0.004 |
+| `audit_compute_fraction`, probation included (steady-state target 0.03) | 0.041 to 0.044 | 0.039 to 0.041 |
+| `missing_pair_fraction` | 0.007 to 0.008 | 0.002 to 0.003 |
+| Longest time without a saved step | 7.2 s | 4.5 s |
+| Cheaters flagged | 12 of 12, within 7.8 s of their first cheat | |
+| Honest nodes flagged, promise violations | 0, 0 | 0, 0 |
+
+Goodput is 11 to 15% lower with the faults. The loss barely shows it, because it follows the number of steps and the
+learning-rate schedule more than the tokens in a step.

@@ -104,3 +104,47 @@ quarter of a step.
 A replica that moves loses its unsaved hops. Draining it first would idle it for K + 1 steps and delay the help for the
 slowest stage by as long: 30 minutes at `20b`, to save 10 to 15 minutes of work in a stage that has a surplus. The
 cost shows in short runs: one move of four replicas caused 94 of the 205 missing pairs of a calm 150 s run (1.3%).
+
+## Results of 0.2.0
+
+```sh
+python benchmarks/faults.py --output-directory runs/faults         # all but the soak: 25 minutes
+python benchmarks/faults.py --output-directory runs/faults soak    # 30 minutes
+```
+
+All figures in this table are measured at 0.2.0, with real processes on 4 to 6 cores of an AMD EPYC virtual machine that other jobs shared.
+Round trips are 50 to 200 ms. `join` uses `medium` on default links (40 Mbps up, 200 down), with compute slowed five
+times so that 24 replicas stay busy. The other [scenarios](../scenarios/faults) use `tiny` on 4 Mbps uplinks to spare the
+CPU; their steps take 2 to 4 s. Each row is one run unless it says otherwise. No run had a violation, a crash or a flag.
+
+| Scenario | Figure | Measured | Target |
+|---|---|---|---|
+| `reroute` | Last microbatch routed to a killed or frozen worker, p99 of 108 | 1.9 s | 3 s |
+| | Missing `(batch, stage)` pairs, with one failure every 1.3 s among 48 workers | **6.8%** | 5% |
+| `stage_loss` | Goodput over the survivors' capacity, 10 to 20 s after a third of a stage is killed; frozen | 1.10; 1.07 | 0.9 |
+| `leader_failover` | The next leader's first save, over 6 kills and freezes, 2 of them inside a commit | 3.8 to 5.3 s | 11 s |
+| `power_cut` | Resumptions from the latest saved step, at 10 phases of a save | 10 of 10 | all |
+| | From the restart to the next save | 4.9 to 5.4 s | |
+| `holders_offline` | From the return of one holder to the next save, for which other replicas must move | 12 s | |
+| `partition` | Steps saved in 45 s by the side with the leader and 20 of 36 workers, cut both ways; one way | 0; 0 | 0 |
+| | Steps saved by the other side | 10; 12 | 1 |
+| | From healing until 90% of workers have completed a hop | 16; 14 s | 30 s |
+| `epochs` | Repeated batches in 8 epochs under faults, two runs | 0; 0 | 0 |
+| | Largest staleness of a saved hop, at K = 2 | 2 | 2 |
+| | Missing pairs with faults, two runs | 3.4%; 3.7% | 5% |
+| | Missing pairs in the calm twin, two runs | 0.5%; **1.3%** | 1% |
+| `join` | From process start to the first microbatch, 8 joiners at commit 5884c9e: median; worst | 4.8; 5.7 s | 6.9 s |
+| | The same until the weights are loaded; until the first hop is complete | 3.1 to 5.3; 4.5 to 7.9 s | |
+| `soak` | Goodput over the calm twin's, with 18 arrivals and 18 departures among 24 workers | 0.86 | 0.8 |
+| | Missing pairs, and in the calm twin | 0.3%; 0.3% | 5%; 1% |
+| | Memory in minutes 5 to 10 and 25 to 30: worker; coordinator; referee | 41, 40; 34, 34; 69, 76 MiB | flat |
+| | The same for an etcd member | **38, 47 MiB** | flat |
+| | Disk, likewise: worker; coordinator, which holds the history | 1.0, 0.9; 6, 12.5 MiB | flat |
+
+- **`stage_loss`** exceeds 1, so the calm run did not use all of that stage's capacity.
+- **`epochs`.** In the worse calm run, start-up caused a quarter of the missing pairs, and one move of four replicas
+  almost half. Its workers also waited 0.9 s a second for a core.
+- **`soak`.** The swarm averaged 21 workers, or 87% of the twin's, so churn itself cost about 1%. Workers of both runs
+  waited 0.8 s a second for a core. The growth of etcd and of the referee slowed, but had not ended; the log reaches the
+  2,000 entries at which it is first compacted only after 22 minutes. The referee has since stopped keeping old path losses:
+  in a 10-minute run of nine workers, it held 72.5 MiB at 200 s and 72.9 MiB at 550 s.

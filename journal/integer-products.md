@@ -68,7 +68,7 @@ raised the weight gradient on eight threads from 3,300 to 4,000 GOP/s, and chang
 Attention stays in bf16, and takes 11% of that block on one thread and 14% on eight. Its gradient streams 5 MB of keys,
 values and their sums for each 32 queries, which exceeds L2. Batching four query blocks would halve that; not built.
 
-The [manual](../docs/model.md#speed) has the resulting rates. Threads miss their goal of 3.6x and 6.5x on `20b`. On the
+The [manual](../docs/benchmarks.md#kernels) has the resulting rates. Threads miss their goal of 3.6x and 6.5x on `20b`. On the
 width-4,096 block, four and eight threads reach 88% and 81% of as many independent processes.
 
 ## Memory

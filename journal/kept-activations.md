@@ -32,6 +32,8 @@ Wrong guess, in [routing.md](routing.md) at first: that weights a round trip old
 
 ## Costs
 
+A kept microbatch takes 2.9 MiB on `tiny`, 5.7 on `small` and 22 on `medium`.
+
 - **Memory** grows with the microbatches in flight. In 24 stages, workers averaged 471 MiB PSS on `small` with a limit
   of 512 MiB, and 1,266 MiB on `medium` with 1,024. The first stage's windows reached 150 microbatches of `small`, or
   850 MiB, so the limits were doubled. `tiny` keeps nothing, because thousands of its workers share machines.

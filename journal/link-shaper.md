@@ -54,3 +54,20 @@ measured. The round trip moved between the last two rows without a relevant chan
 A shaped 64 KB call costs 1.6-2.4 ms for both ends together on idle cores, against 0.24 ms unshaped. That looked like
 a flaw in the shaper, but a bare timer wake-up costs 160 µs on this virtual machine and leaves the caches cold. With 60
 endpoints keeping one core busy, the same call costs 0.30-0.45 ms. Large swarms are in the second regime.
+
+## Results of 0.2.0
+
+All are measured on an AMD EPYC virtual machine shared with other load, with Python 3.11.7, OpenSSL 3.0 and uvloop.
+
+`python -m benchmarks.shaper_accuracy`: both processes on one core, one run a column. Cells are the error against the
+setting: 100 ms round trip, and the rate less packet headers.
+
+| | `--clock-offset-s 86400` | `--load matmul` | `--load python` |
+|---|---|---|---|
+| Upload at 40 Mbps, 1 and 100 connections | -0.6%, -0.6% | -0.7%, -0.6% | -0.9%, -0.9% |
+| Upload at 2 and at 200 Mbps | -1.9%, -0.6% | -2.0%, -0.7% | -2.2%, -1.0% |
+| Download at 20 Mbps, 1 and 20 connections | -0.3%, -0.4% | -0.6%, -0.7% | -0.8%, -0.8% |
+| Round trip, 1 and 100 connections | +1.2%, +1.1% | +2.5%, +1.3% | +6.5%, +6.8% |
+| `CONTROL` round trip on a full uplink | +4.2% | +7.4% | +9.7% |
+| Dial and first call | +2.8% | +5.3% | +9.0% |
+| First call after a partition of 1-20 s, median and maximum | 1.2 s, 3.3 s | 1.2 s, 3.3 s | 1.0 s, 3.4 s |

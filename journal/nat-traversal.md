@@ -86,7 +86,7 @@ Both steps together take 2 ms at 169 replicas. Measured, one run each (seed 1, 1
 | NAT, swaps and drops | 12,458 (97%) | 23.9 MB | 142, 115, 114 |
 
 Relayed bytes fell little: the relay was full before, and this placement leaves one stage a single open node.
-The three alternating runs of the final version are in `docs/network.md`. Seeds 2 and 3 were repeated, because
+The three alternating runs of the final version are [below](#results-of-020). Seeds 2 and 3 were repeated, because
 other jobs took the cores in three of their first four runs (a worker's threads waited 0.7-1.3 s a second, against
 0.2-0.5). Those gave 13,628 against 15,590 tokens/s (87%; only the NAT run was starved) and 10,695 against 11,797 (91%).
 
@@ -117,3 +117,36 @@ backward pass within another 1.4 s.
 
 Consumer routers, IPv6, punching with link delay, and two workers behind one router, which have no LAN shortcut.
 Swarms behind NAT have not run with three coordinators, with several relays or at 40 Mbps.
+
+## Results of 0.2.0
+
+All are measured on an AMD EPYC virtual machine shared with other load, with Python 3.11.7, OpenSSL 3.0 and uvloop.
+
+`python -m benchmarks.nat.measure`, as root: a 40 Mbps kernel-limited uplink with a 50 ms queue and no delay, two runs.
+
+| Uplink full of `AVERAGING` frames | Throughput | Median `CONTROL` round trip |
+|---|---|---|
+| 1 connection, direct or relayed | 38 Mbps | 18-20 ms |
+| 4 connections, without pacing | 38 Mbps | 94 ms |
+| 4 connections, paced | 37.5 Mbps | 3-4 ms |
+| 4 connections, `upload_mbps=38` | 36.5 Mbps | 4 ms |
+| 8 unlimited senders through a relay capped at 200 Mbps | 193 Mbps; 24-25 each | 123-132 ms |
+
+In those runs all 288 dials between four kinds of router connected. The first call succeeded 0.1-0.6 s after a silent
+partition of 3-15 s had healed, and 5.5 s after a node's public address had changed.
+
+`python -m benchmarks.nat.swarm`, as root on two cores: 30 `tiny` workers in three stages for 120 s, with audits and
+saving. Behind NAT, 21 have a port-preserving router, 3 a symmetric one and 6 are open. Uplinks are slowed to 1.25 Mbps
+to fit two cores, with round trips of 50-200 ms. The relay's cap is 2.6 Mbps: the 6.9% of the total uplink that 200 Mbps
+is for 72 workers at 40 Mbps. Open and NAT runs alternate.
+
+| Seed | Open, tokens/s | NAT, tokens/s | Ratio | Relayed, of all upload |
+|---|---|---|---|---|
+| 1 | 16,136 | 15,718 | 97% | 28 of 441 MB |
+| 2 | 15,317 | 14,541 | 95% | 38 of 444 MB |
+| 3 | 16,879 | 15,898 | 94% | 30 of 449 MB |
+
+The swarm used 1.5-1.8 cores. With other load on those cores, seeds 2 and 3 gave 87% and 91%.
+The relay ran at 73-97% of its cap, and workers behind symmetric NAT earned 59-86% of the credit of those behind
+port-preserving NAT. Projected: with large stages only averaging and audits use circuits, about 1.5% of all upload at
+this traffic mix. That is 2.4 Gbps for 4,000 workers at 40 Mbps, so the relays' capacity must grow with the swarm.

@@ -21,7 +21,7 @@ fails with many senders, which tells it from a sender that withholds them.
 
 ## When a backup is sent
 
-A backup in every step fits the client's 167 replicas, but not the 8 of `emulated_20b.toml`, where it doubled the save
+A backup in every step fits the target swarm's 167 replicas, but not the 8 of `emulated_20b.toml`, where it doubled the save
 time. Backups are now *required* only as often as an eighth of the averaging bytes allows, and the others expire after a
 step. A backup that takes several steps stays valid in the log for up to four. Its priority matters more than its cadence.
 Simulated, one run each: six stages of that scenario for 110 to 130 s, with its churn and cheaters. Compare within each pair
@@ -78,7 +78,7 @@ All figures are emulated: `tiny`, 8 stages, 2 replicas, 150 steps of 16,384 toke
 Keeping one part of 0.2.0's state, which the promise forbids, shows where the cost is: 1.397 with the blocks' momentum,
 1.423 with the residual, and 1.440 with the vocabulary tiles' state.
 
-So the discard costs about 0.11 nats at the client's rate, and the kept change recovers 0.015 of it. **This is open.** The
+So the discard costs about 0.11 nats at the target swarm's rate, and the kept change recovers 0.015 of it. **This is open.** The
 later [rates](optimizer.md) roughly halve it.
 
 - I expected larger steps to need no momentum. Four times the tokens left the cost at 0.10.

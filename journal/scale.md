@@ -1,6 +1,6 @@
 # From 240 to 4,000 workers
 
-**Problem.** Hold 4,000 workers in 24 stages. All figures are measured; [docs/scaling.md](../docs/scaling.md) has the
+**Problem.** Hold 4,000 workers in 24 stages. All figures are measured; [the last section](#results-of-020) has the
 set-up and the final results.
 
 ## One machine
@@ -102,3 +102,94 @@ calculated from the first run's steps, and not built:
   supervisor processes on each machine.
 - **Honest nodes became suspects** in eight stages at once in the calm run, and that step took 18.8 s. None was flagged,
   and the cause is not known.
+
+## Results of 0.2.0
+
+Figures are **measured** at commit d6da512 unless labelled otherwise, from one run each. Every worker runs the production
+code with audits, signatures and TLS, on a shaped link of 40 Mbps and 50-200 ms.
+
+### Method
+
+`tiny` in 24 stages, with K = 2. Workers share 2-core virtual machines, about 17 to a machine, and each machine is one
+host. Five coordinators with etcd have 4 cores each, and the referee has 8. [The testbed](../docs/testbed.md#several-machines)
+starts the run; `python benchmarks/scale_summary.py merged/report.json` prints these figures.
+
+**The workers' machines are starved of CPU.** A worker gets 0.07 cores, CPU pressure is 0.65, and the virtual network
+uses the same cores. Goodput is therefore about a tenth of what the links allow, and machines differ in speed by up to a
+factor of two. These runs test coordination at scale, not a volunteer's speed.
+
+### Calm runs
+
+Scenarios are in `scenarios/scale/`. Steady goodput covers 60 to 240 s. The three 240-worker runs were simultaneous, on
+42 of the machines that then ran 4,008 workers.
+
+| Workers | Machines | Steady goodput, tokens/s | For each worker | Round trip p50 / p99, s | Save p50 / p99, s | Missing pairs |
+|---|---|---|---|---|---|---|
+| 240 | 14 | 37,900 | 158 | 6.0 / 10.6 | 1.6 / 7.2 | 1.3% |
+| 240 | 14 | 38,300 | 159 | 6.1 / 9.1 | 1.5 / 7.1 | 0.6% |
+| 240 | 14 | 43,800 | 182 | 5.9 / 8.9 | 1.6 / 6.9 | 1.0% |
+| 1,008, commit f35ae42 | 63 | 195,500 | 194 | 7.4 / 10.5 | 3.1 / 10.7 | 0.6% |
+| 4,008 | 238 | 606,400 | 151 | 6.1 / 8.8 | 4.5 / 18.1 | 3.9% |
+
+At 4,008 workers, goodput is 91% of the 240-worker mean for each worker, and 89% for each core. About three points of the
+loss are hops that are refused as stale. The 1,008-worker commit had no entropy coding and wrote less evidence, so it spent
+less CPU on a hop.
+
+When 500 workers arrive within a minute, that minute runs at 107% of the steady goodput and the next at 96%. A joiner
+completes its first hop after 6.5 s (p50) and 10.1 s (p99). No run had a violation, a crash or a flag.
+
+**On one machine** with 32 cores, `swarmpipe local` ran the 1,008-worker scenario for 180 s at 38 MiB a worker. It saved
+20 steps, at 75,900 tokens/s in the second minute, with 5.5% of pairs missing and a CPU pressure of 0.79.
+
+### `scenarios/full_scale.toml`
+
+4,000 workers on 238 machines for 1,000 s: 120 cheaters, 15% churn an hour, 40 kills in stage 9, a leader restart and a
+partition of 30% of the hosts with two coordinators.
+
+| Figure | Result |
+|---|---|
+| Promise violations, honest nodes flagged, crashes | 0, 0, 0. The checker reads the whole log and a sample of the workers' events |
+| Cheaters flagged | 120 of 120, within 26 s of their first dishonest operation; none earned final credit for one |
+| Saved steps, goodput | 126; 575,000 tokens/s |
+| Held-out loss | 5.73 to 1.10. It falls every minute, but 12 of 73 evaluations are above the one before, by at most 0.07 |
+| Gap between saves | 7.6 s median; 16.2 s at most, during a wave of cheaters; 14.7 s across the leader's restart |
+| Microbatch round trip, p50 / p99 | 6.2 / 9.1 s |
+| Save time, p50 / p99 | 4.2 / 10.6 s |
+| Join time, p50 / p90 / p99 | 7.0 / 10.2 / 60 s |
+| Traffic leaves a killed worker | Within 0.65 s for all 40 of stage 9. Of 42 others, two took 5.7 and 6.6 s during the partition, and the rest at most 1.3 s |
+| Useful again after the partition, p90 | 13.1 s |
+| Audit compute; honest hops unpaid; missing pairs | 2.8%; 4.8%; 3.8% |
+| A coordinator with its etcd member | 0.5 to 0.8 of 4 cores on average. The coordinator's one thread peaks at 0.99 |
+| A coordinator's memory | 342-391 MiB at 500 s and 355-392 MiB at the end, the restarted one aside; etcd 74-92 and 87-99 MiB |
+| `swarmpipe status` on a coordinator's machine | 0.53 s median and 1.01 s at most, in 50 calls |
+| A worker | 55 MiB and 68 file descriptors on average |
+
+| Minute from | Event | Replicas of stage 9 at its end | Goodput, tokens/s | Held-out loss at its end |
+|---|---|---|---|---|
+| 0 s | Start; 50 cheaters | 117 | 399,000 | 3.09 |
+| 60 s | Kills in stage 9 begin | 115 | 592,000 | 2.51 |
+| 120 s | 30 cheaters | 110 | 558,000 | 2.28 |
+| 180 s | 10 colluders | 106 | 563,000 | 2.08 |
+| 240 s | | 102 | 642,000 | 1.90 |
+| 300 s | 30 cheaters | 98 | 458,000 | 1.76 |
+| 360 s | | 94 | 634,000 | 1.65 |
+| 420 s | The leader restarts | 90 | 625,000 | 1.52 |
+| 480 s | | 86 | 672,000 | 1.48 |
+| 540 s | | 82 | 638,000 | 1.40 |
+| 600 s | | 78 | 642,000 | 1.34 |
+| 660 s | Rebalancing begins | 77 | 619,000 | 1.28 |
+| 720 s | | 157 | 661,000 | 1.23 |
+| 780 s | | 157 | 600,000 | 1.18 |
+| 840 s | Partition | 116 | 364,000 | 1.13 |
+| 900 s | | 158 | 527,000 | 1.11 |
+
+**While stage 9 shrinks.** Take the survivors' capacity as the calm goodput times their share of 120. Every 60 s window
+reaches 90% of it, except those around the two waves of 30 cheaters, which reach 86%: a flag discards every unsaved update
+that depends on the node. The survivors inherit CPU time on shared machines, so goodput stays at the calm level with 77
+of them. [Another scenario](failure-detection.md#results-of-020) measures a stage that is a real bottleneck.
+
+**Rebalancing** takes 80 s. The 22 middle stages then have 157 to 166 replicas, and goodput is 98% of the calm run's. The
+first and last have 136 and 131, because the leader balances capacity and their hops cost less. The largest reported
+capacity is 13-14% above the smallest; on these machines that figure moves between 7 and 17% in the calm run.
+
+`merge` took 93 s on 8 cores for the run's 244 bundles.

@@ -3,7 +3,7 @@
 ## Problem
 
 The headline is a ratio against hivemind, and timings drift on a shared machine. The plan was three alternating 600 s
-hivemind runs on a dedicated 32-core machine. [docs/performance.md](../docs/performance.md) has the current figures.
+hivemind runs on a dedicated 32-core machine. [The manual](../docs/benchmarks.md) has the current figures.
 
 ## What failed
 
@@ -61,3 +61,83 @@ Commit b451508 on Zen 3, in fp32 and on a noisy host, was compute-bound: 13,298 
 - **hivemind's result depends on its seed**: 1.485, 1.530 and 1.652. Seed 0 is the one that it was tuned on, and repeats
   the earlier 1.489. The headline uses that lowest loss for all rounds.
 - **A 45 s run understates hivemind's rate**, since its first 15 s are a third slower. The ratio is given both ways.
+
+## Results of 0.2.0
+
+Every figure is measured, with audits, signatures, TLS and saving on. Losses are held-out nats a byte.
+
+| Target | Result |
+|---|---|
+| hivemind's 600 s loss at least 4x sooner | **Met**: 8.8x, the median of three rounds; 6.3x on kernel-shaped links |
+| At least 2x hivemind's tokens/s, aiming for 3x | **Met**: 3.4x, or 3.1x without start-up. This needs CPUs with bf16 |
+| 85% of the roofline | **Missed** in most cases; see [roofline.md](roofline.md#results-of-020) |
+| Churn and cheaters add at most 15% to the time to loss | **Met**: 0.98-1.05x in three pairs; see [reference.md](cheap-faults.md#the-reference-scenario-in-020) |
+
+### Against hivemind
+
+`scenarios/peer.toml`: `small`, 4 stages of 3 replicas, one core each, 40 Mbps and a 100 ms round trip. Commit d6da512,
+on 16 of 32 cores of an AMD EPYC Zen 5 virtual machine with bf16; other jobs ran on the rest. The rows are in the order of
+the runs, and each round has its own seed.
+
+Our learning rate decays over 150 s, hivemind's over 600 s. hivemind is [tuned](hivemind-baseline.md)
+separately for loss and for throughput. 1.485 is the lowest loss that it reached, and 1.43 the lowest of a simulation of
+it. A time to loss is that of the first *evaluated* step at or below it, so ours are late by up to 19 s.
+
+![Held-out loss against time and tokens](images/peer-loss-0.2.0.svg)
+
+| Round | Run | Tokens/s | Time to 1.485 | Time to 1.43 | Loss at 2.8M tokens | At 5.2M | Final loss |
+|---|---|---|---|---|---|---|---|
+| 1 | hivemind, tuned, 600 s | 8,903 | 600 s | never | 1.68 | 1.49 | 1.485 |
+| | **swarmpipe** | **47,421** | **68 s** | 82 s | 1.51 | 1.18 | 1.036 |
+| | hivemind, fastest, 45 s | 13,858 | never | never | | | 2.716 |
+| | `baseline-v1` | 22,388 | 107 s | 118 s | 1.37 | | 1.280 |
+| 2 | hivemind, tuned, 600 s | 8,766 | never | never | 1.74 | 1.53 | 1.530 |
+| | **swarmpipe** | **46,762** | **77 s** | 77 s | 1.53 | 1.20 | 1.077 |
+| | hivemind, fastest, 45 s | 13,244 | never | never | | | 2.738 |
+| | `baseline-v1` | 21,483 | 119 s | 119 s | 1.42 | | 1.313 |
+| 3 | hivemind, tuned, 600 s | 8,699 | never | never | 1.84 | 1.65 | 1.652 |
+| | **swarmpipe** | **44,103** | **68 s** | 84 s | 1.51 | 1.16 | 1.061 |
+| | hivemind, fastest, 45 s | 13,494 | never | never | | | 2.720 |
+| | `baseline-v1` | 21,439 | 108 s | 118 s | 1.37 | | 1.292 |
+| | swarmpipe, kernel-shaped links | 46,677 | 95 s | 95 s | 1.59 | 1.22 | 1.096 |
+
+| Ratio | Rounds 1, 2, 3 | Median |
+|---|---|---|
+| Time to hivemind's lowest loss, 1.485 | 8.8, 7.8, 8.8 | **8.8x** |
+| Time to the final loss of the same round's hivemind | 8.8, 7.8, 11.3 | 8.8x |
+| Time to 1.43, against 600 s | 7.3, 7.8, 7.1 | 7.3x |
+| Tokens/s over hivemind's fastest | 3.4, 3.5, 3.3 | **3.4x** |
+| The same without the first 15-19 s of either | 3.1, 3.2, 3.0 | 3.1x |
+| Time to the final loss of `baseline-v1` | 1.5, 1.5, 1.4 | 1.5x |
+| Tokens/s over `baseline-v1` | 2.1, 2.2, 2.1 | 2.1x |
+
+- **At equal tokens** our loss is below hivemind's and above that of `baseline-v1`. By 2.8M tokens the baseline has taken
+  twice our steps and most of its decay. At equal token rates, the [smaller tensors](entropy-coding.md) cost
+  no measurable loss.
+- **Kernel-shaped links** are hivemind's own, with our shaper off and the upload rate unknown to the workers. That is one
+  run. Its median round trip is 1.08 s, and it saves 107 steps instead of 131-135.
+- **Without bf16** the swarm is compute-bound, at [26,000 to 32,000 tokens/s](roofline.md#results-of-020) on Zen 3. hivemind was not
+  run beside it.
+- Audits take 3.3-3.7% of our compute, and at most 0.16% of `(batch, stage)` pairs are missing. No run flagged an honest
+  node or violated a promise. In all three rounds, `transformers` computes the report's loss from the export to five
+  decimals.
+
+[The manual](../docs/benchmarks.md#against-hivemind-and-020) has the commands.
+
+### Where the uplink goes
+
+The middle stages are upload-bound. These are their six uplinks in three runs of 60 s on 13 of the same cores, before the
+change to one priority for both directions. Short runs overstate audits, because new workers are on probation.
+
+| Activations | Gradients | Contributions | Publications | Audits, screens | Other | TCP, IP, TLS | Idle |
+|---|---|---|---|---|---|---|---|
+| 45-47% | 30-31% | 5% | 2.6% | 6-8% | 1% | 3.5% | 2-6% |
+
+| Bits a value, activation + gradient | Upload limit, tokens/s | Share of the three rounds, without start-up |
+|---|---|---|
+| Sent, receipts included: 4.3 + 2.85 | 65,600 | 69-75% |
+| Configured: 4.5 + 3 | 62,500 | 72-79% |
+
+```sh
+python benchmarks/headline.py --duration-s 60 --output-directory runs/peer && python benchmarks/uplink.py runs/peer
+```

@@ -120,3 +120,17 @@ Calls resumed at most 3.8 s after shaped partitions of 1-20 s; the remainder is 
   handlers now go through the loop's own ready queue.
 - Cancelling a frame did not first advance the virtual clock, so the next frame was backdated by up to 25 ms.
   A test with a simulated clock found it.
+
+## Results of 0.2.0
+
+All are measured on an AMD EPYC virtual machine shared with other load, with Python 3.11.7, OpenSSL 3.0 and uvloop.
+
+`taskset -c 0,1 python -m benchmarks.transport_cost`: 1,000 connections, range of three runs.
+
+| Operation | Server CPU | Client CPU | Server memory a connection |
+|---|---|---|---|
+| Handshake | 1.2-1.5 ms | 1.2-1.7 ms | 36-44 KiB |
+| Call with 100 bytes | 29-36 µs | 42-47 µs | 36-44 KiB |
+| Call with 64 KB | 114-129 µs | 108-157 µs | 58-65 KiB |
+| Call with 100 bytes, shaped | 64-83 µs | 82-105 µs | 54-56 KiB |
+| Call with 64 KB, shaped, core otherwise idle | 0.7-1.0 ms | 0.9-1.4 ms | 72-73 KiB |

@@ -1,0 +1,94 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, and what failed. Entries describe the code as it
+was when they were written, some in earlier terms. [The manual](../README.md#documentation) describes the present.
+
+## Measuring
+
+- [baseline](baseline.md): the first end-to-end version, tagged `baseline-v1`
+- [hivemind-baseline](hivemind-baseline.md): tuning hivemind, so that a ratio against it means something
+- [time-to-loss](time-to-loss.md): how the headline is measured, and the results of 0.2.0
+- [emulation](emulation.md): giving a small model the costs of the 20B run
+- [roofline](roofline.md): where the CPU time goes, and the goodput of 0.2.0 against its limits
+- [scale](scale.md): from 240 to 4,000 workers
+- [planning](planning.md): the model behind `plan`, and its errors
+
+## The pipeline
+
+- [routing](routing.md): the choice of successor, and queue depth
+- [round-trip](round-trip.md): sequence chunks, deferred weight gradients and early recomputation
+- [operating-point](operating-point.md): how many microbatches to keep in flight
+- [kept-activations](kept-activations.md): keeping activations or recomputing them
+- [step-timing](step-timing.md): when updates close, steps begin and rounds time out
+
+## The optimizer
+
+- [optimizer](optimizer.md): the local and outer optimizers
+- [staleness-and-local-steps](staleness-and-local-steps.md): K, local steps and the step interval
+- [deep-pipelines](deep-pipelines.md): the oscillating loss of 24 stages
+- [token-efficiency](token-efficiency.md): the gap to synchronous AdamW
+- [optimizer-state](optimizer-state.md): who keeps the momentum, and what discarding it costs
+
+## Compression and averaging
+
+- [activation-compression](activation-compression.md): how many bits an activation needs
+- [quantizer-kernels](quantizer-kernels.md): the fixed-rate formats of activations and tiles
+- [entropy-coding](entropy-coding.md): variable-rate tensors, and fewer bits for gradients
+- [row-prediction](row-prediction.md): predicting a row from its whole sequence
+- [noise-gradient](noise-gradient.md): training the model to tolerate more quantization noise
+- [real-size-averaging](real-size-averaging.md): averaging 834M parameters at 40 Mbps
+- [averaging-bits](averaging-bits.md): why averaging keeps its 2 + 1 bits, and slow uplinks
+
+## The model and its kernels
+
+- [model-shape](model-shape.md): width against depth for the 20B model
+- [stage-compute](stage-compute.md): from autograd to native kernels
+- [exact-replay](exact-replay.md): the same bits on every CPU
+- [integer-products](integer-products.md): int8 matrix products
+- [large-stage-memory](large-stage-memory.md): a `20b` replica's memory and disk writes
+- [step-costs](step-costs.md): what a `20b` replica pays for each step
+- [initial-weights](initial-weights.md): starting from a pretrained model
+
+## Coordination and faults
+
+- [coordination](coordination.md): fencing, soft supervisors, and what travels with a microbatch
+- [log](log.md): the ordered log on SQLite and etcd
+- [failure-detection](failure-detection.md): timeouts and recovery times
+- [cheap-faults](cheap-faults.md): what a flag or a departure costs
+- [run-lifecycle](run-lifecycle.md): divergence, rollback, restore and the end of a run
+- [run-updates](run-updates.md): changing a live run's settings, data, release and keys
+
+## Verification and pay
+
+- [audit-policy](audit-policy.md): replay, scores, or both
+- [audit-rates](audit-rates.md): audit rates that follow the stake
+- [audit-state-machine](audit-state-machine.md): the audit policy as a transition table
+- [audit-evidence](audit-evidence.md): writing only the evidence that is sampled
+- [screens](screens.md): catching gross cheats before a save
+- [pathway-scoring](pathway-scoring.md): calibrating path and update scores
+- [hop-validity](hop-validity.md): one set of rules for receivers and the verifier
+- [round-offenses](round-offenses.md): making damage to a round cost the node that does it
+- [ledger](ledger.md): credit as a function of the log
+- [credit-loss](credit-loss.md): honest credit under crashes and failures of the lab
+
+## Network
+
+- [transport](transport.md): the choice of library, priorities and handshakes
+- [nat-traversal](nat-traversal.md): hole punching, relays and pacing
+
+## Volunteers and operators
+
+- [volunteer-platforms](volunteer-platforms.md): the worker on Windows and macOS
+- [worker-identity](worker-identity.md): one process for each identity
+- [data-format](data-format.md): shards and the order of batches
+- [corpus-reading](corpus-reading.md): reading a corpus without loss, in parallel and resumably
+- [dashboard](dashboard.md): what the dashboard may call live, and an alarm
+
+## Testing
+
+- [testbed](testbed.md): processes, fault injection and collection
+- [link-shaper](link-shaper.md): home links inside a process
+- [simulation](simulation.md): the checker and the first simulator
+- [mutation-search](mutation-search.md): production workers in the simulator, with mutated messages
+- [independent-check](independent-check.md): checking the promises without the implementation
+- [one-checker](one-checker.md): one checker, and strategies against the trust boundary

@@ -14,8 +14,8 @@ FORMATS = [
     ("fixed-rate", {"entropy_coding": False}, False),
     ("activations without context", {"max_context_rows": 0}, False),
     ("gradients without context", {"max_context_rows": 0}, True),
-    ("activations", {}, False),
-    ("gradients", {}, True),
+    ("activations", {"max_context_rows": 512}, False),
+    ("gradients", {"max_context_rows": 512}, True),
 ]
 
 

@@ -14,7 +14,9 @@ from swarmpipe.config.run import RunConfig, create_config
 from swarmpipe.runtime.errors import ProtocolError
 from tests.compression.tensors import create_gaussian, create_irregular
 
-BOTH_FORMATS = pytest.mark.parametrize("entropy_coding", [False, True])
+BOTH_FORMATS = pytest.mark.parametrize(
+    "settings", [{"entropy_coding": False}, {"max_context_rows": 0}, {"max_context_rows": 32}]
+)
 BOTH_DIRECTIONS = pytest.mark.parametrize("is_gradient", [False, True])
 
 
@@ -25,8 +27,8 @@ def create_tensor_config(width=256, **settings):
 
 @BOTH_FORMATS
 @BOTH_DIRECTIONS
-def test_gaussian_tensor_has_the_nominal_size(entropy_coding, is_gradient):
-    config, values = create_tensor_config(entropy_coding=entropy_coding), create_gaussian()
+def test_gaussian_tensor_has_the_nominal_size(settings, is_gradient):
+    config, values = create_tensor_config(**settings), create_gaussian()
     chunks = encode_tensor(config, values.reshape(2, 32, -1), is_gradient=is_gradient)
     assert sum(map(len, chunks)) == pytest.approx(get_nominal_size(config, is_gradient=is_gradient), rel=0.02)
     assert np.abs(decode_tensor(config, chunks) - values).max() < 1
@@ -37,10 +39,10 @@ def test_gaussian_tensor_has_the_nominal_size(entropy_coding, is_gradient):
 
 @BOTH_FORMATS
 @BOTH_DIRECTIONS
-def test_irregular_tensors_stay_within_the_limit_of_the_receiver(entropy_coding, is_gradient):
+def test_irregular_tensors_stay_within_the_limit_of_the_receiver(settings, is_gradient):
     for seed in range(40):
         values = create_irregular(seed)
-        config = create_tensor_config(values.shape[1], entropy_coding=entropy_coding)
+        config = create_tensor_config(values.shape[1], **settings)
         size = sum(map(len, encode_tensor(config, values, is_gradient=is_gradient)))
         assert size <= get_max_tensor_size(config, is_gradient=is_gradient), f"{seed=}"
 

@@ -9,7 +9,9 @@ from swarmpipe.compression.noise_gradient import add_noise_gradient
 from swarmpipe.config.run import RunConfig, create_config
 from tests.compression.tensors import create_gaussian, create_irregular
 
-CONFIG = create_config({"model": "small", "stage_count": 4, "activation_bits": 3, "noise_gradient_gain": 1})
+CONFIG = create_config(
+    {"model": "small", "stage_count": 4, "activation_bits": 3, "noise_gradient_gain": 1, "max_context_rows": 64}
+)
 
 
 def get_term(gradient, inputs, config=CONFIG):

@@ -7,15 +7,23 @@ from swarmpipe.optimization.schedule import get_outer_rate_ratio, get_tile_rate_
 from swarmpipe.runtime.errors import UserError
 
 
-@pytest.mark.parametrize(("stage_count", "expected_bits"), [(2, 3), (4, 3), (8, 3.5), (12, 4), (24, 4.5), (256, 6)])
+@pytest.mark.parametrize(("stage_count", "expected_bits"), [(2, 3), (4, 3.5), (8, 4), (12, 4.5), (24, 5), (256, 6.5)])
 def test_default_activation_bits_follow_the_stage_count(stage_count, expected_bits):
     assert create_config({"model": "small", "stage_count": stage_count}).activation_bits == expected_bits
 
 
-@pytest.mark.parametrize(("activation_bits", "expected_gain"), [(3, 0.39), (4.5, 2), (8, 2)])
+@pytest.mark.parametrize(("activation_bits", "expected_gain"), [(3, 0.39), (4.5, 1), (8, 1)])
 def test_default_noise_gain_is_lower_with_more_noise(activation_bits, expected_gain):
     config = create_config({"model": "small", "stage_count": 24, "activation_bits": activation_bits})
     assert config.noise_gradient_gain == expected_gain
+
+
+@pytest.mark.parametrize(
+    ("model", "expected"), [("small", (5, 4, 0)), ("medium", (5, 4, 256)), ("20b", (5.5, 4.5, 512))]
+)
+def test_wide_models_predict_rows_and_the_widest_get_more_bits(model, expected):
+    config = create_config({"model": model, "stage_count": 24})
+    assert (config.activation_bits, config.gradient_bits, config.context_rows) == expected
 
 
 def test_fixed_rate_format_takes_only_whole_bits():

@@ -14,6 +14,8 @@ from swarmpipe.runtime.errors import UserError
 
 # Of the required keys whose defaults follow from other keys.
 PLACEHOLDER_VALUES = {"activation_bits": 8, "learning_rate": 1, "local_learning_rate": 1}
+LONG_RUN_WIDTH = 2048
+MIN_CONTEXT_WIDTH = 512  # below it, prediction takes more CPU time than it saves at 40 Mbps; journal/row-prediction.md
 
 
 class RunConfig(VerificationConfig, frozen=True, kw_only=True):
@@ -27,19 +29,20 @@ def get_default_bits(config: RunConfig) -> dict[str, float]:
     """Keep the sum of the noise over the stage boundaries constant; see journal/noise-gradient.md."""
     if not config.entropy_coding:
         return {"activation_bits": 5 if config.stage_count <= 6 else 6 if config.stage_count <= 12 else 7}
-    bits = max(3, 4.5 + round(math.log2((config.stage_count - 1) / 23)) / 2)
-    margin = 1.5 if config.initial_weights else 0  # a model that was trained without noise is more sensitive
+    bits = max(3, 5 + round(math.log2((config.stage_count - 1) / 23)) / 2)
+    # Noise costs more in a long run, and most in a model that was trained without it.
+    margin = 1.5 if config.initial_weights else 0.5 if config.width >= LONG_RUN_WIDTH else 0
     return {
         "activation_bits": min(8, bits + margin),
         "gradient_bits": max(2.5, bits + margin - 1),
-        "max_context_rows": 512,
+        "max_context_rows": 512 if config.width >= MIN_CONTEXT_WIDTH else 0,
     }
 
 
 def get_default_noise_gain(config: RunConfig) -> float:
-    """A gain of 2 is best at the default bits, but shrinks the residual stream if the noise is much higher."""
+    """A gain that is too high for the noise shrinks the residual stream."""
     total_noise_power = (config.stage_count - 1) * 1.42 / 4**config.activation_bits
-    return round(min(2, 0.2 / total_noise_power), 2) if config.entropy_coding else 0
+    return round(min(1, 0.2 / total_noise_power), 2) if config.entropy_coding else 0
 
 
 def create_config(values: Mapping[str, Any]) -> RunConfig:

@@ -61,6 +61,11 @@ def test_default_rates_follow_the_shape_and_the_length(values, outer_ratio, loca
     assert config.local_learning_rate / base.local_learning_rate == pytest.approx(local_ratio, rel=0.02)
 
 
+@pytest.mark.parametrize(("vocabulary_size", "expected_ratio"), [(64, 4), (256, 4), (1024, 8), (49152, 8)])
+def test_embedding_rate_rises_with_the_vocabulary_within_the_tested_range(vocabulary_size, expected_ratio):
+    assert create_tiny_config(vocabulary_size=vocabulary_size).embedding_rate_ratio == expected_ratio
+
+
 def test_large_run_without_an_end_gets_the_rates_of_a_long_run():
     rates = [create_config({"model": "20b", "stage_count": 24, "total_steps": n}).learning_rate for n in (0, 100_000)]
     assert rates[0] == rates[1]

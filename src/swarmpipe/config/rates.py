@@ -14,6 +14,7 @@ REFERENCE_MICROBATCH_TOKEN_COUNT = 256
 SHALLOW_BLOCK_COUNT, DEEP_BLOCK_COUNT = 4, 24
 MAX_STEP_TOKEN_COUNT = 1 << 17
 MAX_STEP_COUNT = 100_000
+MAX_VOCABULARY_SIZE = 1024
 
 # Of each key, the values at SHALLOW_BLOCK_COUNT and DEEP_BLOCK_COUNT. Those between are interpolated geometrically.
 DEPTH_VALUES = {
@@ -63,6 +64,7 @@ def compute_default_rates(config: MembershipConfig) -> dict[str, float]:
     tile_fraction = min(1.0, config.tile_rows / config.width)
     rates["learning_rate"] *= width_ratio**-0.8 * tile_fraction**0.16 * size_ratio**0.1 * length_ratio**-0.2
     rates["local_learning_rate"] *= width_ratio**-1 * microbatch_ratio**-0.15 * length_ratio**-0.2
+    rates["embedding_rate_ratio"] *= (_clamp_value(config.vocabulary_size, 256, MAX_VOCABULARY_SIZE) / 256) ** 0.5
     rates["lookahead"] = LOOKAHEADS[config.published_bits]
     return {key: float(f"{value:.3g}") for key, value in rates.items()}
 

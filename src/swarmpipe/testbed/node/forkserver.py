@@ -34,6 +34,7 @@ from swarmpipe.testbed.node.conditions import RELOAD_SIGNAL
 from swarmpipe.testbed.node.namespaces import enter_namespace
 from swarmpipe.testbed.node.process import run_node
 from swarmpipe.testbed.plan import Plan, create_plan
+from swarmpipe.testbed.scenario import INEXACT_DEVICES
 
 PR_SET_PDEATHSIG = 1
 # Lab processes stand for dedicated machines, so workers must not starve them.
@@ -139,6 +140,8 @@ def run_forkserver(directory: Path) -> None:
         configure_process(thread_count=1)
         is_small = config.width <= MAX_WARMUP_WIDTH
         warm_libraries(config if is_small else create_config({"model": "small", "stage_count": 2}))
+        if any(INEXACT_DEVICES.get(profile.kernels) == "torch" for profile in manifest.scenario.profiles):
+            select_precision("torch")  # imports torch, which would block a registered worker's heartbeats for seconds
         serve_launches(directory, create_plan(manifest.scenario, len(manifest.addresses)))
     except Exception:
         traceback.print_exc()

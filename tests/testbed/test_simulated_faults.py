@@ -1,6 +1,7 @@
 """Faults that the seeded search has found, each reproduced without the chance that it needed."""
 
 import asyncio
+import itertools
 
 import msgspec
 import pytest
@@ -114,3 +115,30 @@ def test_tasks_are_repeated_when_the_connection_to_the_referee_is_reset(simulati
     simulation.wait_until(lambda: task_ids, lambda: "a task")
     world.scheduler.run_until(world.scheduler.now + 1)
     assert task_ids.count(task_ids[0]) == 2
+
+
+def test_moved_worker_serves_the_steps_of_its_open_audits_until_they_are_closed(tmp_path):
+    run = {**MINIMAL_MODEL, "stage_count": 2, "step_interval_s": 2.0, "max_window_size": 1}
+    run |= {"audit_rate": 1.0, "rebalance_after_s": 0.0}
+    scenario = Scenario(duration_s=100, run=run, swarm=SwarmTable(replicas_per_stage=[4, 3]))
+    simulation = Simulation(SimulationSettings(scenario=scenario), tmp_path)
+    world, oracle, referee = simulation.world, simulation.oracle, simulation.world.machines[REFEREE_NAME]
+    with simulation.enter_environment():
+        simulation.start_swarm()
+        nodes = oracle.state.nodes
+        world.kill_machine(referee, is_silent=False)
+        request = FetchChunks(oracle.state.stages[0].history[0].weights_root, 0, 1, False)  # of step 0
+        simulation.wait_until(lambda: oracle.step >= 1, lambda: "step 1")
+        first_machines = [machine for machine in world.workers if machine.node.stage_index == 0]
+        world.network.partitions += [Partition([a], [b]) for a, b in itertools.permutations(first_machines, 2)]
+        first_ids = {node_id for node_id, node in nodes.items() if node.stage_index == 0}
+        world.kill_machine(next(machine for machine in world.workers if machine.node.stage_index == 1), False)
+        simulation.wait_until(lambda: oracle.entry_counts["NodesMoved"], lambda: "a move")
+        world.network.partitions.clear()
+        (mover_id,) = (node_id for node_id in first_ids if nodes[node_id].stage_index == 1)
+        mover, last_step = world.machines[nodes[mover_id].account], oracle.step + 4
+        simulation.wait_until(lambda: oracle.step >= last_step, lambda: f"step {last_step}")
+        assert any(mover.worker.replica.read_stored_chunks(request).chunks)
+        world.start_machine(referee)
+        simulation.wait_until(lambda: not (mover.directory / "stage-0").exists(), lambda: "the removal of stage 0")
+        assert oracle.state.ledger.get_credit(mover_id).void == 0

@@ -142,7 +142,7 @@ def large_swarm(tmp_path, monkeypatch):
 def test_large_stage_writes_only_its_sampled_update_which_survives_a_power_cut(large_swarm):
     task, sequence = create_task(large_swarm)
     assert count_files(large_swarm, "records") == count_files(large_swarm, "tiles") == 0
-    assert apply_retention(large_swarm, [task.update_id], sequence).list_pinned_steps(2) == {0, 1, 2}
+    assert apply_retention(large_swarm, [task.update_id], sequence).list_pinned_steps(1, 2) == {0, 1, 2}
     drop_unsynced_writes(large_swarm.directory)
     assert restart_store(large_swarm).pinned_count == 1
     assert large_swarm.verify(1, task).outcome == "passed"

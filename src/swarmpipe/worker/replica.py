@@ -1,7 +1,6 @@
 """One replica of one stage: its components, and the schedule of its local updates."""
 
 import asyncio
-import math
 import time
 from collections.abc import Iterator
 
@@ -13,7 +12,6 @@ from swarmpipe.replication.download import select_chunks
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.tasks import Notifier
-from swarmpipe.storage.files import delete_directory
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.worker.audit.auditor import Auditor
 from swarmpipe.worker.averaging.averager import Averager
@@ -54,7 +52,7 @@ class Replica:
         self._applied_view: StageView | None = None
         self._rebases = Notifier()
         self._close_duration_s = 0.0  # the recent maximum
-        self._cleanup_step: float = context.saved_step + 2
+        self._cleanup_step = context.saved_step + 2
         self.handlers: Handlers = {
             StageView: (self.handle_view, COORDINATORS),
             FetchChunks: (self.handle_fetch, ("worker", "referee", "admin")),
@@ -115,7 +113,8 @@ class Replica:
         return await asyncio.to_thread(self.read_stored_chunks, request)
 
     def read_stored_chunks(self, request: FetchChunks) -> Chunks:
-        return select_chunks(self.saver.checkpoints.get_blob(request.root), request)
+        blob = self.saver.checkpoints.get_blob(request.root) or self.auditor.get_former_blob(request.root)
+        return select_chunks(blob, request)
 
     def create_heartbeat(self) -> Heartbeat:
         machine = self.pipeline.machine
@@ -190,14 +189,8 @@ class Replica:
         if not was_able:
             await context.changes.wait_until(lambda: self.saver.follower.durable_step >= step, RETRY_DELAY_S)
             context.session.request_heartbeat()
-        if step >= self._cleanup_step:
-            self._cleanup_step = math.inf
-            self._remove_other_stages()
-
-    def _remove_other_stages(self) -> None:
-        """A worker that moved keeps its former stage's copy until later steps have replaced it."""
-        for path in set(self.context.directory.parent.glob("stage-*")) - {self.context.directory}:
-            delete_directory(path)
+        if step >= self._cleanup_step:  # later steps have replaced the copy that a moved worker holds
+            self.auditor.remove_former_stages()
 
     async def _salvage_hops(self) -> None:
         while True:

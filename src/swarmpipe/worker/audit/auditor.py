@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from swarmpipe.config.types import Precision
-from swarmpipe.model.layout import StageLayout
+from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.protocol.audit_messages import (
     Attestation,
@@ -20,10 +20,12 @@ from swarmpipe.protocol.audit_messages import (
     UpdateTask,
     Verdict,
 )
+from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.contact import COORDINATORS, WORKERS
 from swarmpipe.protocol.work import get_step_span
-from swarmpipe.replication.checkpoints import Checkpoints
+from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.storage.files import delete_directory
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.verification.materials import (
     ChunkFetcher,
@@ -105,6 +107,12 @@ class Auditor:
     def __init__(self, context: ReplicaContext, trainer: Trainer, checkpoints: Checkpoints) -> None:
         self.context = context
         self._checkpoints = checkpoints
+        self._former_checkpoints = [  # of the stages that this worker moved from
+            Checkpoints(directory, create_layout(context.config, index))
+            for index in range(context.config.stage_count)
+            if index != context.stage_index
+            and (directory := get_checkpoint_directory(context.directory.parent, index)).parent.exists()
+        ]
         self._pin_steps()
         self._trainer = trainer
         self._cache = ExecutorCache(context.device)
@@ -132,9 +140,24 @@ class Auditor:
             evidence.sync_unanswered_records()
             raise
 
+    def get_former_blob(self, root: bytes) -> Blob | None:
+        """Return a step or an update of a former stage. Blocking."""
+        return next(filter(None, (checkpoints.get_blob(root) for checkpoints in self._former_checkpoints)), None)
+
+    def remove_former_stages(self) -> None:
+        """Delete each former stage's directory unless an open audit needs its steps."""
+        if self._former_checkpoints:
+            self._pin_steps()
+        for checkpoints in self._former_checkpoints:
+            if not checkpoints.pinned_steps:
+                delete_directory(checkpoints.directory.parent)
+        self._former_checkpoints = [item for item in self._former_checkpoints if item.pinned_steps]
+
     def _pin_steps(self) -> None:
         """A referee that was down downloads the steps that it missed from the node that it audits."""
-        self._checkpoints.pinned_steps = self.context.evidence.list_pinned_steps(get_step_span(self.context.config))
+        evidence, step_span = self.context.evidence, get_step_span(self.context.config)
+        for checkpoints in (self._checkpoints, *self._former_checkpoints):
+            checkpoints.pinned_steps = evidence.list_pinned_steps(checkpoints.layout.stage_index, step_span)
 
     async def _sync_pins(self) -> None:
         """A power cut between a sample and its sync costs the escrow, so this waits for no other work."""

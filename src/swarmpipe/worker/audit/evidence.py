@@ -94,10 +94,11 @@ class EvidenceStore:
     def pinned_count(self) -> int:
         return sum(pin.unpinned_step is None for pin in self._pins.values())
 
-    def list_pinned_steps(self, step_span: int) -> set[int]:
-        """Return the saved steps that an audit of a pinned update can need."""
+    def list_pinned_steps(self, stage_index: int, step_span: int) -> set[int]:
+        """Return the saved steps of a stage that an audit of a pinned update can need."""
         headers = (decode(pin.blobs[0].chunks[0], Signed).read(UpdateHeader) for pin in self._pins.values())
-        return {header.version + offset for header in headers for offset in range(step_span + 1)}
+        versions = {header.version for header in headers if header.stage_index == stage_index}
+        return {version + offset for version in versions for offset in range(step_span + 1)}
 
     def register(self, blob: Blob) -> Blob:
         """Index blob and return it, or the equal blob that is already indexed. The caller must keep the result."""

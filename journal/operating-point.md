@@ -24,6 +24,23 @@ Simulated as in [round-trip.md](round-trip.md), with all three mechanisms. Pairs
 The optimum is flat: only the last row differs by more than the seeds do. The default gives up a quarter of 0.2.0's
 goodput of 3,753 tokens/s. These runs have about 40 steps; a long run tolerates larger steps, and may prefer a larger window.
 
+## Short passes (measured)
+
+Each swarm had 11 two-core machines. "New" includes all other changes since 0.2.0, so the differences are not the controller's alone.
+
+| Scenario | Version | Duration, s | Tokens/s | Median round trip, s | Final loss |
+|---|---|---|---|---|---|
+| `scale_model.toml`, one run each | 0.2.0 | 480 | 7,193 | 8.8 | 1.49 |
+| | New | 240 | 4,669 | 6.7 | 1.68 |
+| | New, deferred gradients and notices | 240 | 2,980 | 6.6 | 1.69 |
+| | New, `queue_factor = 1` | 240 | 3,245 | 4.4 | 1.60 |
+| | New, `queue_factor = 0.5` | 240 | 2,133 | 3.6 | 1.64 |
+| `peer.toml`, three pairs | 0.2.0 | 150 | 43,625; 43,218; 44,604 | 0.9 | 1.064; 1.066; 1.078 |
+| | New | 150 | 39,672; 37,498; 39,993 | 1.0-1.1 | 1.094; 1.101; 1.087 |
+
+No variant reaches 0.2.0's loss on `scale_model.toml` in half its time. CPU pressure was 0.4 to 0.8, and there the automatic
+window is too large: `queue_factor = 1` beats it. On `peer.toml` this build has 11% less goodput, for a cause that was not isolated.
+
 ## Wrong guesses
 
 - **The round trip alone as the delay** chose about 44 microbatches for 192 workers. A step also waits for its save, which a smaller window does not shorten.

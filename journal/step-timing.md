@@ -35,7 +35,7 @@ a few slow paths set the step. It now waits for the 95th percentile, and first-s
 
 On the emulated 20B run (simulated, one seed), the 98th percentile gave steps of 177 s and a loss of 2.24, and the 90th 165 s and
 2.18. On `peer.toml`'s shape the 90th left 1.8% of hops without their pair, against 0.1% in 0.2.0 (measured). The 95th is a
-compromise between those two results.
+compromise. With it, 1.3% of honest hops on `peer.toml` are unpaid, against 0.3% in 0.2.0 (measured, three pairs).
 
 ## Not chosen
 

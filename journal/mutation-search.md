@@ -43,7 +43,7 @@ keeps its objects until the end, so that no `finally` block runs as it would not
   selects 0.5% to 6% of the keys, and keeps one operator for each, so that a lasting effect, such as a stall, can build up.
 - **Observed values.** Random bytes fail the first hash check. The same field of another message passes more checks.
 - **Three levels.** A change in transit tests receivers. A change at signing or in a committed blob is also served to
-  auditors, and tests the verifier. Both framing faults below needed the second kind, or a reply.
+  auditors, and tests the verifier. The two framings of screeners below were in served evidence.
 
 ## What it found
 
@@ -69,10 +69,27 @@ None of these was on the list of known faults. A seed refers to the code at the 
 | 1 in 13,000 | A forged update entered a step unsampled | Its node submitted it again after the forfeiture, but before the log had that |
 | 1 in 13,000 | No step was ever saved again | The only spare replica was draining, and a drain ends at a later step |
 | 1 in 13,000 | An honest node was excluded for two minutes | A reset lost the assignment that would have cleared it |
+| 1 in 9,000 | A restarted worker was refused for good | The supervisor superseded it when it granted an incarnation to a late request. Only a registration does that now |
+| 1 in 19,000 | A replica aborted 97% of its microbatches, and kept its traffic | Routers forgot losses within 30 round trips, which was as fast as they occurred |
+| 1 in 32,000 | A partition of the supervisor reset optimizer state | All aggregators were barred for leaving, and barred nodes' states were not used |
+| 1 in 32,000 | The referee's flag request was rejected | A deposed leader had not seen the node's admission |
+| 1 in 97,000 | An honest worker crashed | A replayed gradient gave a round trip of zero, which is a divisor |
 
-More than half needed no cheater. The most productive oracle was the cheapest: an honest node must never reject an
+About half needed no cheater. The most productive oracle was the cheapest: an honest node must never reject an
 honest node's message, and must get no penalty in a run without faults. It fires at the first wrong attribution, long
 before a flag or a loss of credit would.
+
+The open findings are in docs/simulation.md. In three of the six seeds in which an honest aggregator lost its duty,
+a cheater had signed a false `state_root`. The supervisor finds a tile's holders by root alone, so another tile's root
+probably assigns an honest node a state that does not fit. That is not confirmed. A replica that reconnects leaves the
+wiring, and `Router.set_successors` then discards its record, which probably explains the aborts that stay unpunished (seed 1040476).
+
+## Scale
+
+Production workers cost about 300 s of CPU a step at 1,008 workers, and 1,700 s at 4,000, where model workers cost 43 s.
+The run of 4,000 therefore ended during its start, and steady state at that size remains unmeasured. Its model of width 32
+also caused false screen alarms, and has 56 tiles for 167 replicas. Starting from a saved state past probation would
+save the most time.
 
 ## Wrong guesses
 
@@ -85,3 +102,5 @@ before a flag or a loss of credit would.
   scripted strategy was in only 0.4% of seeds.
 - **The final disks show durability.** With storage proofs reverted, a false holder fetched the step after its commit,
   and the checker saw three copies. The disks are now read at each commit.
+- **A calm swarm loses few microbatches.** With `max_staleness = 1` honest replicas drop over 20% as stale, which caused 68 false alarms.
+- **A flagged cheater has cheated.** Its partner can sign with its key.

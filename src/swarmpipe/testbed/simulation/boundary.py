@@ -52,7 +52,7 @@ class BoundaryOracle:
         state = self._oracle.state
         if not self._is_calm or self._has_penalized_cheater or (state and state.flags):
             return True
-        if state and state.config.max_staleness == 1:  # honest replicas then drop up to 25% as stale
+        if state and state.config.max_staleness == 1:  # honest replicas can then drop more as stale
             return True
         feeders = [machine for machine in self._world.workers if not self._get_stage_index(machine)]
         counts = sum((machine.event_counts for machine in feeders if not machine.node.cheat), Counter[str]())

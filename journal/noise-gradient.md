@@ -35,7 +35,7 @@ it and seen little, because the biased gradient quantizer of that time hid the e
 | Its Fisher estimate at the receiver, with the gradient's true scale | 1.405 | 1.500 | 3.659 |
 | The same with a fixed gain of 0.5 in place of that scale | 1.399 | 1.475 | |
 | **Gain 1** | 1.390 | 1.484 | 3.625 |
-| **Gain 2** | 1.407 | 1.835 | 3.625 |
+| Gain 2 | 1.407 | 1.835 | 3.625 |
 | Gain 4 | 1.527 | 2.516 | 3.767 |
 
 The exact term needs the forward pass's noise, so an audit of a backward pass would need the forward weights too. The
@@ -44,23 +44,23 @@ function of the two tensors that a backward pass already has, so replay stays ex
 
 The gain stands for sqrt(F), where F = |g|^2 |d|^2 / width. F is 0.1 to 0.7 in these runs, within a factor of 1.6 of
 the measured `<g, n>`, and 1.1 to 3.6 in SmolLM2-135M. A gain above sqrt(F) also penalizes the stream's norm, which
-helps until gain x total noise power reaches about 0.25, and then ruins the run. The default is 2, limited to 0.2 of
-that product. Bits that vary by stage gained nothing in either direction, and a late increase did not undo the damage.
+helps until gain x total noise power reaches about 0.25, and then ruins the run. The default is 1, less where that
+product would exceed 0.2. Bits that vary by stage gained nothing in either direction, and a late increase did not undo the damage.
 
 ## With the production codec
 
 Differences from exact links, for two seeds that no earlier table used, with the optimizer defaults of 0.3.0. Bits are
 those sent, headers included, with [row prediction](row-prediction.md).
 
-| `tiny`, 24 stages | Gain | Bits, text | Text | Bits, bytes | Bytes (one seed) |
+| `tiny`, 24 stages | Gain | Bits, text | Text | Bits, bytes | Bytes |
 |---|---|---|---|---|---|
-| 0.2.0: 6.5 + 5 | 0 | 6.63 + 5.24 | +0.004, +0.004 | 6.02 + 4.86 | -0.005 |
-| 5 + 4 | 1 | 4.45 + 3.85 | -0.001, +0.011 | 3.91 + 3.52 | 0.000 |
-| 4.5 + 3.5 | 0 | 4.03 + 3.40 | +0.050, +0.053 | 3.52 + 3.12 | +0.014 |
-| 4.5 + 3.5 | 1 | 4.07 + 3.40 | +0.018, +0.014 | 3.60 + 3.14 | 0.000 |
-| **4.5 + 3.5** | **2** | **4.11 + 3.42** | **+0.006, +0.007** | **3.65 + 3.15** | **+0.002** |
-| 4.5 + 3 | 1 | 4.07 + 2.99 | +0.026, +0.028 | 3.60 + 2.79 | +0.002 |
-| 4 + 3 | 1 | 3.71 + 2.99 | +0.042, +0.047 | 3.31 + 2.80 | +0.012 |
+| 0.2.0: 6.5 + 5 | 0 | 6.63 + 5.24 | +0.004, +0.004 | 6.02 + 4.86 | +0.006, -0.005 |
+| **5 + 4** | **1** | **4.45 + 3.85** | **-0.001, +0.011** | **3.91 + 3.52** | **+0.011, 0.000** |
+| 4.5 + 3.5 | 0 | 4.03 + 3.40 | +0.050, +0.053 | 3.52 + 3.12 | +0.016, +0.014 |
+| 4.5 + 3.5 | 1 | 4.07 + 3.40 | +0.018, +0.014 | 3.60 + 3.14 | +0.016, 0.000 |
+| 4.5 + 3.5 | 2 | 4.11 + 3.42 | +0.006, +0.007 | 3.65 + 3.15 | +0.017, +0.002 |
+| 4.5 + 3 | 1 | 4.07 + 2.99 | +0.026, +0.028 | 3.60 + 2.79 | +0.017, +0.002 |
+| 4 + 3 | 1 | 3.71 + 2.99 | +0.042, +0.047 | 3.31 + 2.80 | +0.029, +0.012 |
 
 | `small`, 24 stages | Gain | Bits, text | Text (0.8M tokens) | Bits, bytes | Bytes (0.2.0's optimizer) |
 |---|---|---|---|---|---|
@@ -68,13 +68,24 @@ those sent, headers included, with [row prediction](row-prediction.md).
 | 4 + 3 | 1 | 3.21 + 2.75 | +0.035, +0.037 | 2.95 + 2.35 | -0.013 |
 | 4 + 3 | 2 | 3.25 + 2.76 | +0.019 | | |
 
-The gain of 2 was chosen after seeing these tables. On text it had also won with the two earlier seeds (-0.014, -0.003);
-on bytes those gave +0.007 and +0.006.
+## A longer run
 
-**Choice.** 4.5 + 3.5 at 24 stages, and the same total noise at other depths: 3.5 + 2.5 at 8 and 3 + 2.5 at 4. `small`
-with 4 stages ended at 1.246 with those, against 1.262 with 4.5 + 3 and no correction, and 1.280 without the correction
-at the new bits. **The goal of 3 bits within 0.01 nats is met only by `small` on bytes.** On text the default sends 3.3
-(`small`) to 3.8 bits (`tiny`), and 3.0 bits cost 0.02.
+On those tables I chose 4.5 + 3.5 with a gain of 2. **That was wrong.** With 600 steps of 8,000 tokens (`tiny`, text,
+24 stages, 0.2.0's optimizer), where exact links reach 2.975 and 2.989 with two seeds:
+
+| Bits | Gain 0 | 0.5 | 1 | 2 |
+|---|---|---|---|---|
+| 4.5 + 3.5 | +0.068 | | +0.072, +0.053 | +0.094 |
+| 4 + 3.5 | | +0.106 | +0.072 | |
+
+The same noise costs four times as much there, and the best gain is lower. Half a bit of activations changes nothing at
+a gain of 1, which points to the gradients: these steps are small, so added variance counts in full. That is a reading,
+since no run separated the two directions. Neither 0.2.0's bits nor the final defaults were run at this length.
+
+**Choice.** 5 + 4 with a gain of 1 at 24 stages, which halves that noise, and about the same total noise at other depths:
+4 + 3 at 8 stages (`tiny`: +0.007, -0.002) and 3.5 + 2.5 at 4 (`small`: 1.260, against 1.262 with 0.2.0's bits). `20b`
+gets 5.5 + 4.5, because its run is long and CPUs are not upload-bound. **The goal of 3 bits within 0.01 nats was missed.**
+It holds only for `small` on bytes. With prediction, 5 + 4 sends 3.7 to 4.15 bits on `tiny`, 30% less than 0.2.0.
 
 **A mature model is more sensitive.** SmolLM2, which never saw noise, has a divergence of 0.015, 0.092 and 0.47 nats
 through 23 boundaries at 6.5, 5 and 4 bits. Runs with `initial_weights` therefore get 1.5 more bits. Nothing here shows

@@ -7,7 +7,7 @@ it says otherwise: 24 stages of 167 replicas, a vocabulary of 49,152, 395B token
 ## Width against depth
 
 Sizes come from `model/layout.py` and `planning/requirements.py`, for 2,048 tokens. The two candidates have 8 key and value
-heads, QK-norm and learned gains.
+heads, QK-norm and learned gains; the first row has none of these.
 
 | Width, feed-forward | Blocks | Parameters | GFLOP a token and stage | Upload a token | Recomputed pass | Deferred pass |
 |---|---|---|---|---|---|---|
@@ -16,9 +16,10 @@ heads, QK-norm and learned gains.
 | 4,096, 13,568 | 94 | 20.02B | 6.95 | 5.9 kB | 1.56 GB | 2.21 GB |
 
 - **CPU desktops are compute-bound**, and hops take 7.6 of their 40 Mbps. Width 4,096 costs 1% more arithmetic, and shortens
-  only the transfers of a round trip. SIMULATED
+  only the transfers of a round trip. Simulated on `emulated_20b.toml` without faults, for 90 s with one seed, the shape
+  alone took the round trip from 133 to 130 s and the goodput from 2,522 to 2,444 tokens/s: no gain.
 - **GPU desktops are upload-bound.** There width 4,096 gives up to 1.44 times the goodput.
-- Its two open passes take 1.3 GB more, which a replica with 12 GB does not have to spare in fp32. Sequences of 1,024 repair that.
+- Its two open passes take 1.3 GB more of a replica's 12 GB. Sequences of 1,024 repair that.
 - Grouped-query attention saves no training arithmetic at equal parameters. It makes the exported model's key and value
   cache 2.8 times smaller, and 46 heads allow only 2 or 23 groups.
 - QK-norm, gains and both changed the loss by -0.002, -0.011 and -0.009 (emulated: `tiny`, 24 stages, 106 steps, one seed;
@@ -32,16 +33,14 @@ which averaging sets. Shorter sequences then save only 1.4% of the arithmetic. `
 
 ## The choice
 
-The preset keeps its shape, so `[emulation]` charges 0.2.0 and 0.3.0 the same sizes, and the shape contributes nothing to their
-comparison. A lab that expects mostly GPUs should set:
+The preset keeps its dimensions, and adds only QK-norm and gains. `[emulation]` therefore charges 0.2.0 and 0.3.0 the same matrices, and
+the shape contributes nothing to their comparison. A lab that expects mostly GPUs should set:
 
 ```toml
 width = 4096
 feed_forward_width = 13568
 blocks_per_stage = 4
 key_value_head_count = 8
-query_key_norm = true
-norm_gains = true
 sequence_length = 1024
 ```
 

@@ -1,5 +1,7 @@
 # Memory and disk writes of a 20b replica
 
+[step-costs.md](step-costs.md) has the later figures, for steps of 200 s.
+
 **Problem.** A replica must fit 12 GB. The executor benchmark had 9.9 GB in bf16 and 11.6 GB in fp32 for a middle stage,
 before any update, open hop or round. Nobody had counted disk writes.
 

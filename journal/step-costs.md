@@ -46,13 +46,13 @@ int8 quantization: arithmetic is the limit. Not built: AVX-512 in `sum_tiles`, a
 
 ## Writes
 
-| GB a day at a step every 200 s | Before | With 21 GB of memory | With 12 GB |
+| GB a day at a step every 200 s | Before | 30 GB limit | 16 GB limit |
 |---|---|---|---|
 | Local updates | 720 | 0 | 720 |
-| An aggregator's inputs and states | 115 | 4 | INPUTS |
+| An aggregator's inputs and states | 115 | 4 | 115 |
 | Published updates | 45 | 45 | 45 |
 | Snapshots (every 16, now 32 steps) | 90 | 45 | 45 |
-| **Measured, without audits** | **971** | **95** | **TOTAL** |
+| **Measured, without audits** | **971** | **95** | **926** |
 
 Large blobs now stay on the heap within a budget that follows the machine's memory. When a step is saved, its tile samples are
 final, so the supervisor names the checked tiles and replicas release the others, instead of holding all for five steps.
@@ -60,7 +60,9 @@ final, so the supervisor names the checked tiles and replicas release the others
 **The target of 100 GB within 12 GB of memory was missed, and I see no way to it with these updates.** An offset is defined by the updates
 that it sums, and a forward pass is audited with its offset. An update therefore lives until the last hop that began with
 it has been submitted: three to four steps, measured as 6.4 GB. The accumulator, two executors, open passes and an audit
-take the 12 GB. My first budget, a fixed 2.4 GB, got the process killed by its cgroup, and so did 1 GB.
+take the 12 GB. Fixed budgets of 2.4, 1 and 0.25 GB all got the process killed by a 12 GB cgroup. With no budget and one
+`malloc` arena instead of one for each tile thread, the peak fell from 12.9 GB (7 steps) to 11.4 GB (3 steps), and a 3-step run
+finished under the cap. A longer one has not been tried. Without updates in memory, passes stop for 13 to 14 s a step.
 
 | Option | Effect | Why not |
 |---|---|---|
@@ -73,8 +75,8 @@ A sampled update is written with every update that its offsets sum, about 5 GB. 
 (projected), on any machine. Storing the offsets, and of their terms only the tile that the audit will check, would take a
 fifth of that. The sample would then have to name that tile. Not built.
 
-**Reads.** Under the cap, Linux stopped reading ahead in the mapped files: 5.3 million major faults in two and a half
-runs. With `MADV_SEQUENTIAL`, a run had about 10,000.
+**Reads.** Under the cap, Linux stopped reading ahead in the mapped files: 5.3 million major faults in three runs that
+never finished. With `MADV_SEQUENTIAL`, a run had about 10,000.
 
 ## Small stages
 
@@ -87,9 +89,11 @@ An earlier run had suggested a third less goodput than 0.2.0. With the shape of 
 | Event loop, local updates, averaging and saving, % of the cores | 21, 5.0, 4.5 | 21.5, 5.4, 5.1 |
 | Audits, screens, % of the cores | 1.5, 0.6 | 1.4, 0.8 |
 
-The shares are equal, and the runs differ by more than the versions. With 12 `tiny` workers on two cores, the new version was
+The shares are equal, and the runs differ by more than the versions. One later pair, with int8 and the slower activation
+codec, gave 1.119 against 1.099, and 27,800 against 39,700 tokens/s. With 12 `tiny` workers on two cores, the new version was
 worse (2.16 against 1.95 after 50 s). A worker on a saturated shared core measures a utilization of 0.87, so flow control
-kept a queue of 1 s, and steps took 1.9 s instead of 1.3. Scaling idle time by the thread's share of its core gave 2.13 against 2.02.
+kept a queue of 1 s, and steps took 1.9 s instead of 1.3. Scaling idle time by the thread's share of its core gave 2.13 against 2.02,
+which is too little evidence to change flow control.
 
 **Screens** were left as they are. A `20b` screen takes 0.2 core-seconds. The one at each cutoff is what keeps a constant cheat out of a save, and the
 random ones are the only ones that a cheater cannot predict, so neither can replace the other.

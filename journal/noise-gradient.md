@@ -92,9 +92,38 @@ through 23 boundaries at 6.5, 5 and 4 bits. Runs with `initial_weights` therefor
 where a 20B model ends when it trains with the noise from the start; compare its training loss with the held-out loss,
 which has no noise. Low-rank interfaces were not tried again, since they change the exported model.
 
+## In real swarms
+
+Measured on virtual machines with 8 virtual cores, with a gain of 1 wherever the bits are lowered. Runs of different rows
+were not alternated, and a second figure is a second seed. None had a crash, a violation or a flagged honest worker.
+
+| `scenarios/upload_bound.toml`, 180 s, one machine | Bits | Context rows | Tokens/s | Final loss |
+|---|---|---|---|---|
+| Release 0.2.0 | 5.5 + 4 | 0 | 7,307; 7,372 | 1.529; 1.548 |
+| 0.3.0 with those tensors | 5.5 + 4 | 0 | 5,820; 6,241 | 1.544; 1.520 |
+| **Default** | 4 + 3 | 0 | 7,731; 8,010 | 1.505; 1.443 |
+| With prediction | 4 + 3 | 256 | 9,984 | 1.386 |
+| With prediction and fewer bits | 3.5 + 2.5 | 256 | 9,938; 8,661 | 1.341; 1.325 |
+| The same in 90 s | 3.5 + 2.5 | 256 | 8,897; 7,737 | 1.753; 1.763 |
+
+0.2.0's final loss comes 1.1 to 1.2 times sooner with the defaults, and 1.4 times with the fewest bits (interpolated).
+**The goal of 2 was missed.** In the rows with prediction, 24 workers on 8 cores waited for the CPU about half the time.
+Why 0.3.0 has a lower goodput than 0.2.0 with the same tensors was not examined.
+
+| `scenarios/peer.toml`, 150 s, four workers a machine | Bits | Context rows | Tokens/s | Time to 1.485, interpolated | Final loss |
+|---|---|---|---|---|---|
+| 0.2.0's tensors | 4.5 + 3 | 0 | 45,771 | 75 s | 1.053 |
+| **Default** | 3.5 + 2.5 | 0 | 51,431 | 66 s | 1.065 |
+| Fewer bits | 3 + 2.5 | 0 | 51,258 | 67 s | 0.999 |
+| With prediction | 3 + 2.5 | 256 | 40,403; 45,280 | 77 s; 73 s | 1.089; 1.082 |
+
+That swarm is now short of CPU time, so smaller tensors gain little and prediction loses. The first figure of the last
+row shared its machines with other jobs for part of the run. hivemind was not run again; its 600 s are 9 times 66 s.
+
 ## Costs
 
 - A forward screen compared a stage's change with noise included, which would raise alarms where the change is small.
   It now subtracts the expected noise. It cannot see an identity stage whose true change is below that noise.
-- Inexact audits pass independent noise of 2.9% instead of 1.9% in an activation, and 8.9% instead of 6.1% in a
-  gradient (Gaussian rows, 24 stages). Exact audits are unchanged.
+  Subtracting it from the error but not from the scale also hid a change of 1.4 times the noise.
+- At 4.5 + 3.5 bits, inexact audits pass independent noise of 2.9% instead of 1.9% in an activation, and 8.9% instead
+  of 6.1% in a gradient (Gaussian rows). Exact audits are unchanged.

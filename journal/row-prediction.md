@@ -48,7 +48,9 @@ Measured bits a value, headers included, at 4.5 + 3:
 **CPU.** On a loaded Zen 5 core, `small` encodes in 12 + 10 ns a value and decodes in 8 + 6, against 3 + 2 and 2 + 2.
 Four coder states instead of two saved a sixth of the decoding and cost 0.02 bit on `tiny`. The profile is flat: the
 coder takes about half and the Gram matrix a fifth. For `20b` that is about 0.5 s a hop (projected).
-`max_context_rows = 0` keeps the old format for compute-bound swarms. The SSE2, AVX2 and AVX-512 builds pass the tests
+That made `small` slower at 40 Mbps and 27% faster at 8 Mbps ([the runs](noise-gradient.md#in-real-swarms)), so widths
+below 512 keep the old format by default. The threshold is a guess; no wider model ran in a swarm with prediction.
+The SSE2, AVX2 and AVX-512 builds pass the tests
 that pin the bytes, and the corrupted streams of those tests pass under AddressSanitizer.
 
 ## Not built

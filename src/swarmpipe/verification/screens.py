@@ -193,11 +193,12 @@ def measure_change_error(inputs: Floats, claimed: Floats, exact: Floats, noise_p
     only quantization noise remains, so the scale has a floor. The expected noise does not count as an error.
     """
     claimed_change, exact_change = (change - change.mean(0) for change in (claimed - inputs, exact - inputs))
-    scale = max(
-        measure_norm(claimed_change) + measure_norm(exact_change), MIN_CHANGE_SHARE * measure_norm(exact), 1e-30
-    )
     noise = NOISE_MARGIN * noise_power * measure_norm(exact - exact.mean(0)) ** 2
-    return math.sqrt(max(0.0, measure_norm(claimed_change - exact_change) ** 2 - noise)) / scale
+    error, claimed_norm = (
+        math.sqrt(max(0.0, measure_norm(values) ** 2 - noise))
+        for values in (claimed_change - exact_change, claimed_change)
+    )
+    return error / max(claimed_norm + measure_norm(exact_change), MIN_CHANGE_SHARE * measure_norm(exact), 1e-30)
 
 
 def measure_direction_error(claimed: Floats, exact: Floats) -> float:

@@ -665,6 +665,39 @@ def test_node_that_stalls_every_verifier_delays_the_settlement_by_a_bounded_time
     assert harness.audits.get_outcomes().unverified_ids == [SUBJECT_ID]
 
 
+def run_settlement_with_late_replies(update_count):
+    """The first attempt of each audit times out, and its retry passes. Return the outcomes after 80 s."""
+    harness = Harness(node_count=3, audit_rate=1.0)
+    for _ in range(update_count):
+        harness.submit()
+    harness.save_step()
+    harness.stage.state.apply_entry(TrainingEnded())
+    harness.audits.on_training_ended()
+    reports, attempted_ids = [], set()
+    for second in range(80):
+        while harness.count_tasks():
+            _, assignment = item = harness.pop_task()
+            if assignment.task_id in attempted_ids:
+                reports.append((second, "passed", item))
+            else:
+                reports.append((second + assignment.timeout_s, "unanswered", item))
+            attempted_ids.add(assignment.task_id)
+        for _, outcome, item in (report for report in reports if report[0] == second):
+            harness.report(outcome, item)
+        harness.advance(1)
+    return harness.audits.get_outcomes()
+
+
+def test_audits_of_one_node_share_the_settlement_deadline():
+    outcomes = run_settlement_with_late_replies(20)
+    assert outcomes.passes and outcomes.unverified_ids == [SUBJECT_ID] and not outcomes.expired_ids
+
+
+def test_concurrent_timeouts_count_once_towards_the_settlement_deadline():
+    outcomes = run_settlement_with_late_replies(6)
+    assert len(outcomes.passes) == 6 and not outcomes.last_sequences
+
+
 def test_report_of_an_auditor_that_has_just_left_counts():
     harness = Harness(audit_rate=1.0)
     harness.submit()

@@ -30,6 +30,7 @@ class OpenTask:
     missing_count: int = 0  # the referee's verdicts "missing_step"
     overdue_id: int = 0  # the holder that did not answer the referee's latest attempt
     unanswered_s: float = 0.0
+    counted_until_s: float = 0.0  # in the settlement, the end of the latest interval that unanswered_s includes
     was_delayed: bool = False
     disputed_id: int = 0
     reporter_id: int = 0

@@ -113,6 +113,7 @@ class TaskTracker:
         stage = self._stage
         elapsed_s, self._tick_time = stage.now - self._tick_time, stage.now
         overdue_ids = self.list_overdue_ids()
+        late_ids = {entry.holder_id for entry in self.overdue.values() if entry.kind == "audit"}
         for entry in list(self.tasks.values()):
             if entry.state == "closed":
                 continue
@@ -121,7 +122,7 @@ class TaskTracker:
                 or entry.holder_id in stage.state.flags
             ):
                 self.apply_event(entry, "dismissed")
-            elif entry.kind == "audit" and (event := self._advance_deadline(entry, elapsed_s, overdue_ids)):
+            elif entry.kind == "audit" and (event := self._advance_deadline(entry, elapsed_s, overdue_ids, late_ids)):
                 self.apply_event(entry, event)
             elif entry.state in WAITING:
                 if entry.due_s <= stage.now:
@@ -236,11 +237,19 @@ class TaskTracker:
                 return True
         return False
 
-    def _advance_deadline(self, entry: OpenTask, elapsed_s: float, overdue_ids: set[int]) -> Event | None:
-        """Count only the time that the holder costs, and none in which the lab may be the one that is cut off."""
+    def _advance_deadline(
+        self, entry: OpenTask, elapsed_s: float, overdue_ids: set[int], late_ids: set[int]
+    ) -> Event | None:
+        """Count only the time that the holder costs, and none in which the lab may be the one that is cut off.
+
+        late_ids are the holders of overdue audits. In the settlement, that time counts for all of a holder's audits,
+        because they run in sequence and their deadlines would otherwise add up.
+        """
         stage, is_absent = self._stage, entry.holder_id not in self._stage.members
         if stage.state.has_training_ended:
-            entry.unanswered_s += elapsed_s * (is_absent or bool(entry.overdue_id))
+            if is_absent or entry.holder_id in late_ids:
+                entry.unanswered_s += elapsed_s
+                entry.counted_until_s = stage.now
         elif len(stage.members) >= MIN_HOLDER_COUNT:
             entry.unanswered_s += elapsed_s * (is_absent or entry.overdue_id in overdue_ids)
         if entry.unanswered_s > stage.config.audit_deadline_s:
@@ -377,8 +386,10 @@ class TaskTracker:
     def _mark_overdue(self, entry: OpenTask, cause: Cause) -> None:
         entry.overdue_id = cause.verdict.node_id or entry.holder_id
         self.overdue[entry.task_id] = entry
-        if self._stage.state.has_training_ended:  # the run waits, so this attempt counts too
-            entry.unanswered_s = max(entry.unanswered_s, self._stage.now - entry.assigned_s)
+        if self._stage.state.has_training_ended and entry.kind == "audit":  # the run waits, so this attempt counts too
+            for other in self.list_tasks(entry.holder_id):
+                other.unanswered_s += self._stage.now - max(entry.assigned_s, other.counted_until_s)
+                other.counted_until_s = self._stage.now
 
     def _mark_delayed(self, entry: OpenTask, cause: Cause) -> None:
         entry.was_delayed |= entry.holder_id in self._stage.members

@@ -3,8 +3,10 @@ from collections import Counter
 import msgspec
 import pytest
 
+from swarmpipe.optimization.state import get_state_size
+from swarmpipe.protocol.session_messages import StatesHeld
 from swarmpipe.runlog import entries
-from tests.coordinator.scripted_stage import UPSTREAM_ID, ScriptedStage
+from tests.coordinator.scripted_stage import LAYOUT, UPSTREAM_ID, ScriptedStage
 
 
 @pytest.fixture
@@ -92,6 +94,18 @@ def test_overdue_replica_hands_over_the_states_that_only_it_holds(stage):
     stage.supervisor.audits._tracker.list_overdue_ids = lambda: {100}
     assert all(work.node_id != 100 for work in save_continuous_step(stage).work)
     assert all(tile.aggregator_id != 100 for tile in save_continuous_step(stage).tiles)
+
+
+def test_state_of_another_size_is_not_assigned_as_the_parent_of_a_tile(stage):
+    index, tile = next((i, tile) for i, tile in enumerate(get_lineage(stage).tiles) if tile.aggregator_id == 100)
+    other_size = get_state_size(LAYOUT.tiles[index]) + 1
+    for member in stage.members.values():
+        if tile.state_root in member.roots:
+            roots = [tile.state_root, *member.roots - {tile.state_root}]
+            member.send(StatesHeld(roots, [other_size]))
+    stage.supervisor.remove_member(100, "disconnected")
+    (record,) = stage.save_steps()
+    assert tile.backup_root and record.tiles[index].parent_state_root == tile.backup_root
 
 
 def test_aggregator_cannot_reset_a_state(stage):

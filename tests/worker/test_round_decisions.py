@@ -135,3 +135,10 @@ def test_states_outlast_a_restart_and_are_deleted_once_the_log_stops_naming_them
     path = states.blobs.get_path(named.root)
     path.write_bytes(path.read_bytes()[:-1] + b"?")
     assert asyncio.run(states.load(named.root)) is None and states.list_roots() == []
+
+
+def test_sizes_of_states_are_known_after_a_restart(tmp_path):
+    state, states = Blob([b"state"]), TileStates(tmp_path)
+    states.add(state)
+    states.blobs.put(state)
+    assert states.sizes == TileStates(tmp_path).sizes == {state.root: 5}

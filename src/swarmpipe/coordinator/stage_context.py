@@ -50,6 +50,7 @@ class Member:
     draining_until_step: int = -2
     handover_until_step: int = -2  # after losing the duty for slowness, it may keep the tiles whose state only it holds
     state_roots: set[bytes] = field(default_factory=set)  # the optimizer states that it says it holds
+    state_sizes: dict[bytes, int] = field(default_factory=dict)  # in bytes, by root
 
     @property
     def node_id(self) -> int:

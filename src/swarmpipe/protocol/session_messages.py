@@ -175,6 +175,7 @@ class StatesHeld(Message, frozen=True):
     """The roots of all optimizer states that the sender holds. Sent in each new session and after each backup."""
 
     roots: Annotated[list[Digest], msgspec.Meta(max_length=1 << 16)]
+    sizes: Annotated[list[int], msgspec.Meta(max_length=1 << 16)] = []  # in bytes, in the order of roots
 
 
 class TileDuty(Message, frozen=True):

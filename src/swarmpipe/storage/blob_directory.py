@@ -76,11 +76,16 @@ class BlobDirectory:
 
     def contains(self, root: bytes) -> bool:
         """Return whether get would succeed."""
+        return self.get_byte_count(root) is not None
+
+    def get_byte_count(self, root: bytes) -> int | None:
+        """Return the total size of the blob's chunks, or None if get would fail."""
         try:
             with files.open_shared(self.get_path(root)) as file:
-                return _read_table(file, root) is not None
+                table = _read_table(file, root)
         except FileNotFoundError:
-            return False
+            return None
+        return sum(table[0]) if table else None
 
     def list_roots(self) -> list[bytes]:
         """Return the roots of all files, without validating them."""

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 
 from swarmpipe.coordinator.stage_context import Member, StageContext
 from swarmpipe.coordinator.supervisor.stage_status import get_reported_median
-from swarmpipe.optimization.state import get_backup_steps
+from swarmpipe.optimization.state import get_backup_steps, get_state_size
 from swarmpipe.runlog.entries import TileRecord
 
 MAX_SLOWNESS = 1.8  # a new aggregator's service time, relative to the stage's median
@@ -90,14 +90,11 @@ def assign_tiles(
     departing = [member for member in members if is_outage or stage.state.step < member.handover_until_step]
     departing += [member for member in overdue if stage.offenses.is_allowed(member.node_id, "aggregate")]
     holders_by_root = index_state_holders(dict.fromkeys([*allowed, *departing]))
-    parent_roots = [
-        next((root for root in (record.state_root, record.backup_root) if holders_by_root.get(root)), b"")
-        for record in previous
-    ]
-    holders = [
-        sorted(holders_by_root[root], key=lambda member: member.node_id != record.state_holder_id) if root else []
-        for root, record in zip(parent_roots, previous, strict=True)
-    ]
+    parent_roots, holders = [], []
+    for tile, record in zip(stage.layout.tiles, previous, strict=True):
+        parent_root, parent_holders = _select_parent_state(record, get_state_size(tile), holders_by_root)
+        parent_roots.append(parent_root)
+        holders.append(parent_holders)
     preferred = _balance_tiles(stage, holders, candidates)
     # A fixed secret order, through which each tile's backups rotate, so that no replica can block them for long.
     rotation = sorted(
@@ -137,6 +134,21 @@ def create_tile_record(
     backup = next(copies, (previous.backup_root if is_pending else parent_root, 0))
     is_reset = bool(previous.state_root) and not parent_root
     return TileRecord(owner_id, state_root, owner_id, *backup, is_reset, parent_root)
+
+
+def _select_parent_state(
+    record: TileRecord, state_size: int, holders_by_root: Mapping[bytes, list[Member]]
+) -> tuple[bytes, list[Member]]:
+    """Return the newest root of record that has holders, and those holders, the incumbent first.
+
+    An aggregator can report the root of another tile's state. A member that holds it with another size than
+    state_size could not decode it, and would be penalized for all its tiles, so it is no holder for this tile.
+    """
+    for root in filter(None, (record.state_root, record.backup_root)):
+        holders = [item for item in holders_by_root.get(root, ()) if item.state_sizes.get(root) in (None, state_size)]
+        if holders:
+            return root, sorted(holders, key=lambda member: member.node_id != record.state_holder_id)
+    return b"", []
 
 
 def _balance_tiles(stage: StageContext, holders: Sequence[Sequence[Member]], candidates: list[Member]) -> list[Member]:

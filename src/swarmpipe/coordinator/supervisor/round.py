@@ -20,6 +20,7 @@ from swarmpipe.coordinator.supervisor.aggregators import (
 )
 from swarmpipe.coordinator.supervisor.duty_monitor import BackupRequest, DutyMonitor, is_corroborated
 from swarmpipe.coordinator.supervisor.holders import HolderTally, count_hosts
+from swarmpipe.optimization.state import get_state_size
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode, merge_ids, pack_ids, unpack_ids
 from swarmpipe.protocol.session_messages import (
@@ -162,7 +163,9 @@ class Round:
             if assignment.owner is member and index not in statements:
                 member.state_roots.discard(assignment.parent_root)
                 self.stage.offenses.record_offense("missed_aggregate", node_id, f"it left out tile {index}")
-        member.state_roots.update(statement.state_root for statement in statements.values())
+        for index, statement in statements.items():
+            member.state_roots.add(statement.state_root)
+            member.state_sizes[statement.state_root] = get_state_size(self.stage.layout.tiles[index])
         self._statements.update(statements)
         self._report_times[node_id] = self.stage.now
         self._stop_awaiting(node_id)

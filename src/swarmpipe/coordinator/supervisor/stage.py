@@ -120,6 +120,7 @@ class Supervisor:
             self._handle_submission(member, message)
         elif isinstance(message, messages.StatesHeld):
             member.state_roots = set(message.roots)
+            member.state_sizes = dict(zip(message.roots, message.sizes, strict=False))
         elif isinstance(message, messages.Leave):
             self.remove_member(node_id, "left")
         elif self.round and message.round_id == self.round.round_id and node_id in self.round.replicas:

@@ -52,7 +52,8 @@ class Averager:
         return next((state.published[digest] for state in rounds), None)
 
     def report_states(self) -> None:
-        self.context.session.send(StatesHeld(self.states.list_roots()))
+        roots = self.states.list_roots()
+        self.context.session.send(StatesHeld(roots, [self.states.sizes[root] for root in roots]))
 
     def handle_plan(self, connection: Connection, plan: RoundPlan) -> None:
         context = self.context

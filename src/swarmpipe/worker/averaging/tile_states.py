@@ -18,7 +18,10 @@ class TileStates:
     def __init__(self, directory: Path) -> None:
         self.blobs = BlobDirectory(directory)
         self._plan_count = 0
-        self._expiry_counts = dict.fromkeys(filter(self.blobs.contains, self.blobs.list_roots()), RETAINED_PLAN_COUNT)
+        self.sizes = {  # in bytes, by root
+            root: size for root in self.blobs.list_roots() if (size := self.blobs.get_byte_count(root)) is not None
+        }
+        self._expiry_counts = dict.fromkeys(self.sizes, RETAINED_PLAN_COUNT)
         self._unwritten: dict[bytes, Blob] = {}
 
     def list_roots(self) -> list[bytes]:
@@ -28,6 +31,7 @@ class TileStates:
         """Hold state in memory, until write moves it to the disk."""
         self._expiry_counts[state.root] = self._plan_count + RETAINED_PLAN_COUNT
         self._unwritten[state.root] = state
+        self.sizes[state.root] = state.byte_count
 
     async def write(self, state: Blob, is_durable: bool) -> None:
         """A state that cannot be written stays in memory, so a full disk never blocks training."""
@@ -35,11 +39,13 @@ class TileStates:
             await asyncio.to_thread(self.blobs.put, state, durable=is_durable)
             self._unwritten.pop(state.root, None)
             self._expiry_counts.setdefault(state.root, self._plan_count)
+            self.sizes[state.root] = state.byte_count
 
     async def load(self, root: bytes) -> Blob | None:
         state = self._unwritten.get(root) or await asyncio.to_thread(self.blobs.get_verified, root)
         if state is None:
             self._expiry_counts.pop(root, None)
+            self.sizes.pop(root, None)
         return state
 
     def apply_retention(self, retained_roots: Collection[bytes]) -> None:
@@ -47,7 +53,7 @@ class TileStates:
         self._plan_count += 1
         for root, expiry_count in list(self._expiry_counts.items()):
             if expiry_count < self._plan_count and root not in retained_roots:
-                del self._expiry_counts[root]
+                del self._expiry_counts[root], self.sizes[root]
                 self._unwritten.pop(root, None)
                 with contextlib.suppress(OSError):
                     delete_file(self.blobs.get_path(root))

@@ -26,6 +26,8 @@ was when they were written, some in earlier terms. [The manual](../README.md#doc
 - [optimizer](optimizer.md): the local and outer optimizers
 - [staleness-and-local-steps](staleness-and-local-steps.md): K, local steps and the step interval
 - [deep-pipelines](deep-pipelines.md): the oscillating loss of 24 stages
+- [learning-rates](learning-rates.md): one rule for the rates, from width, tiles and run length
+- [short-step-tuning](short-step-tuning.md): retuning for short steps and discarded state
 - [token-efficiency](token-efficiency.md): the gap to synchronous AdamW
 - [optimizer-state](optimizer-state.md): who keeps the momentum, and what discarding it costs
 
@@ -47,6 +49,7 @@ was when they were written, some in earlier terms. [The manual](../README.md#doc
 - [integer-products](integer-products.md): int8 matrix products
 - [large-stage-memory](large-stage-memory.md): a `20b` replica's memory and disk writes
 - [step-costs](step-costs.md): what a `20b` replica pays for each step
+- [real-20b-swarm](real-20b-swarm.md): three stages at the full width, on separate machines
 - [initial-weights](initial-weights.md): starting from a pretrained model
 
 ## Coordination and faults

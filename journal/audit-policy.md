@@ -81,3 +81,49 @@ of them. Every other cut samples less, which lowers detection. Nothing was chang
 - **A suspended first-stage node kept working**, because unwiring removed only its incoming edges.
 - **The fp32-to-fp64 gap** of the design says nothing about a bf16 worker. The referee instead plays an honest bf16 worker
   on the same input and adds three times that error to the tolerance.
+
+## Results of 0.2.0
+
+Measured with `python benchmarks/verification/SCRIPT OUTPUT_DIRECTORY` on 8 cores of a shared AMD EPYC machine, with fixed-width
+tensors unless a row says otherwise.
+
+**Detection** (`detection.py --kind KIND`): 52 `tiny` workers in 4 stages, 6 Mbps, 50-200 ms. Cheaters turn dishonest after
+probation. Cells are median / maximum.
+
+| Kind | Run | Flagged | Saved steps until the flag | Dishonest operations | Dishonest updates | Nothing saved |
+|---|---|---|---|---|---|---|
+| `gross`, constant | seed 1 | 24 of 24 | 0 / 1 | 12 / 24 | 3 / 6 | 24 |
+| | seed 2 | 24 of 24 | 0 / 1 | 17 / 40 | 2 / 7 | 24 |
+| `intermittent`: gross, on 20% of operations | seed 1 | 20 of 20 | 1 / 4 | 7 / 29 | 3 / 10 | 11 |
+| `subtle`, with 8 colluders | seed 1 | 28 of 28 | 8 / 36 | 138 / 607 | 36 / 147 | 4 |
+| | seed 2 | 28 of 28 | 4 / 41 | 84 / 791 | 15 / 153 | 5 |
+| `subtle`, entropy-coded tensors (75472d6) | seed 1, two cores | 28 of 28 | 3 / 32 | 38 / 376 | 11 / 119 | 7 |
+
+**Defences on and off** (`python benchmarks/defences.py`): 40 `tiny` workers in 4 stages, 6 Mbps, 100 s, five concurrent
+runs on 16 cores, one each. Gross cheaters start 5 s apart. The rate decays by time, so losses are compared at the end.
+
+| Cheaters | Defences | Flagged | Final loss | Goodput, tokens/s | Dishonest credit | Honest hops unpaid |
+|---|---|---|---|---|---|---|
+| none | on | 0 | 2.050 | 49,400 | 0 | 1.7% |
+| 5% | on | 2 of 2 | 2.070 | 45,900 | 0 | 4.9% |
+| 5% | off | 0 | 2.146 | 53,600 | 4.2% | 1.0% |
+| 20% | on | 8 of 8 | 2.097 | 33,600 | 0 | 15.2% |
+| 20% | off | 0 | 2.269 | 53,800 | 14.3% | 1.1% |
+
+Each flag discards the unsaved work that depends on its node, which honest workers lose too.
+
+**Pay per CPU second** (`pay.py`), relative to the honest median of the same stage. One node a strategy, dishonest from
+step 0, in two runs of 180 s; the second had 4 cores. Honest nodes range from 0.95 to 1.03.
+
+| Strategy | Outcome | Relative pay |
+|---|---|---|
+| `zero_activation`, `noise_activation`, `scaled_activation`, `skip_layers`, `cached_output`, `flip_gradient`, `random_update`, `zero_update`, `copy_update`, `stale_weights`, `label_flip`, `false_loss`, `collude_adjacent` (both), `lazy_auditor`, `corrupt_token`, `frame_neighbour` | flagged within 9 s | 0 |
+| `bad_aggregate` | flagged after 0.4 s; in the second run it got no tile and never cheated | 0 |
+| `vanish_when_audited`, `never_lodge`, `bad_contribution` | flagged within 17 s, 33 s and 56 s | 0 |
+| `black_hole` | avoided; paid only for real audits | 0.25, 0.44 |
+| `false_storage` | loses all duties, never a holder | 0.41, 0.62 |
+| `corrupt_snapshot` | its chunks are rejected | 1.01, 0.98 |
+| `false_accusation` | gets no more audits | 1.02, 1.00 |
+| `duplicate_claim` | its duplicates are refused (second run only) | 1.00 |
+
+The last three do all their training work, and earn what honest nodes do.

@@ -86,7 +86,7 @@ loses a third of its replicas and a leader crash. Its **calm twin** has no churn
 the twin's loss at 480 s within 1.15 times that time. **It is met: 0.98 to 1.05 times.**
 
 Measured at commit d6da512, in three pairs of 600 s. Both runs of a pair shared 16 two-core machines at the same time, each
-machine being one host ([testbed](../docs/testbed.md#several-machines)). CPU pressure was 0.66, so the survivors of a failure inherit
+machine being one host ([testbed](../docs/reference/testbed.md#several-machines)). CPU pressure was 0.66, so the survivors of a failure inherit
 some of its CPU time: this measures disruption, and understates lost capacity. `python benchmarks/reference.py` runs a pair
 on one machine.
 

@@ -111,7 +111,7 @@ the bottleneck had moved to the CPU, and [keeping activations](kept-activations.
 
 - **CPU.** For `small`, encoding takes 2.0 ns a value for activations and 1.2 for gradients, and decoding 1.6, against
   0.9 each before. For `tiny` they are 3.8, 1.9 and 1.6 against 1.35. `entropy_coding = false` remains for that case.
-- **Audits.** A wider cell hides a larger error in a gradient; [verification.md](../docs/verification.md) has the limit.
+- **Audits.** A wider cell hides a larger error in a gradient; [verification.md](../docs/design/verification.md) has the limit.
 - **Share of the roofline.** Averaging costs bytes a step, not a token, so it weighs more when tensors shrink and steps
   shorten. `small` stays near 76% of the limit at the bits that it sends.
 

@@ -33,7 +33,7 @@ bit is cheaper to take from them. Only 1 + 1 is below 60 s, and a step lasts 600
 
 ## Measured
 
-150 machines with one core each; docs/large-stages.md has the set-up. One round a row, so these show no variance, and
+150 machines with one core each; docs/design/large-stages.md has the set-up. One round a row, so these show no variance, and
 the five changes were only measured together.
 
 | Code | Bits, aggregators | Result announced | First / median / last replica | Outcome |

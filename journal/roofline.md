@@ -131,7 +131,7 @@ In those `medium` runs the passes had 82-83% of the CPU time, so the rest of the
 swarm, one run of fa75fd2 reached 71%.
 
 **24 stages:** nine 8-core AMD EPYC Zen 5 machines (bf16) with 8 workers each, commit 49d6c85, one run each. They ran
-the benchmark's scenarios with [`prepare-machines`](../docs/testbed.md#several-machines). The network's tunnels use the same
+the benchmark's scenarios with [`prepare-machines`](../docs/reference/testbed.md#several-machines). The network's tunnels use the same
 cores, the stage rate was measured only before the runs, and `kept_activation_mib` was half of its default.
 
 | Model | Machines | Seconds (warm-up) | Tokens/s | Roofline | Share | Final loss at tokens |

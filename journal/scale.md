@@ -111,7 +111,7 @@ code with audits, signatures and TLS, on a shaped link of 40 Mbps and 50-200 ms.
 ### Method
 
 `tiny` in 24 stages, with K = 2. Workers share 2-core virtual machines, about 17 to a machine, and each machine is one
-host. Five coordinators with etcd have 4 cores each, and the referee has 8. [The testbed](../docs/testbed.md#several-machines)
+host. Five coordinators with etcd have 4 cores each, and the referee has 8. [The testbed](../docs/reference/testbed.md#several-machines)
 starts the run; `python benchmarks/scale_summary.py merged/report.json` prints these figures.
 
 **The workers' machines are starved of CPU.** A worker gets 0.07 cores, CPU pressure is 0.65, and the virtual network

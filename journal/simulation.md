@@ -1,6 +1,6 @@
 # The checker and the simulator
 
-Figures are from one shared AMD EPYC machine under load. Current results are in docs/guarantees.md.
+Figures are from one shared AMD EPYC machine under load. Current results are in docs/reference/guarantees.md.
 
 ## What to simulate
 

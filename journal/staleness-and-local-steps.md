@@ -72,7 +72,7 @@ One setting per preset then trained at every shape tried. These runs predate the
 ## Repeated on the final optimizer
 
 The tables above predate 1-bit offsets, 4-bit contributions and entropy-coded activations.
-[docs/convergence.md](../docs/convergence.md#staleness-and-local-steps) has the repeated sweep, and both defaults stand:
+[docs/design/convergence.md](../docs/design/convergence.md#staleness-and-local-steps) has the repeated sweep, and both defaults stand:
 
 - 8 local steps against 4 gave 1.173 against 1.160 with one seed, and 1.190 against 1.202 with another. The earlier
   advantage of 8 was noise, or has gone.

@@ -1,1 +1,1 @@
-"""Times averaging rounds of a full-size stage. See docs/large-stages.md."""
+"""Times averaging rounds of a full-size stage. See docs/design/large-stages.md."""

@@ -1,4 +1,6 @@
-"""Two Windows workers under Wine earn audited credit in a Linux swarm. Wine is not Windows: see docs/volunteering.md.
+"""Two Windows workers under Wine earn audited credit in a Linux swarm.
+
+Wine is not Windows: see docs/guides/volunteering.md.
 
 benchmarks/wine/install.sh /tmp/wine && python -m benchmarks.wine.swarm /tmp/wine/python 2>&1 | cat
 

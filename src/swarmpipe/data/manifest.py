@@ -1,4 +1,4 @@
-"""The stored format of a dataset. docs/data.md describes the directory layout."""
+"""The stored format of a dataset. docs/guides/data.md describes the directory layout."""
 
 from typing import Annotated, Literal, TypeVar
 

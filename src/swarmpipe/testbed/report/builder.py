@@ -1,4 +1,4 @@
-"""Computes the values of report.json. docs/testbed.md defines each key."""
+"""Computes the values of report.json. docs/reference/testbed.md defines each key."""
 
 import itertools
 import math

@@ -116,3 +116,8 @@ took 25 minutes each and **predate the fix above**. 50M tokens are 1.2 epochs.
 
 None of these shows AdamW's loss within 1.3 times its tokens; [token-efficiency.md](token-efficiency.md) has the later runs. At 32 and 128 replicas the limit is the number of steps: `tiny` on bytes gains
 nothing from five times the tokens in 59 steps (1.712 against 1.688).
+
+## CPU time in 0.2.0
+
+`OMP_NUM_THREADS=1 python -m benchmarks.convergence.optimizer_cost` times the optimizer. Measured on one Zen 5 core for a
+whole `small` stage: a local update with its new weights takes 1.2 ms, and the outer step 45 ms, divided among the aggregators.

@@ -25,7 +25,7 @@ withheld evidence, for which the referee takes an honest worker's credit. I infe
 - A full queue counts as no answer. A cheater gains nothing, since it could also stay silent.
 
 I restarted every worker and the referee with this change at 500 s. Before it, more than 20 checks had reported withheld data. Of the 363 that
-began after it, none did. [The manual](../docs/design/large-stages.md#three-stages-on-separate-machines) has the run's figures.
+began after it, none did. [The manual](../docs/benchmarks.md#three-stages-on-separate-machines) has the run's figures.
 
 ## What remains
 

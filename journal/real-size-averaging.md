@@ -33,7 +33,7 @@ bit is cheaper to take from them. Only 1 + 1 is below 60 s, and a step lasts 600
 
 ## Measured
 
-150 machines with one core each; docs/design/large-stages.md has the set-up. One round a row, so these show no variance, and
+150 machines with one core each; [the last section](#method-and-results-of-020) has the set-up. One round a row, so these show no variance, and
 the five changes were only measured together.
 
 | Code | Bits, aggregators | Result announced | First / median / last replica | Outcome |
@@ -72,3 +72,34 @@ without the busy cores: a real uplink has no known rate, unlike the shaper.
 - Tiles were assigned equally, whatever the uplink, until [averaging-bits.md](averaging-bits.md).
 - The tiles of an aggregator that leaves before it reports get a zero update. At 15% churn an hour that is 0.2% of the
   tiles (arithmetic), so they are not reassigned.
+
+## Method and results of 0.2.0
+
+```sh
+python -m benchmarks.averaging --authority-directory authority authority      # once; copy it to every machine
+python -m benchmarks.averaging --authority-directory authority coordinator    # add --aggregator-fraction 0.7
+python -m benchmarks.averaging --authority-directory authority replica --index I --coordinator-host HOST
+```
+
+The benchmark drives the production `Round`, `Averager` and `Collector` over TLS, from cold connections. Each replica
+contributes four synthetic local updates, streamed by tile. **Replicas hold no weights and run no passes**, so the time
+ends when a replica holds all published tiles and has validated them; the save follows.
+
+Measured, one round each: 834M parameters, 150 replicas on separate one-core 4 GiB virtual machines, and the testbed's
+link shaper at 40 Mbps up, 200 Mbps down and 50-200 ms. Three aggregators freeze in every round, two while
+contributions travel and one during publication. All 147 remaining replicas ended with identical tiles.
+
+| Bits | Able to aggregate | Median, s | Last replica, s | Uplink limit, s | Tiles applied | Contributions applied |
+|---|---|---|---|---|---|---|
+| **2 + 1** (default) | 100% | **66.0** | **71.1** | 66 | 98.7% | 98.0% |
+| 2 + 1 | 70% | 74.4 | 76.2 | 73 | 98.1% | 97.4% |
+| 2 + 1, each core shared with a second round | 70% | 81.0 | 92.2 | 73 | 98.1% | 97.2% |
+| 2 + 2 | 100% | 88.1 | 88.6 | 89 | 98.6% | 97.9% |
+
+A dense 8-bit all-reduce needs 331 s (arithmetic). The missing tiles are those of the two aggregators that left before
+they had reported. A round costs each replica under 20 s of CPU time, the shaper included. 1 + 1 bits would take 45 s
+(projected), at a higher cost in loss.
+
+**Not established:** the one round on kernel-shaped links, with a matrix product competing for each core, did not finish
+within 150 s of starting its processes, and 21 replicas never received the plan. That round predates the resending
+of plans (commit 363f1ee), and is the only measurement of that configuration.

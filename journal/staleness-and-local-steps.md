@@ -72,7 +72,7 @@ One setting per preset then trained at every shape tried. These runs predate the
 ## Repeated on the final optimizer
 
 The tables above predate 1-bit offsets, 4-bit contributions and entropy-coded activations.
-[docs/design/convergence.md](../docs/design/convergence.md#staleness-and-local-steps) has the repeated sweep, and both defaults stand:
+[The next section](#the-sweep-of-020) has the repeated sweep, and both defaults stand:
 
 - 8 local steps against 4 gave 1.173 against 1.160 with one seed, and 1.190 against 1.202 with another. The earlier
   advantage of 8 was noise, or has gone.
@@ -80,3 +80,27 @@ The tables above predate 1-bit offsets, 4-bit contributions and entropy-coded ac
   usual round trip, which is within the noise, and wastes 29% of the batches.
 - Less drift is not better: the loss is lowest at 1.2 to 1.6%, and worst without any.
 - With many replicas and a small window, a replica has too few hops for 4 local steps; see [token-efficiency.md](token-efficiency.md).
+
+## The sweep of 0.2.0
+
+Emulated: `small`, 4 stages of 3 replicas, standard-library bytes, 100 s at 45,600 tokens/s, and a step every 1.2 s that arrives
+0.7 s after its cut. This is the shape of `scenarios/peer.toml`. Drift is the mean distance at a cut from a last-stage replica's
+local weights to the saved weights, relative to the latter, in the down projection.
+
+| `local_steps` | 1 | 2 | **4** | 8 | 16 | 4, at rate 0 |
+|---|---|---|---|---|---|---|
+| Drift | 3.4% | 2.1% | 1.6% | 1.2% | 0.8% | 0 |
+| Loss | 1.383 | 1.229 | **1.160** | 1.173 | 1.212 | 1.526 |
+| Loss, second seed | | | 1.202 | 1.190 | | |
+
+| Round trip | `max_staleness` (K) | Batches that reach the first stage | Drift | Loss |
+|---|---|---|---|---|
+| 0.85 s | 1 | 71% | 1.6% | 1.176 |
+| 0.85 s | **2** | 100% | 1.6% | **1.160** |
+| 2 s | 1 | 1% | 1.4% | 1.396 |
+| 2 s | 2 | 74% | 1.7% | 1.285 |
+| 2 s | 4 | 99% | 1.7% | 1.313 |
+
+The defaults are bold. 8 local steps are as good as 4, for twice the signatures. K hardly changes the drift, and admitting older
+gradients does not help, so shorten the round trip instead of raising K. The emulator's step interval is fixed; a real leader
+lengthens it instead of discarding batches. [The journal](optimizer.md) compares outer optimizers and bit widths.

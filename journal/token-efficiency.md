@@ -78,3 +78,27 @@ three or four sequences is mostly noise. `small` at 128 replicas was not run.
 The defaults keep the uplinks full. At 32 replicas the limited window uses tokens far better, but it takes 4.6 times as long
 for the same tokens. In time the default still wins: it had 2.24 at 230 s, when its schedule ended, and the limited run took 866 s.
 A swarm of volunteers usually lacks time rather than data, so the limit is a setting.
+
+## Results of 0.2.0
+
+Measured runs had 40 Mbps links, fixed-rate activations and no kept activations, on 8-core AMD EPYC virtual machines.
+The goal is the loss of tuned synchronous AdamW at 50M tokens within 65M. The corpus is 42M tokens of English dictionaries and
+manuals with a 1,024-token BPE vocabulary, and the models have 4 stages.
+**With a limited window, emulated swarms tie with AdamW at 4 replicas (0.002 ahead) and at 32 (0.0005 behind).**
+The goal is missed at 128 replicas, with the default settings, and in the measured runs.
+
+| Model | Replicas | Settings | Kind | Tokens/s | Tokens a step | Tokens | Loss |
+|---|---|---|---|---|---|---|---|
+| `small` | | AdamW | Reference | | 8,192 | 50M | **1.949** |
+| | 4 | Defaults | Measured | 41,500 | 59,000 | 46M | 2.056 |
+| | 4 | 0.64 times the rates | Measured | 44,100 | 62,000 | 62M | 1.981 |
+| | 4 | Defaults | Emulated | 61,400 | 74,000 | 65M | 1.977 |
+| | 4 | Window of 10, tuned | Emulated | 30,700 | 37,000 | 65M | 1.947 |
+| | 32 | Defaults | Measured | 258,900 | 414,000 | 60M | 2.239 |
+| | 32 | Window of 3, lower rates | Measured | 56,100 | 92,000 | 68M | 2.017 |
+| | 32 | Window of 1, tuned | Emulated | 30,000 | 45,000 | 65M | 1.950 |
+| `tiny` | | AdamW | Reference | | 8,192 | 50M | **2.686** |
+| | 128 | Window of 1, microbatches of 1, tuned | Emulated | 35,800 | 43,000 | 65M | 2.750 |
+
+An emulated run's goodput is an input, taken from its window and round trip. Measured losses use half of the held-out
+sequences, which reads about 0.03 higher.

@@ -59,3 +59,13 @@ def test_permit_is_renewed_before_it_expires(stage):
     state.last_saved = msgspec.structs.replace(state.last_saved, step=PERMIT_LIFETIME_STEPS // 2)
     stage.list_successor_ids()
     assert stage.messages[100].permit.read(WiringPermit).step == state.step
+
+
+def test_supervisor_that_lags_a_permit_ignores_its_rejections(stage):
+    permit = stage.messages[100].permit.read(WiringPermit)
+    permit = msgspec.structs.replace(permit, step=stage.receiver_context.state.step + 1)
+    report = messages.PipelineReport(rejected_permits=[stage.context.secret.grant_signer.sign(permit)])
+    wiring = StageWiring(stage.receiver_context)
+    for node_id in RECEIVER_IDS:
+        wiring.handle_report(node_id, report)
+    assert stage.receiver_context.offenses.is_allowed(100, "wire")

@@ -79,3 +79,37 @@ def test_rare_losses_add_up_when_the_round_trip_is_much_shorter_than_a_step():
         router.record_loss(router.successors[0])
         router.recover_successors(now, 2.0)
     assert router.list_suspect_ids(2.0) == [0]
+
+
+def reconnect_first_successor(router):
+    contacts = [successor.contact for successor in router.successors.values()]
+    router.set_successors(contacts[1:])
+    router.set_successors(contacts)
+
+
+def test_losses_add_up_across_reconnects():
+    router = create_router(3)
+    for now in range(1, 12):
+        reconnect_first_successor(router)
+        router.record_loss(router.successors[0])
+        router.recover_successors(now, 1.0)
+    assert router.list_suspect_ids(1.0) == [0]
+
+
+def test_rewired_successor_is_suspect_only_after_a_new_loss():
+    router = create_router(3)
+    router.record_rejection(0)
+    reconnect_first_successor(router)
+    assert router.list_suspect_ids(1.0) == []
+    router.record_loss(router.successors[0])
+    assert router.list_suspect_ids(1.0) == [0]
+
+
+def test_former_successor_s_losses_are_forgotten_with_time():
+    router = create_router(1)
+    router.record_loss(router.successors[0])
+    router.set_successors([])
+    for now in (1.0, 300.0, 301.0):
+        router.recover_successors(now, 1.0)
+    router.set_successors([Contact(0, "", 0)])
+    assert router.successors[0].success_rate == 1.0

@@ -47,7 +47,8 @@ class StageWiring:
         for signed in () if is_changing else report.rejected_permits:
             permit = signed.verify(WiringPermit, stage.secret.grant_signer.public_key)
             node_id, witness_ids = permit.contact.node_id, list(unpack_ids(permit.successor_ids))
-            is_current = stage.state.step <= permit.step + PERMIT_LIFETIME_STEPS
+            # A permit of a later step shows that this supervisor lags the log, and may have missed a settings change.
+            is_current = permit.step <= stage.state.step <= permit.step + PERMIT_LIFETIME_STEPS
             if is_current and {node_id, *witness_ids} <= stage.state.nodes.keys():
                 stage.offenses.record_report("invalid_message", node_id, reporter_id, witness_ids)
 

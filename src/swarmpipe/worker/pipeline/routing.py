@@ -21,6 +21,7 @@ OWN_WEIGHT = 1.0
 OPEN_WEIGHT = 4.0
 MAX_SHARE_RATIO = 2.0  # of the mean, for a successor whose observed round trip does not confirm its reports
 MIN_SUCCESS_RATE = 0.05
+RECOVERED_SUCCESS_RATE = 0.99
 SUSPECT_SUCCESS_RATIO = 0.5  # of the other successors' median: seven more losses in a row than they have
 SUSPECT_DELAY_STEPS = 0.75  # or round trips, if those are longer, beyond the other successors' median round trip
 MIN_DELAY_SAMPLE_COUNT = 5
@@ -73,17 +74,21 @@ class Router:
         self._is_load_queried = is_load_queried
         self._initial_latency_s = initial_latency_s
         self._recovery_time: float | None = None
+        self._former_success_rates: dict[int, float] = {}  # by node id, until they have recovered
 
     @property
     def gradient_timeout_s(self) -> float:
         return 2.0 + 3 * self.round_trip.value
 
     def set_successors(self, contacts: Sequence[Contact]) -> None:
+        """A successor's losses outlast its reconnect, but only a new loss can make it suspect again."""
         previous, self.successors = self.successors, {}
+        self._former_success_rates |= {node_id: successor.success_rate for node_id, successor in previous.items()}
         for contact in contacts:
             successor = previous.get(contact.node_id)
+            success_rate = max(SUSPECT_SUCCESS_RATIO, self._former_success_rates.pop(contact.node_id, 1.0))
             if successor is None or successor.contact != contact:
-                successor = Successor(contact, MovingAverage(self._initial_latency_s, 0.2))
+                successor = Successor(contact, MovingAverage(self._initial_latency_s, 0.2), success_rate=success_rate)
             self.successors[contact.node_id] = successor
 
     def choose_successor(self, now: float, excluded_ids: Collection[int]) -> Successor | None:
@@ -179,6 +184,11 @@ class Router:
         for successor in self.successors.values():
             successor.success_rate = 1 - retention * (1 - successor.success_rate)
             successor.delay.value *= retention
+        self._former_success_rates = {
+            node_id: 1 - retention * (1 - success_rate)
+            for node_id, success_rate in self._former_success_rates.items()
+            if success_rate < RECOVERED_SUCCESS_RATE
+        }
 
     def list_suspect_ids(self, step_interval_s: float) -> list[int]:
         """Return the successors that lose or delay far more microbatches than the others do."""

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A review of 0.2.0 broke the audit policy in six ways, and each was a state that nobody had listed. A node that sent
+Attacks on 0.2.0 broke the audit policy in six ways, and each was a state that nobody had listed. A node that sent
 `Heartbeat(step=-1)` before a submission skipped screens and probation. An unanswered screen audited the next update
 instead of the screened one. A branch tested a substring of a reason. A "withheld" verdict on a forged tile closed its task,
 which released the save. Penalties lived on the session, so registering again cleared them. The policy was 962 lines of

@@ -104,3 +104,13 @@ save the most time.
   and the checker saw three copies. The disks are now read at each commit.
 - **A calm swarm loses few microbatches.** With `max_staleness = 1` honest replicas drop over 20% as stale, which caused 68 false alarms.
 - **A flagged cheater has cheated.** Its partner can sign with its key.
+
+## Seeds to detection
+
+`benchmarks/reversions.py` finds all 22 of its reversions at `3bb92a5`. The numbers are seeds to detection:
+
+| Found by | Reversions |
+|---|---|
+| Faults, without a cheater | `no_state_backup` 8, `holders_on_one_host` 19, `power_cut_voids_credit` 37 |
+| A mutating cheater's seed | `false_heartbeat`, `escrow_counts_updates`, `forged_momentum`, `flagged_work_in_momentum`, `record_majority`, `at_most_once`, `exclusion` and `flag_voids_credit` 1 each; `unknown_path_node` and `receiver_accepts_invalid_gradient` 2; `flags_are_committed` 14; `withhold_tiles` 48; `staleness` and `fencing` 54; `unjudged_audit_is_paid` 149 |
+| The script for that attack | `withhold_evidence` 15, `padded_update` 44, `partial_weight_gradient` 70, `storage_proof` 88 |

@@ -153,7 +153,8 @@ class CrossCheck:
         rows = csv.DictReader(subprocess.run(command, capture_output=True, text=True, check=True).stdout.splitlines())
         unpaid = {key: hop for key, hop in self.hops.items() if hop.is_delivered}
         self.counts["undelivered hops"] = len(self.hops) - len(unpaid)
-        forged = {(event["node_id"], event.get("sequence")) for event in self.events["cheated"]}
+        forged_updates = {(event["node_id"], event.get("sequence")) for event in self.events["cheated"]}
+        forged_hops = {(event["node_id"], event.get("batch_id")) for event in self.events["cheated"]}
         for row in rows:
             key = int(row["epoch"]) * self.entries[0]["batches_per_epoch"] + int(row["batch_index"])
             key = key, int(row["stage_index"])
@@ -169,7 +170,7 @@ class CrossCheck:
             self.counts["ledger rows"] += 1
             if row["state"] == "void" and self.is_honest(hop.node_id):
                 self.counts[f"honest void hops: {self.machines[hop.node_id]['name']} {row['void_reason']}"] += 1
-            if row["state"] == "final" and update in forged:
+            if row["state"] == "final" and (update in forged_updates or (hop.node_id, key[0]) in forged_hops):
                 self.counts[f"final hops with a dishonest operation: {self.machines[hop.node_id]['strategy']}"] += 1
         self.require(not unpaid, f"promise 4: {len(unpaid)} delivered hops have no ledger row")
 

@@ -158,3 +158,78 @@ In the first check:
 
 `swarmpipe check` took over these rules, and this checker was removed; see [one-checker.md](one-checker.md). Its code is in
 commit 894b915, and its scenarios are in `scenarios/stress/`.
+
+## Third check, before 0.3.0
+
+A reviewer who wrote none of the code read every changed test since 9362121, and then ran swarms. All figures are
+**measured** on two cores a swarm of a busy AMD EPYC VM, so every swarm was short of CPU and no duration is a benchmark.
+
+### Were fault tests weakened?
+
+| Change | Verdict |
+|---|---|
+| `test_simulation.py` kept 1 of its 8 planted bugs, and no longer required every fault action | **Weakened; restored.** All 8 are found again |
+| It samples 10 seeds, not 200 | A seed now runs production workers and costs about 3 s, not 0.2 s. Six seeds of 100 s were added. They reach every fault action and 27 of 29 phases |
+| It allowed 2 unreached phases | It now allows 4: two need a flag, and two occurred once in six seeds. This is looser |
+| It required refusals of stale, duplicate and flagged work | Not restored: production workers drop that work first. `test_refused_work.py` forces all three |
+| `test_operator_journey.py` let step `step + 1` repeat after a restore | Tightened to the step that was really restored |
+| The audit rate's bounds went from 1.6-2.4% of 20,000 updates to 1.4-2.6% of 5,000 | Restored |
+| The waste oracle skipped every seed with `max_staleness = 1` | Tightened to 45%; 44 such seeds pass |
+| Nine tests of `test_scheduler.py` were replaced | Each has a successor; waivers no longer exist. One case is new: a node that a peer accused, and that leaves while the referee is busy, is listed as `unverified`. It is paid only if the operator decides so |
+| `under_tolerance` left the swarm of harmless cheats | Intended: it is now a mismatch. A real swarm below flagged it |
+| The default-rate swarm runs to its settlement | Stricter: it has five cheaters, and no pending credit can hide a payment |
+| Step bound of 3, then 6 round trips; rejections for size after new settings; penalties under faults; the settlement's deadline | These relax oracles that 0.2.0 did not have. The exemption for size lasts for the rest of the run, which is wider than its cause |
+| A worker's first step is compared with its supervisor's | Justified: a supervisor may lag the log, and coordinators are still compared with the log |
+| `tests/faults`, `tests/promises` and the existing fault scenarios | Only names and fixtures changed |
+
+Four of the planted bugs were not found at first, because production workers hide them. A wrong staleness limit must be
+planted in the workers too. One false holder among four still leaves three true copies, so that test has three. Uncommitted
+flags stop only the settlement. A missing fence needs late writes of the log.
+
+### Method
+
+`benchmarks/cross_check.py` reads the archives with `sqlite3`, the events and the history as JSON, and `ledger export --hops`
+as CSV. It imports nothing of swarmpipe. It found each of six violations that were planted in a loaded recording.
+Every run also went through `swarmpipe check`.
+
+| Promise | Second check | Left to `swarmpipe check` |
+|---|---|---|
+| 1 | Three unflagged holders on different true hosts recorded the root before the commit; no announced step is missing | Files on disk, record majority, resumption |
+| 2 | Header, lease, and the weights of each pass on the path | Local weights |
+| 3 | No repeated hop; no reissue of a saved batch or a valid lease | |
+| 4 | No later record or path has a flagged node; one row a delivered hop; no final hop without its sampled audit | Escrow, optimizer state, evidence |
+| 5 | Archives are prefixes of one log; every applied root is in it | The leader's majority |
+| Rule 1 | No honest flag; honest penalties are counted | |
+| Rules 2 to 4 | | All of their rules |
+| Rules 5 and 6 | Final forged hops and void honest hops are counted, and were examined by hand | Expiries against faults |
+
+Not run here: rollbacks, restores, upgrades, NAT, large stages, several machines, and the stress scenarios `compaction`,
+`deep`, `machines`, `operator`, `small_model` and `upgrade`.
+
+### Results
+
+| Code | Runs | Steps | Saved hops | Flags, all of cheaters | Missing pairs |
+|---|---|---|---|---|---|
+| From 57321d5 to the fixes below | 13 | 346 | 32,729 | 31 | 3.6 to 19% |
+| 0551413, with those fixes | 8 | 211 | 26,099 | 23 | 3.3 to 15% |
+| 796cdcf, with later fixes of rounds and audits | 2 | 63 | 8,997 | 12 | 6.0 and 11% |
+
+Four runs had an `[emulation]` table, and so four sequence chunks. Neither check found a violation in any run.
+
+1. **A moved worker dropped what its open audits needed (fixed; rule 6).** In `referee`, the leader moved an honest worker
+   while the referee was down, and the referee then lost its disk. The worker served only its new stage's steps, and
+   deleted the old ones two steps later. At the end 61 audits were stuck at `missing_step`, with 1,084 credits in escrow.
+   It now keeps and serves a former stage until those audits close. The first regression test passed without the fix,
+   probably because other replicas had pinned the same steps; it now asks the moved worker itself.
+2. **Testbed workers imported torch after they had registered (fixed).** They were silent for 12 s after each restart, and
+   three forfeited credit in `cheaters`, whose deadline is 25 s. Two repeats had no such forfeit. `join` imports torch earlier.
+3. **`check` counted more saved hops than ledger rows (no fault).** It was first seen after a restore, which was not the
+   cause. A hop is saved but `undelivered` if less than half of its contribution arrived, and then has no row. `check` now
+   prints that count, and the numbers add up in every run.
+4. **A crash costs an honest aggregator that duty for 256 steps (open).** It happened in 7 of 23 runs, up to 5 times in a swarm
+   of 15. It costs no credit, but concentrates aggregation after a power cut.
+5. **A worker cannot start on a full disk (open, as before).** It exits with a clear error, and the testbed does not start
+   it again. That caused an 86 s gap in `power_loss`, and ended seed 31002 at step 4.
+6. **Forged hops can become final.** In one of three runs of `cheaters`, 7 unsampled hops of `false_loss` and `skip_layers`
+   did: 0.68% of final credit. At its `audit_rate` of 0.2 the escrow is ten credits. Rule 5 bounds only the expectation.
+7. **Missing pairs are 3.3 to 19%** at a fault every 20 s, so most runs miss the target of 5% at that rate.

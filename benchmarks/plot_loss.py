@@ -1,6 +1,6 @@
 """Plot held-out loss against time and against tokens. Requires matplotlib.
 
-    python benchmarks/plot_loss.py benchmarks/results/peer.jsonl docs/images/peer-loss.svg
+    python benchmarks/plot_loss.py benchmarks/results/emulated.jsonl docs/images/emulated-loss.svg --max-loss 3
 
 Each input line is the output of headline.py or reference.py with a `label` added. Equal labels share a color.
 """

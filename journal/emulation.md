@@ -44,3 +44,11 @@ one run, against the two earlier models of the same swarm:
 The first run with churn and cheaters used three worker machines. Each machine is one host, so a stage that lost its last
 replica on one of them could not save: gaps of up to 59 s, 2,199 tokens/s and a loss of 1.544. That measures the layout and not
 the system. Later runs use nine worker machines.
+
+The first run of the chunked pipeline used those nine two-core machines and was void: a hop is now about 20 jobs and eight
+messages, the median worker waited 0.63 of its time for a core, and the run ended at 1.617 with 1,030 tokens/s. Six cores a machine
+bring the wait to 0.09.
+
+Each real hand-over between two jobs, about 1 ms, counts 60 times. Treating a job that starts within 3 ms of the last as its direct
+successor raised a saturated swarm from 1,158 to 1,237 tokens/s, where the simulator gives 1,391. It was not adopted: it would favour
+only the new pipeline, and the baseline had been recorded without it.

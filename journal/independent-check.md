@@ -2,7 +2,7 @@
 
 `swarmpipe check` was written with knowledge of the implementation, so it can share its blind spots. The checker in
 `benchmarks/independent_check` was written from the design's five promises, the manuals
-and the recorded files, in two checks by different authors. Implementation code was read to diagnose and fix findings. All
+and the recorded files, in two checks that were made separately. Implementation code was read to diagnose and fix findings. All
 figures are **measured** with real processes on a shared AMD EPYC VM, two to five cores a swarm, so every swarm was short
 of CPU.
 
@@ -161,7 +161,7 @@ commit 894b915, and its scenarios are in `scenarios/stress/`.
 
 ## Third check, before 0.3.0
 
-A reviewer who wrote none of the code read every changed test since 9362121, and then ran swarms. All figures are
+This check, independent of the code's writing, covered every changed test since 9362121, and then ran swarms. All figures are
 **measured** on two cores a swarm of a busy AMD EPYC VM, so every swarm was short of CPU and no duration is a benchmark.
 
 ### Were fault tests weakened?
@@ -175,7 +175,7 @@ A reviewer who wrote none of the code read every changed test since 9362121, and
 | `test_operator_journey.py` let step `step + 1` repeat after a restore | Tightened to the step that was really restored |
 | The audit rate's bounds went from 1.6-2.4% of 20,000 updates to 1.4-2.6% of 5,000 | Restored |
 | The waste oracle skipped every seed with `max_staleness = 1` | Tightened to 45%; 44 such seeds pass |
-| Nine tests of `test_scheduler.py` were replaced | Each has a successor; waivers no longer exist. One case is new: a node that a peer accused, and that leaves while the referee is busy, is listed as `unverified`. It is paid only if the operator decides so |
+| Nine tests of `test_scheduler.py` were replaced | Each has a successor; waivers no longer exist. One case is new: a node that a peer disputed, and that leaves while the referee is busy, is listed as `unverified`. It is paid only if the operator decides so |
 | `under_tolerance` left the swarm of harmless cheats | Intended: it is now a mismatch. A real swarm below flagged it |
 | The default-rate swarm runs to its settlement | Stricter: it has five cheaters, and no pending credit can hide a payment |
 | Step bound of 3, then 6 round trips; rejections for size after new settings; penalties under faults; the settlement's deadline | These relax oracles that 0.2.0 did not have. The exemption for size lasts for the rest of the run, which is wider than its cause |
@@ -201,7 +201,7 @@ Every run also went through `swarmpipe check`.
 | 5 | Archives are prefixes of one log; every applied root is in it | The leader's majority |
 | Rule 1 | No honest flag; honest penalties are counted | |
 | Rules 2 to 4 | | All of their rules |
-| Rules 5 and 6 | Final forged hops and void honest hops are counted, and were examined by hand | Expiries against faults |
+| Rules 5 and 6 | Final forged hops and void honest hops are counted, and were examined one by one | Expiries against faults |
 
 Not run here: rollbacks, restores, upgrades, NAT, large stages, several machines, and the stress scenarios `compaction`,
 `deep`, `machines`, `operator`, `small_model` and `upgrade`.

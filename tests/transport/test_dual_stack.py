@@ -29,12 +29,22 @@ def resolve_to_both_loopback_addresses(monkeypatch):
     monkeypatch.setattr(handshake, "NEXT_ADDRESS_DELAY_S", 0.1)
 
 
+@pytest.fixture
+def port():
+    """A port that is bound in both address families without listening, so the kernel gives it to no other process."""
+    with socket.socket(socket.AF_INET6) as reservation:
+        reservation.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
+        reservation.bind(("::", 0))
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        yield reservation.getsockname()[1]
+
+
 @pytest.mark.parametrize(("working_host", "silent_host"), [("127.0.0.1", "::1"), ("::1", "127.0.0.1")])
-def test_name_is_reachable_while_one_address_family_drops_packets(tmp_path, working_host, silent_host):
+def test_name_is_reachable_while_one_address_family_drops_packets(tmp_path, port, working_host, silent_host):
     network = Network(tmp_path)
 
     async def run_case():
-        port = (await network.start_node(1, host=working_host)).contact.port
+        await network.start_node(1, host=working_host, port=port)
         client, address = await network.start_node(2), (silent_host, port)
         family = socket.AF_INET6 if ":" in silent_host else socket.AF_INET
         # The kernel drops SYN packets once the accept queue is full.

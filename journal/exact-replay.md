@@ -64,5 +64,19 @@ which included three times the referee's own bf16 error of 0.30. No multiple is 
 In a 30 s swarm of 12 `tiny` workers, half of them restricted to AVX2, at `audit_rate = 0.25`, both strategies were flagged
 within 2.1 s and no honest worker was. An auditor no longer downloads outputs, unless a hash differs.
 
-Aggregates are still compared within a tolerance, since the outer optimizer uses numpy's reductions. The portable build
-is about 40 times slower than AVX2 on x86-64, where `fmaf` is a library call.
+The portable build is about 40 times slower than AVX2 on x86-64, where `fmaf` is a library call.
+
+## Aggregates
+
+They kept the tolerance of 0.25 at first, so an aggregator could replace a quarter of a tile and of its momentum. The
+Newton-Schulz products were already exact. What remained were three `einsum` reductions, `pow` in Adam's bias correction,
+and `math.hypot` and `sum`, whose rounding depends on the Python version. Row sums now use the native fixed-order kernel,
+and column sums a native product with a row of ones. A tile audit compares two hashes, and downloads neither output unless
+one differs. The stored state has the same format.
+
+The float64 `einsum` had also been slow. Measured, one core, milliseconds for a `20b` tile of 128 x 5,888, two alternating runs:
+
+| Contributions | Before | After |
+|---|---|---|
+| 8 | 42; 42 | 32; 35 |
+| 167 | 203; 199 | 102; 103 |

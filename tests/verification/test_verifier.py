@@ -240,7 +240,11 @@ def test_recheck_convicts_an_auditor_that_did_not_compute(swarm):
 
 @pytest.mark.parametrize(
     ("fault", "expected_id"),
-    [("", 0), ("payload", 100), ("state", 100), ("weight", 100), ("doubled", 100), ("unadmitted", 100), ("sum", 101)],
+    [
+        ("", 0),
+        ("sum", 101),
+        *((fault, 100) for fault in ("payload", "state", "bit", "weight", "doubled", "unadmitted")),
+    ],
 )
 def test_tile_audit_blames_the_aggregator_or_the_contributor(swarm, fault, expected_id):
     update, config, tile = swarm.create_updates()[1], swarm.config, swarm.trainers[1].layout.tiles[2]
@@ -252,6 +256,8 @@ def test_tile_audit_blames_the_aggregator_or_the_contributor(swarm, fault, expec
     payload, state = aggregate_tile(config, tile, [(item.payload, item.hop_counts) for item in inputs], None)
     if fault == "payload":
         payload = negate_tile(tile, payload, config.published_bits)
+    if fault == "bit":
+        state = state[:-1] + bytes([state[-1] ^ 1])
     if fault == "state":
         state = aggregate_tile(config, tile, [(contribution, [2])], state)[1]
     blobs = [Blob(list(map(encode, inputs))), Blob([state]), Blob([payload])]
@@ -262,6 +268,7 @@ def test_tile_audit_blames_the_aggregator_or_the_contributor(swarm, fault, expec
     admitted = {} if fault == "unadmitted" else {101: [(update.update_id, 2)]}
     verdict = swarm.verify(1, TileTask(100, swarm.signers[100].sign(statement), admitted))
     assert (verdict.outcome, verdict.node_id) == ("failed" if fault else "passed", expected_id), verdict.reason
+    assert verdict.is_small_mismatch == (fault == "bit")
 
 
 def test_large_stage_borrows_and_restores_the_trainers_executor(swarm, monkeypatch):

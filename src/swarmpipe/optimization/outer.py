@@ -1,10 +1,15 @@
-"""The outer optimizer: turns the contributions to one tile into its published update."""
+"""The outer optimizer: turns the contributions to one tile into its published update.
+
+Audits compare hashes, so every CPU must compute the same bits. Use only exactly rounded elementwise operations, native
+products, compression.norms and math.fsum: numpy's reductions depend on the vector width, and pow on the C library.
+"""
 
 import math
 from collections.abc import Sequence
 
 import numpy as np
 
+from swarmpipe.compression.norms import measure_rms, sum_row_squares
 from swarmpipe.compression.tiles import decode_tile, encode_tile
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.hardware import create_operations
@@ -20,6 +25,7 @@ Contribution = tuple[Payload, Sequence[int]]
 
 NEWTON_SCHULZ_COEFFICIENTS = ((3.4445, -4.775, 2.0315),) * 5
 ADAM_SECOND_MOMENT_DECAY = 0.9
+MAX_BIAS_CORRECTION_STEPS = 400  # the correction then rounds to 1
 NESTEROV_RATE = 0.7
 # An honest contribution exceeds the sum of its update weights only by quantization noise and uneven rows.
 CONTRIBUTION_RMS_MARGIN = 1.5
@@ -64,15 +70,18 @@ def sum_contributions(config: RunConfig, tile: Tile, contributions: Sequence[Con
             values = decode_tile(payload, tile.row_count, tile.column_count, config.contribution_bits)
         except ProtocolError:
             continue
-        total += _clip_rms(values, CONTRIBUTION_RMS_MARGIN * concentration * sum(map(get_update_weight, hop_counts)))
+        weight = math.fsum(map(get_update_weight, hop_counts))
+        total += _clip_rms(values, CONTRIBUTION_RMS_MARGIN * concentration * weight)
         contribution_count += 1
     return total, contribution_count
 
 
 def equilibrate_matrix(values: Floats) -> Floats:
     """Scale the rows, then the columns, to unit norm."""
-    result: Floats = values / (np.sqrt(np.einsum("ij,ij->i", values, values))[:, None] + np.float32(1e-12))
-    result /= np.sqrt(np.einsum("ij,ij->j", result, result)) + np.float32(1e-12)
+    row_norms = np.sqrt(np.array(sum_row_squares(values), np.float32))
+    result: Floats = values / (row_norms[:, None] + np.float32(1e-12))
+    column_squares = create_operations("fp32", "cpu").multiply(np.ones((1, len(result)), np.float32), np.square(result))
+    result /= np.sqrt(column_squares) + np.float32(1e-12)
     return result
 
 
@@ -80,7 +89,8 @@ def orthogonalize_matrix(values: Floats) -> Floats:
     """Equalize the singular values by Newton-Schulz iteration, and scale the result to unit RMS."""
     operations = create_operations("fp32", "cpu")
     is_tall = values.shape[0] > values.shape[1]
-    matrix = operations.import_array(_scale_to_rms(values.T if is_tall else values, 1 / math.sqrt(values.size)))
+    scaled = _scale_to_rms(values, 1 / math.sqrt(values.size))
+    matrix = operations.import_array(scaled.T if is_tall else scaled)
     identity = operations.import_array(np.eye(len(matrix), dtype=np.float32))
     for linear, cubic, quintic in NEWTON_SCHULZ_COEFFICIENTS:
         gram = operations.multiply(matrix, matrix.T)
@@ -95,8 +105,9 @@ def _bound_state(
 ) -> None:
     """Clip a state that another worker may have forged to what honest contributions of this size would produce."""
     # The RMS of a sum of independent updates. A vocabulary tile may lack this step's tokens and have a zero gradient.
-    typical_rms = math.hypot(*(get_update_weight(count) for _, hop_counts in contributions for count in hop_counts))
-    max_rms = MAX_MOMENT_RATIO * max(_measure_rms(total), typical_rms)
+    weights = [get_update_weight(count) for _, hop_counts in contributions for count in hop_counts]
+    typical_rms = math.sqrt(math.fsum(weight * weight for weight in weights))
+    max_rms = MAX_MOMENT_RATIO * max(measure_rms(total), typical_rms)
     state.residual = _clip_rms(state.residual, MAX_PUBLISHED_RMS)
     if config.outer_optimizer != "muon" and tile.kind != "embedding":  # its momentum sums changes of the weights
         max_rms *= _get_change_scale(config, tile) / len(contributions) / (1 - config.momentum)
@@ -121,7 +132,7 @@ def _compute_adam_direction(config: RunConfig, gradient: Floats, state: TileStat
     decay = ADAM_SECOND_MOMENT_DECAY
     numerator = _update_momentum(config, gradient, state)
     state.gradient_rms = np.sqrt(decay * np.square(state.gradient_rms) + (1 - decay) * np.square(gradient))
-    bias_correction = math.sqrt(1 - decay**state.step_count)
+    bias_correction = math.sqrt(1 - math.prod([decay] * min(state.step_count, MAX_BIAS_CORRECTION_STEPS)))
     direction: Floats = numerator * np.float32(bias_correction) / (state.gradient_rms + np.float32(1e-8))
     return direction
 
@@ -158,14 +169,10 @@ def _encode_direction(config: RunConfig, tile: Tile, direction: Floats, state: T
     return payload
 
 
-def _measure_rms(values: Floats) -> float:
-    return math.sqrt(float(np.einsum("ij,ij->", values, values, dtype=np.float64)) / values.size)
-
-
 def _scale_to_rms(values: Floats, rms: float) -> Floats:
-    return values * np.float32(rms / max(_measure_rms(values), 1e-20))
+    return values * np.float32(rms / max(measure_rms(values), 1e-20))
 
 
 def _clip_rms(values: Floats, max_rms: float) -> Floats:
-    rms = _measure_rms(values)
+    rms = measure_rms(values)
     return values if rms <= max_rms else values * np.float32(max_rms / rms)

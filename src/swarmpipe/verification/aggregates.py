@@ -8,7 +8,7 @@ from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.outer import aggregate_tile
 from swarmpipe.optimization.state import decode_state
 from swarmpipe.protocol.audit_messages import TileTask
-from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.encoding import decode, unpack_ids
 from swarmpipe.protocol.work import AggregateInput, AggregateStatement, ContributionStatement
 from swarmpipe.runtime.arrays import Payload
@@ -46,12 +46,11 @@ async def _check_aggregate(
     contributor_ids = unpack_ids(statement.contributor_ids)
     validate_aggregate(statement, task.admitted)
     input_download = fetcher.fetch_range(node_id, statement.inputs_root, len(contributor_ids))
-    roots = [hash_bytes(statement.payload_digest), statement.state_root]
-    roots += [statement.parent_state_root] if statement.parent_state_root else []
-    payload, state, *parent_states = await gather_in_order(fetcher.fetch_chunk(node_id, root) for root in roots)
+    parent_root = statement.parent_state_root
+    parent_state = await fetcher.fetch_chunk(node_id, parent_root) if parent_root else None
     input_chunks = await input_download
 
-    def replay_aggregate() -> tuple[list[AggregateInput], float]:
+    def replay_aggregate() -> tuple[list[AggregateInput], tuple[bytes, bytes], list[bytes]]:
         inputs = [decode(chunk, AggregateInput) for chunk in input_chunks]
         for contributor_id, item in zip(contributor_ids, inputs, strict=True):
             if item.statement.signer_id != contributor_id:
@@ -59,11 +58,17 @@ async def _check_aggregate(
             context.verify_statement(item.statement, ContributionStatement)
             validate_contribution(context.config, tile, statement.round_id, task.admitted[contributor_id], item)
         contributions = [(item.payload, item.hop_counts) for item in inputs]
-        expected = aggregate_tile(context.config, tile, contributions, parent_states[0] if parent_states else None)
-        return inputs, _measure_aggregate_error(context.config, tile, (payload, state), expected)
+        expected = aggregate_tile(context.config, tile, contributions, parent_state)
+        return inputs, expected, [Blob([chunk]).root for chunk in expected]
 
-    inputs, error = await context.replayer.compute(replay_aggregate)
-    await context.check_errors(node_id, f"tile {tile.index}", {"aggregate": error})
+    inputs, expected, expected_roots = await context.replayer.compute(replay_aggregate)
+    roots = [hash_bytes(statement.payload_digest), statement.state_root]
+    if roots != expected_roots:  # the outputs are downloaded only to measure the mismatch
+        payload, state = await gather_in_order(fetcher.fetch_chunk(node_id, root) for root in roots)
+        error = await context.replayer.compute(
+            lambda: _measure_aggregate_error(context.config, tile, (payload, state), expected)
+        )
+        context.report_mismatch(node_id, f"tile {tile.index}", {"aggregate": error})
     return inputs
 
 

@@ -9,7 +9,7 @@ from swarmpipe.compression.activations import measure_tensor_excess
 from swarmpipe.config.run import RunConfig
 from swarmpipe.runtime.arrays import Floats, Payload
 
-# For inexact work, screens and aggregates. Every inexact device gets the bf16 tolerance, whatever its precision.
+# For inexact work and screens. Every inexact device gets the bf16 tolerance, whatever its precision.
 TOLERANCES = {
     "activation": 0.008,
     "activation_row": 0.03,

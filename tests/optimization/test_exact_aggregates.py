@@ -1,0 +1,48 @@
+"""The outer step has the same bits with every build of the kernels and with numpy's baseline instruction set."""
+
+import os
+import subprocess
+import sys
+
+import numpy as np
+
+from swarmpipe.compression.tiles import encode_tile
+from swarmpipe.config.run import create_config
+from swarmpipe.model import hardware
+from swarmpipe.model.layout import create_layout
+from swarmpipe.optimization.outer import aggregate_tile
+from swarmpipe.protocol.blobs import hash_bytes
+
+
+def hash_outer_steps():
+    """Return a digest of three steps of every tile. The last contribution of each step is clipped."""
+    generator, outputs = np.random.default_rng(0), []
+    for optimizer in ("muon", "nesterov"):
+        config = create_config({"model": "tiny", "stage_count": 2, "norm_gains": True, "outer_optimizer": optimizer})
+        for tile in (tile for index in range(2) for tile in create_layout(config, index).tiles):
+            state = None
+            for _ in range(3):
+                values = generator.integers(-99, 100, (3, tile.row_count, tile.column_count)).astype(np.float32)
+                values /= np.array([70, 50, 0.3], np.float32)[:, None, None]
+                contributions = [(encode_tile(item, config.contribution_bits), [1, 3]) for item in values]
+                payload, state = aggregate_tile(config, tile, contributions, state)
+                outputs += [payload, state]
+    return hash_bytes(b"".join(outputs)).hex()
+
+
+def test_outer_step_does_not_depend_on_the_kernel_build(monkeypatch):
+    expected = hash_outer_steps()
+    for name in hardware.list_instruction_sets():
+        monkeypatch.setattr(hardware, "list_instruction_sets", lambda name=name: [name, "portable"])
+        assert hash_outer_steps() == expected, name
+
+
+def test_outer_step_does_not_depend_on_the_vector_extensions_of_numpy():
+    extensions = np.show_config(mode="dicts")["SIMD Extensions"].get("found", [])
+    environment = os.environ | {"NPY_DISABLE_CPU_FEATURES": " ".join(extensions)}
+    output = subprocess.check_output([sys.executable, __file__], env=environment, text=True)
+    assert output.strip() == hash_outer_steps()
+
+
+if __name__ == "__main__":
+    print(hash_outer_steps())

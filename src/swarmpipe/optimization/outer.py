@@ -79,7 +79,7 @@ def sum_contributions(config: RunConfig, tile: Tile, contributions: Sequence[Con
 def equilibrate_matrix(values: Floats) -> Floats:
     """Scale the rows, then the columns, to unit norm."""
     row_norms = np.sqrt(np.array(sum_row_squares(values), np.float32))
-    result: Floats = values / (row_norms[:, None] + np.float32(1e-12))
+    result: Floats = np.divide(values, row_norms[:, None] + np.float32(1e-12))
     column_squares = create_operations("fp32", "cpu").multiply(np.ones((1, len(result)), np.float32), np.square(result))
     result /= np.sqrt(column_squares) + np.float32(1e-12)
     return result

@@ -17,7 +17,6 @@ from swarmpipe.transport.stream import Stream
 
 FRAGMENT_S = 0.004  # the longest wait of a CONTROL frame behind a fragment, down to MIN_FRAGMENT_BYTES
 MIN_FRAGMENT_BYTES = 1400
-MIN_WEIGHTED_FRAGMENT_BYTES = 64  # holds a frame header
 FRAME_OVERHEAD_BYTES = 512  # counted for each queued frame, so that the byte limits also bound the frame count
 WRITE_BYTES = 32 * 1024  # the largest write to an unshaped socket
 SHAPED_WRITE_BYTES = 256 * 1024
@@ -45,7 +44,7 @@ class Outbox:
 
 
 class Frame:
-    __slots__ = ("body", "header", "offset", "outbox", "priority", "weight")
+    __slots__ = ("body", "header", "offset", "outbox", "padding_size", "priority")
 
     def __init__(self, outbox: Outbox, priority: int, header: bytes, body: bytes, weight: float) -> None:
         self.outbox = outbox
@@ -53,17 +52,18 @@ class Frame:
         self.header = header  # empty once the first fragment has left
         self.body = body
         self.offset = 0
-        self.weight = weight  # see Link.get_frame_weight
+        # Bytes that occupy the uplink before the body does, and are never written; see Link.get_frame_weight.
+        self.padding_size = int((weight - 1) * len(body))
 
     @property
     def remaining_size(self) -> int:
-        return int(self.weight * (len(self.body) - self.offset))
+        return self.padding_size + len(self.body) - self.offset
 
-    def get_fragment_size(self, rate: float | None) -> int:
-        if rate is None:
-            return MAX_FRAGMENT_BYTES
-        size = int(max(MIN_FRAGMENT_BYTES, rate * FRAGMENT_S) / self.weight)
-        return max(MIN_WEIGHTED_FRAGMENT_BYTES, min(MAX_FRAGMENT_BYTES, size))
+
+def _get_fragment_size(rate: float | None) -> int:
+    if rate is None:
+        return MAX_FRAGMENT_BYTES
+    return min(MAX_FRAGMENT_BYTES, max(MIN_FRAGMENT_BYTES, int(rate * FRAGMENT_S)))
 
 
 class Scheduler:
@@ -243,18 +243,21 @@ class Scheduler:
         write_bytes = SHAPED_WRITE_BYTES if is_shaped else WRITE_BYTES
         deadline = now + TIMER_RESOLUTION_S
         while self._free_at <= deadline and (frame := self._select_frame()) is not None:
+            if frame.padding_size > 0 and rate is not None:
+                padding_size = min(frame.padding_size, max(MIN_FRAGMENT_BYTES, int(rate * FRAGMENT_S)))
+                frame.padding_size -= padding_size
+                self._charge_uplink(frame.priority, padding_size, rate)
+                if frame.padding_size:
+                    continue
             outbox, body, start = frame.outbox, memoryview(frame.body), frame.offset
-            records, fragment_bytes = [], frame.get_fragment_size(rate)
+            records, fragment_bytes = [], _get_fragment_size(rate)
             while True:
                 stop = min(len(body), frame.offset + fragment_bytes - len(frame.header))
                 record = outbox.stream.encrypt(encode_fragment(frame.priority, frame.header, body[frame.offset : stop]))
                 records.append(record)
                 self._count_bytes(outbox, frame.offset - stop)
-                charged_size = len(record) + int((frame.weight - 1) * (stop - frame.offset))
-                self._update_credits(frame.priority, charged_size)
+                self._charge_uplink(frame.priority, len(record), rate)
                 frame.header, frame.offset = b"", stop
-                if rate is not None:
-                    self._free_at += get_wire_size(charged_size) / rate
                 if stop == len(body):
                     self._remove_frame(frame)
                     break
@@ -263,7 +266,9 @@ class Scheduler:
                     break
             self._write_records(outbox, b"".join(records))
 
-    def _update_credits(self, priority: int, byte_count: int) -> None:
+    def _charge_uplink(self, priority: int, byte_count: int, rate: float | None) -> None:
+        if rate is not None:
+            self._free_at += get_wire_size(byte_count) / rate
         for sharing, credit in self._credits.items():
             if priority == sharing:
                 self._credits[sharing] = max(credit - 2 * byte_count, -2 * max(byte_count, MAX_FRAGMENT_BYTES))
@@ -278,10 +283,10 @@ class Scheduler:
     def _schedule_wakeup(self, now: float, rate: float | None) -> None:
         while (frame := self._select_frame()) is not None:
             wake_at = now if rate is None else self._free_at
-            if rate is not None and self._link is not None:
-                leading_bytes = len(frame.body) - frame.offset - frame.get_fragment_size(rate)
-                if leading_bytes > 0:  # wake when the last fragment has begun
-                    wake_at += min(SHAPED_BATCH_S, get_wire_size(frame.remaining_size) / rate)
+            if rate is not None and self._link is not None and frame.remaining_size > _get_fragment_size(rate):
+                wake_at += min(
+                    SHAPED_BATCH_S, get_wire_size(frame.remaining_size) / rate
+                )  # its last fragment has begun
             if wake_at > now + TIMER_RESOLUTION_S:
                 if self._timer is None or wake_at < self._wake_at:
                     if self._timer is not None:

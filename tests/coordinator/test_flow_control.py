@@ -72,7 +72,8 @@ def test_window_is_bounded_and_does_not_grow_unused():
     bounded, unused = QueueingSwarm(4, 3, 0.01, 1.0, max_window_size=20), QueueingSwarm(4, 3, 0.01, 1.0)
     bounded.settle()
     unused.settle(window_usage=0.2)
-    assert [swarm.controller.create_message(0).window_size for swarm in (bounded, unused)] == pytest.approx([20, 6])
+    actual = [swarm.controller.create_message(0).window_size for swarm in (bounded, unused)]
+    assert actual == pytest.approx([20, 0.2 * 6]), "the first window is the number of microbatches in flight"
 
 
 @pytest.mark.parametrize("false_report", [PipelineReport(1e6, 1e6, 1.0, 1e6), PipelineReport(1e-9, 1e-9, 0.0, 1e-9)])

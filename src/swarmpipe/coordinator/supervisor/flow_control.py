@@ -47,7 +47,7 @@ class FlowController:
         for index, status in statuses.items():
             previous = self._utilizations.get(index, status.traffic.utilization)
             self._utilizations[index] = previous + weight * (status.traffic.utilization - previous)
-        window_size = self.window_size or max(1.0, first.window_size * len(self._shares))
+        window_size = self.window_size or max(1.0, first.window_size * first.window_usage * len(self._shares))
         queue_s, utilization = sum(item.traffic.queue_s for item in statuses.values()), max(self._utilizations.values())
         service_s = sum(status.traffic.service_s for status in statuses.values())
         if config.queue_factor is None:

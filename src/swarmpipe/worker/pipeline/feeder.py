@@ -3,6 +3,7 @@
 import math
 from collections import deque
 
+from swarmpipe.model.layout import get_block_indices
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.protocol.session_messages import FlowControl, Leases, RequestLeases
@@ -21,6 +22,9 @@ LEASE_TIMEOUT_S = 5.0
 RETRY_DELAY_S = 0.3
 RETURN_QUANTILE = 0.95  # the cutoff waits for this share of the last microbatches of a version; journal/step-timing.md
 PACING_GAIN = 1.25  # of the rate at which the window turns over
+# Until it has its share of the window, a replica feeds this share of what it would sustain in a middle stage. Unpaced,
+# a window enters at 4 to 8 times the capacity, while new nodes' audits lower that; journal/operating-point.md.
+STARTUP_UTILIZATION = 0.5
 
 
 class Feeder:
@@ -32,7 +36,9 @@ class Feeder:
         self._hops = hops
         self._leases: deque[tuple[Ticket, bytes]] = deque()
         self._request_time = 0.0  # the earliest for the next RequestLeases; infinite while one is unanswered
-        self._release_time = 0.0  # the earliest for the next microbatch
+        self._release_time = 0.0  # of the latest microbatch, as scheduled
+        self._is_window_assigned = False
+        self._block_ratio = len(get_block_indices(state.config, 1)) / len(get_block_indices(state.config, 0))
         self._return_delays = RecentQuantile(RETURN_QUANTILE)
 
     @property
@@ -43,7 +49,7 @@ class Feeder:
         return max((self._state.now - item.start_time for item in self._state.open_hops.values()), default=0.0)
 
     def handle_flow_control(self, message: FlowControl) -> None:
-        self.window_size = message.window_size
+        self.window_size, self._is_window_assigned = message.window_size, True
 
     def handle_closed_hop(self, open_hop: OpenHop, is_lost: bool) -> None:
         state = self._state
@@ -69,21 +75,29 @@ class Feeder:
                     ticket.batch_id, tokens, hash_bytes(tokens), ticket.lease_step, pack_ids([state.replica.node_id])
                 )
                 self._hops.start_hop(OpenHop(hop, ticket, state.now))
-                interval_s = self.round_trip.value / (PACING_GAIN * self.window_size)
-                self._release_time = max(self._release_time, state.now - interval_s) + interval_s
+                interval_s = self._get_release_interval_s()
+                self._release_time = max(self._release_time + interval_s, state.now - interval_s)
         if state.now < self._request_time:
             state.request_tick(self._request_time)
         elif count := self._count_needed_leases():
             self._request_time = math.inf
             state.effects.append(Call(None, RequestLeases(count), Leases, LEASE_TIMEOUT_S, self._handle_leases))
 
+    def _get_release_interval_s(self) -> float:
+        state = self._state
+        if self._is_window_assigned and self.round_trip.sample_count:
+            return self.round_trip.value / (PACING_GAIN * self.window_size)
+        hop_s = state.statistics.compute_s or 4 * state.statistics.forward_time.value
+        return self._block_ratio * hop_s / STARTUP_UTILIZATION
+
     def _can_start(self) -> bool:
         state = self._state
-        has_slot = len(state.open_hops) < self.window_size and len(state.queued_hops) < MAX_LOCAL_QUEUE
+        max_queued_count = MAX_LOCAL_QUEUE if state.statistics.forward_time.sample_count else 1
+        has_slot = len(state.open_hops) < self.window_size and len(state.queued_hops) < max_queued_count
         if not (has_slot and self._leases and state.router.successors):
             return False
         excess_s = state.replica.get_upload_backlog_s() - max(0.02, MAX_LOCAL_QUEUE * state.service_s)
-        excess_s = max(excess_s, self._release_time - state.now)
+        excess_s = max(excess_s, self._release_time + self._get_release_interval_s() - state.now)
         if excess_s > 0:
             state.request_tick(state.now + max(0.001, excess_s))
         return excess_s <= 0

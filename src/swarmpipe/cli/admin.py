@@ -86,6 +86,13 @@ def add_commands(subparsers: Subparsers) -> None:
     parser.add_argument("--output-directory", metavar="DIR", type=Path, required=True)
     parser.set_defaults(run=run_replace_coordinator)
 
+    parser = add_command(commands, "add-supervisor", "create the directory of a process that supervises some stages")
+    parser.add_argument("coordinator", metavar="COORDINATOR", type=Path, help="the directory of any coordinator")
+    parser.add_argument("--index", metavar="N", type=parse_index, required=True, help="a used one replaces that host")
+    parser.add_argument("--address", metavar="HOST:PORT", required=True, help="at which volunteers reach it")
+    parser.add_argument("--output-directory", metavar="DIR", type=Path, required=True)
+    parser.set_defaults(run=run_add_supervisor)
+
 
 def run_pause(arguments: argparse.Namespace) -> None:
     from swarmpipe.runlog.entries import PauseChanged
@@ -245,6 +252,16 @@ def run_restore(arguments: argparse.Namespace) -> None:
     restore_run(backup, run_file, arguments.log, arguments.output_directory, print)
     print("The run has new keys, so volunteers need new invites and empty directories.")
     print(describe_startup(arguments.output_directory))
+
+
+def run_add_supervisor(arguments: argparse.Namespace) -> None:
+    from swarmpipe.operations.provisioning import add_supervisor_host
+    from swarmpipe.runlog.lab_directories import parse_address
+
+    directory = arguments.output_directory
+    add_supervisor_host(arguments.coordinator, arguments.index, parse_address(arguments.address), directory)
+    print(f"Created {directory}. It holds the run's secret; copy it to {arguments.address}, open that port, and run:")
+    print(f"  swarmpipe supervisor {directory}")
 
 
 def run_replace_coordinator(arguments: argparse.Namespace) -> None:

@@ -1,4 +1,4 @@
-"""The long-running processes of the lab: `coordinator`, `referee` and `relay`."""
+"""The long-running processes of the lab: `coordinator`, `supervisor`, `referee` and `relay`."""
 
 import argparse
 from pathlib import Path
@@ -10,16 +10,18 @@ def add_commands(subparsers: Subparsers) -> None:
     parsers = {}
     for name, summary, run in [
         ("coordinator", "run a coordinator, with the dashboard and metrics", run_coordinator),
+        ("supervisor", "run a process that takes stages over from the coordinators of a large run", run_supervisor),
         ("referee", "run the referee, which replays disputed work and scores held-out data", run_referee),
         ("relay", "run a relay for workers without an inbound port", run_relay),
     ]:
         parser = parsers[name] = add_command(subparsers, name, summary)
-        parser.add_argument("directory", metavar="DIR", type=Path, help=f"a {name} directory that `init` created")
+        creator = "admin add-supervisor" if name == "supervisor" else "init"
+        parser.add_argument("directory", metavar="DIR", type=Path, help=f"a {name} directory that `{creator}` created")
         parser.add_argument(
             "--listen-host", metavar="HOST", help="(default: all interfaces, or loopback if its address is loopback)"
         )
         parser.set_defaults(run=run)
-    for name in ("coordinator", "referee"):
+    for name in ("coordinator", "supervisor", "referee"):
         parsers[name].add_argument(
             "--dataset", metavar="DIR|URL", help="this machine's copy, with heldout/ (default: as in the configuration)"
         )
@@ -51,6 +53,13 @@ def run_coordinator(arguments: argparse.Namespace) -> None:
     private, public = (text and parse_address(text) for text in (arguments.dashboard, arguments.public_dashboard))
     options = (arguments.listen_host, private, public, arguments.dataset)
     run_until_signal(lambda: lab_processes.run_coordinator(arguments.directory, *options))
+
+
+def run_supervisor(arguments: argparse.Namespace) -> None:
+    from swarmpipe.operations.lab_processes import run_supervisor_host
+    from swarmpipe.runtime.signals import run_until_signal
+
+    run_until_signal(lambda: run_supervisor_host(arguments.directory, arguments.listen_host, arguments.dataset))
 
 
 def run_referee(arguments: argparse.Namespace) -> None:

@@ -11,17 +11,18 @@ from typing import Any
 
 from swarmpipe.coordinator.leader.decisions import Proposal, is_step_empty
 from swarmpipe.coordinator.leader.election import propose_roles
+from swarmpipe.coordinator.leader.host_table import HostTable
 from swarmpipe.coordinator.leader.service import LeaderService
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
 from swarmpipe.coordinator.supervisor.service import SupervisorService
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.mixture import Mixture, create_mix
-from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
+from swarmpipe.protocol.contact import COORDINATORS, FIRST_COORDINATOR_ID
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
-from swarmpipe.runlog.messages import LogAdvanced, StageStatus
-from swarmpipe.runlog.replica import LogReplica
+from swarmpipe.runlog.messages import AnnounceHost, CurrentEntries, LogAdvanced, ReadCurrentLog, StageStatus
+from swarmpipe.runlog.replica import READ_LIMIT, LogReplica
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
@@ -31,12 +32,13 @@ from swarmpipe.storage.etcd_log import EtcdLog, EtcdTls
 from swarmpipe.storage.files import lock_directory
 from swarmpipe.storage.log import OrderedLog
 from swarmpipe.storage.sqlite_log import SqliteLog
-from swarmpipe.transport.endpoint import Endpoint
+from swarmpipe.transport.endpoint import Connection, Endpoint
 from swarmpipe.transport.link import Link
 
 LOG_FILE_NAME = "log.sqlite"
 ANNOUNCE_INTERVAL_S = 0.4
 QUORUM_TIMEOUT_S = 6.0  # longer than an election in etcd
+MAX_CURRENT_LOG_AGE_S = 2.0
 FIRST_ELECTION_WAIT_S = 5.0
 ROLE_REBALANCE_INTERVAL_S = 30.0
 MAX_CONNECTIONS = 50_000
@@ -162,6 +164,11 @@ class Coordinator:
             self.lab, self.state, self.endpoint, self.mixture, statuses, leader, self.events
         )
         self.replica.listeners += [self._record_entry, leader.handle_entry, supervisors.handle_entry]
+        self._hosts = HostTable(state.supervisor_hosts)
+        self.endpoint.register(ReadCurrentLog, self._handle_host_read, COORDINATORS)
+        self.endpoint.register(
+            AnnounceHost, lambda c, m: self._hosts.record_announcement(m.contact, c.peer.generation), COORDINATORS
+        )
         tasks = TaskSet()
         for coroutine in (leader.run(), supervisors.run(), supervisors.refill_leases(), self._follow_log(supervisors)):
             tasks.spawn_service(coroutine)
@@ -170,6 +177,17 @@ class Coordinator:
         for start_service in self.on_start:
             tasks.spawn(start_service(self))
         await tasks.run()
+
+    async def _handle_host_read(self, connection: Connection, message: ReadCurrentLog) -> CurrentEntries:
+        if rejection := self._hosts.find_rejection(connection.peer.node_id, connection.peer.generation):
+            return CurrentEntries([], rejection)
+        if message.is_linearizable:
+            await self.log.catch_up()
+        elif (log_age_s := time.monotonic() - self.log_read_time) > MAX_CURRENT_LOG_AGE_S:
+            raise UnavailableError(f"coordinator {self.index} has not read the log for {log_age_s:.0f} s")
+        if message.start >= self.replica.entry_count:
+            return CurrentEntries([])
+        return CurrentEntries(await asyncio.to_thread(self.replica.archive.read_entries, message.start, READ_LIMIT))
 
     def _set_log_error(self, reason: str) -> None:
         if reason not in ("", self.log_error):
@@ -217,6 +235,7 @@ class Coordinator:
                     archived_counts = await self.log.log.announce(self.index, self.replica.entry_count)
                     # A busy coordinator can miss announcements. Moving its stages would overload the next one.
                     self.live_indices = sorted(archived_counts.keys() | supervisors.list_reporting_indices())
+                    self._hosts.record_poll()
                     is_complete = len(archived_counts) == len(self.lab.description.coordinators)
                     may_elect = (
                         is_complete
@@ -230,7 +249,7 @@ class Coordinator:
     async def _maintain_roles(self, archived_counts: list[int]) -> None:
         def propose() -> Proposal | None:
             may_rebalance = time.monotonic() > self._role_change_time + ROLE_REBALANCE_INTERVAL_S
-            entry = propose_roles(self.state, self.index, self.live_indices, may_rebalance)
+            entry = propose_roles(self.state, self.index, self.live_indices, may_rebalance, self._hosts.list_contacts())
             return (entry, []) if entry else None
 
         if propose() and await self.log.append(propose):

@@ -120,6 +120,8 @@ class ReplicatedLog:
                 self._endpoint.send(peer, LogAdvanced())
             with _translate_disk_errors():
                 await self.replica.extend(index, [data])
+            for host in self.replica.state.supervisor_hosts if self.replica.state else ():  # they read the archive
+                self._endpoint.send(host, LogAdvanced())
             return entry
 
     async def compact(self, archived_counts: Sequence[int]) -> None:

@@ -11,6 +11,7 @@ from swarmpipe.dashboard.alerts import list_alerts
 from swarmpipe.dashboard.observations import Observations
 from swarmpipe.dashboard.status import CoordinatorRow, LeaderboardRow, PathScoreRow, ReplicaCell, RunStatus, StageRow
 from swarmpipe.ledger.statements import AccountRow, create_node_rows, sum_by_account
+from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, get_supervisor_host_index
 from swarmpipe.runlog.messages import StageStatus, StageTraffic
 from swarmpipe.runlog.progress import StepPoint
 from swarmpipe.runlog.state import RunState
@@ -65,6 +66,15 @@ class StatusCollector:
                     state.supervisor_indices.count(index),
                 )
                 for index, contact in enumerate(observations.coordinators)
+            ],
+            supervisor_hosts=[
+                CoordinatorRow(
+                    get_supervisor_host_index(host.node_id),
+                    f"{host.host}:{host.port}",
+                    False,
+                    state.supervisor_indices.count(host.node_id - FIRST_COORDINATOR_ID),
+                )
+                for host in state.supervisor_hosts
             ],
             stages=stages,
             flag_count=len(state.flags),

@@ -126,6 +126,7 @@ class RunStatus(msgspec.Struct, kw_only=True):
     admitted_node_count: int
     credit: dict[str, int]  # by state
     coordinators: list[CoordinatorRow]
+    supervisor_hosts: list[CoordinatorRow] = []  # the live ones
     stages: list[StageRow]
     flag_count: int
     open_appeal_count: int

@@ -18,6 +18,7 @@ def render_status(status: RunStatus) -> str:
     losses = [f"{loss:.4f} held out at step {step:,}" for step, loss in status.heldout_losses[-1:]]
     losses += [] if status.training_loss is None else [f"{status.training_loss:.4f} in training"]
     coordinators = [row.address + (" (leader)" if row.is_leader else "") for row in status.coordinators]
+    hosts = [f"{row.address} ({row.stage_count} stages)" for row in status.supervisor_hosts]
     summary = [
         ("run", f"{status.model}, {len(status.stages)} stages"),
         ("step", progress),
@@ -28,6 +29,7 @@ def render_status(status: RunStatus) -> str:
         ("workers", f"{status.worker_count:,} connected, {status.admitted_node_count:,} admitted"),
         ("credit", ", ".join(f"{amount:,} {state}" for state, amount in status.credit.items())),
         ("coordinators", ", ".join(coordinators)),
+        *([("supervisors", ", ".join(hosts))] if hosts else []),
         ("flags", f"{status.flag_count:,}; open appeals: {status.open_appeal_count:,}"),
         *(
             ("", escape_text(f"node {flag.node_id} of {flag.account}: {flag.reason}"))

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings, open_log
+from swarmpipe.coordinator.supervisor_host import SupervisorHost, SupervisorHostSettings
 from swarmpipe.dashboard.server import serve_dashboard
 from swarmpipe.operations.backup import RESTORED_MARKER_NAME, refill_log
 from swarmpipe.operations.etcd_files import get_client_tls, get_client_url, get_listen_host
@@ -24,6 +25,8 @@ REFILL_RETRY_DELAY_S = 1.0
 
 def get_own_contact(lab: LabDirectory) -> Contact:
     description = lab.description
+    if description.supervisor_host:
+        return description.supervisor_host
     contacts = [*description.coordinators, description.referee, *description.relays]
     return next(contact for contact in contacts if contact.node_id == lab.credentials.peer.node_id)
 
@@ -36,7 +39,7 @@ def select_listen_host(lab: LabDirectory, listen_host: str | None) -> str:
     """Return the interface for this directory's process, and log it."""
     contact = get_own_contact(lab)
     listen_host = listen_host or get_listen_host(contact.host)
-    log_line(f"starting the {lab.credentials.peer.role} on {format_address(listen_host or '*', contact.port)}")
+    log_line(f"starting the {lab.role} on {format_address(listen_host or '*', contact.port)}")
     return listen_host
 
 
@@ -74,6 +77,28 @@ async def run_coordinator(
             await coordinator.run()
         finally:
             log_task.cancel()
+
+
+async def run_supervisor_host(directory: Path, listen_host: str | None, dataset: str | None) -> None:
+    listen_host = select_listen_host(LabDirectory.open(directory, "supervisor"), listen_host)
+    host = SupervisorHost(SupervisorHostSettings(directory=directory, listen_host=listen_host, dataset=dataset))
+
+    async def log_changes() -> None:
+        logged_condition = ""
+        while True:
+            await asyncio.sleep(STATE_POLL_INTERVAL_S)
+            if host.is_log_current and host.supervisors:
+                condition = f"supervising stages {sorted(host.supervisors.supervisors)}"
+            else:
+                condition = f"catching up with the log; latest error: {host.log_error or 'none'}"
+            if condition != logged_condition:
+                log_line(logged_condition := condition)
+
+    log_task = asyncio.create_task(log_changes())
+    try:
+        await host.run()
+    finally:
+        log_task.cancel()
 
 
 def _report_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:

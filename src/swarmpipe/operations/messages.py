@@ -6,6 +6,7 @@ import msgspec
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.mix_records import DatasetRecord
+from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Message
 from swarmpipe.protocol.session_messages import RunPhase
 from swarmpipe.protocol.work import Digest
@@ -25,6 +26,7 @@ class InviteUsage(Message, frozen=True):
 class Roster(Message, frozen=True):
     invites: list[InviteUsage]
     flags: list[Flag]
+    supervisor_hosts: list[Contact] = []
 
 
 class GetProgress(Message, frozen=True):

@@ -8,6 +8,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+import msgspec
+
 from swarmpipe.operations.etcd_files import (
     ETCD_DIRECTORY_NAME,
     EtcdAuthority,
@@ -16,16 +18,25 @@ from swarmpipe.operations.etcd_files import (
     get_peer_url,
     write_etcd_files,
 )
-from swarmpipe.operations.run_file import RunFile
-from swarmpipe.protocol.contact import Contact, Role
+from swarmpipe.operations.run_file import RunFile, check_dialable
+from swarmpipe.protocol.contact import (
+    FIRST_RELAY_ID,
+    FIRST_WORKER_ID,
+    MAX_SUPERVISOR_HOST_COUNT,
+    Contact,
+    Role,
+    get_supervisor_host_id,
+)
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.replication.initial_step import store_initial_weights
 from swarmpipe.runlog.lab_directories import (
     AUTHORITY_DIRECTORY_NAME,
     DESCRIPTION_FILE_NAME,
     SECRET_FILE_NAME,
+    Address,
     LabDirectory,
     create_lab_directories,
+    format_address,
 )
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.etcd_client import EtcdClient
@@ -84,8 +95,26 @@ def issue_credentials(coordinator: LabDirectory, contact: Contact, role: Role, d
     """The generation is the time, so a new key needs no access to the log and outranks every retired one."""
     authority, seed = coordinator.load_authority(), secrets.token_bytes(32)
     public_key = Signer(contact.node_id, seed).public_key
-    certificate_pem = authority.issue(public_key, contact.node_id, role, generation=time.time_ns() // 10**6)
+    certificate_pem = authority.issue(public_key, contact.node_id, role, generation=int(1000 * time.time()))
     Credentials.save(directory, seed, certificate_pem, authority.certificate_pem)
+
+
+def add_supervisor_host(coordinator_directory: Path, index: int, address: Address, output_directory: Path) -> None:
+    """Write the directory of a supervisor host. The coordinators learn of it when it starts."""
+    coordinator = LabDirectory.open(coordinator_directory, "coordinator")
+    description, contact = coordinator.description, Contact(get_supervisor_host_id(index), *address)
+    host_count = min(MAX_SUPERVISOR_HOST_COUNT, FIRST_WORKER_ID - FIRST_RELAY_ID - len(description.relays))
+    if index >= host_count:
+        raise UserError(f"index={index} must be below {host_count}")
+    check_dialable(contact.host)
+    if address in [(other.host, other.port) for other in (*description.coordinators, description.referee)]:
+        raise UserError(f"address {format_address(*address)} belongs to another process of the lab")
+    with create_output_directory(output_directory) as directory:
+        issue_credentials(coordinator, contact, "coordinator", directory)
+        description = msgspec.structs.replace(description, supervisor_host=contact)
+        write_durably(directory / DESCRIPTION_FILE_NAME, [msgspec.json.format(msgspec.json.encode(description))])
+        secret = (coordinator_directory / SECRET_FILE_NAME).read_bytes()
+        write_durably(directory / SECRET_FILE_NAME, [secret], private=True)
 
 
 async def replace_coordinator(survivor_directory: Path, index: int, output_directory: Path) -> None:

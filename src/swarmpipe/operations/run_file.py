@@ -141,6 +141,11 @@ def check_config(config: RunConfig) -> None:
         )
 
 
+def check_dialable(host: str) -> None:
+    if host in ("0.0.0.0", "::"):
+        raise UserError(f"host={host!r} cannot be dialled; give the name or address that volunteers reach")
+
+
 def _check_addresses(run_file: RunFile) -> None:
     coordinator_count = len(run_file.coordinators)
     if coordinator_count not in (1, 3, 5):
@@ -149,8 +154,7 @@ def _check_addresses(run_file: RunFile) -> None:
     offsets = (ETCD_CLIENT_PORT_OFFSET, ETCD_PEER_PORT_OFFSET, DASHBOARD_PORT_OFFSET)
     addresses += [(host, port + offset) for host, port in run_file.coordinators for offset in offsets]
     for (host, port), use_count in Counter(addresses).items():
-        if host in ("0.0.0.0", "::"):
-            raise UserError(f"host={host!r} cannot be dialled; give the name or address that volunteers reach")
+        check_dialable(host)
         if use_count > 1 or port > 65535:
             raise UserError(
                 f"address {format_address(host, port)} is {'used twice' if use_count > 1 else 'out of range'}; "

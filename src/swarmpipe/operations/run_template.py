@@ -115,6 +115,7 @@ def render_run_file(
         f"dataset = {_format_value(dataset)}",
         "# Addresses as volunteers reach them. Prefer DNS names: a replacement machine must keep the address.",
         "# 1 coordinator uses SQLite. 3 or 5 use etcd. etcd and the dashboard take the three ports after each one's.",
+        "# Beyond about 4,000 workers, `swarmpipe admin add-supervisor` spreads their load over more processes.",
         f"coordinators = {_format_value(coordinators)}",
         f"referee = {_format_value(referee)}",
         "# Without a relay, every worker needs an open inbound port.",

@@ -62,11 +62,11 @@ class RunLocation:
         return Archive(max(self.archive_paths, key=_count_entries), read_only=True)
 
     def _is_follower_directory(self) -> bool:
-        """Return whether this is the directory of the referee, or of one coordinator among several."""
+        """Return whether this directory is a referee's, a supervisor host's, or one of several coordinators'."""
         if not Credentials.is_stored(Path(self.name)):
             return False
         lab = LabDirectory.open(Path(self.name))
-        return lab.credentials.peer.role == "referee" or len(lab.description.coordinators) > 1
+        return lab.role in ("referee", "supervisor") or len(lab.description.coordinators) > 1
 
     async def _copy_live_log(self, client: AdminClient) -> Archive:
         archive = Archive(self.require_live().admin.path / LOG_CACHE_FILE_NAME)

@@ -116,7 +116,7 @@ class OperatorService:
             InviteUsage(invite, node_counts[invite.account], invite_id in state.revoked_invite_ids)
             for invite_id, invite in state.invites.items()
         ]
-        return Roster(invites, list(state.flags.values()))
+        return Roster(invites, list(state.flags.values()), state.supervisor_hosts)
 
     async def _describe_run(self, connection: Connection, request: DescribeRun) -> RunOffer:
         state, invite_id = self._coordinator.state, hash_bytes(request.token)

@@ -15,6 +15,8 @@ REFEREE_ID = 20
 ADMIN_ID = 21
 FIRST_RELAY_ID = 30
 FIRST_WORKER_ID = 100
+# Supervisor hosts count down from the workers' ids, and their certificates have the role "coordinator".
+MAX_SUPERVISOR_HOST_COUNT = 32
 
 # "open" accepts inbound connections; "punchable" is behind a port-preserving NAT; "relayed" behind a symmetric one.
 Reachability = Literal["open", "punchable", "relayed"]
@@ -28,3 +30,11 @@ class Contact(msgspec.Struct, frozen=True, array_like=True):
     port: int
     reachability: Reachability = "open"
     relay: "Contact | None" = None
+
+
+def get_supervisor_host_id(index: int) -> int:
+    return FIRST_WORKER_ID - 1 - index
+
+
+def get_supervisor_host_index(node_id: int) -> int:
+    return FIRST_WORKER_ID - 1 - node_id

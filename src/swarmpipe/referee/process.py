@@ -14,7 +14,7 @@ from swarmpipe.model.evaluation import compute_heldout_loss, count_evaluated_seq
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import configure_process
 from swarmpipe.protocol.audit_messages import AuditAssignment, AuditReport
-from swarmpipe.protocol.contact import COORDINATORS, FIRST_COORDINATOR_ID, Contact
+from swarmpipe.protocol.contact import COORDINATORS
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks, Message
 from swarmpipe.protocol.referee_messages import (
@@ -75,7 +75,7 @@ class Referee:
         self.link = link
         self.lab = LabDirectory.open(settings.directory, "referee")
         self._cpu_seconds: defaultdict[str, float] = defaultdict(float)
-        self._task_supervisors: dict[tuple[bytes, bytes], Contact] = {}  # by the id and content of each running task
+        self._task_supervisors: dict[tuple[bytes, bytes], int] = {}  # by the id and content of each running task
         self._path_scores: dict[int, float] = {}
         self._audited_steps: dict[
             int, list[int]
@@ -157,7 +157,7 @@ class Referee:
         endpoint.register(FetchEvidence, lambda _, request: service.read_evidence(request), ["admin"], Priority.BULK)
         endpoint.register(ListSteps, self._handle_step_list, ["coordinator", "admin"])
         endpoint.register(FetchChunks, self._handle_fetch, ["worker", "admin"], Priority.BULK)
-        for contact in self.lab.description.coordinators:
+        for contact in state.list_supervisor_contacts(self.lab.description.coordinators).values():
             endpoint.send(contact, RefereeStarted())
         for stage in self._stages:
             self._tasks.spawn_service(self._follow_stage(stage))
@@ -178,14 +178,15 @@ class Referee:
         """A task that a new supervisor assigns again is not repeated. Its verdict goes to that supervisor."""
         key, coordinators = (assignment.task_id, encode(assignment.task)), self.lab.description.coordinators
         is_running = key in self._task_supervisors
-        self._task_supervisors[key] = coordinators[connection.peer.node_id - FIRST_COORDINATOR_ID]
+        self._task_supervisors[key] = connection.peer.node_id
 
         async def verify_and_report() -> None:
             try:
                 with contextlib.suppress(OSError):  # no flag without evidence on disk; the supervisor retries
                     verdict = await self._service.verify_assignment(assignment)
                     report = AuditReport(assignment.task_id, assignment.stage_index, verdict)
-                    self.endpoint.send(self._task_supervisors[key], report)
+                    if contact := self._state.list_supervisor_contacts(coordinators).get(self._task_supervisors[key]):
+                        self.endpoint.send(contact, report)
             finally:
                 del self._task_supervisors[key]
 
@@ -229,8 +230,8 @@ class Referee:
             await asyncio.sleep(POLL_INTERVAL_S)
 
     def _send_to_supervisor(self, stage_index: int, message: Message) -> None:
-        if indices := self._state.supervisor_indices:
-            self.endpoint.send(self.lab.description.coordinators[indices[stage_index]], message)
+        if contact := self._state.find_supervisor(stage_index, self.lab.description.coordinators):
+            self.endpoint.send(contact, message)
 
     async def _follow_log(self) -> None:
         while True:

@@ -6,6 +6,7 @@ import msgspec
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.mix_records import DatasetRecord
+from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.runlog.appeals import Appeal
 from swarmpipe.runtime.errors import ProtocolError, UserError
@@ -180,7 +181,8 @@ class RolesAssigned(BaseEntry, frozen=True):
     """Elects the leader and the supervisors. The previous leader's next append fails, because this took its index."""
 
     leader_index: int
-    supervisor_indices: list[int]
+    supervisor_indices: list[int]  # by stage: the node id of a coordinator or a host, minus FIRST_COORDINATOR_ID
+    supervisor_hosts: list[Contact] = []  # the live ones
 
 
 class RunStarted(BaseEntry, frozen=True):

@@ -4,6 +4,7 @@ import secrets
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Literal
 from urllib.parse import urlsplit
 
 import msgspec
@@ -24,6 +25,7 @@ AUTHORITY_DIRECTORY_NAME = "authority"
 LOG_MARKER_NAME = "log-exists"
 
 Address = tuple[str, int]
+DirectoryRole = Role | Literal["supervisor"]
 
 
 class RunDescription(msgspec.Struct, frozen=True, kw_only=True):
@@ -34,6 +36,7 @@ class RunDescription(msgspec.Struct, frozen=True, kw_only=True):
     referee: Contact
     relays: list[Contact]
     weights: dict[str, float] = {}  # the initial mix by location, dataset first; none means dataset alone
+    supervisor_host: Contact | None = None  # only in the directory of that host
 
 
 @dataclass(frozen=True)
@@ -43,17 +46,21 @@ class LabDirectory:
     credentials: Credentials
 
     @classmethod
-    def open(cls, path: Path, role: Role | None = None) -> "LabDirectory":
+    def open(cls, path: Path, role: DirectoryRole | None = None) -> "LabDirectory":
         try:
             description = msgspec.json.decode((path / DESCRIPTION_FILE_NAME).read_bytes(), type=RunDescription)
         except (OSError, msgspec.DecodeError) as error:
             raise UserError(f"{path} is not a directory that `swarmpipe init` wrote: {error}") from error
         if description.format_version > LAB_FORMAT_VERSION:
             raise UserError(f"{path} has format_version={description.format_version}; upgrade swarmpipe")
-        credentials = Credentials.load(path)
-        if role is not None and credentials.peer.role != role:
-            raise UserError(f"{path} has role={credentials.peer.role!r}; expected {role!r}")
-        return cls(path, description, credentials)
+        lab = cls(path, description, Credentials.load(path))
+        if role is not None and lab.role != role:
+            raise UserError(f"{path} has role={lab.role!r}; expected {role!r}")
+        return lab
+
+    @property
+    def role(self) -> DirectoryRole:
+        return "supervisor" if self.description.supervisor_host else self.credentials.peer.role
 
     def load_secret(self) -> RunSecret:
         return RunSecret((self.path / SECRET_FILE_NAME).read_bytes())

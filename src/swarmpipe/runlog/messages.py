@@ -15,6 +15,24 @@ class ReadLog(Message, frozen=True):
     start: int
 
 
+class ReadCurrentLog(Message, frozen=True):
+    """From a supervisor host. Only a coordinator that has just read the log answers. Reply: CurrentEntries."""
+
+    start: int
+    is_linearizable: bool  # the coordinator first reads the log again
+
+
+class CurrentEntries(Message, frozen=True):
+    entries: list[bytes]
+    rejection: str = ""  # why the host must exit
+
+
+class AnnounceHost(Message, frozen=True):
+    """Sent periodically to every coordinator by a supervisor host whose copy of the log is current."""
+
+    contact: Contact
+
+
 class GetBlobs(Message, frozen=True):
     """Reply: Blobs, those of the digests that the archive holds, up to a size limit."""
 
@@ -57,7 +75,7 @@ class StageTraffic(Message, frozen=True):
 
 
 class StageStatus(Message, frozen=True):
-    """Sent periodically by a supervisor to every coordinator."""
+    """Sent periodically by a supervisor to every coordinator and supervisor host."""
 
     stage_index: int
     replicas: list[ReplicaStatus]

@@ -21,6 +21,7 @@ from swarmpipe.storage.archive import Archive
 
 READ_LIMIT = 256
 SEARCH_READ_LIMIT = 8
+BLOB_HEDGE_DELAY_S = 0.3
 SNAPSHOT_ENTRIES = 1000
 SNAPSHOT_UPDATES = 50_000  # saved local updates, which take about 0.3 s to replay
 
@@ -132,6 +133,7 @@ class LogReplica:
         check_wire_version(self.state.config.min_wire_version if self.state else 0)
         self.listeners: list[Listener] = []
         self._client = client
+        self._blob_source: Contact | None = None  # the coordinator that answered last
         self._lock = asyncio.Lock()
 
     @property
@@ -178,16 +180,25 @@ class LogReplica:
             missing -= {hash_bytes(blob) for blob in blobs}
 
     async def _request_blobs(self, message: ReadLog | GetBlobs) -> list[bytes]:
-        """Ask all coordinators at once and return the first reply that is not empty."""
+        """Return the first reply that is not empty. Records are large, so requests for them are hedged."""
 
         async def request(contact: Contact) -> list[bytes] | None:
             try:
-                return (await self._client.endpoint.call(contact, message, Blobs, 3.0)).blobs
+                blobs = (await self._client.endpoint.call(contact, message, Blobs, 3.0)).blobs
             except UnavailableError:
                 return None
+            if blobs:
+                self._blob_source = contact
+            return blobs
 
-        tasks = [asyncio.create_task(request(contact)) for contact in self._client.contacts]
+        tasks: list[asyncio.Task[list[bytes] | None]] = []
         try:
+            for contact in sorted(self._client.contacts, key=lambda contact: contact != self._blob_source):
+                tasks.append(asyncio.create_task(request(contact)))
+                if isinstance(message, GetBlobs) and contact == self._blob_source:
+                    await asyncio.wait(tasks, timeout=BLOB_HEDGE_DELAY_S)
+                    if tasks[0].done() and tasks[0].result():
+                        break
             for task in asyncio.as_completed(tasks):
                 if blobs := await task:
                     return blobs

@@ -10,7 +10,7 @@ from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.mix_records import DataPhase, DatasetRecord
 from swarmpipe.ledger.accounting import Ledger
-from swarmpipe.protocol.contact import FIRST_WORKER_ID
+from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, Contact
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.hosts import count_independent
 from swarmpipe.protocol.session_messages import RunPhase, StepSummary
@@ -44,6 +44,7 @@ class RunState(msgspec.Struct):
     entry_count: int = 1
     leader_index: int = -1
     supervisor_indices: list[int] = []
+    supervisor_hosts: list[Contact] = []
     is_started: bool = False
     is_paused: bool = False
     start_unix_time: float = 0.0  # of step 0
@@ -153,6 +154,17 @@ class RunState(msgspec.Struct):
     def next_node_id(self) -> int:
         return FIRST_WORKER_ID + len(self.nodes)
 
+    def list_supervisor_contacts(self, coordinators: Sequence[Contact]) -> dict[int, Contact]:
+        """Return by node id the processes that can supervise a stage."""
+        return {contact.node_id: contact for contact in (*coordinators, *self.supervisor_hosts)}
+
+    def find_supervisor(self, stage_index: int, coordinators: Sequence[Contact]) -> Contact | None:
+        """None means that no roles are assigned yet, or that they are those of the lab before a restore."""
+        if not self.supervisor_indices:
+            return None
+        node_id = FIRST_COORDINATOR_ID + self.supervisor_indices[stage_index]
+        return self.list_supervisor_contacts(coordinators).get(node_id)
+
     def get_config(self, version: int) -> RunConfig:
         """Return the settings of the passes that used the weights of this step."""
         return next((config for stop_step, config in self.earlier_configs if version < stop_step), self.config)
@@ -224,6 +236,7 @@ class RunState(msgspec.Struct):
         match entry:
             case entries.RolesAssigned():
                 self.leader_index, self.supervisor_indices = entry.leader_index, entry.supervisor_indices
+                self.supervisor_hosts = entry.supervisor_hosts
             case entries.RunStarted():
                 self.is_started = True
             case entries.NodesAdmitted():

@@ -53,7 +53,7 @@ def save_manifest(directory: Path, manifest: Manifest) -> None:
 
 
 def get_node_directory(directory: Path, name: str) -> Path:
-    is_lab = name in (REFEREE_NAME, ADMIN_NAME) or name.startswith("coordinator-")
+    is_lab = name in (REFEREE_NAME, ADMIN_NAME) or name.startswith(("coordinator-", "supervisor-"))
     return directory / (LAB_DIRECTORY_NAME if is_lab else "workers") / name
 
 

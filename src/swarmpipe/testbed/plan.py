@@ -18,7 +18,7 @@ MAX_MACHINE_COUNT = 1000
 
 class NodePlan(msgspec.Struct, frozen=True, kw_only=True):
     name: str  # also a worker's account
-    role: Literal["worker", "coordinator", "referee"]
+    role: Literal["worker", "coordinator", "supervisor", "referee"]
     index: int  # among the nodes of its role
     host_id: str
     machine_index: int
@@ -95,6 +95,9 @@ def create_plan(scenario: Scenario, machine_count: int = 1) -> Plan:
         )
         for index, name in enumerate(lab_names)
     }
+    for index in range(scenario.swarm.supervisor_count):  # on the coordinators' machines
+        name, neighbour = f"supervisor-{index}", nodes[get_coordinator_name(index % scenario.swarm.coordinator_count)]
+        nodes[name] = msgspec.structs.replace(neighbour, name=name, role="supervisor", index=index, host_id=name)
     if machine_count > 1:
         host_indices = [lab_machine_count + i % (machine_count - lab_machine_count) for i in range(len(stage_indices))]
     else:

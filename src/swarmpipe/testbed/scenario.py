@@ -12,6 +12,7 @@ from swarmpipe.config.presets import PRESETS
 from swarmpipe.config.run import RunConfig, create_config
 from swarmpipe.config.types import Count, Fraction, Index, Positive
 from swarmpipe.model.pretrained import resolve_initial_weights
+from swarmpipe.protocol.contact import MAX_SUPERVISOR_HOST_COUNT
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.testbed.cheaters.names import STRATEGIES
 
@@ -54,7 +55,7 @@ Action = Literal[
     "clock_skew",
     "rollback",
 ]
-Target = Literal["workers", "hosts", "leader", "coordinators", "checkpoint_holders", "referee", "all"]
+Target = Literal["workers", "hosts", "leader", "coordinators", "supervisors", "checkpoint_holders", "referee", "all"]
 Direction = Literal["both", "inbound", "outbound"]
 Phase = Literal[
     "update_lodged",
@@ -79,6 +80,7 @@ class SwarmTable(Table, frozen=True, kw_only=True):
     host_count: Annotated[int, Meta(ge=MIN_HOLDER_COUNT, le=MAX_WORKER_COUNT)] | None = None
     host_skew: Annotated[float, Meta(ge=0, le=16)] = 0.0
     coordinator_count: Literal[1, 3, 5] = 1
+    supervisor_count: Annotated[int, Meta(ge=0, le=MAX_SUPERVISOR_HOST_COUNT)] = 0  # supervisor hosts
     churn_per_hour: NonNegative = 0.0
     pin_cores: bool | None = None  # None pins if every initial worker can have a core
     thread_count: Annotated[int, Meta(ge=1, le=1024)] = 1  # of each worker and the referee; above 1, none is pinned
@@ -156,7 +158,7 @@ class Event(Table, frozen=True, kw_only=True):
             raise ValueError("action='clock_skew' needs offset_s")
         if self.action == "join" and self.target != "workers":
             raise ValueError(f"action='join' needs target='workers', got target={self.target!r}")
-        if self.stage is not None and self.target in ("leader", "coordinators", "referee", "all"):
+        if self.stage is not None and self.target in ("leader", "coordinators", "supervisors", "referee", "all"):
             raise ValueError(f"stage={self.stage} cannot filter target={self.target!r}")
 
 
@@ -246,6 +248,8 @@ def _validate_relations(scenario: Scenario) -> None:
             )
         if event.action in ("partition", "throttle") and not swarm.shape_links:
             raise ValueError(f"events[{index}].action={event.action!r} needs swarm.shape_links=true")
+        if event.target == "supervisors" and not swarm.supervisor_count:
+            raise ValueError(f"events[{index}].target='supervisors' needs swarm.supervisor_count above 0")
         has_coordinators = event.target in ("leader", "coordinators", "all")
         if event.action == "restart_empty" and has_coordinators and swarm.coordinator_count == 1:
             raise ValueError(f"events[{index}] would erase the only copy of the log; set swarm.coordinator_count=3")

@@ -1,7 +1,8 @@
 """Who should lead and supervise. A proposal takes effect only if it wins the log's compare-and-swap."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 
+from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Contact
 from swarmpipe.runlog.entries import RolesAssigned
 from swarmpipe.runlog.state import RunState
 
@@ -9,14 +10,15 @@ from swarmpipe.runlog.state import RunState
 FIRST_STAGE_WEIGHT = 2.5
 LAST_STAGE_WEIGHT = 1.5
 LEADER_WEIGHT = 0.5
+LEADER_WEIGHT_WITH_HOSTS = 4.0  # in a swarm that needs hosts, joins and commits should not queue behind heartbeats
 
 
 def propose_roles(
-    state: RunState, own_index: int, live_indices: Collection[int], may_rebalance: bool
+    state: RunState, own_index: int, live_indices: Collection[int], may_rebalance: bool, hosts: Sequence[Contact] = ()
 ) -> RolesAssigned | None:
-    """The leader replaces dead supervisors, and the first live coordinator replaces a dead leader.
+    """The leader replaces dead supervisors, and the first live coordinator replaces a dead leader. hosts are live.
 
-    With may_rebalance, the leader also moves one stage to a coordinator that has returned; its workers then reconnect.
+    With may_rebalance, the leader also moves one stage to a process that has returned; its workers then reconnect.
     """
     leader_index = state.leader_index if state.leader_index in live_indices else min(live_indices)
     if leader_index != own_index:
@@ -27,7 +29,8 @@ def propose_roles(
         state.supervisor_indices if state.is_started and state.supervisor_indices else [-1] * stage_count
     )
     weights = [FIRST_STAGE_WEIGHT, *[1.0] * (stage_count - 2), LAST_STAGE_WEIGHT]
-    loads = {index: LEADER_WEIGHT * (index == leader_index) for index in sorted(live_indices)}
+    loads = dict.fromkeys([*(host.node_id - FIRST_COORDINATOR_ID for host in hosts), *sorted(live_indices)], 0.0)
+    loads[leader_index] = LEADER_WEIGHT_WITH_HOSTS if hosts else LEADER_WEIGHT
     for weight, coordinator_index in zip(weights, supervisors, strict=True):
         if coordinator_index in loads:
             loads[coordinator_index] += weight
@@ -39,10 +42,10 @@ def propose_roles(
     for stage_index in sorted(range(stage_count), key=lambda stage_index: -weights[stage_index]):
         if supervisors[stage_index] not in loads:
             assign_stage(stage_index)
-    busiest_index = max(loads, key=loads.__getitem__)
-    movable = [stage_index for stage_index in range(1, stage_count) if supervisors[stage_index] == busiest_index]
-    if may_rebalance and movable and loads[busiest_index] > 1.5 * min(loads.values()) + 2:
-        assign_stage(movable[0])
-    if (leader_index, supervisors) == (state.leader_index, state.supervisor_indices):
-        return None
-    return RolesAssigned(leader_index, supervisors)
+    movable_index = max(range(1, stage_count), key=lambda stage_index: loads[supervisors[stage_index]])
+    if may_rebalance and loads[supervisors[movable_index]] > 1.5 * min(loads.values()) + 2:
+        assign_stage(movable_index)
+    entry = RolesAssigned(leader_index, supervisors, list(hosts))
+    return (
+        None if entry == RolesAssigned(state.leader_index, state.supervisor_indices, state.supervisor_hosts) else entry
+    )

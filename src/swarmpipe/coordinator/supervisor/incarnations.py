@@ -28,7 +28,7 @@ class IncarnationRegistry:
         # The highest here, by node id. A grant supersedes nothing, because a killed process's request can arrive late.
         self._granted: dict[int, int] = {}
         self._registered: dict[int, int] = {}
-        endpoint.register(RequestIncarnation, self._handle_request, ["anonymous"])
+        endpoint.register(RequestIncarnation, self._handle_request, ["anonymous", "coordinator"])
 
     def register_incarnation(self, node_id: int, incarnation: int) -> str:
         """Record a registration, or return why it is refused."""
@@ -43,12 +43,15 @@ class IncarnationRegistry:
         saved_incarnation = self._state.resolved_sequences.get(node_id, 0) >> SEQUENCE_BITS
         return max(saved_incarnation, self._registered.get(node_id, 0))
 
-    async def _handle_request(self, _: Connection, request: RequestIncarnation) -> IncarnationReply:
+    async def _handle_request(self, sender: Connection, request: RequestIncarnation) -> IncarnationReply:
         node_id = request.statement.signer_id
         if (node := self._state.nodes.get(node_id)) is None:
             raise UnavailableError(f"node {node_id} is not in this coordinator's log")
         statement = request.statement.verify(IncarnationStatement, node.public_key)
         if not self._is_supervised(node.stage_index):
+            contact = self._state.find_supervisor(node.stage_index, coordinators=())
+            if contact and sender.peer.role == "anonymous":  # no invite names a host
+                return await self._endpoint.call(contact, request, IncarnationReply, CONFIRMATION_TIMEOUT_S + 1)
             raise UnavailableError(f"this coordinator does not supervise stage {node.stage_index}")
         if connection := self._endpoint.get_connection(node_id):
             with contextlib.suppress(UnavailableError):

@@ -1,4 +1,4 @@
-"""Connects the supervisors that this coordinator hosts to the network, the dataset and the clock."""
+"""Connects the supervisors of a coordinator or a supervisor host to the network, the dataset and the clock."""
 
 import asyncio
 import contextlib
@@ -51,7 +51,7 @@ class SupervisorService:
         endpoint: Endpoint,
         mixture: Mixture,
         statuses: dict[int, StageStatus],
-        leader_service: LeaderService,
+        leader_service: LeaderService | None,  # None in a supervisor host
         events: EventLog,
     ) -> None:
         self.supervisors: dict[int, Supervisor] = {}
@@ -65,7 +65,7 @@ class SupervisorService:
         self._leader_service = leader_service
         self._events = events
         self._is_serving = False
-        self._status_times: dict[int, float] = {}  # by coordinator index
+        self._status_times: dict[int, float] = {}  # by the values of supervisor_indices
         self._cutoff_time = self._quota_time = 0.0
         self._pool = LeasePool(state.config.max_unsaved_updates * MAX_UPDATE_HOPS)
         self._pool_changes = Notifier()
@@ -105,7 +105,7 @@ class SupervisorService:
             await self._pool_changes.wait_until(count_needed)
             request = LeaseBatches(count_needed())
             try:
-                if self._leader_service.leader:
+                if self._leader_service and self._leader_service.leader:
                     lease = await self._leader_service.lease_batches(request)
                 else:
                     contact = self._description.coordinators[state.leader_index]
@@ -118,7 +118,8 @@ class SupervisorService:
 
     def list_reporting_indices(self) -> set[int]:
         """Return the coordinators whose supervisors have just sent a status. One without a quorum soon stops."""
-        return {index for index, sent_s in self._status_times.items() if time.monotonic() < sent_s + STATUS_LIFETIME_S}
+        min_time, indices = time.monotonic() - STATUS_LIFETIME_S, range(len(self._description.coordinators))
+        return {index for index in indices if self._status_times.get(index, min_time) > min_time}
 
     def set_serving(self, is_serving: bool) -> None:
         """A coordinator without a quorum ends its sessions, so that its workers look for the majority."""
@@ -174,17 +175,18 @@ class SupervisorService:
         elif node_id == REFEREE_ID:
             self._endpoint.send(self._description.referee, message)
         elif node_id != self._node_id:
-            self._endpoint.send(self._description.coordinators[node_id - FIRST_COORDINATOR_ID], message)
-        elif isinstance(message, StagePrepared):
+            if contact := self._state.list_supervisor_contacts(self._description.coordinators).get(node_id):
+                self._endpoint.send(contact, message)
+        elif self._leader_service and isinstance(message, StagePrepared):
             self._leader_service.handle_prepared(message)
-        elif isinstance(message, RecordAudits):
+        elif self._leader_service and isinstance(message, RecordAudits):
             self._leader_service.handle_audits(message)
         elif isinstance(message, StageStatus):
             self._store_status(node_id, message)
 
     def _publish_status(self, status: StageStatus) -> None:
-        for contact in self._description.coordinators:
-            self._send(contact.node_id, status)
+        for node_id in self._state.list_supervisor_contacts(self._description.coordinators):
+            self._send(node_id, status)
 
     def _store_status(self, sender_id: int, status: StageStatus) -> None:
         """A deposed supervisor's roster is empty or old, and would unwire the stage."""
@@ -214,7 +216,7 @@ class SupervisorService:
             return messages.RegisterReply(rejection=rejection)
         if node.stage_index not in self.supervisors:
             return messages.RegisterReply(
-                redirect=self._description.coordinators[state.supervisor_indices[node.stage_index]]
+                redirect=state.find_supervisor(node.stage_index, self._description.coordinators)
             )
         contact = msgspec.structs.replace(
             message.contact, node_id=node.node_id, host=message.contact.host or connection.remote_host

@@ -75,7 +75,7 @@ class Observations:
             events = iterate_events(get_node_directory(directory, name) / EVENTS_FILE_NAME)
             if node.role == "worker":
                 self._add_worker_events(name, events, follows_weights=stride == 1 and not node.cheat)
-            elif node.role == "coordinator":
+            elif node.role in ("coordinator", "supervisor"):
                 self._add_coordinator_events(name, events)
 
     def _add_worker_events(self, name: str, events: Iterator[Event], follows_weights: bool) -> None:

@@ -13,6 +13,7 @@ import msgspec
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 from swarmpipe.model.pretrained import PretrainedModel
+from swarmpipe.operations.provisioning import add_supervisor_host
 from swarmpipe.protocol.invite import Invite, format_invite
 from swarmpipe.replication.initial_step import store_initial_weights
 from swarmpipe.runlog.lab_directories import AUTHORITY_DIRECTORY_NAME, Address, LabDirectory, create_lab_directories
@@ -21,7 +22,7 @@ from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.storage.files import create_directory, sync_directory, write_durably
 from swarmpipe.testbed import layout
 from swarmpipe.testbed.layout import Manifest
-from swarmpipe.testbed.plan import REFEREE_NAME, create_plan, get_coordinator_name
+from swarmpipe.testbed.plan import REFEREE_NAME, NodePlan, create_plan, get_coordinator_name
 from swarmpipe.testbed.scenario import Scenario
 from swarmpipe.transport.certificates import CertificateAuthority
 
@@ -86,7 +87,7 @@ def prepare_lab(
     """Write the lab's directories and the manifest into an empty directory. base_port=None selects free ports."""
     plan = create_plan(scenario, len(addresses))
     count = scenario.swarm.coordinator_count
-    lab_port_count = 3 * count + 1
+    lab_port_count = 3 * count + 1 + scenario.swarm.supervisor_count
     ports = find_free_ports(lab_port_count) if base_port is None else range(base_port, base_port + lab_port_count)
     if base_port is not None and not 1024 <= base_port <= 65535 - lab_port_count - len(plan.nodes):
         raise UserError(f"base_port={base_port} must be from 1024 to {65535 - lab_port_count - len(plan.nodes)}")
@@ -99,7 +100,7 @@ def prepare_lab(
         PretrainedModel(config.initial_weights).check_tokenizer(Dataset.open(scenario.dataset).tokenizer_json)
     layout.create_empty_directory(directory)
     config = store_initial_weights(config, layout.get_node_directory(directory, REFEREE_NAME))
-    hosts = [addresses[node.machine_index] for node in plan.nodes.values() if node.role != "worker"]
+    hosts = [addresses[node.machine_index] for node in plan.nodes.values() if node.role in ("coordinator", "referee")]
     *coordinators, referee = zip(hosts, ports, strict=False)
     create_lab_directories(
         directory / layout.LAB_DIRECTORY_NAME,
@@ -109,6 +110,8 @@ def prepare_lab(
         referee,
         relays,
     )
+    for node in map(plan.nodes.__getitem__, plan.get_names("supervisor")):
+        create_supervisor_directory(directory, node, (addresses[node.machine_index], ports[-1 - node.index]))
     admin = LabDirectory.open(layout.get_node_directory(directory, layout.ADMIN_NAME))
     authority_directory = layout.get_node_directory(directory, get_coordinator_name(0)) / AUTHORITY_DIRECTORY_NAME
     fingerprint = CertificateAuthority.load(authority_directory).fingerprint
@@ -123,6 +126,11 @@ def prepare_lab(
     )
     layout.save_manifest(directory, manifest)
     return manifest
+
+
+def create_supervisor_directory(directory: Path, node: NodePlan, address: Address) -> None:
+    coordinator_directory = layout.get_node_directory(directory, get_coordinator_name(0))
+    add_supervisor_host(coordinator_directory, node.index, address, layout.get_node_directory(directory, node.name))
 
 
 def install_lab(directory: Path, prepared_directory: Path, machine_index: int) -> Manifest:

@@ -53,6 +53,8 @@ def select_targets(plan: Plan, planned: PlannedEvent, present_names: Collection[
             groups = [[leader_name]]
         case "coordinators":
             groups = [[name] for name in coordinator_names]
+        case "supervisors":
+            groups = [[name] for name in sort_names(plan.get_names("supervisor")) if name in present_names]
         case "referee":
             groups = [[REFEREE_NAME]]
         case "all":

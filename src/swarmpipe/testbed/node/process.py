@@ -9,6 +9,7 @@ from typing import Any
 
 from swarmpipe.config.types import Precision
 from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings
+from swarmpipe.coordinator.supervisor_host import SupervisorHost, SupervisorHostSettings
 from swarmpipe.model import hardware
 from swarmpipe.operations.service import OperatorService
 from swarmpipe.protocol.invite import parse_invite
@@ -50,7 +51,7 @@ async def run_node(directory: Path, plan: Plan, launch: NodeLaunch) -> None:
     reload_conditions()
     loop.add_signal_handler(RELOAD_SIGNAL, reload_conditions)
     with injector.install_hooks():
-        process: Coordinator | Referee | Worker
+        process: Coordinator | SupervisorHost | Referee | Worker
         if node.role == "coordinator":
             process = Coordinator(
                 CoordinatorSettings(
@@ -64,6 +65,13 @@ async def run_node(directory: Path, plan: Plan, launch: NodeLaunch) -> None:
             )
             OperatorService(process)
             process.on_start.append(RunViewService(process).register_handler)
+        elif node.role == "supervisor":
+            process = SupervisorHost(
+                SupervisorHostSettings(
+                    directory=node_directory, listen_host=launch.listen_host, dataset=launch.dataset, is_verbose=True
+                ),
+                node_link,
+            )
         elif node.role == "referee":
             process = Referee(
                 RefereeSettings(

@@ -131,7 +131,7 @@ def summarize_machine(directory: Path, history: Sequence[Record]) -> Activity:
     is_clock_started = False
     for record in history:
         event, name = record["event"], record.get("name", "")
-        if event == "planned" and record["role"] != "coordinator":
+        if event == "planned" and record["role"] in ("worker", "referee"):
             path = get_node_directory(directory, name) / EVENTS_FILE_NAME
             tasks[name] = NodeTask(path, record["strategy"] is None, [], [], recovery_times)
         elif event in ("clock_started", "stopped"):

@@ -281,7 +281,9 @@ class FaultInjector:
         wiped_count = sum(coordinator.is_wiped for coordinator in coordinators)
         if target.node.role == "worker" and self._lost_count < MIN_HOLDER_COUNT - 1:
             self._lost_count += 1
-        elif target.node.role != "coordinator" or 2 * (wiped_count + 1) >= len(coordinators):
+        elif target.node.role != "supervisor" and (
+            target.node.role != "coordinator" or 2 * (wiped_count + 1) >= len(coordinators)
+        ):
             return
         self._crash_machines([target])
         target.wipe_disk()

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings
+from swarmpipe.coordinator.supervisor_host import SupervisorHost, SupervisorHostSettings
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.writer import write_dataset
 from swarmpipe.protocol.blobs import hash_bytes
@@ -20,6 +21,7 @@ from swarmpipe.runlog.lab_directories import LabDirectory, create_lab_directorie
 from swarmpipe.runlog.messages import Operate, OperateReply
 from swarmpipe.testbed import layout
 from swarmpipe.testbed.history import append_history
+from swarmpipe.testbed.launch.preparation import create_supervisor_directory
 from swarmpipe.testbed.node.process import create_worker_class
 from swarmpipe.testbed.plan import REFEREE_NAME
 from swarmpipe.testbed.simulation.network import SimulatedEndpoint
@@ -53,6 +55,8 @@ def prepare_directory(world: World) -> None:
         for machine in (*world.coordinators, world.machines[REFEREE_NAME])
     ]
     create_lab_directories(directory / layout.LAB_DIRECTORY_NAME, config, dataset, coordinators, referee)
+    for machine in map(world.machines.__getitem__, world.plan.get_names("supervisor")):
+        create_supervisor_directory(directory, machine.node, (world.network.interfaces[machine].address, LAB_PORT))
     layout.save_manifest(directory, layout.Manifest(run_id="", scenario=scenario, addresses=["lab"], etcd_ports=[]))
     for node in world.plan.nodes.values():
         fields = {"role": node.role, "host_id": node.host_id, "stage_index": node.stage_index}
@@ -78,6 +82,8 @@ async def run_node(world: World, machine: NodeMachine) -> None:
     node = machine.node
     if node.role == "coordinator":
         await Coordinator(CoordinatorSettings(directory=machine.directory, is_verbose=True)).run()
+    elif node.role == "supervisor":
+        await SupervisorHost(SupervisorHostSettings(directory=machine.directory, is_verbose=True)).run()
     elif node.role == "referee":
         await Referee(RefereeSettings(directory=machine.directory, writes_tensorboard=False, is_verbose=True)).run()
     else:

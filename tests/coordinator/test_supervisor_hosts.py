@@ -1,0 +1,107 @@
+"""Supervisor hosts, as production processes in virtual time."""
+
+from collections import Counter
+
+import pytest
+
+from swarmpipe.config.run import create_config
+from swarmpipe.coordinator.leader.election import propose_roles
+from swarmpipe.coordinator.leader.host_table import MAX_SILENT_POLL_COUNT, HostTable
+from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Contact, get_supervisor_host_id
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.events import EVENTS_FILE_NAME
+from swarmpipe.testbed.history import iterate_records
+from swarmpipe.testbed.scenario import CheaterGroup, Scenario, SwarmTable
+from swarmpipe.testbed.simulation.network import Partition
+from swarmpipe.testbed.simulation.run import Simulation
+from swarmpipe.testbed.simulation.settings import MINIMAL_MODEL, SimulationSettings
+
+HOSTS = [Contact(get_supervisor_host_id(index), "lab", 7470 + index) for index in range(8)]
+HOST_INDICES = [host.node_id - FIRST_COORDINATOR_ID for host in HOSTS]
+
+
+@pytest.fixture
+def simulation(tmp_path):
+    run = {**MINIMAL_MODEL, "stage_count": 2, "step_interval_s": 2.0, "max_window_size": 1}
+    swarm = SwarmTable(replicas_per_stage=[3, 4], coordinator_count=3, supervisor_count=2)
+    cheaters = [CheaterGroup(strategy="flip_gradient", stage=1)]
+    scenario = Scenario(duration_s=100, run=run, swarm=swarm, cheaters=cheaters)
+    simulation = Simulation(SimulationSettings(scenario=scenario), tmp_path)
+    with simulation.enter_environment():
+        simulation.start_swarm()
+        assert simulation.oracle.state.supervisor_indices == HOST_INDICES[:2]
+        yield simulation
+
+
+def wait_for_steps(simulation, step_count):
+    last_step = simulation.oracle.step + step_count
+    simulation.wait_until(lambda: simulation.oracle.step >= last_step, lambda: f"step {last_step}")
+
+
+def list_events(machine, kind):
+    return [event for event in iterate_records(machine.directory / EVENTS_FILE_NAME) if event["event"] == kind]
+
+
+def test_hosts_audit_their_stages_and_admit_a_restarted_worker(simulation):
+    world, state = simulation.world, simulation.oracle.state
+    simulation.wait_until(lambda: state.flags, lambda: "the cheater's flag")
+    world.kill_machine(worker := world.workers[0], is_silent=False)
+    world.start_machine(worker)
+    simulation.wait_until(lambda: len(list_events(worker, "registered")) == 2, lambda: "the second registration")
+    assert {event["coordinator_id"] for event in list_events(worker, "registered")} == {HOSTS[0].node_id}
+    wait_for_steps(simulation, 2)
+
+
+def test_crashed_host_is_replaced_and_catches_up_from_an_empty_disk(simulation):
+    world, state = simulation.world, simulation.oracle.state
+    world.kill_machine(host := world.machines["supervisor-0"], is_silent=True)
+    wait_for_steps(simulation, 3)
+    assert state.supervisor_hosts[0].node_id == HOSTS[1].node_id and HOST_INDICES[0] not in state.supervisor_indices
+    host.wipe_disk()
+    world.start_machine(host)
+    saved_step = state.step
+    simulation.wait_until(lambda: len(state.supervisor_hosts) == 2, lambda: "the host's return")
+    assert list_events(host, "caught_up")[-1]["step"] >= saved_step
+
+
+def test_host_that_reaches_only_a_minority_loses_its_workers(simulation):
+    world, state = simulation.world, simulation.oracle.state
+    leader = world.coordinators[state.leader_index]
+    minority = [leader, world.machines["supervisor-0"]]
+    majority = [machine for machine in world.coordinators if machine is not leader]
+    world.network.partitions += [Partition(minority, majority), Partition(majority, minority)]
+    wait_for_steps(simulation, 3)
+    assert HOST_INDICES[0] not in state.supervisor_indices
+
+
+def test_leader_crash_moves_no_stage(simulation):
+    world, state = simulation.world, simulation.oracle.state
+    world.kill_machine(world.coordinators[state.leader_index], is_silent=True)
+    wait_for_steps(simulation, 3)
+    assert state.supervisor_indices == HOST_INDICES[:2]
+    assert all(len(list_events(worker, "registered")) == 1 for worker in world.workers if not worker.node.cheat)
+
+
+def test_added_hosts_take_stages_one_at_a_time_until_the_load_is_even():
+    config = create_config({"model": "tiny", "stage_count": 24})
+    state = RunState.create(entries.RunCreated(entries.LOG_FORMAT_VERSION, config, 1, b""))
+    state.apply_entry(propose_roles(state, 0, [0], may_rebalance=False))
+    state.apply_entry(entries.RunStarted())
+    while entry := propose_roles(state, 0, [0], may_rebalance=True, hosts=HOSTS):
+        assert sum(old != new for old, new in zip(state.supervisor_indices, entry.supervisor_indices, strict=True)) == 1
+        state.apply_entry(entry)
+        assert state.entry_count < 30
+    stage_counts = Counter(state.supervisor_indices)
+    assert stage_counts[0] == 1 and all(2 <= stage_counts[index] <= 3 for index in HOST_INDICES)
+
+
+def test_newer_directory_replaces_a_running_host_with_its_index():
+    table, replacement = HostTable(HOSTS[:1]), Contact(HOSTS[0].node_id, "other", 7470)
+    table.record_announcement(replacement, generation=2)
+    table.record_announcement(HOSTS[0], generation=1)
+    assert table.list_contacts() == [replacement]
+    assert "index=0 is running at other:7470" in table.find_rejection(HOSTS[0].node_id, generation=1)
+    for _ in range(MAX_SILENT_POLL_COUNT + 1):
+        table.record_poll()
+    assert table.list_contacts() == [] and not table.find_rejection(HOSTS[0].node_id, generation=1)

@@ -4,7 +4,7 @@ set -eu
 
 pairs="etcd:etcd-server chromium:chromium"
 # The NAT tests create network namespaces, so they run only as root on Linux.
-[ "$(uname) $(id -u)" != "Linux 0" ] || pairs="$pairs ip:iproute2 nft:nftables"
+[ "$(uname) $(id -u)" != "Linux 0" ] || pairs="$pairs ip:iproute2 nft:nftables miniupnpd:miniupnpd-nftables"
 
 packages=""
 for pair in $pairs; do

@@ -86,9 +86,9 @@ def measure_relay_cap(swarm: NatSwarm) -> None:
     ]
     latency = nodes[0].loop.start(measure_control_ms(nodes[0], nodes[8]))
     time.sleep(1)
-    byte_count, started_at = swarm.relay.relayed_bytes.total(), time.monotonic()
+    byte_count, started_at = swarm.relay.switch.forwarded_bytes.total(), time.monotonic()
     time.sleep(2)
-    total_mbps = (swarm.relay.relayed_bytes.total() - byte_count) / 125_000 / (time.monotonic() - started_at)
+    total_mbps = (swarm.relay.switch.forwarded_bytes.total() - byte_count) / 125_000 / (time.monotonic() - started_at)
     rates = [upload.result() for upload in uploads]
     shares = f"{min(rates):.1f}-{max(rates):.1f} each"
     print(f"8 circuits, relay capped at {RELAY_MBPS} Mbps: {total_mbps:.0f} Mbps, {shares}, {latency.result()}")

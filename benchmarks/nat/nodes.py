@@ -9,7 +9,7 @@ from typing import Any
 
 import uvloop
 
-from benchmarks.nat.topology import INTERNET_ADDRESS, Topology
+from benchmarks.nat.topology import INTERNET_ADDRESS, Home, Topology
 from swarmpipe.protocol.contact import FIRST_RELAY_ID, FIRST_WORKER_ID, Contact
 from swarmpipe.testbed.node.namespaces import enter_namespace
 from swarmpipe.transport.relay import Relay
@@ -48,13 +48,13 @@ class NatSwarm:
         loop.run(self.relay.listen(INTERNET_ADDRESS, RELAY_CONTACT.port))
         stack.callback(lambda: loop.run(self.relay.close()))
 
-    def start_nodes(self, kinds: list[str], link_mbps: float | None = None, **options: Any) -> list[Any]:
-        """Return one endpoint for each kind of home, with the extra attributes home, loop and contact."""
+    def start_nodes(self, kinds: list[str | Home], link_mbps: float | None = None, **options: Any) -> list[Any]:
+        """Return one endpoint for each home or kind of home, with the extra attributes home, loop and contact."""
         nodes = []
         for kind in kinds:
-            home = self.topology.add_home(kind, link_mbps)
+            home = kind if isinstance(kind, Home) else self.topology.add_home(kind, link_mbps)
             loop = self._stack.enter_context(contextlib.closing(NamespaceLoop(home.namespace)))
-            node_id = FIRST_WORKER_ID + len(self.topology.homes)
+            node_id = FIRST_WORKER_ID + len(self._network.endpoints)
             node = loop.run(self._network.start_node(node_id, host="0.0.0.0", **options))
             node.home, node.loop = home, loop
             self._stack.callback(lambda node=node: node.loop.run(node.close()))

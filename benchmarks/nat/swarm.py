@@ -2,9 +2,11 @@
 
     python -m benchmarks.nat.swarm
     python -m benchmarks.nat.swarm --faults --cases nat --repeat-count 1
+    python -m benchmarks.nat.swarm --relay-mbps 0.9 --upnp-fraction 0.4 --ipv6-fraction 0.4
 
 Behind NAT, 70% of the workers have a port-preserving router and 10% a symmetric one. Slow links let the swarm fit two
 cores, so the relay's cap keeps the share of the total uplink that 200 Mbps has of 72 workers at 40 Mbps.
+Under 1 Mbps, the relay carries only the circuits that no volunteer can.
 """
 
 import argparse
@@ -45,7 +47,7 @@ def create_scenario(arguments: argparse.Namespace, seed: int) -> Scenario:
     return msgspec.convert(values, Scenario)
 
 
-def assign_kinds(scenario: Scenario, case: str) -> dict[str, str]:
+def assign_kinds(scenario: Scenario, case: str, feature_fractions: dict[str, float]) -> dict[str, str]:
     """Place the initial workers at random. Joiners and cheaters alternate between the two kinds of NAT."""
     workers = [node for node in create_plan(scenario).nodes.values() if node.role == "worker"]
     if case == "open":
@@ -57,7 +59,15 @@ def assign_kinds(scenario: Scenario, case: str) -> dict[str, str]:
     kinds += ["open"] * (len(names) - len(kinds))
     special_names = [node.name for node in workers if node.cheat or not node.is_initial]
     special_kinds = {name: ("symmetric", "preserving")[index % 2] for index, name in enumerate(special_names)}
-    return dict(zip(names, kinds, strict=True)) | special_kinds
+    homes = dict(zip(names, kinds, strict=True)) | special_kinds
+    for feature, fraction in feature_fractions.items():
+        # A symmetric NAT is usually the provider's, where a mapping on the home router does not help.
+        eligible_kinds = ("preserving",) if feature == "upnp" else ("preserving", "symmetric")
+        for kind in eligible_kinds:
+            names = [name for name, home in homes.items() if home.startswith(kind)]
+            for name in random.Random(f"{scenario.seed} {feature}").sample(names, round(fraction * len(names))):
+                homes[name] += f"+{feature}"
+    return homes
 
 
 def count_busy_cores(sample: dict) -> float:
@@ -75,6 +85,8 @@ def summarize_run(report: dict) -> dict:
         "heldout_loss": round(report["heldout_loss"][-1]["loss"], 3),
         "step_count": report["saved_step_count"],
         "relayed_mb": round(report["relay"]["byte_count"] / 1e6, 1),
+        "circuit_mb": round(sum(worker["circuit_byte_count"] for worker in workers) / 1e6, 1),
+        "forwarded_mb": round(sum(worker["forwarded_byte_count"] for worker in workers) / 1e6, 1),
         "uploaded_mb": round(sum(report["upload_bytes"].values()) / 1e6, 1),
         "introductions": report["relay"]["introductions"],
         "mean_credit": {kind: round(statistics.mean(values)) for kind, values in sorted(credits.items())},
@@ -92,6 +104,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--replica-counts", type=int, nargs="+", default=[8, 14, 8], help="one a stage")
     parser.add_argument("--upload-mbps", type=float, default=1.25)
     parser.add_argument("--relay-mbps", type=float, help=f"default: {RELAY_SHARE:.3f} of the total uplink")
+    parser.add_argument("--upnp-fraction", type=float, default=0, help="of the port-preserving routers")
+    parser.add_argument("--ipv6-fraction", type=float, default=0, help="of all routers")
     parser.add_argument("--duration-s", type=float, default=120)
     parser.add_argument("--repeat-count", type=int, default=3, help="each repetition has another seed")
     parser.add_argument("--first-seed", type=int, default=1)
@@ -111,7 +125,7 @@ def main() -> None:
         for case in arguments.cases:
             with tempfile.TemporaryDirectory() as temporary_directory:
                 directory = Path(arguments.output_directory or temporary_directory, f"{case}-{seed}").resolve()
-                kinds = assign_kinds(scenario, case)
+                kinds = assign_kinds(scenario, case, {"upnp": arguments.upnp_fraction, "ipv6": arguments.ipv6_fraction})
                 report = run_swarm(NatRun(directory=directory, scenario=scenario, kinds=kinds, relay_mbps=relay_mbps))
             goodputs[case] = report["goodput_tokens_per_s"]
             print(json.dumps({"case": case, "seed": seed} | summarize_run(report)), flush=True)

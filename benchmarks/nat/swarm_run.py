@@ -69,10 +69,10 @@ class DistantRelay(Relay):
 
     def __init__(self, credentials: Credentials, rate_mbps: float | None, rtt_ms: float) -> None:
         super().__init__(credentials, rate_mbps, ShapedLink(LinkSettings("relay-0", None, None, rtt_ms, is_lab=True)))
-        self._delay_s = rtt_ms / 2000
-
-    def join_circuit(self, token, transport, early_data) -> None:
-        super().join_circuit(token, DelayedTransport(transport, self._delay_s), early_data)
+        join_circuit = self.switch.join_circuit
+        self.switch.join_circuit = lambda token, transport, early_data: join_circuit(
+            token, DelayedTransport(transport, rtt_ms / 2000), early_data
+        )
 
 
 def run_swarm(run: NatRun) -> dict:
@@ -106,7 +106,10 @@ def _run_in_topology(run: NatRun, topology: Topology, homes: dict[str, Home]) ->
         asyncio.run(run_scenario())
         relay_loop.run(relay.close())
         report = report_run(directory)
-    relay_counts = {"byte_count": relay.relayed_bytes.total(), "introductions": dict(relay.introduction_counts)}
+    relay_counts = {
+        "byte_count": relay.switch.forwarded_bytes.total(),
+        "introductions": dict(relay.introduction_counts),
+    }
     return report | {"relay": relay_counts, "workers": _summarize_workers(run, relay)}
 
 
@@ -129,13 +132,16 @@ def _summarize_workers(run: NatRun, relay: Relay) -> dict[str, dict]:
     verdicts = read_events(run.directory, "coordinator-0", "audit_verdict")
     workers = {}
     for node_id, node in state.nodes.items():
+        usage = read_events(run.directory, node.account, "usage")[-1]
         credit = state.ledger.get_credit(node_id)
         workers[node.account] = {
             "node_id": node_id,
             "kind": run.kinds[node.account],
             "credit": credit.final + credit.pending,
             "void_credit": credit.void,
-            "relayed_byte_count": relay.relayed_bytes[node_id],
+            "relayed_byte_count": relay.switch.forwarded_bytes[node_id],
+            "forwarded_byte_count": usage["sent_bytes"].get("Forwarded", 0),
+            "circuit_byte_count": usage["relayed_byte_count"],
             "repair_count": len(read_events(run.directory, node.account, "repaired")),
             "verdicts": Counter(verdict["outcome"] for verdict in verdicts if verdict["subject_id"] == node_id),
         }

@@ -1,22 +1,26 @@
-"""Network namespaces that imitate homes behind NAT routers. Needs Linux, root, iproute2 and nftables.
+"""Network namespaces that imitate homes behind NAT routers. Needs Linux, root, iproute2, nftables and miniupnpd.
 
     PREFIX-internet        a bridge with the address INTERNET_ADDRESS; run coordinators and relays here
     PREFIX-router-I        home I's router, with a public address on that bridge
     PREFIX-home-I          home I's machine; an "open" home has the public address itself and no router
 
+A router with "+upnp" runs miniupnpd. One with "+ipv6" also routes IPv6, and admits only replies.
 No namespace has a route to the host or beyond it. Start a program in one with `ip netns exec NAME ...`, or call
 testbed.namespaces.enter_namespace before opening sockets. To hold a topology until Ctrl-C:
 
-    python -m benchmarks.nat.topology --prefix swarm open=4 preserving=14 symmetric=2
+    python -m benchmarks.nat.topology --prefix swarm open=4 preserving=10 preserving+upnp=4 symmetric+ipv6=2
 """
 
 import argparse
+import contextlib
 import os
 import shutil
 import signal
 import subprocess
 import sys
+import tempfile
 from dataclasses import dataclass
+from pathlib import Path
 
 INTERNET_ADDRESS = "198.18.0.1"  # 198.18.0.0/15 is reserved for benchmarks
 
@@ -32,6 +36,29 @@ table ip router {{
     chain postrouting {{ type nat hook postrouting priority 100; oifname "wan" masquerade {}; }}
     chain input {{ type filter hook input priority 0; iifname "wan" {}; }}
 }}
+"""
+FEATURES = ["upnp", "ipv6"]
+IPV6_RULES = """
+table ip6 firewall {
+    chain forward { type filter hook forward priority 0; iifname "wan" ct state != established drop; }
+}
+"""
+UPNP_RULES = """
+table inet filter {
+    chain miniupnpd { }
+    chain prerouting_miniupnpd { }
+    chain postrouting_miniupnpd { }
+    chain prerouting { type nat hook prerouting priority -100; jump prerouting_miniupnpd; }
+}
+"""
+# miniupnpd refuses to work with a reserved public address. It only reports ext_ip, and no packet goes there.
+UPNP_SETTINGS = """
+ext_ifname=wan
+ext_ip=11.0.0.1
+listening_ip=lan
+enable_natpmp=no
+secure_mode=yes
+uuid=00000000-0000-0000-0000-000000000001
 """
 PARTITION_RULES = """
 table ip partition {
@@ -51,13 +78,17 @@ class Home:
 
 def is_supported() -> bool:
     """Whether this process may create network namespaces."""
-    if sys.platform != "linux" or os.geteuid() != 0 or not all(map(shutil.which, ["ip", "nft", "tc", "unshare"])):
+    if (
+        sys.platform != "linux"
+        or os.geteuid() != 0
+        or not all(map(shutil.which, ["ip", "nft", "tc", "unshare", "miniupnpd"]))
+    ):
         return False
     return subprocess.run(["unshare", "--net", "--mount", "true"], capture_output=True).returncode == 0
 
 
-def run_in_namespace(namespace: str, *command: str, stdin: str = "") -> None:
-    subprocess.run(["ip", "netns", "exec", namespace, *command], input=stdin, text=True, check=True)
+def run_in_namespace(namespace: str, *command: str, stdin: str = "") -> str:
+    return subprocess.check_output(["ip", "netns", "exec", namespace, *command], input=stdin, text=True)
 
 
 def configure_interfaces(namespace: str, *lines: str) -> None:
@@ -71,23 +102,27 @@ class Topology:
         self.homes: list[Home] = []
         self._namespaces: list[str] = []
         self._address_count = 0
+        self._stack = contextlib.ExitStack()
 
     def __enter__(self) -> "Topology":
         self._create_namespace(self.internet)
         lines = [
             "link add bridge0 address 02:00:00:00:00:01 type bridge",  # the default MAC address follows the ports
             f"address add {INTERNET_ADDRESS}/15 dev bridge0",
+            "address add 2001:db8::1/64 dev bridge0 nodad",
             "link set bridge0 up",
         ]
         configure_interfaces(self.internet, *lines)
         return self
 
     def __exit__(self, *exception: object) -> None:
+        self._stack.close()
         for namespace in self._namespaces:
             subprocess.run(["ip", "netns", "delete", namespace], check=True)
 
-    def add_home(self, kind: str, upload_mbps: float | None = None) -> Home:
-        """upload_mbps limits the uplink in the kernel, with a queue of 50 ms."""
+    def add_home(self, description: str, upload_mbps: float | None = None) -> Home:
+        """description is KIND[+FEATURE...]. upload_mbps limits the uplink in the kernel, with a queue of 50 ms."""
+        kind, *features = description.split("+")
         index = len(self.homes)
         namespace = self._create_namespace(f"{self.prefix}-home-{index}")
         edge = namespace if kind == "open" else self._create_namespace(f"{self.prefix}-router-{index}")
@@ -105,6 +140,10 @@ class Topology:
             configure_interfaces(namespace, *lines)
             run_in_namespace(edge, "sh", "-c", "echo 1 > /proc/sys/net/ipv4/ip_forward")
             run_in_namespace(edge, "nft", "-f", "-", stdin=ROUTER_RULES.format(*ROUTER_KINDS[kind]))
+            if "upnp" in features:
+                self._start_upnp(edge)
+            if "ipv6" in features:
+                self._route_ipv6(home, index + 2)
         if upload_mbps is not None:
             qdisc = f"qdisc add dev wan root tbf rate {upload_mbps}mbit burst 16kb latency 50ms"
             run_in_namespace(edge, "tc", *qdisc.split())
@@ -122,6 +161,42 @@ class Topology:
         rules = "delete table ip partition" if is_connected else PARTITION_RULES
         run_in_namespace(home.edge_namespace, "nft", "-f", "-", stdin=rules + "\n")
 
+    def _start_upnp(self, router: str) -> None:
+        run_in_namespace(router, "nft", "-f", "-", stdin=UPNP_RULES)
+        directory = Path(self._stack.enter_context(tempfile.TemporaryDirectory()))
+        (directory / "settings").write_text(UPNP_SETTINGS)
+        log_path = directory / "log"
+        command = [
+            "ip",
+            "netns",
+            "exec",
+            router,
+            "miniupnpd",
+            "-d",
+            "-f",
+            directory / "settings",
+            "-P",
+            directory / "pid",
+        ]
+        with log_path.open("w") as log:
+            process = self._stack.enter_context(subprocess.Popen(command, stderr=log))
+        self._stack.callback(process.kill)
+        while not run_in_namespace(router, "ss", "-Huln", "sport = 1900"):
+            if process.poll() is not None:
+                raise RuntimeError(f"miniupnpd exited: {log_path.read_text()}")
+
+    def _route_ipv6(self, home: Home, number: int) -> None:
+        wan, prefix, router = f"2001:db8::{number:x}", f"2001:db8:{number:x}::", home.edge_namespace
+        for namespace in (self.internet, router):
+            run_in_namespace(namespace, "sh", "-c", "echo 1 > /proc/sys/net/ipv6/conf/all/forwarding")
+        run_in_namespace(router, "nft", "-f", "-", stdin=IPV6_RULES)
+        configure_interfaces(self.internet, f"route add {prefix}/64 via {wan}")
+        lines = [f"address add {wan}/64 dev wan nodad", f"address add {prefix}1/64 dev lan nodad"]
+        configure_interfaces(router, *lines, "route add ::/0 via 2001:db8::1")
+        configure_interfaces(
+            home.namespace, f"address add {prefix}2/64 dev eth0 nodad", f"route add ::/0 via {prefix}1"
+        )
+
     def _allocate_address(self) -> str:
         self._address_count += 1
         return f"198.19.{self._address_count // 250}.{self._address_count % 250 + 1}"
@@ -130,6 +205,7 @@ class Topology:
         subprocess.run(["ip", "netns", "add", name], check=True)
         self._namespaces.append(name)
         configure_interfaces(name, "link set lo up")
+        run_in_namespace(name, "sh", "-c", "echo 0 > /proc/sys/net/ipv6/conf/default/accept_dad")
         return name
 
 
@@ -137,11 +213,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--prefix", default="swarmpipe")
     parser.add_argument("--upload-mbps", type=float)
-    parser.add_argument("groups", nargs="+", metavar="KIND=COUNT", help=f"KIND is one of {', '.join(KINDS)}")
+    parser.add_argument("groups", nargs="+", metavar="KIND[+FEATURE]=COUNT", help=f"KIND is one of {', '.join(KINDS)}")
     arguments = parser.parse_args()
     groups = [group.partition("=")[::2] for group in arguments.groups]
-    if not all(kind in KINDS and count.isdigit() for kind, count in groups):
-        parser.error(f"expected KIND=COUNT with KIND in {KINDS}, got {arguments.groups}")
+    for description, count in groups:
+        kind, *features = description.split("+")
+        if not (kind in KINDS and set(features) <= set(FEATURES) and count.isdigit()):
+            parser.error(f"expected a kind in {KINDS}, features in {FEATURES} and a count, got {description}={count}")
     stop_signals = {signal.SIGINT, signal.SIGTERM}
     signal.pthread_sigmask(signal.SIG_BLOCK, stop_signals)
     with Topology(arguments.prefix) as topology:

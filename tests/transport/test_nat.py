@@ -5,11 +5,11 @@ import os
 
 import pytest
 
-from benchmarks.nat.topology import is_supported
-from swarmpipe.transport import traversal
+from benchmarks.nat.topology import is_supported, run_in_namespace
+from swarmpipe.transport import attachment, port_mapping
 from tests.transport.network import Echo, call_until_success
 
-pytestmark = pytest.mark.skipif(not is_supported(), reason="needs root, network namespaces and nftables")
+pytestmark = pytest.mark.skipif(not is_supported(), reason="needs root, namespaces, nftables and miniupnpd")
 
 
 @pytest.fixture
@@ -37,9 +37,48 @@ def test_every_pair_of_router_kinds_connects_by_the_cheapest_method(swarm):
 
 
 def test_contact_stays_valid_after_the_public_address_changes(swarm, fast_sweeps, monkeypatch):
-    monkeypatch.setattr(traversal, "KEEPALIVE_INTERVAL_S", 0.2)
+    monkeypatch.setattr(attachment, "KEEPALIVE_INTERVAL_S", 0.2)
     client, server = swarm.start_nodes(["preserving", "preserving"])
     client.loop.run(client.connect(server.contact))
     swarm.topology.change_address(server.home)
     client.loop.run(call_until_success(client, server.contact))
     assert client.get_connection(server.contact.node_id).remote_host == server.home.public_address
+
+
+def is_relayed(client, server):
+    assert client.loop.run(client.call(server.contact, Echo(b"x"), Echo, 30)) == Echo(b"x")
+    return client.get_connection(server.contact.node_id).stream.is_relayed
+
+
+def test_upnp_opens_a_symmetric_router_until_the_node_closes(swarm, monkeypatch):
+    monkeypatch.setattr(port_mapping, "SEARCH_TIMEOUT_S", 3)
+    monkeypatch.setattr(port_mapping, "REQUEST_TIMEOUT_S", 30)
+    server, client = swarm.start_nodes(["symmetric+upnp", "symmetric"], maps_port=True)
+    (unmapped,) = swarm.start_nodes(["symmetric+upnp"])
+    assert [node.contact.reachability for node in (server, client, unmapped)] == ["open", "relayed", "relayed"]
+    assert not is_relayed(client, server)
+    assert not swarm.relay.introduction_counts
+
+    def is_mapped():
+        return "dnat" in run_in_namespace(server.home.edge_namespace, "nft", "list", "ruleset")
+
+    assert is_mapped()
+    server.loop.run(server.close())
+    assert not is_mapped()
+
+
+def test_mapped_nodes_behind_one_router_reach_each_other(swarm, monkeypatch):
+    """The router does not loop its public address back to the LAN."""
+    monkeypatch.setattr(port_mapping, "SEARCH_TIMEOUT_S", 3)
+    monkeypatch.setattr(port_mapping, "REQUEST_TIMEOUT_S", 30)
+    home = swarm.topology.add_home("preserving+upnp")
+    client, server = swarm.start_nodes([home, home], maps_port=True)
+    assert client.contact.reachability == server.contact.reachability == "open"
+    assert is_relayed(client, server)
+
+
+def test_ipv6_connects_symmetric_routers_through_their_firewalls(swarm):
+    client, server, ipv4_server = swarm.start_nodes(["symmetric+ipv6", "symmetric+ipv6", "symmetric"])
+    assert not is_relayed(client, server)
+    assert client.get_connection(server.contact.node_id).remote_host.startswith("2001:db8:")
+    assert is_relayed(client, ipv4_server)

@@ -11,10 +11,10 @@ from swarmpipe.protocol.contact import Contact
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.testbed.node.shaper import LinkSettings, ShapedLink
-from swarmpipe.transport import relay as relay_module
+from swarmpipe.transport import circuits
+from swarmpipe.transport.circuits import CIRCUIT_MAGIC
 from swarmpipe.transport.endpoint import Priority
 from swarmpipe.transport.relay import Relay
-from swarmpipe.transport.traversal import CIRCUIT_MAGIC
 from tests.transport.network import Echo, Note, issue_credentials, wait_until
 
 
@@ -74,9 +74,9 @@ def test_circuit_carries_capped_and_counted_traffic(network, fast_sweeps, run_lo
         assert await client.call(server.contact, message, Echo, 30, Priority.TENSOR) == message
         assert time.monotonic() - started_at > 0.35
         await wait_until(lambda: min(client.relayed_byte_count, server.relayed_byte_count) > 2_000_000)
-        assert relay.relayed_bytes == pytest.approx({100: 2_000_000, 101: 2_000_000}, rel=0.01)
+        assert relay.switch.forwarded_bytes == pytest.approx({100: 2_000_000, 101: 2_000_000}, rel=0.01)
         await server.close()
-        await wait_until(lambda: client.get_connection(101) is None and not relay.circuits)
+        await wait_until(lambda: client.get_connection(101) is None and not relay.switch.circuits)
 
     network.run(run_case, run_loop)
 
@@ -107,7 +107,7 @@ def test_nodes_reattach_after_a_relay_restart(network):
 
 
 def test_circuits_need_a_token_and_are_bounded(network, monkeypatch):
-    monkeypatch.setattr(relay_module, "MAX_NODE_CIRCUIT_COUNT", 1)
+    monkeypatch.setattr(circuits, "MAX_NODE_CIRCUIT_COUNT", 1)
 
     async def run_case():
         relay = await start_relay(network)

@@ -43,6 +43,12 @@ def add_join_arguments(parser: argparse.ArgumentParser) -> None:
         action="store_true",
         help="keep pending credit in any power cut; writes about twice the upload",
     )
+    parser.add_argument("--no-port-mapping", action="store_true", help="do not ask the router for a port by UPnP")
+    parser.add_argument(
+        "--no-forwarding",
+        action="store_true",
+        help="carry no encrypted traffic for other volunteers; --monthly-traffic-gb implies this",
+    )
     trusted = parser.add_argument_group("for the lab's own machines, with a trusted invite")
     trusted.add_argument("--account", metavar="NAME", default="", help="(default: the invite's)")
     trusted.add_argument("--host-id", metavar="NAME", default="", help="the failure domain (default: by address)")
@@ -129,6 +135,8 @@ def run_join(arguments: argparse.Namespace) -> None:
         invite=invite,
         listen_host=arguments.listen_host,
         listen_port=arguments.port,
+        maps_port=not arguments.no_port_mapping,
+        forwards_traffic=not arguments.no_forwarding and limits.monthly_traffic_bytes is None,
         upload_mbps=arguments.upload_mbps,
         max_memory_bytes=limits.memory_bytes,
         thread_count=get_thread_count(arguments),

@@ -23,7 +23,7 @@ Reachability = Literal["open", "punchable", "relayed"]
 
 
 class Contact(msgspec.Struct, frozen=True, array_like=True):
-    """How to reach a node. A node that is not open stays connected to relay, which introduces peers to it."""
+    """How to reach a node. A node behind NAT stays connected to relay, which introduces peers to it."""
 
     node_id: int
     host: str

@@ -116,6 +116,7 @@ class Connection:
         self.is_closed = False
         self.is_retiring = False  # closes, or has closed, by agreement: this does not indicate a failed peer
         self.is_pinned = False  # exempt from eviction by the pool
+        self.retires_after_timeout = self.has_timed_out = False  # of a call
         self.close_reason = ""
         self.contacts: tuple[Contact, ...] = ()  # the contacts for which the pool returns this connection
         self.used_at = self._received_at = time.monotonic()
@@ -322,6 +323,8 @@ class Connection:
     def _expire_call(self, future: asyncio.Future[bytes | bytearray], name: str, timeout_s: float) -> None:
         if not future.done():
             future.set_exception(CallTimeoutError(f"{name} to {self} timed out after {timeout_s:.3g} s"))
+            self.has_timed_out = True
+            self.is_retiring |= self.retires_after_timeout
             if self._silent_sweep_count is None:
                 self._silent_sweep_count = PING_SWEEP_COUNT - 1
                 self._send_signal(Signal.PING)

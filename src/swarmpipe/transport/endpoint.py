@@ -18,12 +18,14 @@ import msgspec
 from swarmpipe.protocol.contact import Contact, Role
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
 from swarmpipe.transport.anonymous import AuthorityCertificate, GetAuthority
+from swarmpipe.transport.attachment import RelayAttachment
 from swarmpipe.transport.certificates import (
     ANONYMOUS_PEER,
     Credentials,
     Peer,
     read_peer,
 )
+from swarmpipe.transport.circuits import CircuitSwitch
 from swarmpipe.transport.connection import DEFAULT_MAX_FRAME_BYTES, Connection, NodeState, Registration
 from swarmpipe.transport.errors import CallTimeoutError
 from swarmpipe.transport.frames import Priority, Signal, encode_signal
@@ -31,9 +33,10 @@ from swarmpipe.transport.handshake import HandshakeCallback, open_stream
 from swarmpipe.transport.link import Link, convert_mbps
 from swarmpipe.transport.pacing import SAMPLE_INTERVAL_S
 from swarmpipe.transport.pool import ConnectionPool
+from swarmpipe.transport.relay_messages import Introduction, OpenCircuit
 from swarmpipe.transport.scheduler import Scheduler
 from swarmpipe.transport.stream import HandshakePacer, Stream
-from swarmpipe.transport.traversal import Introduction, NatTraversal
+from swarmpipe.transport.traversal import NatTraversal
 
 __all__ = ["Connection", "Endpoint", "Priority"]
 
@@ -49,6 +52,8 @@ HANDSHAKE_TIMEOUT_S = 15.0
 CLOSE_TIMEOUT_S = 1.0
 LISTEN_BACKLOG = 4096
 MAX_WAITING_MESSAGE_COUNT = 1024  # one-way messages to a peer that is being dialled
+FORWARDING_UPLINK_SHARE = 1 / 3
+MAX_FORWARDED_CIRCUIT_COUNT = 256
 
 
 class Endpoint:
@@ -60,7 +65,10 @@ class Endpoint:
         upload_mbps: float | None = None,
         max_frame_bytes: int = DEFAULT_MAX_FRAME_BYTES,
         max_connections: int = 512,
+        maps_port: bool = False,
+        forwards_traffic: bool = False,
     ) -> None:
+        """With forwards_traffic, a relay may give this node other nodes' circuits while it is open."""
         self.credentials = credentials
         self.on_close: Callable[[Connection], None] | None = None
         self.listen_address: tuple[str, int] | None = None
@@ -76,7 +84,17 @@ class Endpoint:
         self._dials: dict[Contact, DialWaiters] = {}
         self._is_closed = False
         self._min_generations: dict[int, int] = {}
-        self._traversal = NatTraversal(self, credentials.peer.node_id)
+        self._attachment = RelayAttachment(self, credentials.peer.node_id, maps_port, forwards_traffic)
+        self._traversal = NatTraversal(self, self._attachment)
+        self._switch: CircuitSwitch | None = None
+        if forwards_traffic:
+            switch = self._switch = CircuitSwitch(
+                self.accept_stream,
+                MAX_FORWARDED_CIRCUIT_COUNT,
+                lambda: FORWARDING_UPLINK_SHARE * self.get_upload_rate(),
+                self._count_forwarded_bytes,
+            )
+            self.register(OpenCircuit, lambda _, request: switch.open_circuit(request.node_ids), ["relay"])
         self.register(Introduction, self._traversal.answer_introduction, ["relay"])
         self.set_upload_mbps(upload_mbps)
         self.register(GetAuthority, lambda *_: AuthorityCertificate(credentials.authority_pem), ["anonymous"])
@@ -167,6 +185,8 @@ class Endpoint:
 
     async def listen(self, host: str, port: int, protocol_factory: Callable[[], asyncio.Protocol] | None = None) -> int:
         """Return the bound port. A protocol_factory must hand swarmpipe streams over to accept_stream."""
+        if self._switch is not None:
+            protocol_factory = self._switch.create_protocol
         try:
             self._server = await asyncio.get_running_loop().create_server(
                 protocol_factory or self.accept_stream, host, port, backlog=LISTEN_BACKLOG
@@ -216,7 +236,7 @@ class Endpoint:
 
     async def discover_contact(self, listen_port: int, relays: Sequence[Contact], advertised_host: str) -> Contact:
         """Return how peers reach this node. A node behind NAT stays attached to the relay in the result."""
-        return await self._traversal.discover_contact(listen_port, relays, advertised_host)
+        return await self._attachment.discover_contact(listen_port, relays, advertised_host)
 
     async def close(self) -> None:
         """Give queued frames CLOSE_TIMEOUT_S to leave, then close every connection and cancel the handlers."""
@@ -224,6 +244,8 @@ class Endpoint:
         self.on_close = None
         if self._server is not None:
             self._server.close()
+        if self._switch is not None:
+            self._switch.close()
         deadline = time.monotonic() + CLOSE_TIMEOUT_S
         while self._node.scheduler.queued_bytes and time.monotonic() < deadline:
             await asyncio.sleep(0.01)
@@ -368,6 +390,11 @@ class Endpoint:
                 waiter.set_result(outcome)
             else:
                 waiter.set_exception(type(outcome)(*outcome.args))
+
+    def _count_forwarded_bytes(self, byte_count: int) -> None:
+        self._node.scheduler.reserve_uplink(byte_count)
+        self._node.sent_bytes["Forwarded"] += byte_count
+        self._node.received_byte_count += byte_count
 
     async def _pace_uplink(self) -> None:
         while True:

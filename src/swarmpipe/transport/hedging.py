@@ -1,29 +1,29 @@
-"""Hedged requests to the coordinators."""
+"""Hedged requests."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
-from swarmpipe.protocol.contact import Contact
 from swarmpipe.runtime.errors import UnavailableError, UserError
 
+Target = TypeVar("Target")
 T = TypeVar("T")
 
 HEDGE_DELAY_S = 0.25
 
 
 async def call_first_available(
-    contacts: Sequence[Contact], call: Callable[[Contact], Awaitable[T]], hedge_delay_s: float = HEDGE_DELAY_S
+    targets: Sequence[Target], call: Callable[[Target], Awaitable[T]], hedge_delay_s: float = HEDGE_DELAY_S
 ) -> T:
-    """Call the contacts in order, each after its predecessor failed or hedge_delay_s passed. The first reply wins."""
-    waiting_contacts = list(contacts)
+    """Call the targets in order, each after its predecessor failed or hedge_delay_s passed. The first reply wins."""
+    waiting_targets = list(targets)
     tasks: set[asyncio.Future[T]] = set()
     errors: list[UnavailableError] = []
     try:
-        while waiting_contacts or tasks:
-            if waiting_contacts:
-                tasks.add(asyncio.ensure_future(call(waiting_contacts.pop(0))))
-            timeout_s = hedge_delay_s if waiting_contacts else None
+        while waiting_targets or tasks:
+            if waiting_targets:
+                tasks.add(asyncio.ensure_future(call(waiting_targets.pop(0))))
+            timeout_s = hedge_delay_s if waiting_targets else None
             done_tasks, tasks = await asyncio.wait(tasks, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
             failures = {task: task.exception() for task in done_tasks}
             for task, failure in failures.items():

@@ -5,7 +5,7 @@ import time
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.transport.connection import Connection
 
-IDLE_TIMEOUT_S = 60.0
+IDLE_TIMEOUT_S = 240.0  # outlasts the gap between two averaging rounds, so that NAT is not traversed for each
 ANONYMOUS_LIFETIME_S = 60.0
 SIMULTANEOUS_DIAL_S = 2.0
 MAX_PEER_CONNECTION_COUNT = 4

@@ -183,6 +183,7 @@ class Stream(asyncio.Protocol):
         self._transport = transport
         self.remote_host: str = peer_address[0].removeprefix("::ffff:")
         self.remote_port: int = peer_address[1]
+        self.local_host: str = transport.get_extra_info("sockname")[0]
         self.local_port: int = transport.get_extra_info("sockname")[1]
         limit_unsent_bytes(transport)
         label = b"" if self._link is None else self._link.label

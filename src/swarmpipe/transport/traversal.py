@@ -1,110 +1,68 @@
-"""Reaches nodes behind NAT through their relay: by a reverse dial, by TCP hole punching, or by a relayed circuit.
+"""Reaches nodes behind NAT through their relay: by a reverse dial, by TCP hole punching, or by a circuit.
 
-Every method ends in the same end-to-end TLS handshake, so a relay can neither read traffic nor impersonate a node.
+Every method ends in the same end-to-end TLS handshake, so no relay or forwarder can read traffic or impersonate a node.
 """
 
 import asyncio
 import contextlib
+import ipaddress
 import logging
-import random
 import socket
 import time
-from collections.abc import Coroutine, Iterator, Sequence
-from typing import Annotated, Literal, NamedTuple, Protocol
+from collections.abc import Iterator
 
 import msgspec
 
-from swarmpipe.protocol.contact import Contact, Reachability
-from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
+from swarmpipe.transport.attachment import RELAY_CALL_TIMEOUT_S, RelayAttachment
+from swarmpipe.transport.circuits import CIRCUIT_MAGIC, CIRCUIT_TIMEOUT_S
 from swarmpipe.transport.connection import Connection
+from swarmpipe.transport.dialer import Dialer
+from swarmpipe.transport.forwarders import MAX_PAIR_FAILURE_COUNT
+from swarmpipe.transport.hedging import call_first_available
+from swarmpipe.transport.relay_messages import (
+    DIRECT_ATTEMPT_TIMEOUT_S,
+    CircuitFailed,
+    Introduction,
+    IntroductionAnswer,
+    Method,
+    RequestIntroduction,
+)
 
 logger = logging.getLogger(__name__)
 
-CIRCUIT_MAGIC = b"SWCI"
-TOKEN_BYTES = 16
-
-RELAY_CALL_TIMEOUT_S = 6.0
-CHECK_TIMEOUT_S = 2.0
-DIRECT_ATTEMPT_TIMEOUT_S = 3.5  # covers the SYN retransmissions after 1 and 3 s
-CIRCUIT_TIMEOUT_S = 8.0
-KEEPALIVE_INTERVAL_S = 10.0  # also keeps the NAT mapping, and detects a changed address
-MIN_REATTACH_DELAY_S = 0.5
-MAX_REATTACH_DELAY_S = 8.0
 MAX_ANSWER_COUNT = 256
 DIRECT_RETRY_INTERVAL_S = 600.0
 MAX_RELAYED_PEER_COUNT = 4096
-
-Port = Annotated[int, msgspec.Meta(ge=0, le=65535)]
-Method = Literal["reverse", "punch", "circuit"]
-
-
-class ProbeReachability(msgspec.Struct, frozen=True):
-    """Node to relay: dial listen_port at the address that this request comes from."""
-
-    listen_port: Port
+NEXT_METHOD_DELAY_S = 1.0
+FORWARDER_HANDSHAKE_TIMEOUT_S = 2.5
+GLOBAL_IPV6_NETWORK = ipaddress.ip_network("2000::/3")
+ROUTE_PROBE_ADDRESS = ("2001:db8::1", 9)  # connecting a UDP socket selects a source address, and sends nothing
 
 
-class ObservedAddress(msgspec.Struct, frozen=True):
-    host: str
-    port: Port
-    is_dialable: bool
+def _is_global_ipv6(host: str) -> bool:
+    with contextlib.suppress(ValueError):
+        return ipaddress.IPv6Address(host) in GLOBAL_IPV6_NETWORK
+    return False
 
 
-class KeepAttached(msgspec.Struct, frozen=True):
-    pass
-
-
-class RequestIntroduction(msgspec.Struct, frozen=True):
-    """Dialling node to relay. port is where it listens ("reverse") or where it will dial from ("punch")."""
-
-    node_id: int
-    method: Method
-    port: Port = 0
-
-
-class Introduction(msgspec.Struct, frozen=True):
-    """Relay to both nodes: the other's address as the relay observes it, and the token of this end of a circuit."""
-
-    node_id: int
-    method: Method
-    host: str
-    port: Port
-    token: bytes
-
-
-class IntroductionAnswer(msgspec.Struct, frozen=True):
-    port: Port
-
-
-class _Discovery(NamedTuple):
-    contact: Contact
-    relay: Contact
-    connection: Connection  # to relay, on which it observed the address
-
-
-class Dialer(Protocol):
-    """The part of an Endpoint that traversal uses."""
-
-    listen_address: tuple[str, int] | None
-
-    def get_connection(self, node_id: int) -> Connection | None: ...
-
-    async def connect(self, contact: Contact, timeout_s: float = ...) -> Connection: ...
-
-    async def open_connection(
-        self, target: tuple[str, int] | socket.socket, node_id: int, *, is_client: bool = ..., is_relayed: bool = ...
-    ) -> Connection: ...
-
-    def start_task(self, coroutine: Coroutine[object, object, None]) -> asyncio.Task[None]: ...
+def find_ipv6_host() -> str:
+    """Return this machine's source address on the IPv6 internet, or "" if it has none."""
+    with contextlib.suppress(OSError), socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as probe:
+        probe.connect(ROUTE_PROBE_ADDRESS)
+        if _is_global_ipv6(host := probe.getsockname()[0]):
+            return str(host)
+    return ""
 
 
 @contextlib.contextmanager
-def _prepare_socket(host: str) -> Iterator[socket.socket]:
+def _prepare_socket(host: str, local_host: str = "") -> Iterator[socket.socket]:
     """Yield a socket bound to an unused port, for a peer with the address family of host. An exception closes it."""
     raw_socket = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET)
     try:
         raw_socket.setblocking(False)
-        raw_socket.bind(("", 0))
+        raw_socket.bind((local_host, 0))
         yield raw_socket
     except BaseException:
         raw_socket.close()
@@ -112,68 +70,42 @@ def _prepare_socket(host: str) -> Iterator[socket.socket]:
 
 
 async def _punch_hole(raw_socket: socket.socket, peer: Introduction) -> None:
-    """TCP simultaneous open: each side's SYN creates the NAT mapping that admits the other side's SYN."""
+    """TCP simultaneous open: each side's SYN creates the NAT or firewall state that admits the other side's SYN."""
+    if peer.method == "punch_ipv6" and not _is_global_ipv6(peer.host):  # the peer chose it, so it must not be local
+        raise UnavailableError(f"host={peer.host!r} is not a global IPv6 address")
     await asyncio.get_running_loop().sock_connect(raw_socket, (peer.host, peer.port))
 
 
 class NatTraversal:
-    def __init__(self, endpoint: Dialer, node_id: int) -> None:
+    def __init__(self, endpoint: Dialer, attachment: RelayAttachment) -> None:
         self._endpoint = endpoint
-        self._node_id = node_id
-        self._reachability: Reachability = "open"
-        self._discovery: _Discovery | None = None
-        self._attachment: asyncio.Task[None] | None = None
-        self._relay_connection: Connection | None = None
-        self._relay_closed = asyncio.Event()
+        self._attachment = attachment
         self._answer_count = 0
         self._direct_retry_times: dict[int, float] = {}  # peers that only a circuit could reach, oldest first
-
-    async def discover_contact(self, listen_port: int, relays: Sequence[Contact], advertised_host: str) -> Contact:
-        """A repeated discovery takes one round trip if the address is unchanged, and survives the relays' outage."""
-        if not relays:
-            self._set_attachment(None, "open")
-            return Contact(self._node_id, advertised_host, listen_port)
-        previous = self._discovery
-        if previous is not None and (previous.relay not in relays or previous.contact.port != listen_port):
-            previous = None
-        if previous is not None and await self._check_connection(previous.connection):
-            return previous.contact
-        errors = []
-        for index in range(len(relays)):
-            try:
-                self._discovery = await self._probe_address(relays[(self._node_id + index) % len(relays)], listen_port)
-            except UnavailableError as error:
-                errors.append(str(error))
-                continue
-            contact = self._discovery.contact
-            self._set_attachment(contact.relay, contact.reachability)
-            return contact
-        if previous is None:
-            raise UnavailableError(f"no relay is reachable: {'; '.join(errors)}")
-        return msgspec.structs.replace(previous.contact, host="")  # the coordinator fills in the host that it observes
+        self._failure_reports: dict[Connection, tuple[Contact, CircuitFailed]] = {}  # of circuits through forwarders
 
     async def dial_contact(self, contact: Contact) -> Connection:
         """Try the methods that can work for this pair, cheapest first. The caller applies the overall timeout."""
-        listen_address = self._endpoint.listen_address
-        if contact.reachability == "open":
+        own_contact, listen_address = self._attachment.contact, self._endpoint.listen_address
+        shares_router = contact.relay is not None and contact.host == own_contact.host
+        if contact.reachability == "open" and not shares_router:
             return await self._endpoint.open_connection((contact.host, contact.port), contact.node_id)
-        if contact.node_id == self._node_id and listen_address is not None:
+        if contact.node_id == own_contact.node_id and listen_address is not None:
             host = {"0.0.0.0": "127.0.0.1", "::": "::1"}.get(listen_address[0], listen_address[0])
             return await self._endpoint.open_connection((host, listen_address[1]), contact.node_id)
         if contact.relay is None or contact.relay.reachability != "open":
             raise UnavailableError(f"reachability={contact.reachability} requires a relay that is open")
         relay = await self._endpoint.connect(contact.relay)
         should_try_direct = self._direct_retry_times.get(contact.node_id, 0.0) <= time.monotonic()
-        try:
-            async with asyncio.timeout(DIRECT_ATTEMPT_TIMEOUT_S + 1):
-                if should_try_direct and self._reachability == "open" and listen_address is not None:
-                    return await self._dial_in_reverse(relay, contact.node_id, listen_address[1])
-                if should_try_direct and self._reachability == contact.reachability == "punchable":
-                    return await self._dial_by_punching(relay, contact.node_id)
-        except (UnavailableError, OSError) as error:
-            logger.debug("using a relay for node %d: %r", contact.node_id, error)
-        introduction = await self._request_introduction(relay, RequestIntroduction(contact.node_id, "circuit"))
-        connection = await self._join_circuit(relay, introduction, is_client=True)
+        if should_try_direct and (methods := self._list_direct_methods(contact)):
+            try:
+                async with asyncio.timeout(DIRECT_ATTEMPT_TIMEOUT_S + 1):
+                    return await call_first_available(
+                        methods, lambda method: self._dial_directly(relay, contact.node_id, method), NEXT_METHOD_DELAY_S
+                    )
+            except (UnavailableError, UserError, TimeoutError) as error:
+                logger.debug("using a circuit for node %d: %r", contact.node_id, error)
+        connection = await self._dial_by_circuit(relay, contact.node_id)
         if should_try_direct:
             self._direct_retry_times[contact.node_id] = time.monotonic() + DIRECT_RETRY_INTERVAL_S
             if len(self._direct_retry_times) > MAX_RELAYED_PEER_COUNT:
@@ -181,95 +113,93 @@ class NatTraversal:
         return connection
 
     def handle_close(self, connection: Connection) -> None:
-        if connection is self._relay_connection:
-            self._relay_closed.set()
+        self._attachment.handle_close(connection)
+        report = self._failure_reports.pop(connection, None)
+        if report is not None and (connection.has_timed_out or not connection.is_retiring):
+            self._endpoint.send(*report)
 
-    async def _probe_address(self, relay: Contact, listen_port: int) -> _Discovery:
-        connection = await self._endpoint.connect(relay, RELAY_CALL_TIMEOUT_S)
-        observed = await connection.call(ProbeReachability(listen_port), ObservedAddress, RELAY_CALL_TIMEOUT_S)
-        if observed.is_dialable:
-            return _Discovery(Contact(self._node_id, observed.host, listen_port), relay, connection)
-        reachability: Reachability = "punchable" if observed.port == connection.stream.local_port else "relayed"
-        return _Discovery(Contact(self._node_id, observed.host, listen_port, reachability, relay), relay, connection)
-
-    @staticmethod
-    async def _check_connection(relay: Connection) -> bool:
-        """Return whether relay answers, which shows that this node's address is unchanged. Otherwise close it."""
-        try:
-            await relay.call(KeepAttached(), type(None), CHECK_TIMEOUT_S)
-        except UnavailableError as error:
-            relay.close(str(error))
-            return False
-        return True
-
-    def _set_attachment(self, relay: Contact | None, reachability: Reachability) -> None:
-        self._reachability = reachability
-        if self._attachment is not None:
-            self._attachment.cancel()
-        self._attachment = None if relay is None else self._endpoint.start_task(self._maintain_attachment(relay))
-
-    async def _maintain_attachment(self, relay: Contact) -> None:
-        """Keep a connection to relay. Peers learn this node's current address from it, so the Contact stays valid."""
-        delay_s = MIN_REATTACH_DELAY_S
-        while True:
-            try:
-                connection = self._relay_connection = await self._endpoint.connect(relay)
-                connection.is_pinned = True
-                self._relay_closed.clear()
-                await connection.call(KeepAttached(), type(None), RELAY_CALL_TIMEOUT_S)
-                delay_s = MIN_REATTACH_DELAY_S
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(KEEPALIVE_INTERVAL_S):
-                        await self._relay_closed.wait()
-            except UnavailableError as error:
-                logger.debug("not attached to relay %d: %s", relay.node_id, error)
-                delay_s = min(2 * delay_s, MAX_REATTACH_DELAY_S)
-            await asyncio.sleep(random.uniform(0, delay_s))
+    def _list_direct_methods(self, contact: Contact) -> list[Method]:
+        own_reachability = self._attachment.contact.reachability
+        methods: list[Method] = []
+        if own_reachability == "open" and self._endpoint.listen_address is not None:
+            methods.append("reverse")
+        if own_reachability == contact.reachability == "punchable":
+            methods.append("punch")
+        if find_ipv6_host():
+            methods.append("punch_ipv6")
+        return methods
 
     @staticmethod
     async def _request_introduction(relay: Connection, request: RequestIntroduction) -> Introduction:
         introduction = await relay.call(request, Introduction, RELAY_CALL_TIMEOUT_S)
         return msgspec.structs.replace(introduction, node_id=request.node_id)  # the relay is not trusted
 
-    async def _dial_in_reverse(self, relay: Connection, node_id: int, listen_port: int) -> Connection:
-        await self._request_introduction(relay, RequestIntroduction(node_id, "reverse", listen_port))
+    async def _dial_directly(self, relay: Connection, node_id: int, method: Method) -> Connection:
+        if method == "reverse":
+            return await self._dial_in_reverse(relay, node_id)
+        ipv6_host = find_ipv6_host() if method == "punch_ipv6" else ""
+        try:
+            with _prepare_socket(ipv6_host or relay.remote_host, ipv6_host) as raw_socket:
+                request = RequestIntroduction(node_id, method, raw_socket.getsockname()[1], ipv6_host)
+                await _punch_hole(raw_socket, await self._request_introduction(relay, request))
+        except OSError as error:
+            raise UnavailableError(f"method={method} failed: {error}") from error
+        return await self._endpoint.open_connection(raw_socket, node_id)
+
+    async def _dial_in_reverse(self, relay: Connection, node_id: int) -> Connection:
+        assert self._endpoint.listen_address is not None
+        request = RequestIntroduction(node_id, "reverse", self._endpoint.listen_address[1])
+        await self._request_introduction(relay, request)
         # The peer has finished its half of the handshake, but the relay's reply may overtake the last flight.
         while (connection := self._endpoint.get_connection(node_id)) is None:
             await asyncio.sleep(0.02)
         return connection
 
-    async def _dial_by_punching(self, relay: Connection, node_id: int) -> Connection:
-        with _prepare_socket(relay.remote_host) as raw_socket:
-            request = RequestIntroduction(node_id, "punch", raw_socket.getsockname()[1])
-            await _punch_hole(raw_socket, await self._request_introduction(relay, request))
-        return await self._endpoint.open_connection(raw_socket, node_id)
+    async def _dial_by_circuit(self, relay: Connection, node_id: int) -> Connection:
+        """After MAX_PAIR_FAILURE_COUNT reports of failed forwarders, the relay carries the circuit itself."""
+        for _ in range(MAX_PAIR_FAILURE_COUNT + 1):
+            introduction = await self._request_introduction(relay, RequestIntroduction(node_id, "circuit"))
+            if introduction.forwarder is None:
+                return await self._join_circuit(relay, introduction, is_client=True)
+            with contextlib.suppress(UnavailableError, TimeoutError):
+                async with asyncio.timeout(FORWARDER_HANDSHAKE_TIMEOUT_S):
+                    return await self._join_circuit(relay, introduction, is_client=True)
+            relay.send(CircuitFailed(node_id, introduction.forwarder))
+        raise UnavailableError(f"{MAX_PAIR_FAILURE_COUNT + 1} forwarders failed")
 
     async def _join_circuit(self, relay: Connection, peer: Introduction, is_client: bool) -> Connection:
         loop = asyncio.get_running_loop()
+        host, port = peer.forwarder or (relay.remote_host, relay.contacts[-1].port)
         try:
-            with _prepare_socket(relay.remote_host) as raw_socket:
-                await loop.sock_connect(raw_socket, (relay.remote_host, relay.contacts[-1].port))
+            with _prepare_socket(host) as raw_socket:
+                await loop.sock_connect(raw_socket, (host, port))
                 await loop.sock_sendall(raw_socket, CIRCUIT_MAGIC + peer.token)
         except OSError as error:
-            raise UnavailableError(f"cannot open a circuit through {relay}: {error}") from error
+            raise UnavailableError(f"cannot open a circuit through {host}:{port}: {error}") from error
         connection = await self._endpoint.open_connection(
             raw_socket, peer.node_id, is_client=is_client, is_relayed=True
         )
         connection.remote_host = peer.host
+        if peer.forwarder is not None:
+            connection.retires_after_timeout = True  # a forwarder may be slow on purpose
+            self._failure_reports[connection] = relay.contacts[-1], CircuitFailed(peer.node_id, peer.forwarder)
         return connection
 
     async def answer_introduction(self, relay: Connection, peer: Introduction) -> IntroductionAnswer:
-        if not relay.contacts or self._attachment is None:
-            raise ProtocolError(f"node {self._node_id} is not attached to {relay}")
+        if not relay.contacts or not self._attachment.is_attached:
+            raise ProtocolError(f"node {self._attachment.contact.node_id} is not attached to {relay}")
         if self._answer_count >= MAX_ANSWER_COUNT:
             raise UnavailableError(f"{self._answer_count} introductions are already in progress")
+        ipv6_host = find_ipv6_host() if peer.method == "punch_ipv6" else ""
+        if peer.method == "punch_ipv6" and not ipv6_host:
+            raise UnavailableError("this node has no IPv6 address")
         bound_port: asyncio.Future[int] = asyncio.get_running_loop().create_future()
         self._answer_count += 1
-        self._endpoint.start_task(self._connect_introduced_peer(relay, peer, bound_port))
-        return IntroductionAnswer(await bound_port)
+        self._endpoint.start_task(self._connect_introduced_peer(relay, peer, ipv6_host, bound_port))
+        return IntroductionAnswer(await bound_port, ipv6_host)
 
     async def _connect_introduced_peer(
-        self, relay: Connection, peer: Introduction, bound_port: asyncio.Future[int]
+        self, relay: Connection, peer: Introduction, ipv6_host: str, bound_port: asyncio.Future[int]
     ) -> None:
         """Set bound_port as soon as the dialling node can proceed, then complete the connection."""
         try:
@@ -277,8 +207,8 @@ class NatTraversal:
                 if peer.method == "reverse":
                     await self._endpoint.open_connection((peer.host, peer.port), peer.node_id)
                     bound_port.set_result(0)
-                elif peer.method == "punch":
-                    with _prepare_socket(peer.host) as raw_socket:
+                elif peer.method != "circuit":
+                    with _prepare_socket(ipv6_host or peer.host, ipv6_host) as raw_socket:
                         bound_port.set_result(raw_socket.getsockname()[1])
                         await _punch_hole(raw_socket, peer)
                     await self._endpoint.open_connection(raw_socket, peer.node_id, is_client=False)

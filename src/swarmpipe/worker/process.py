@@ -140,7 +140,13 @@ class Worker:
     async def _serve(self) -> None:
         settings = self.settings
         identity, credentials = await open_identity(settings, self.link, self._record_start_error)
-        self.endpoint = Endpoint(credentials, link=self.link, upload_mbps=settings.upload_mbps)
+        self.endpoint = Endpoint(
+            credentials,
+            link=self.link,
+            upload_mbps=settings.upload_mbps,
+            maps_port=settings.maps_port,
+            forwards_traffic=settings.forwards_traffic and bool(identity.relays) and not settings.is_audit_only,
+        )
         self.endpoint.register(ConfirmRunning, lambda *_: None, ["coordinator"])
         self.session = Session(self.endpoint, settings.invite.coordinators, identity.incarnation)
         self.node_id = self.events.node_id = credentials.peer.node_id

@@ -14,6 +14,8 @@ class WorkerSettings:
     listen_host: str = "0.0.0.0"
     listen_port: int = 0
     advertised_host: str = ""  # empty: the address that the coordinator observes
+    maps_port: bool = True  # by UPnP, if the run has a relay and this machine is behind NAT
+    forwards_traffic: bool = True  # of workers that have no direct path to each other
     upload_mbps: float | None = None
     max_memory_bytes: float | None = None  # the volunteer's cap; it bounds only what is optional
     thread_count: int = 1

@@ -91,7 +91,7 @@ async def time_status(directory, stage_count, replica_count):
     with ExitStack() as stack:
         address = ("127.0.0.1", reserve_ports(stack))
         create_lab_directories(
-            directory / "lab", create_config({"model": "tiny", "stage_count": 2}), "", [address], address
+            directory / "lab", create_config({"model": "tiny", "stage_count": 2}), "", [address], [address]
         )
         endpoint = Endpoint(LabDirectory.open(directory / "lab" / "coordinator-0").credentials)
         endpoint.register(GetStatus, lambda *_: run.get_status(), ["admin"])

@@ -94,7 +94,7 @@ def test_backup_without_a_coordinator_does_not_report_lost_weights(run, tmp_path
     shutil.rmtree(run / "workers")
     with contextlib.ExitStack() as stack:
         address = ("127.0.0.1", reserve_ports(stack))
-        create_lab_directories(tmp_path / "lab", load_run_file(tmp_path / "run.toml").config, "", [address], address)
+        create_lab_directories(tmp_path / "lab", load_run_file(tmp_path / "run.toml").config, "", [address], [address])
         shutil.move(tmp_path / "lab/admin", run)
         message = get_error("admin", "backup", run, "--output-directory", tmp_path / "backup")
     assert message.startswith("cannot download stage 0 at step 1: no coordinator answered")

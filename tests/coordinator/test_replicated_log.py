@@ -48,7 +48,7 @@ class Lab:
                 for index in range(3):
                     self.open_log(index)
                 self.referee = (await self.network.start_node(REFEREE_ID, "referee")).contact  # it refuses requests
-                await retry_until_available(self.logs[0].create_run, CREATED, self.referee, False)
+                await retry_until_available(self.logs[0].create_run, CREATED, [self.referee], False)
                 await self.save_step(0)
                 await test()
                 for endpoint in self._endpoints:
@@ -160,13 +160,13 @@ def test_empty_archive_does_not_recreate_the_run_in_an_empty_log(lab):
         await lab.assert_agreement(0)
         logs = [lab.open_log(index, prefix="/emptied") for index in (0, 1)]
         with pytest.raises(UserError, match="has archived 2 entries; refusing to start again from step 0"):
-            await logs[0].create_run(CREATED, lab.referee, False)
+            await logs[0].create_run(CREATED, [lab.referee], False)
         await lab.stop_coordinator(2)
         with pytest.raises(UserError, match="belongs to a started run"):
-            await logs[0].create_run(CREATED, lab.referee, True)
+            await logs[0].create_run(CREATED, [lab.referee], True)
         await lab.stop_coordinator(1)
         with pytest.raises(UnavailableError, match="once 2 coordinators with empty archives are up, and 1 are"):
-            await logs[0].create_run(CREATED, lab.referee, False)
+            await logs[0].create_run(CREATED, [lab.referee], False)
         assert await logs[0].log.read(0, 1) == []
 
     lab.run(run_case)

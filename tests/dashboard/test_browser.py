@@ -8,6 +8,7 @@ import shutil
 from playwright.async_api import async_playwright, expect
 
 from swarmpipe.dashboard.server import serve_dashboard
+from swarmpipe.protocol.contact import Contact
 from tests.dashboard.synthetic_run import MARKUP_NAME
 
 BROWSER_FLAGS = ["--disable-quic", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]
@@ -90,5 +91,5 @@ def test_public_view_names_no_account_address_or_fault_of_the_referee(run):
             for path in ("accounts.json?query=volunteer", "metrics"):
                 assert (await page.request.get(page.url + path)).status == 404
 
-    run.observed = {"referee_silence_s": 60}
+    run.observed = {"referee_silences_s": {Contact(20, "referee", 7450): 60}}
     asyncio.run(use_page())

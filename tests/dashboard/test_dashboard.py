@@ -9,6 +9,7 @@ from swarmpipe.dashboard.metrics import render_metrics
 from swarmpipe.dashboard.server import serve_dashboard
 from swarmpipe.dashboard.status import RunStatus
 from swarmpipe.dashboard.text import render_status
+from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.appeals import Appeal
@@ -84,8 +85,8 @@ def test_healthy_run_has_no_alert_just_after_a_save_or_during_a_redone_round(run
 @pytest.mark.parametrize(
     ("observed", "expected_kinds"),
     [
-        ({"log_error": "etcd has no leader", "referee_silence_s": 60}, ["quorum"]),
-        ({"referee_silence_s": 60}, ["referee"]),
+        ({"log_error": "etcd has no leader", "referee_silences_s": {Contact(20, "referee", 7450): 60}}, ["quorum"]),
+        ({"referee_silences_s": {Contact(20, "referee", 7450): 60}}, ["referee"]),
         ({"live_indices": [0, 2]}, ["coordinator"]),
         ({"live_indices": [0], "running_s": 1}, []),
     ],

@@ -44,7 +44,7 @@ def ask_lagging_leader(message, log_behaviour="readable"):
         get_pause_reasons=list,
         log=SimpleNamespace(catch_up=catch_up),
         replica=SimpleNamespace(listeners=[]),
-        lab=SimpleNamespace(description=SimpleNamespace(coordinators=[], relays=[], referee=None)),
+        lab=SimpleNamespace(description=SimpleNamespace(coordinators=[], relays=[], referees=[])),
         endpoint=SimpleNamespace(call=AsyncMock(), register=lambda kind, handler, _: handlers.update({kind: handler})),
     )
 

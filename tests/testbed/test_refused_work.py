@@ -123,7 +123,7 @@ class Swarm:
         prepare_stdlib_corpus(self.directory / "dataset")
         coordinator_address, referee_address = [("127.0.0.1", port) for port in find_free_ports(2)]
         dataset = str(self.directory / "dataset")
-        create_lab_directories(self.directory, self.config, dataset, [coordinator_address], referee_address)
+        create_lab_directories(self.directory, self.config, dataset, [coordinator_address], [referee_address])
         coordinator = Coordinator(
             CoordinatorSettings(directory=self.directory / "coordinator-0", listen_host="127.0.0.1")
         )

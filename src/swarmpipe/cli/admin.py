@@ -59,7 +59,7 @@ def add_commands(subparsers: Subparsers) -> None:
     parser.set_defaults(run=run_new_key)
     for key_parser in (parser, parsers["retire-keys"]):
         key_parser.add_argument(
-            "--node", metavar="NAME", required=True, help="admin, referee, coordinator-N or relay-N"
+            "--node", metavar="NAME", required=True, help="admin, referee, referee-N, coordinator-N or relay-N"
         )
 
     appeals.add_admin_commands(commands)
@@ -92,6 +92,13 @@ def add_commands(subparsers: Subparsers) -> None:
     parser.add_argument("--address", metavar="HOST:PORT", required=True, help="at which volunteers reach it")
     parser.add_argument("--output-directory", metavar="DIR", type=Path, required=True)
     parser.set_defaults(run=run_add_supervisor)
+
+    parser = add_command(commands, "add-referee", "create the directory for a further referee, or replace a lost one")
+    parser.add_argument("coordinator", metavar="COORDINATOR", type=Path, help="the directory of any coordinator")
+    parser.add_argument("--index", metavar="N", type=parse_index, required=True, help="an unused one, or the lost one")
+    parser.add_argument("--address", metavar="HOST:PORT", required=True, help="as volunteers reach it")
+    parser.add_argument("--output-directory", metavar="DIR", type=Path, required=True)
+    parser.set_defaults(run=run_add_referee)
 
 
 def run_pause(arguments: argparse.Namespace) -> None:
@@ -127,12 +134,14 @@ def run_update(arguments: argparse.Namespace) -> None:
 def run_steps(arguments: argparse.Namespace) -> None:
     from swarmpipe.operations.messages import GetProgress, RunProgress
     from swarmpipe.runlog.messages import ListSteps
+    from swarmpipe.runlog.referees import list_retained_steps
     from swarmpipe.runtime.formatting import format_table
 
     live = get_run_location(arguments).require_live()
     progress = live.execute(lambda client: client.query(GetProgress(), RunProgress))
-    referee, request = live.admin.description.referee, ListSteps(0, progress.step)
-    steps = live.execute(lambda client: client.endpoint.call(referee, request, list[int], LIST_TIMEOUT_S))
+    referees, request = live.execute(lambda client: client.fetch_referees()), ListSteps(0, progress.step)
+    count = live.admin.description.config.stage_count
+    steps = live.execute(lambda client: list_retained_steps(client.endpoint, referees, count, request, LIST_TIMEOUT_S))
     losses = {step: f"{loss:.4f}" for step, loss in progress.heldout_losses}
     rows = [(step, losses.get(step, "-"), progress.rollbacks.get(step, "-")) for step in steps]
     print(format_table([("step", "held-out loss", "copy of step"), *rows], ">>>"))
@@ -186,8 +195,9 @@ def run_evidence(arguments: argparse.Namespace) -> None:
 
     from swarmpipe.verification.evidence import download_evidence
 
-    path, referee = arguments.output or Path(f"evidence-{node_id}.bin"), live.admin.description.referee
-    live.execute(lambda client: download_evidence(client.endpoint, referee, node_id, path))
+    path = arguments.output or Path(f"evidence-{node_id}.bin")
+    referees = live.execute(lambda client: client.fetch_referees())
+    live.execute(lambda client: download_evidence(client.endpoint, referees, node_id, path))
     print(f"Wrote {path}. Replaying it:", flush=True)
     print_replay(path, flags[node_id].evidence_id)
 
@@ -272,3 +282,13 @@ def run_replace_coordinator(arguments: argparse.Namespace) -> None:
     run_event_loop(replace_coordinator(arguments.survivor, arguments.index, directory))
     print(f"Created {directory}. Copy it to the machine with the address of coordinator {arguments.index}, and run:")
     print(f"  (cd {directory} && etcd --config-file etcd/etcd.yaml)\n  swarmpipe coordinator {directory}")
+
+
+def run_add_referee(arguments: argparse.Namespace) -> None:
+    from swarmpipe.operations.new_referee import write_referee
+    from swarmpipe.runlog.lab_directories import parse_address
+
+    directory = arguments.output_directory
+    write_referee(arguments.coordinator, arguments.index, parse_address(arguments.address), directory)
+    print(f"Created {directory}. Copy it to the machine with the address {arguments.address}, and run:")
+    print(f"  swarmpipe referee {directory}")

@@ -50,9 +50,9 @@ def _examine_location(arguments: argparse.Namespace) -> "Findings":
         location = get_run_location(arguments)
         findings = examine_log(location)
         print("This is no testbed run, so only its log, ledger and evidence are examined, not the workers' disks.")
-    is_wiped = is_testbed and any((r["event"], r.get("name")) == ("wiped", "referee") for r in read_history(directory))
-    referees = (path for path in location.node_directories if path.name == "referee" and not is_wiped)
-    referee_directory = next((path for path in referees if (path / ARCHIVE_FILE_NAME).exists()), None)
+    wiped_names = {r["name"] for r in read_history(directory) if r["event"] == "wiped"} if is_testbed else set()
+    referees = [path for path in location.node_directories if path.name.startswith("referee")]
+    has_evidence = all((path / ARCHIVE_FILE_NAME).exists() and path.name not in wiped_names for path in referees)
     if not findings.counts[Promise.CREDIT_AND_EXCLUSION]:  # otherwise the log may not replay
-        findings.add_findings(examine_settlement(location, referee_directory))
+        findings.add_findings(examine_settlement(location, referees if has_evidence else []))
     return findings

@@ -26,7 +26,9 @@ def add_commands(subparsers: Subparsers) -> None:
     options.add_argument(
         "--coordinator", metavar="HOST:PORT", action="append", help="1, 3 or 5 times (default: 127.0.0.1:7400)"
     )
-    options.add_argument("--referee", metavar="HOST:PORT", help="(default: 127.0.0.1:7450)")
+    options.add_argument(
+        "--referee", metavar="HOST:PORT", action="append", help="1 to 9 times (default: 127.0.0.1:7450)"
+    )
     options.add_argument("--relay", metavar="HOST:PORT", action="append", help="any number of times (default: none)")
     parser.set_defaults(run=run_init)
 
@@ -67,8 +69,8 @@ def write_template(arguments: argparse.Namespace) -> None:
         run_values["vocabulary_size"] = Dataset.open(dataset).vocabulary_size
     else:
         run_values["initial_weights"] = arguments.initial_weights
-    coordinators, referee = arguments.coordinator or ["127.0.0.1:7400"], arguments.referee or "127.0.0.1:7450"
-    text = render_run_file(run_values, dataset, coordinators, referee, arguments.relay or [])
+    coordinators, referees = arguments.coordinator or ["127.0.0.1:7400"], arguments.referee or ["127.0.0.1:7450"]
+    text = render_run_file(run_values, dataset, coordinators, referees, arguments.relay or [])
     check_dataset(parse_run_file(tomllib.loads(text), arguments.path))
     create_directory(arguments.path.parent)
     write_durably(arguments.path, [text.encode()])

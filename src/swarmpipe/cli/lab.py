@@ -11,7 +11,7 @@ def add_commands(subparsers: Subparsers) -> None:
     for name, summary, run in [
         ("coordinator", "run a coordinator, with the dashboard and metrics", run_coordinator),
         ("supervisor", "run a process that takes stages over from the coordinators of a large run", run_supervisor),
-        ("referee", "run the referee, which replays disputed work and scores held-out data", run_referee),
+        ("referee", "run a referee, which replays disputed work and scores held-out data", run_referee),
         ("relay", "run a relay for workers without an inbound port", run_relay),
     ]:
         parser = parsers[name] = add_command(subparsers, name, summary)
@@ -83,11 +83,11 @@ def run_referee(arguments: argparse.Namespace) -> None:
 
 
 def run_relay(arguments: argparse.Namespace) -> None:
-    from swarmpipe.operations.lab_processes import get_own_contact, select_listen_host
+    from swarmpipe.operations.lab_processes import select_listen_host
     from swarmpipe.runlog.lab_directories import LabDirectory
     from swarmpipe.runtime.signals import run_until_signal
     from swarmpipe.transport import relay
 
     lab = LabDirectory.open(arguments.directory, "relay")
-    host, port = select_listen_host(lab, arguments.listen_host), get_own_contact(lab).port
+    host, port = select_listen_host(lab, arguments.listen_host), lab.get_own_contact().port
     run_until_signal(lambda: relay.run_relay(lab.credentials, host, port, arguments.rate_mbps))

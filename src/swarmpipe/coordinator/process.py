@@ -22,6 +22,7 @@ from swarmpipe.runlog import entries
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
 from swarmpipe.runlog.messages import AnnounceHost, CurrentEntries, LogAdvanced, ReadCurrentLog, StageStatus
+from swarmpipe.runlog.referees import list_referees
 from swarmpipe.runlog.replica import READ_LIMIT, LogReplica
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError, UserError
@@ -142,7 +143,7 @@ class Coordinator:
                     mix = create_mix(dataset, weights, config) if len(weights) > 1 else []
                     batch_count = dataset.count_batches(config)
                     created = entries.RunCreated(entries.LOG_FORMAT_VERSION, config, batch_count, dataset.digest, mix)
-                    await self.log.create_run(created, self.lab.description.referee, self.lab.has_log_marker())
+                    await self.log.create_run(created, self.lab.description.referees, self.lab.has_log_marker())
                 self.lab.write_log_marker()
                 break
             except (UnavailableError, OSError) as error:
@@ -172,6 +173,7 @@ class Coordinator:
         tasks = TaskSet()
         for coroutine in (leader.run(), supervisors.run(), supervisors.refill_leases(), self._follow_log(supervisors)):
             tasks.spawn_service(coroutine)
+        tasks.spawn_service(supervisors.referees.monitor.run())
         tasks.spawn_service(self._announce_presence(tasks, supervisors))
         tasks.spawn_service(self.endpoint.watch_handlers(supervisors.handle_rejection))
         for start_service in self.on_start:
@@ -199,10 +201,6 @@ class Coordinator:
             self.events.emit("step_saved", step=entry.step, token_count=self.state.token_count)
             if entry.step and entry.step == self.state.settings_step:
                 self.events.emit("settings_changed", skipped_batch_count=self.state.batches.skipped_count)
-            if self.is_leader:
-                self.endpoint.send(self.lab.description.referee, LogAdvanced())
-        elif isinstance(entry, entries.RollbackRequested) and self.is_leader:
-            self.endpoint.send(self.lab.description.referee, LogAdvanced())
         elif isinstance(entry, entries.HeldoutMeasured) and entry.pause_reason:
             self.events.emit("diverged", step=entry.step, reason=entry.pause_reason)
         elif isinstance(entry, entries.KeysRetired):
@@ -210,6 +208,9 @@ class Coordinator:
         elif isinstance(entry, entries.NodesFlagged):
             for flag in entry.flags:
                 self.events.emit("flagged", flagged_id=flag.node_id, reason=flag.reason)
+        if isinstance(entry, entries.StepSaved | entries.RollbackRequested) and self.is_leader:
+            for contact in list_referees(self.lab.description, self.state):
+                self.endpoint.send(contact, LogAdvanced())
 
     async def _follow_log(self, supervisors: SupervisorService) -> None:
         """Serve only while linearizable reads succeed, so that no answer comes from a stale state."""

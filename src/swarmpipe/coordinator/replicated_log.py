@@ -48,11 +48,11 @@ class ReplicatedLog:
             if count and await self.log.read(count - 1, 1) != self.replica.archive.read_entries(count - 1, 1):
                 raise UserError(f"the log lacks entry {count - 1} of this coordinator's archive; {LOST_LOG_HINT}")
 
-    async def create_run(self, created: RunCreated, referee: Contact, has_log_marker: bool) -> None:
+    async def create_run(self, created: RunCreated, referees: Sequence[Contact], has_log_marker: bool) -> None:
         """Append the first entry to the empty log, unless the run already has a log that is lost or elsewhere.
 
         An empty log does not prove a first start. A majority of the coordinators must have empty archives, and so must
-        every other coordinator that answers, and the referee.
+        every other coordinator that answers, and every referee.
         """
 
         async def count_entries(contact: Contact) -> int | None:
@@ -60,7 +60,7 @@ class ReplicatedLog:
                 return await self._endpoint.call(contact, CountEntries(), int, COUNT_TIMEOUT_S)
             return None
 
-        contacts = [*self._peers, referee]
+        contacts = [*self._peers, *referees]
         counts = await asyncio.gather(*map(count_entries, contacts))
         await self.catch_up()  # another coordinator may have just created the run
         if self.replica.state:
@@ -71,7 +71,7 @@ class ReplicatedLog:
                 proof = f"{contact.host}:{contact.port} has archived {count} entries"
         if proof:
             raise UserError(f"the log is empty, but {proof}; refusing to start again from step 0; {LOST_LOG_HINT}")
-        if (empty_count := 1 + counts[:-1].count(0)) < self._majority:
+        if (empty_count := 1 + counts[: len(self._peers)].count(0)) < self._majority:
             raise UnavailableError(
                 f"the log is empty; a new run starts once {self._majority} coordinators with empty archives are up, "
                 f"and {empty_count} are; if the run has started before, {LOST_LOG_HINT}"

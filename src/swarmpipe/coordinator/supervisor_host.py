@@ -96,6 +96,7 @@ class SupervisorHost:
         self._replica.listeners += [self._record_entry, supervisors.handle_entry]
         tasks.spawn_service(supervisors.run())
         tasks.spawn_service(supervisors.refill_leases())
+        tasks.spawn_service(supervisors.referees.monitor.run())
         tasks.spawn_service(self._endpoint.watch_handlers(supervisors.handle_rejection))
         while True:
             supervisors.set_serving(self.is_log_current)

@@ -1,10 +1,12 @@
 """Which conditions need the operator. A fault that the swarm repairs by itself within a few steps raises no alert."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.dashboard.observations import Observations
 from swarmpipe.dashboard.status import Alert, StageRow
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.runlog.referees import list_owners
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.formatting import format_duration
 
@@ -25,6 +27,9 @@ REFEREE_ACTION = (
     "Restart `swarmpipe referee`. Until then no cheater is flagged, no held-out loss is measured, and credit with an "
     "open audit stays pending."
 )
+TAKEOVER_ACTION = (
+    "Restart it, or replace it with `swarmpipe admin add-referee`. The other referees have taken over its stages."
+)
 HOSTS_ACTION = (
     f"Bring workers of this stage back online, or invite more: a save needs {MIN_HOLDER_COUNT} hosts that hold the "
     "latest step."
@@ -43,14 +48,22 @@ def list_alerts(state: RunState, observations: Observations, stages: Sequence[St
     if state.divergence and not state.rollback:
         alerts.append(Alert("divergence", f"Training is paused: {state.divergence}", DIVERGENCE_ACTION))
     alerts += list(_iterate_stage_alerts(state, observations, stages))[:MAX_STAGE_ALERTS]
-    if observations.referee_silence_s > REFEREE_TIMEOUT_S:
-        summary = f"The referee has not answered for {format_duration(observations.referee_silence_s)}"
-        alerts.append(Alert("referee", summary, REFEREE_ACTION))
+    alerts += _iterate_referee_alerts(state.config.stage_count, observations.referee_silences_s)
     for index, contact in enumerate(observations.coordinators):
         if index not in observations.live_indices and observations.running_s > MIN_OVERDUE_S:
             summary = f"Coordinator {index} at {contact.host}:{contact.port} is down"
             alerts.append(Alert("coordinator", summary, "Restart it. Saving stops if a majority is down."))
     return alerts
+
+
+def _iterate_referee_alerts(stage_count: int, silences_s: Mapping[Contact, float]) -> Iterator[Alert]:
+    referees = list(silences_s)
+    silent = [contact for contact in referees if silences_s[contact] > REFEREE_TIMEOUT_S]
+    for contact in silent:
+        is_covered = all(set(list_owners(referees, stage_count, index)) - set(silent) for index in range(stage_count))
+        subject = f"The referee at {contact.host}:{contact.port}" if len(referees) > 1 else "The referee"
+        summary = f"{subject} has not answered for {format_duration(silences_s[contact])}"
+        yield Alert("referee", summary, TAKEOVER_ACTION if is_covered else REFEREE_ACTION)
 
 
 def _iterate_stage_alerts(state: RunState, observations: Observations, stages: Sequence[StageRow]) -> Iterator[Alert]:

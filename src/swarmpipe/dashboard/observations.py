@@ -19,5 +19,5 @@ class Observations:
     path_scores: Mapping[int, float] = field(default_factory=dict)
     pause_reasons: Sequence[str] = ()
     log_error: str = ""  # why the state may lack committed entries
-    referee_silence_s: float = 0.0
+    referee_silences_s: Mapping[Contact, float] = field(default_factory=dict)  # of every referee, in order
     running_s: float = float("inf")  # since this coordinator began to serve, or the run was last stopped on purpose

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import numpy as np
 
@@ -25,9 +26,24 @@ def count_evaluated_sequences(config: RunConfig) -> int:
 def compute_heldout_loss(
     config: RunConfig, get_weights: Callable[[int], Floats], tokens: Tokens, precision: Precision, thread_count: int = 1
 ) -> float:
-    """Return the mean loss in nats a token of tokens[n, t + 1]. One stage is resident at a time.
+    """Return the mean loss in nats a token of tokens[n, t + 1]."""
+    losses = forward_stages(config, get_weights, tokens, precision, range(config.stage_count), None, thread_count)
+    return float(losses.mean(dtype=np.float64))
 
-    Microbatches are spread over thread_count threads, which does not change the result.
+
+def forward_stages(
+    config: RunConfig,
+    get_weights: Callable[[int], Floats],
+    tokens: Tokens,
+    precision: Precision,
+    stage_indices: range,
+    activations: Floats | None,
+    thread_count: int = 1,
+) -> Floats:
+    """Return the activations after stage_indices, or each sequence's loss after the last stage.
+
+    activations are those before stage_indices, or None before stage 0. One stage is resident at a time. Microbatches
+    are spread over thread_count threads, which does not change the result.
     """
 
     def load_stage(stage_index: int) -> StageExecutor:
@@ -35,15 +51,15 @@ def compute_heldout_loss(
         executor.load_weights(get_weights(stage_index))
         return executor
 
-    batches = [
-        tokens[start : start + config.microbatch_size] for start in range(0, len(tokens), config.microbatch_size)
-    ]
+    batches = [slice(start, start + config.microbatch_size) for start in range(0, len(tokens), config.microbatch_size)]
+    values: list[Any] = [tokens[batch, :-1] if activations is None else activations[batch] for batch in batches]
     with ThreadPoolExecutor(thread_count) as pool:
         # One thread is the caller's own, whose CPU time the referee accounts for.
         map_batches: Callable[..., Iterator[Floats]] = pool.map if thread_count > 1 else map
-        activations = list(map_batches(load_stage(0).forward, (batch[:, :-1] for batch in batches)))
-        for stage_index in range(1, config.stage_count - 1):
-            activations = list(map_batches(load_stage(stage_index).forward, activations))
-        targets = (batch[:, 1:] for batch in batches)
-        losses = list(map_batches(load_stage(config.stage_count - 1).compute_loss, activations, targets))
-    return float(np.concatenate(losses).mean(dtype=np.float64))
+        for stage_index in stage_indices:
+            if stage_index < config.stage_count - 1:
+                values = list(map_batches(load_stage(stage_index).forward, values))
+            else:
+                targets = (tokens[batch, 1:] for batch in batches)
+                values = list(map_batches(load_stage(stage_index).compute_loss, values, targets))
+    return np.concatenate(values)

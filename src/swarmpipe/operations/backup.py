@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import functools
 import math
 import os
 import time
@@ -19,6 +20,7 @@ from swarmpipe.operations.runs import LOG_CACHE_FILE_NAME, RunLocation
 from swarmpipe.operations.saved_steps import SavedStep
 from swarmpipe.operations.update import find_changes
 from swarmpipe.protocol.encoding import encode
+from swarmpipe.replication.initial_step import list_owner_directories
 from swarmpipe.runlog.entries import RunRestored, StepSaved, decode_entry
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, DESCRIPTION_FILE_NAME
 from swarmpipe.runlog.replica import READ_LIMIT, create_rollback
@@ -38,7 +40,7 @@ def back_up_run(location: RunLocation, output_directory: Path, report_progress: 
     archive = location.open_archive()
     saved_step = SavedStep.open(location, archive)
     with create_output_directory(output_directory) as directory:
-        _copy_weights(saved_step, directory, report_progress)
+        _copy_weights(saved_step, lambda stage_index: [directory], report_progress)
         _copy_log(archive, saved_step.state, directory / ARCHIVE_FILE_NAME)
         write_durably(directory / DESCRIPTION_FILE_NAME, [msgspec.json.encode(location.load_description())])
         origin = location.live.admin.path if location.live and not location.archive_paths else Path(location.name)
@@ -72,7 +74,8 @@ def restore_run(
     new_entries = [encode(restored), encode(create_rollback(archive, step))]
     with create_output_directory(output_directory) as directory:
         provision_lab(run_file, directory)
-        _copy_weights(saved_step, directory / "referee", report_progress)
+        counts = state.config.stage_count, len(run_file.referees)
+        _copy_weights(saved_step, functools.partial(list_owner_directories, directory, *counts), report_progress)
         for node_directory in directory.glob("coordinator-*"):
             _copy_log(archive, state, node_directory / ARCHIVE_FILE_NAME, new_entries)
             write_durably(node_directory / RESTORED_MARKER_NAME, [b"%d" % (state.entry_count + len(new_entries))])
@@ -121,10 +124,13 @@ async def refill_log(coordinator_directory: Path, log: OrderedLog) -> None:
     marker_path.unlink()
 
 
-def _copy_weights(saved_step: SavedStep, directory: Path, report_progress: Callable[[str], None]) -> None:
+def _copy_weights(
+    saved_step: SavedStep, list_directories: Callable[[int], list[Path]], report_progress: Callable[[str], None]
+) -> None:
     stage_count = saved_step.state.config.stage_count
     for stage_index in range(stage_count):
-        saved_step.copy_checkpoints(stage_index, directory)
+        for directory in list_directories(stage_index):
+            saved_step.copy_checkpoints(stage_index, directory)
         report_progress(f"step {saved_step.state.step}: verified {stage_index + 1} of {stage_count} stages")
 
 

@@ -7,7 +7,7 @@ from typing import TypeVar
 
 import msgspec
 
-from swarmpipe.operations.messages import GetRoster, Roster
+from swarmpipe.operations.messages import GetRoster, GetSettings, Roster, RunSettings
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import OperatorEntry
@@ -50,6 +50,9 @@ class AdminClient(CoordinatorClient):
         return await call_first_available(
             self.contacts, lambda contact: self.endpoint.call(contact, message, reply_type, QUERY_TIMEOUT_S)
         )
+
+    async def fetch_referees(self) -> list[Contact]:
+        return (await self.query(GetSettings(), RunSettings)).referees
 
     async def commit_entry(self, entry: OperatorEntry, is_confirmed: bool = False) -> None:
         """Return once the leader has committed entry to the log."""

@@ -5,20 +5,21 @@ from pathlib import Path
 
 from swarmpipe.operations.client import AdminClient
 from swarmpipe.operations.messages import GetRoster, Roster
+from swarmpipe.operations.new_referee import read_referees
 from swarmpipe.operations.provisioning import create_output_directory, issue_credentials
-from swarmpipe.protocol.contact import ADMIN_ID, Contact, Role, get_supervisor_host_index
+from swarmpipe.protocol.contact import ADMIN_ID, REFEREE_IDS, Contact, Role, get_supervisor_host_index
 from swarmpipe.runlog.entries import KeysRetired
-from swarmpipe.runlog.lab_directories import DESCRIPTION_FILE_NAME, LabDirectory, RunDescription
+from swarmpipe.runlog.lab_directories import DESCRIPTION_FILE_NAME, LabDirectory, RunDescription, get_referee_name
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import write_durably
 
 
-def find_lab_node(description: RunDescription, name: str, hosts: Sequence[Contact] = ()) -> tuple[Contact, Role]:
+def find_lab_node(
+    description: RunDescription, referees: Sequence[Contact], name: str, hosts: Sequence[Contact] = ()
+) -> tuple[Contact, Role]:
     """name is that of a directory that `init` wrote, or supervisor-N for one of hosts."""
-    nodes: dict[str, tuple[Contact, Role]] = {
-        "admin": (Contact(ADMIN_ID, "", 0), "admin"),
-        "referee": (description.referee, "referee"),
-    }
+    nodes: dict[str, tuple[Contact, Role]] = {"admin": (Contact(ADMIN_ID, "", 0), "admin")}
+    nodes |= {get_referee_name(REFEREE_IDS.index(contact.node_id)): (contact, "referee") for contact in referees}
     nodes |= {f"coordinator-{i}": (contact, "coordinator") for i, contact in enumerate(description.coordinators)}
     nodes |= {f"relay-{i}": (contact, "relay") for i, contact in enumerate(description.relays)}
     nodes |= {f"supervisor-{get_supervisor_host_index(host.node_id)}": (host, "coordinator") for host in hosts}
@@ -29,7 +30,7 @@ def find_lab_node(description: RunDescription, name: str, hosts: Sequence[Contac
 
 def write_new_key(coordinator_directory: Path, name: str, output_directory: Path) -> None:
     coordinator = LabDirectory.open(coordinator_directory, "coordinator")
-    contact, role = find_lab_node(coordinator.description, name)
+    contact, role = find_lab_node(coordinator.description, read_referees(coordinator), name)
     with create_output_directory(output_directory) as directory:
         issue_credentials(coordinator, contact, role, directory)
         if role == "admin":
@@ -39,7 +40,8 @@ def write_new_key(coordinator_directory: Path, name: str, output_directory: Path
 
 async def retire_old_keys(client: AdminClient, description: RunDescription, name: str) -> None:
     """The generation is read from the running node, so the key that it uses is never retired."""
-    contact, role = find_lab_node(description, name, (await client.call(GetRoster(), Roster)).supervisor_hosts)
+    hosts = (await client.call(GetRoster(), Roster)).supervisor_hosts
+    contact, role = find_lab_node(description, await client.fetch_referees(), name, hosts)
     peer = client.endpoint.credentials.peer if role == "admin" else (await client.endpoint.connect(contact)).peer
     if not peer.generation:
         raise UserError(f"{name} still uses its first key; install one from `swarmpipe admin new-key` and restart it")

@@ -14,7 +14,6 @@ from swarmpipe.operations.backup import RESTORED_MARKER_NAME, refill_log
 from swarmpipe.operations.etcd_files import get_client_tls, get_client_url, get_listen_host
 from swarmpipe.operations.run_file import DASHBOARD_PORT_OFFSET
 from swarmpipe.operations.service import OperatorService
-from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog.lab_directories import Address, LabDirectory, format_address
 from swarmpipe.runtime.errors import UnavailableError
 
@@ -23,21 +22,13 @@ STATE_LOG_INTERVAL_S = 30.0
 REFILL_RETRY_DELAY_S = 1.0
 
 
-def get_own_contact(lab: LabDirectory) -> Contact:
-    description = lab.description
-    if description.supervisor_host:
-        return description.supervisor_host
-    contacts = [*description.coordinators, description.referee, *description.relays]
-    return next(contact for contact in contacts if contact.node_id == lab.credentials.peer.node_id)
-
-
 def log_line(text: str) -> None:
     print(f"{time.strftime('%H:%M:%S')} {text}", file=sys.stderr, flush=True)
 
 
 def select_listen_host(lab: LabDirectory, listen_host: str | None) -> str:
     """Return the interface for this directory's process, and log it."""
-    contact = get_own_contact(lab)
+    contact = lab.get_own_contact()
     listen_host = listen_host or get_listen_host(contact.host)
     log_line(f"starting the {lab.role} on {format_address(listen_host or '*', contact.port)}")
     return listen_host
@@ -51,7 +42,7 @@ async def run_coordinator(
     dataset: str | None,
 ) -> None:
     lab = LabDirectory.open(directory, "coordinator")
-    own_contact, contacts = get_own_contact(lab), lab.description.coordinators
+    own_contact, contacts = lab.get_own_contact(), lab.description.coordinators
     uses_etcd = len(contacts) > 1
     settings = CoordinatorSettings(
         directory=directory,

@@ -52,6 +52,7 @@ class RunSettings(Message, frozen=True):
     config: RunConfig  # with the changes that await the next step, and the learning_rate of the latest run file
     learning_rate: float
     datasets: list[DatasetRecord]
+    referees: list[Contact]
 
 
 class CheckDataset(Message, frozen=True):

@@ -67,10 +67,10 @@ def create_output_directory(path: Path) -> Iterator[Path]:
 def provision_lab(run_file: RunFile, directory: Path) -> None:
     create_lab_directories(
         directory,
-        store_initial_weights(run_file.config, directory / "referee"),
+        store_initial_weights(run_file.config, directory, len(run_file.referees)),
         run_file.dataset,
         run_file.coordinators,
-        run_file.referee,
+        run_file.referees,
         run_file.relays,
         run_file.weights,
     )
@@ -107,7 +107,7 @@ def add_supervisor_host(coordinator_directory: Path, index: int, address: Addres
     if index >= host_count:
         raise UserError(f"index={index} must be below {host_count}")
     check_dialable(contact.host)
-    if address in [(other.host, other.port) for other in (*description.coordinators, description.referee)]:
+    if address in [(other.host, other.port) for other in (*description.coordinators, *description.referees)]:
         raise UserError(f"address {format_address(*address)} belongs to another process of the lab")
     with create_output_directory(output_directory) as directory:
         issue_credentials(coordinator, contact, "coordinator", directory)

@@ -17,6 +17,7 @@ from swarmpipe.model.layout import create_layout
 from swarmpipe.model.pretrained import PretrainedModel, resolve_initial_weights
 from swarmpipe.optimization.state import get_state_size
 from swarmpipe.runlog.lab_directories import Address, format_address, parse_address
+from swarmpipe.runlog.referees import get_max_referee_count
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import check_format_version
 
@@ -31,7 +32,7 @@ MAX_REPAIR_BYTES = 128 << 20  # workers raise their frame limit to a repair's si
 class _LabTable(msgspec.Struct, forbid_unknown_fields=True):
     dataset: str
     coordinators: list[str]
-    referee: str
+    referee: str | list[str]
     relays: list[str] = []
 
 
@@ -52,7 +53,7 @@ class RunFile:
     config: RunConfig
     dataset: str  # an absolute directory, or a URL
     coordinators: list[Address]
-    referee: Address
+    referees: list[Address]
     relays: list[Address]
     written_keys: frozenset[str]  # of [run]; the others have this release's defaults
     weights: dict[str, float]  # of the training mix, by location; dataset comes first
@@ -98,7 +99,7 @@ def parse_run_file(values: Mapping[str, Any], path: Path) -> RunFile:
         written_keys=frozenset(document.run) - {"initial_weights"},  # which matters only for step 0
         weights=weights,
         coordinators=[parse_address(text) for text in lab.coordinators],
-        referee=parse_address(lab.referee),
+        referees=[parse_address(text) for text in ([lab.referee] if isinstance(lab.referee, str) else lab.referee)],
         relays=[parse_address(text) for text in lab.relays],
     )
     check_config(run_file.config)
@@ -150,7 +151,12 @@ def _check_addresses(run_file: RunFile) -> None:
     coordinator_count = len(run_file.coordinators)
     if coordinator_count not in (1, 3, 5):
         raise UserError(f"coordinators has {coordinator_count} addresses; a majority needs 1, 3 or 5")
-    addresses = [*run_file.coordinators, run_file.referee, *run_file.relays]
+    if not 1 <= len(run_file.referees) <= (max_count := get_max_referee_count(run_file.config.stage_count)):
+        raise UserError(
+            f"referee has {len(run_file.referees)} addresses; "
+            f"stage_count={run_file.config.stage_count} allows from 1 to {max_count}"
+        )
+    addresses = [*run_file.coordinators, *run_file.referees, *run_file.relays]
     offsets = (ETCD_CLIENT_PORT_OFFSET, ETCD_PEER_PORT_OFFSET, DASHBOARD_PORT_OFFSET)
     addresses += [(host, port + offset) for host, port in run_file.coordinators for offset in offsets]
     for (host, port), use_count in Counter(addresses).items():

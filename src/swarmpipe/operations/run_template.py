@@ -100,7 +100,11 @@ KEY_DESCRIPTIONS = {
 
 
 def render_run_file(
-    run_values: Mapping[str, Any], dataset: str, coordinators: Sequence[str], referee: str, relays: Sequence[str]
+    run_values: Mapping[str, Any],
+    dataset: str,
+    coordinators: Sequence[str],
+    referees: Sequence[str],
+    relays: Sequence[str],
 ) -> str:
     """Return a file that sets run_values and shows every other key, commented out, with its default."""
     config = create_config(resolve_initial_weights(run_values, Path.cwd()))
@@ -117,7 +121,8 @@ def render_run_file(
         "# 1 coordinator uses SQLite. 3 or 5 use etcd. etcd and the dashboard take the three ports after each one's.",
         "# Beyond about 4,000 workers, `swarmpipe admin add-supervisor` spreads their load over more processes.",
         f"coordinators = {_format_value(coordinators)}",
-        f"referee = {_format_value(referee)}",
+        "# One address, or a list: several referees share the stages and take over from each other.",
+        f"referee = {_format_value(referees if len(referees) > 1 else referees[0])}",
         "# Without a relay, every worker needs an open inbound port.",
         f"relays = {_format_value(relays)}",
         "",

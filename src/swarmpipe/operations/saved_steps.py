@@ -84,10 +84,10 @@ class SavedStep:
             for _ in range(DOWNLOAD_ATTEMPT_COUNT):  # Each attempt resumes the previous one, with current sources.
                 try:
                     contacts = (await client.query(GetSources(stage_index), Sources)).contacts
+                    contacts = list(dict.fromkeys([*contacts, *await client.fetch_referees()]))
                 except UnavailableError as error:
                     failure = f"{error}; its replicas are unknown until a coordinator answers, so try again"
                     continue
-                contacts = list(dict.fromkeys([*contacts, live.admin.description.referee]))
                 try:
                     await follower.catch_up(Sources(self.state.stages[stage_index].history, contacts))
                 except UnavailableError as error:

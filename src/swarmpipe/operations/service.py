@@ -24,6 +24,7 @@ from swarmpipe.operations.messages import (
 from swarmpipe.operations.status_service import StatusService
 from swarmpipe.operations.volunteer_service import VolunteerService
 from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.runlog.referees import list_referees
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.tasks import TaskSet
 from swarmpipe.transport.endpoint import Connection
@@ -83,7 +84,7 @@ class OperatorService:
             state.rollbacks,
             state.base_learning_rate,
             self._coordinator.get_pause_reasons(),
-            state.heldout_losses,
+            [(point.step, point.loss) for point in state.progress.losses],
         )
 
     async def _read_settings(self) -> RunSettings:
@@ -92,7 +93,10 @@ class OperatorService:
         state = self._coordinator.state
         values = state.pending_values | {"learning_rate": state.file_learning_rate or state.config.learning_rate}
         return RunSettings(
-            apply_changes(state.config, values), state.base_learning_rate, state.data_phases[-1].datasets
+            apply_changes(state.config, values),
+            state.base_learning_rate,
+            state.data_phases[-1].datasets,
+            list_referees(self._coordinator.lab.description, state),
         )
 
     def _check_dataset(self, request: CheckDataset) -> DatasetCheck:

@@ -9,8 +9,9 @@ from swarmpipe.dashboard.accounts import find_accounts
 from swarmpipe.dashboard.collector import StatusCollector
 from swarmpipe.dashboard.observations import Observations
 from swarmpipe.dashboard.status import AccountMatches, RunStatus
-from swarmpipe.protocol.referee_messages import RefereeReport
-from swarmpipe.runlog.messages import CountEntries
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.referee_messages import GetRefereeStatus, RefereeReport, RefereeStatus
+from swarmpipe.runlog.referees import list_referees
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport.endpoint import Connection
 
@@ -26,21 +27,26 @@ class StatusService:
         self._cached_status: tuple[float, RunStatus] | None = None
         self._path_scores: dict[int, float] = {}
         self._is_serving = False
-        self._referee_time = self._running_time = time.monotonic()
+        self._running_time = time.monotonic()
+        self._referee_times: dict[Contact, float] = {}  # of the latest answer
 
     async def run(self) -> None:
         coordinator = self._coordinator
         coordinator.endpoint.register(RefereeReport, self._handle_report, ["referee"])
-        self._is_serving, self._referee_time = True, time.monotonic()
-        self._running_time = self._referee_time
+        self._is_serving, self._running_time = True, time.monotonic()
         while True:
             if coordinator.log_error or (coordinator.state.stop_reason and not coordinator.state.rollback):
                 self._running_time = time.monotonic()
-            with contextlib.suppress(UnavailableError):
-                referee = coordinator.lab.description.referee
-                await coordinator.endpoint.call(referee, CountEntries(), int, POLL_INTERVAL_S)
-                self._referee_time = time.monotonic()
+            await asyncio.gather(
+                *map(self._poll_referee, list_referees(coordinator.lab.description, coordinator.state))
+            )
             await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def _poll_referee(self, contact: Contact) -> None:
+        self._referee_times.setdefault(contact, time.monotonic())
+        with contextlib.suppress(UnavailableError):
+            await self._coordinator.endpoint.call(contact, GetRefereeStatus(), RefereeStatus, POLL_INTERVAL_S)
+            self._referee_times[contact] = time.monotonic()
 
     def create_status(self, log_error: str = "") -> RunStatus:
         """log_error is the reason for which the caller could not read the log."""
@@ -58,7 +64,7 @@ class StatusService:
             path_scores=self._path_scores,
             pause_reasons=[*reasons, log_error] if log_error and not coordinator.log_error else reasons,
             log_error=log_error,
-            referee_silence_s=now - self._referee_time,
+            referee_silences_s={contact: now - answer_time for contact, answer_time in self._referee_times.items()},
             running_s=now - self._running_time,
         )
         return self._collector.create_status(coordinator.state, observations)

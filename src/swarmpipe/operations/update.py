@@ -12,6 +12,7 @@ from swarmpipe.data.mix_records import DatasetRecord
 from swarmpipe.operations.client import AdminClient
 from swarmpipe.operations.messages import CheckDataset, DatasetCheck, GetSettings, RunSettings
 from swarmpipe.operations.run_file import RunFile, check_config
+from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog.entries import SettingsChanged
 from swarmpipe.runlog.lab_directories import RunDescription, format_address
 from swarmpipe.runtime.errors import UserError
@@ -37,8 +38,8 @@ async def update_run(
     client: AdminClient, lab: RunDescription, run_file: RunFile, is_confirmed: bool, report: Callable[[str], None]
 ) -> None:
     """Apply every change or none."""
-    _check_addresses(lab, run_file)
     settings = await client.query(GetSettings(), RunSettings)
+    _check_addresses(lab, run_file, settings.referees)
     changes = find_changes(run_file, settings.config)
     config = apply_changes(settings.config, changes)
     check_config(config)
@@ -57,10 +58,12 @@ async def update_run(
         report(f"{record.weight / sum(other.weight for other in datasets):6.1%} {record.location or lab.dataset}")
 
 
-def _check_addresses(lab: RunDescription, run_file: RunFile) -> None:
+def _check_addresses(lab: RunDescription, run_file: RunFile, referees: list[Contact]) -> None:
+    """The file may omit the referees that were added later."""
+    if not set(run_file.referees) <= {(contact.host, contact.port) for contact in referees}:
+        raise UserError("[lab] referee cannot change during a run; `swarmpipe admin add-referee` adds one")
     for key, addresses, contacts in [
         ("coordinators", run_file.coordinators, lab.coordinators),
-        ("referee", [run_file.referee], [lab.referee]),
         ("relays", run_file.relays, lab.relays),
     ]:
         if addresses != [(contact.host, contact.port) for contact in contacts]:

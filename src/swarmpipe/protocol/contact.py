@@ -13,6 +13,7 @@ ANONYMOUS_ID = 0
 FIRST_COORDINATOR_ID = 1
 REFEREE_ID = 20
 ADMIN_ID = 21
+REFEREE_IDS = (REFEREE_ID, *range(22, 30))  # by index. Supervisors and the ledger name any of them REFEREE_ID
 FIRST_RELAY_ID = 30
 FIRST_WORKER_ID = 100
 # Supervisor hosts count down from the workers' ids, and their certificates have the role "coordinator".

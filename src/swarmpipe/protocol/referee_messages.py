@@ -1,5 +1,8 @@
 """Messages to and from the referee, besides those of audits. Those without a documented reply are one-way."""
 
+from typing import Literal
+
+from swarmpipe.config.types import Precision
 from swarmpipe.protocol.audit_messages import ReceiptTask
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Message
@@ -58,7 +61,7 @@ class RefereeReport(Message, frozen=True):
 
 
 class FetchEvidence(Message, frozen=True):
-    """From the operator. Reply: EvidencePart, the bytes from offset of the file that convicted node_id."""
+    """From the operator or a referee. Reply: EvidencePart, the bytes from offset of the file that convicted node_id."""
 
     node_id: Count
     offset: Count
@@ -67,3 +70,55 @@ class FetchEvidence(Message, frozen=True):
 class EvidencePart(Message, frozen=True):
     data: bytes
     file_size: int
+
+
+class GetRefereeStatus(Message, frozen=True):
+    """Reply: RefereeStatus. A referee that cannot follow the log refuses it."""
+
+
+class RefereeStatus(Message, frozen=True):
+    steps: dict[int, int]  # the latest of each stage that it follows
+    task_count: int  # waiting or running
+    retained_steps: int
+
+
+class Evaluation(Message, frozen=True):
+    """Held-out sequences through the weights of step."""
+
+    step: int
+    settings_step: int  # selects the shape of the sequences
+    split: Literal["report", "scoring"]
+    first_sequence: int
+    sequence_count: int
+    precision: Precision = "fp32"
+    is_backward: bool = False  # measures norms
+    has_parent: bool = False  # step is an update of the previous one
+
+
+class WriteTensor(Message, frozen=True):
+    """Between referees: the next bytes of the inputs of a ComputeStages. Reply: None."""
+
+    transfer_id: bytes
+    data: bytes
+
+
+class ComputeStages(Message, frozen=True):
+    """Its inputs are the activations before start, if any, then the gradient after stop. Reply: StagesComputed."""
+
+    transfer_id: bytes
+    evaluation: Evaluation
+    start: int
+    stop: int
+    shape: tuple[int, ...]
+
+
+class StagesComputed(Message, frozen=True):
+    shape: tuple[int, ...]
+    norms: dict[str, float]
+
+
+class ReadTensor(Message, frozen=True):
+    """Reply: bytes from offset of the output of a ComputeStages."""
+
+    transfer_id: bytes
+    offset: int

@@ -29,6 +29,8 @@ class MetricsWriter:
                 scalars["run/learning_rate"] = summary.learning_rate
                 scalars |= {"loss/training": entry.training_loss} if entry.training_loss else {}
             self.write_scalars(entry.step, scalars, entry.unix_time)
+        elif isinstance(entry, entries.HeldoutMeasured):
+            self.write_scalars(entry.step, {"loss/heldout": entry.loss})
 
     def write_scalars(self, step: int, scalars: Mapping[str, float], unix_time: float | None = None) -> None:
         with contextlib.suppress(OSError):  # a full disk must not stop the verdicts
@@ -41,9 +43,17 @@ class MetricsWriter:
             self._writer.close()
 
 
-def measure_norms(stages: Sequence[StageCopy], step: int, tokens: Tokens, has_parent: bool) -> dict[str, float]:
-    """Return each stage's L2 norms of its weights, of their change in this step, and of the gradient on tokens.
+def measure_norms(
+    stages: Sequence[StageCopy],
+    step: int,
+    tokens: Tokens,
+    has_parent: bool,
+    activations: Floats | None,
+    gradient: Floats | None,
+) -> tuple[Floats, dict[str, float]]:
+    """Return the gradient before stages, and the L2 norms of each one's weights, update and gradient on tokens.
 
+    activations are those before stages and gradient that after them; each is None at its end of the model.
     Workers rescale gradients at every stage, so only this backward pass shows their true size. One stage is resident.
     """
     norms: dict[str, float] = {}
@@ -57,10 +67,9 @@ def measure_norms(stages: Sequence[StageCopy], step: int, tokens: Tokens, has_pa
         executor.load_weights(weights)
         return executor
 
-    inputs: list[Floats | Tokens] = [tokens[:, :-1]]
+    inputs: list[Floats | Tokens] = [tokens[:, :-1] if activations is None else activations]
     for stage in stages[:-1]:
         inputs.append(load_stage(stage, stage.read_weights(step)).forward(inputs[-1]))
-    gradient = None
     for stage in reversed(stages):
         values = stage.read_weights(step)
         executor = load_stage(stage, values)
@@ -74,4 +83,4 @@ def measure_norms(stages: Sequence[StageCopy], step: int, tokens: Tokens, has_pa
         else:
             gradient = executor.backward(inputs.pop(), gradient, values)
         record_norm("gradient_norm", stage, values)
-    return norms
+    return np.empty(0, np.float32) if gradient is None else gradient, norms

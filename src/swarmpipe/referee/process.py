@@ -1,4 +1,4 @@
-"""The referee process: follows the log and every stage, verifies disputes, scores nodes and reports held-out loss."""
+"""The referee process: follows the log and its stages, verifies disputes, scores nodes and reports held-out loss."""
 
 import asyncio
 import contextlib
@@ -9,35 +9,41 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from swarmpipe.data.dataset import Dataset
-from swarmpipe.model.evaluation import compute_heldout_loss, count_evaluated_sequences
+from swarmpipe.model.evaluation import count_evaluated_sequences
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import configure_process
 from swarmpipe.protocol.audit_messages import AuditAssignment, AuditReport
 from swarmpipe.protocol.contact import COORDINATORS
 from swarmpipe.protocol.encoding import encode
-from swarmpipe.protocol.peer_messages import Chunks, FetchChunks, Message
+from swarmpipe.protocol.peer_messages import Message
 from swarmpipe.protocol.referee_messages import (
+    Evaluation,
     FetchEvidence,
+    GetRefereeStatus,
     PathLosses,
     RefereeReport,
     RefereeStarted,
+    RefereeStatus,
     RetainSteps,
     RiskScores,
     SampledReceipt,
     ScoreUpdates,
 )
-from swarmpipe.referee.metrics import MetricsWriter, measure_norms
+from swarmpipe.referee.evaluation import Evaluator
+from swarmpipe.referee.metrics import MetricsWriter
 from swarmpipe.referee.scoring import Scorer
 from swarmpipe.referee.stages import AccountedThread, StageCopy
+from swarmpipe.referee.storage import StageStorage
 from swarmpipe.referee.verdicts import VerdictService
-from swarmpipe.replication.download import select_chunks
-from swarmpipe.replication.retention import list_return_steps
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.divergence import is_loss_elevated
 from swarmpipe.runlog.entries import Entry, StageRecord
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
-from swarmpipe.runlog.messages import CountEntries, ListSteps, LogAdvanced, ReportLoss
+from swarmpipe.runlog.messages import AddReferee, CountEntries, LogAdvanced, OperateReply, ReportLoss
+from swarmpipe.runlog.referees import RefereeMonitor
 from swarmpipe.runlog.replica import LogReplica
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
@@ -49,6 +55,7 @@ from swarmpipe.transport.link import Link
 from swarmpipe.verification.materials import MissingWeightsError
 
 POLL_INTERVAL_S = 0.5
+MAX_LOG_AGE_S = 8.0  # beyond it, the other referees take over
 USAGE_INTERVAL_S = 5.0
 MAX_CONNECTIONS = 4096
 EVALUATION_IDLE_RATIO = 3
@@ -77,9 +84,8 @@ class Referee:
         self._cpu_seconds: defaultdict[str, float] = defaultdict(float)
         self._task_supervisors: dict[tuple[bytes, bytes], int] = {}  # by the id and content of each running task
         self._path_scores: dict[int, float] = {}
-        self._audited_steps: dict[
-            int, list[int]
-        ] = {}  # by stage, from its supervisor; the ledger has only saved samples
+        self._node_id = self.lab.credentials.peer.node_id
+        self._log_read_time = -math.inf
 
     async def run(self) -> None:
         """Serve until cancelled."""
@@ -91,7 +97,7 @@ class Referee:
             configure_process(settings.thread_count)
             self._dataset = Dataset.open(settings.dataset or description.dataset, settings.directory / "dataset-cache")
             self.events = EventLog(settings.directory, settings.is_verbose)
-            self.events.node_id = self.lab.credentials.peer.node_id
+            self.events.node_id = self._node_id
             self.endpoint = Endpoint(self.lab.credentials, link=self.link, max_connections=MAX_CONNECTIONS)
             self._client = CoordinatorClient(self.endpoint, description.coordinators)
             self._replica = LogReplica(archive, self._client)
@@ -116,7 +122,7 @@ class Referee:
     async def _serve(self, verdicts: AccountedThread, scoring: AccountedThread, evaluation: AccountedThread) -> None:
         settings, endpoint = self.settings, self.endpoint
         endpoint.register(CountEntries, lambda *_: self._replica.entry_count, COORDINATORS)
-        await endpoint.listen(settings.listen_host, self.lab.description.referee.port)
+        await endpoint.listen(settings.listen_host, self.lab.get_own_contact().port)
         self.events.emit("started")
         endpoint.register(LogAdvanced, lambda connection, message: self._log_hints.set(), COORDINATORS)
         self._tasks.spawn_service(self._follow_log())
@@ -125,6 +131,8 @@ class Referee:
         self._state = state = self._replica.state
         if state.dataset_digest != self._dataset.digest:
             raise UserError("the referee's dataset is not the one that the run was created with")
+        await self._join_referees()
+        self._monitor = monitor = RefereeMonitor(endpoint, self.lab.description, state, self._handle_referee_change)
         config = state.get_config(0)
         retained_steps = settings.retained_steps or config.referee_retained_steps
         archive = self._replica.archive
@@ -136,6 +144,7 @@ class Referee:
         self._service = service = VerdictService(
             settings.directory,
             state,
+            monitor,
             self._stages,
             self._client,
             grant_public_key,
@@ -144,8 +153,13 @@ class Referee:
             self._changes,
             settings.device,
         )
+        self._storage = StageStorage(
+            settings.directory, state, self._stages, endpoint, monitor, service, self.events, self._changes
+        )
+        threads = {"report": evaluation, "scoring": scoring}
+        self._evaluator = Evaluator(endpoint, monitor, state.get_config, self._stages, self._dataset, threads)
         self._scorer = scorer = Scorer(
-            state.get_config, self._stages, self._dataset, endpoint, scoring, settings.directory / "spill"
+            state.get_config, self._stages, self._evaluator, endpoint, scoring, settings.directory / "spill"
         )
         endpoint.register(AuditAssignment, self._handle_task, COORDINATORS)
         endpoint.register(
@@ -154,15 +168,15 @@ class Referee:
         endpoint.register(RetainSteps, self._handle_retention, COORDINATORS)
         endpoint.register(PathLosses, self._handle_losses, COORDINATORS)
         endpoint.register(ScoreUpdates, lambda _, message: scorer.add_updates(message), COORDINATORS)
-        endpoint.register(FetchEvidence, lambda _, request: service.read_evidence(request), ["admin"], Priority.BULK)
-        endpoint.register(ListSteps, self._handle_step_list, ["coordinator", "admin"])
-        endpoint.register(FetchChunks, self._handle_fetch, ["worker", "admin"], Priority.BULK)
+        endpoint.register(
+            FetchEvidence, lambda _, request: service.read_evidence(request), ["referee", "admin"], Priority.BULK
+        )
+        endpoint.register(GetRefereeStatus, self._create_status, ["coordinator", "referee"])
         for contact in state.list_supervisor_contacts(self.lab.description.coordinators).values():
             endpoint.send(contact, RefereeStarted())
-        for stage in self._stages:
-            self._tasks.spawn_service(self._follow_stage(stage))
-        self._tasks.spawn_service(self._prepare_rollbacks())
-        self._tasks.spawn_service(self._evaluate_steps(evaluation))
+        self._storage.start_services(self._tasks)
+        self._tasks.spawn_service(monitor.run())
+        self._tasks.spawn_service(self._evaluate_steps())
         self._tasks.spawn_service(self._score_steps())
         while True:
             await asyncio.sleep(USAGE_INTERVAL_S)
@@ -173,6 +187,11 @@ class Referee:
         self.endpoint.retire_keys(self._replica.state.key_generations)
         if self._metrics:
             self._metrics.write_entry(self._replica.state, entry)
+
+    def _handle_referee_change(self, node_id: int) -> None:
+        self.events.emit("referee_changed", referee_id=node_id, is_available=node_id in self._monitor.statuses)
+        self._storage.request_repair()
+        self._changes.notify()
 
     def _handle_task(self, connection: Connection, assignment: AuditAssignment) -> None:
         """A task that a new supervisor assigns again is not repeated. Its verdict goes to that supervisor."""
@@ -196,7 +215,7 @@ class Referee:
             self._tasks.spawn(verify_and_report())
 
     def _handle_retention(self, connection: Connection, message: RetainSteps) -> None:
-        self._audited_steps[message.stage_index] = message.steps
+        self._storage.audited_steps[message.stage_index] = message.steps
 
     def _handle_losses(self, connection: Connection, message: PathLosses) -> None:
         self._scorer.add_losses(message.samples)
@@ -204,30 +223,23 @@ class Referee:
             samples = [(item.path.hex(), item.loss, item.probe_index, item.lease_step) for item in message.samples]
             self.events.emit("path_losses", samples=samples)
 
-    async def _handle_fetch(self, connection: Connection, request: FetchChunks) -> Chunks:
-        def read_chunks() -> Chunks:
-            blobs = (stage.checkpoints.get_blob(request.root) for stage in self._stages)
-            return select_chunks(next(filter(None, blobs), None), request)
+    def _create_status(self, connection: Connection, message: GetRefereeStatus) -> RefereeStatus:
+        if time.monotonic() > self._log_read_time + MAX_LOG_AGE_S:
+            raise UnavailableError("this referee cannot follow the log")
+        steps = {index: stage.step for index, stage in enumerate(self._stages) if stage.step >= 0}
+        return RefereeStatus(steps, self._service.task_counts.total(), self._stages[0].retained_steps)
 
-        return await asyncio.to_thread(read_chunks)
+    def _is_lead(self) -> bool:
+        """Return whether this is the first available referee, which drives the evaluation and computes the scores."""
+        node_ids = [contact.node_id for contact in self._monitor.referees]
+        return next(i for i in node_ids if i == self._node_id or i in self._monitor.statuses) == self._node_id
 
-    async def _handle_step_list(self, connection: Connection, message: ListSteps) -> list[int]:
-        steps = (stage.list_held_steps(message.first_step, message.last_step) for stage in self._stages)
-        return await asyncio.to_thread(lambda: sorted(set.intersection(*steps)))
-
-    async def _prepare_rollbacks(self) -> None:
-        state, prepared = self._state, None
-        while True:
-            await self._changes.wait_until(lambda: state.rollback)
-            if (rollback := state.rollback) and rollback is not prepared:
-                prepared, next_step = rollback, state.next_step
-                for stage in self._stages:
-                    try:
-                        await asyncio.to_thread(stage.prepare_rollback, rollback.step, next_step)
-                    except (MissingWeightsError, OSError) as error:
-                        self.events.emit("sync_failed", stage_index=stage.layout.stage_index, reason=str(error))
-                        prepared = None
-            await asyncio.sleep(POLL_INTERVAL_S)
+    async def _join_referees(self) -> None:
+        """A referee that `admin add-referee` created enters the log at its first start."""
+        if contact := self.lab.description.added_referee:
+            if rejection := (await self._client.call(AddReferee(contact), OperateReply, math.inf)).rejection:
+                raise UserError(f"this referee cannot join the run: {rejection}")
+            await self._changes.wait_until(lambda: contact in self._state.added_referees)
 
     def _send_to_supervisor(self, stage_index: int, message: Message) -> None:
         if contact := self._state.find_supervisor(stage_index, self.lab.description.coordinators):
@@ -238,58 +250,40 @@ class Referee:
             self._log_hints.clear()
             with contextlib.suppress(UnavailableError, OSError):
                 await self._replica.pull_entries()
+                self._log_read_time = time.monotonic()
             self._changes.notify()
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self._log_hints.wait(), POLL_INTERVAL_S)
 
-    async def _follow_stage(self, stage: StageCopy) -> None:
-        while True:
-            await self._changes.wait_until(lambda: stage.step < self._state.step)
-            previous_step, stage_index = stage.step, stage.layout.stage_index
-            audited_steps = self._state.ledger.list_audited_steps(stage_index)
-            try:
-                await stage.catch_up(
-                    audited_steps.union(self._audited_steps.get(stage_index, ())), list_return_steps(self._state)
-                )
-            except (UnavailableError, OSError) as error:
-                self.events.emit("sync_failed", stage_index=stage_index, reason=str(error))
-            self._changes.notify()
-            if stage.step <= previous_step:
-                await asyncio.sleep(POLL_INTERVAL_S / 2)
-
     async def _wait_for_step(self, min_step: int) -> int:
-        """Return the latest step that every stage holds, once it reaches min_step."""
-        await self._changes.wait_until(lambda: all(stage.step >= min_step for stage in self._stages))
-        return min(stage.step for stage in self._stages)
+        """Return the latest step that every stage holds, once it reaches min_step and this referee is the lead."""
+        await self._changes.wait_until(lambda: self._is_lead() and self._evaluator.get_latest_step() >= min_step)
+        return self._evaluator.get_latest_step()
 
-    async def _evaluate_steps(self, thread: AccountedThread) -> None:
+    async def _evaluate_steps(self) -> None:
         """Evaluate the latest step, idling in between. Steps are skipped when they come faster."""
-        config, stages = self._state.get_config(0), self._stages  # losses stay comparable when the shape changes
-        sequence_count = count_evaluated_sequences(config)
-
-        def evaluate() -> float:
-            tokens = self._dataset.read_heldout(config, "report", sequence_count)
-            return compute_heldout_loss(config, lambda index: stages[index].read_weights(step), tokens, "fp32")
-
-        def measure() -> dict[str, float]:
-            tokens = self._dataset.read_heldout(config, "report", config.microbatch_size)
-            return measure_norms(stages, step, tokens, has_parent=step > 0 and step not in self._state.rollbacks)
-
-        step = -1
+        state, config = self._state, self._state.get_config(0)  # losses stay comparable when the shape changes
+        sequence_count, step = count_evaluated_sequences(config), -1
         while True:
             step = await self._wait_for_step(step + 1)
-            start_time = time.monotonic()
-            with contextlib.suppress(MissingWeightsError):
-                loss = await thread.run("heldout", evaluate)
-                self.events.emit("heldout_loss", step=step, loss=loss)
-                self._send_report()
-                self._tasks.spawn(self._client.call(ReportLoss(step, loss), type(None), math.inf))
-                if self._metrics:
-                    self._metrics.write_scalars(step, {"loss/heldout": loss})
-                    self._metrics.write_scalars(step, await thread.run("heldout", measure))
-                if is_loss_elevated(self._state, loss):
-                    continue  # the next measurements decide whether the run pauses
-            await asyncio.sleep(EVALUATION_IDLE_RATIO * (time.monotonic() - start_time))
+            start_time, evaluation = time.monotonic(), Evaluation(step, 0, "report", 0, sequence_count)
+            try:
+                loss = await self._evaluator.compute_loss(evaluation)
+            except MissingWeightsError as error:
+                self.events.emit("evaluation_failed", step=step, reason=str(error))
+                step -= 1  # a finished or paused run saves no later one
+                await asyncio.sleep(POLL_INTERVAL_S)
+                continue
+            self.events.emit("heldout_loss", step=step, loss=loss)
+            self._send_report()
+            self._tasks.spawn(self._client.call(ReportLoss(step, loss), type(None), math.inf))
+            if self._metrics:
+                has_parent = step > 0 and step not in state.rollbacks
+                evaluation = replace(evaluation, sequence_count=config.microbatch_size, has_parent=has_parent)
+                with contextlib.suppress(MissingWeightsError):
+                    self._metrics.write_scalars(step, await self._evaluator.measure_norms(evaluation))
+            if not is_loss_elevated(state, loss):  # otherwise the next measurements decide whether the run pauses
+                await asyncio.sleep(EVALUATION_IDLE_RATIO * (time.monotonic() - start_time))
 
     async def _score_steps(self) -> None:
         step, scorer = 0, self._scorer
@@ -312,4 +306,9 @@ class Referee:
 
     def _emit_usage(self) -> None:
         compute_s = {kind: round(seconds, 3) for kind, seconds in self._cpu_seconds.copy().items()}
-        self.events.emit("usage", compute_s=compute_s, sent_bytes=dict(self.endpoint.sent_bytes))
+        self.events.emit(
+            "usage",
+            compute_s=compute_s,
+            task_count=len(self._task_supervisors),
+            sent_bytes=dict(self.endpoint.sent_bytes),
+        )

@@ -16,17 +16,16 @@ import numpy as np
 
 from swarmpipe.compression.tiles import decode_tile
 from swarmpipe.config.run import RunConfig
-from swarmpipe.data.dataset import Dataset
-from swarmpipe.model.evaluation import compute_heldout_loss
 from swarmpipe.model.layout import list_screened_tiles
 from swarmpipe.model.stage import select_precision
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import unpack_ids
-from swarmpipe.protocol.referee_messages import PathLoss, ScoreUpdates
+from swarmpipe.protocol.referee_messages import Evaluation, PathLoss, ScoreUpdates
+from swarmpipe.referee.evaluation import Evaluator
 from swarmpipe.referee.path_scores import ALARM_SCORE, Integers, score_paths
 from swarmpipe.referee.stages import AccountedThread, StageCopy
 from swarmpipe.referee.update_scores import MAX_COLUMN_COUNT, UpdateHistory, measure_similarities
-from swarmpipe.runtime.arrays import Floats, Tokens
+from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.transport.endpoint import Endpoint
 from swarmpipe.verification.materials import ChunkFetcher, MissingWeightsError, UnansweredError, create_requester
@@ -46,7 +45,7 @@ class Scorer:
         self,
         get_config: Callable[[int], RunConfig],
         stages: Sequence[StageCopy],
-        dataset: Dataset,
+        evaluator: Evaluator,
         endpoint: Endpoint,
         thread: AccountedThread,
         spill_directory: Path,
@@ -54,7 +53,7 @@ class Scorer:
         self._get_config = get_config
         self._config = get_config(0)
         self._stages = stages
-        self._dataset = dataset
+        self._evaluator = evaluator
         self._endpoint = endpoint
         self._thread = thread
         self._spill_directory = spill_directory
@@ -68,7 +67,7 @@ class Scorer:
         for sample in samples:
             if len(sample.path) == 4 * len(self._stages) and 0 <= sample.loss <= MAX_LOSS:
                 (self._training_losses if sample.probe_index is None else self._waiting_probes).append(sample)
-        step = min(stage.step for stage in self._stages)
+        step = max(stage.step for stage in self._stages)
         while self._training_losses and self._training_losses[0].lease_step <= step - WINDOW_STEPS:
             self._training_losses.popleft()
         while self._probe_effects and self._probe_effects[0][0].lease_step <= step - PROBE_WINDOW_STEPS:
@@ -83,7 +82,7 @@ class Scorer:
         while self._waiting_probes and self._waiting_probes[0].lease_step <= step and time.monotonic() < deadline:
             probe = self._waiting_probes.popleft()
             with contextlib.suppress(MissingWeightsError):
-                baseline = await self._thread.run("probe", lambda probe=probe: self._compute_baseline(probe))  # type: ignore[misc]
+                baseline = await self._compute_baseline(probe)
                 self._probe_effects.append((probe, probe.loss - baseline))
         training, probes = list(self._training_losses), list(self._probe_effects)
         return await self._thread.run("probe", lambda: score_samples(training, probes))
@@ -103,17 +102,11 @@ class Scorer:
         alarms = {node_id: score for node_id, score in path_scores.items() if score >= ALARM_SCORE}
         return dict.fromkeys(self._update_history.list_alarmed_ids(), ALARM_SCORE) | alarms
 
-    def _read_tokens(self, config: RunConfig, probe_index: int) -> Tokens:
-        size = config.microbatch_size
-        return self._dataset.read_heldout(config, "scoring", size, start=probe_index * size)
-
-    def _compute_baseline(self, probe: PathLoss) -> float:
+    async def _compute_baseline(self, probe: PathLoss) -> float:
         assert probe.probe_index is not None
-        config, step = self._get_config(probe.lease_step), probe.lease_step
-        tokens = self._read_tokens(config, probe.probe_index)
-        return compute_heldout_loss(
-            config, lambda index: self._stages[index].read_weights(step), tokens, select_precision()
-        )
+        step, size = probe.lease_step, self._get_config(probe.lease_step).microbatch_size
+        evaluation = Evaluation(step, step, "scoring", probe.probe_index * size, size, select_precision())
+        return await self._evaluator.compute_loss(evaluation)
 
     async def _fetch_tiles(self, stage_index: int, updates: Sequence[tuple[Contact, bytes]]) -> dict[int, Floats]:
         tile = random.choice(list_screened_tiles(self._stages[stage_index].layout))

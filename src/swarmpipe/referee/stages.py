@@ -1,22 +1,22 @@
-"""The referee's copy of every stage, and the threads that it computes on."""
+"""A referee's copy of a stage, and the threads that it computes on."""
 
 import asyncio
 import contextlib
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout, create_layout
-from swarmpipe.protocol.contact import REFEREE_ID, Contact
+from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.session_messages import GetSources, Sources, StepSummary
 from swarmpipe.protocol.work import get_step_span
 from swarmpipe.replication.catch_up import StageFollower
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
-from swarmpipe.replication.download import create_sources
+from swarmpipe.replication.download import Source, create_sources
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.replication.snapshot_download import SnapshotDownload
 from swarmpipe.runlog.client import CoordinatorClient
@@ -24,7 +24,7 @@ from swarmpipe.runlog.replica import read_summaries
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.archive import Archive
-from swarmpipe.storage.files import delete_file
+from swarmpipe.storage.files import delete_directory, delete_file
 from swarmpipe.verification.materials import MissingWeightsError
 
 T = TypeVar("T")
@@ -58,13 +58,23 @@ class StageCopy:
         self, client: CoordinatorClient, archive: Archive, directory: Path, layout: StageLayout, retained_steps: int
     ) -> None:
         self.layout = layout
-        self.saved = SavedWeights(layout)
-        self.checkpoints = Checkpoints(get_checkpoint_directory(directory, layout.stage_index), layout, retained_steps)
+        self.retained_steps = retained_steps
+        self._directory = get_checkpoint_directory(directory, layout.stage_index)
         self._layouts = {layout.config: layout}
         self._client = client
         self._archive = archive
         self._download_lock = asyncio.Lock()
-        self._follower = StageFollower(client.endpoint, self.saved, self.checkpoints, needs_earlier_steps=True)
+        self._follow_lock = asyncio.Lock()
+        self._open_files()
+
+    def _open_files(self) -> None:
+        self.saved = SavedWeights(self.layout)
+        self.checkpoints = Checkpoints(self._directory, self.layout, self.retained_steps)
+        self._follower = StageFollower(self._client.endpoint, self.saved, self.checkpoints, needs_earlier_steps=True)
+
+    @property
+    def has_files(self) -> bool:
+        return bool(self.checkpoints.list_segments())
 
     @property
     def step(self) -> int:
@@ -76,7 +86,9 @@ class StageCopy:
             self._layouts[config] = create_layout(config, self.layout.stage_index)
         return self._layouts[config]
 
-    async def catch_up(self, audited_steps: Iterable[int], return_steps: Iterable[int] = ()) -> None:
+    async def catch_up(
+        self, audited_steps: Iterable[int], return_steps: Iterable[int] = (), referees: Sequence[Contact] = ()
+    ) -> None:
         """audited_steps are those at which an update with an open audit was submitted or saved.
 
         Later steps are pinned too, since a cheater can name one in a receipt and stay offline until it is pruned.
@@ -85,9 +97,24 @@ class StageCopy:
         pinned_steps = {step + offset for step in audited_steps for offset in range(-span, span + 2)}
         self.checkpoints.pinned_steps = pinned_steps.union(return_steps)
         stage_index = self.layout.stage_index
-        sources = await self._client.call(GetSources(stage_index), Sources, affinity=stage_index)
-        contacts = [contact for contact in sources.contacts if contact.node_id != REFEREE_ID]
-        await self._follower.catch_up(Sources(sources.history, contacts))
+        async with self._follow_lock:
+            sources = await self._client.call(GetSources(stage_index), Sources, affinity=stage_index)
+            await self._follower.catch_up(Sources(sources.history, [*sources.contacts, *referees]))
+
+    def select_retained(self, steps: Iterable[int], retained_steps: int) -> set[int]:
+        return {step for step in steps if step >= self.step - retained_steps or step in self.checkpoints.pinned_steps}
+
+    async def release_files(self) -> bool:
+        """Delete the stage from memory and disk, unless a download is in progress. Return whether it did."""
+        if self._follow_lock.locked() or self._download_lock.locked():
+            return False
+        released_directory = self._directory.with_name("released")
+        if released_directory.exists():  # of an interrupted release
+            delete_directory(released_directory)
+        self._directory.rename(released_directory)
+        self._open_files()
+        await asyncio.to_thread(delete_directory, self._directory.parent)
+        return True
 
     def read_weights(self, step: int) -> Floats:
         """Return a copy of a saved step. Blocking."""
@@ -108,15 +135,33 @@ class StageCopy:
             if (base_step := summary.step) in held_steps:
                 break
             with contextlib.suppress(UnavailableError):
-                path = self.checkpoints.directory / f"missed-{summary.weights_root.hex()}"
-                download = SnapshotDownload(self._client.endpoint, sources, self.layout, summary.weights_root, path)
-                await asyncio.to_thread(self.checkpoints.put_candidate, summary.step, await download.fetch_snapshot())
-                delete_file(path)
+                await self._download_snapshot(summary, sources)
                 break
         with contextlib.suppress(UnavailableError):
             for summary in history:
                 if summary.step > base_step:
                     await self._follower.fetch_update(summary, sources)
+
+    async def copy_steps(self, steps: Collection[int], referees: Sequence[Contact]) -> None:
+        """Store what referees have of steps, and of the earlier steps of their segments."""
+        sources, interval = create_sources(referees), self.layout.config.snapshot_steps
+        for last_step in {step // interval: step for step in sorted(steps)}.values() if referees else ():
+            async with self._download_lock:
+                history = await asyncio.to_thread(self._read_history, last_step)
+                held_steps = set(await asyncio.to_thread(self.checkpoints.list_held_steps, history))
+                for summary in [summary for summary in history if summary.step not in held_steps]:
+                    with contextlib.suppress(UnavailableError):
+                        if summary.update_root and summary.step - 1 in held_steps:
+                            await self._follower.fetch_update(summary, sources)
+                        else:
+                            await self._download_snapshot(summary, sources)
+                        held_steps.add(summary.step)
+
+    async def _download_snapshot(self, summary: StepSummary, sources: Sequence[Source]) -> None:
+        path = self.checkpoints.directory / f"missed-{summary.weights_root.hex()}"
+        download = SnapshotDownload(self._client.endpoint, sources, self.layout, summary.weights_root, path)
+        await asyncio.to_thread(self.checkpoints.put_candidate, summary.step, await download.fetch_snapshot())
+        delete_file(path)
 
     def prepare_rollback(self, step: int, next_step: int) -> None:
         """Store the exact weights of step as the snapshot of next_step, where replicas can download them. Blocking."""

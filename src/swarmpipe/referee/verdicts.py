@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import time
+from collections import Counter
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import TypeVar
@@ -23,12 +24,14 @@ from swarmpipe.referee.stages import AccountedThread, StageCopy
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import Flag
 from swarmpipe.runlog.messages import FlagNode
+from swarmpipe.runlog.referees import RefereeMonitor
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.storage.files import create_directory, sync_directory
-from swarmpipe.verification.evidence import write_evidence
+from swarmpipe.transport.endpoint import Endpoint
+from swarmpipe.verification.evidence import download_evidence, read_evidence_id, write_evidence
 from swarmpipe.verification.materials import (
     ChunkFetcher,
     ExecutorCache,
@@ -79,6 +82,21 @@ def find_evidence_path(referee_directory: Path, node_id: int, flag: Flag | None)
     return get_evidence_path(referee_directory, node_id)
 
 
+def has_evidence(referee_directory: Path, flag: Flag) -> bool:
+    """Two referees can convict one node at once. Only the evidence that the log names counts."""
+    is_linked = _get_flag_path(referee_directory, flag).exists()
+    return is_linked or read_evidence_id(get_evidence_path(referee_directory, flag.node_id)) == flag.evidence_id
+
+
+async def fetch_evidence(endpoint: Endpoint, referees: Sequence[Contact], referee_directory: Path, flag: Flag) -> None:
+    if not has_evidence(referee_directory, flag):
+        path = _get_flag_path(referee_directory, flag)
+        await download_evidence(endpoint, referees, flag.node_id, path)
+        if read_evidence_id(path) != flag.evidence_id:  # the other referee's log has a later flag of the node
+            path.unlink()
+        sync_directory(path.parent)
+
+
 class TaskReplayer:
     """Serves one task. It holds the steps that it opened, which become part of the evidence."""
 
@@ -124,6 +142,7 @@ class VerdictService:
         self,
         directory: Path,
         state: RunState,
+        monitor: RefereeMonitor,
         stages: Sequence[StageCopy],
         client: CoordinatorClient,
         grant_public_key: bytes,
@@ -135,7 +154,9 @@ class VerdictService:
         self.state = state
         self.thread = thread
         self.changes = changes  # of the log or of a stage's step
+        self.task_counts: Counter[int] = Counter()  # waiting or running, by stage
         self._directory = directory
+        self._monitor = monitor
         self._stages = stages
         self._client = client
         self._grant_public_key = grant_public_key
@@ -153,6 +174,8 @@ class VerdictService:
         """Return "failed" only for a small mismatch, or once the flag is in the log. Raises UnavailableError."""
         deadline = time.monotonic() + assignment.timeout_s
         async with contextlib.AsyncExitStack() as stack:
+            self.task_counts[assignment.stage_index] += 1
+            stack.callback(self.task_counts.subtract, [assignment.stage_index])
             if self._waiting_counts[assignment.is_urgent] >= MAX_WAITING_COUNT:
                 return Verdict("deferred", reason=f"{MAX_WAITING_COUNT} tasks are waiting")
             self._waiting_counts[assignment.is_urgent] += 1
@@ -171,8 +194,11 @@ class VerdictService:
         return verdict
 
     def read_evidence(self, request: FetchEvidence) -> EvidencePart:
-        path = find_evidence_path(self._directory, request.node_id, self.state.flags.get(request.node_id))
+        flag = self.state.flags.get(request.node_id)
+        path = find_evidence_path(self._directory, request.node_id, flag)
         try:
+            if flag and not has_evidence(self._directory, flag):
+                raise FileNotFoundError(path)
             with path.open("rb") as file:
                 file.seek(request.offset)
                 return EvidencePart(file.read(EVIDENCE_PART_BYTES), path.stat().st_size)
@@ -185,7 +211,11 @@ class VerdictService:
         requester = create_requester(self._client.endpoint, assignment.contacts, deadline - time.monotonic())
         fetcher = ChunkFetcher(requester, spill_directory, is_bulk=not assignment.is_urgent)
         stage = await self._find_stage(assignment, fetcher)
-        replayer = TaskReplayer(self, stage, self._caches[stage.layout.stage_index], assignment.contacts[:1])
+        owners = self._monitor.list_owners(stage_index := stage.layout.stage_index)
+        if stage.step < 0 and self._client.endpoint.credentials.peer.node_id not in [item.node_id for item in owners]:
+            return Verdict("deferred", reason=f"this referee does not hold stage {stage_index}"), None
+        holders = [*assignment.contacts[:1], *self._monitor.list_holders(stage_index)]
+        replayer = TaskReplayer(self, stage, self._caches[stage_index], holders)
         materials = Materials(
             stage.layout,
             fetcher,

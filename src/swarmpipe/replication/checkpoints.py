@@ -43,11 +43,12 @@ class Checkpoints:
         # The steps from a snapshot up to each recent step, with the tile roots of that step.
         self._served_steps: deque[tuple[list[StepSummary], bytes]] = deque(maxlen=self._interval)
 
-    def get_blob(self, root: bytes) -> Blob | None:
+    def get_blob(self, root: bytes, includes_old_steps: bool = False) -> Blob | None:
         """Return a recent or pinned step or update, unverified: the peer that asked for it verifies it."""
         pinned_steps = set(map(self._get_segment_step, self.pinned_steps))
         for index, (step, segment) in enumerate(sorted(self._segments.copy().items(), reverse=True)):
-            if (index < SERVED_SEGMENT_COUNT or step in pinned_steps) and (blob := segment.get(root)):
+            is_served = includes_old_steps or index < SERVED_SEGMENT_COUNT or step in pinned_steps
+            if is_served and (blob := segment.get(root)):
                 return blob
         for history, tile_roots in self._served_steps.copy():
             if history[-1].weights_root == root:

@@ -2,9 +2,9 @@
 
 import math
 
+from swarmpipe.runlog.progress import RECENT_LOSS_COUNT
 from swarmpipe.runlog.state import RunState
 
-WINDOW_LOSS_COUNT = 256  # a slow rise, as from overfitting or another mix of data, moves the reference with it
 MIN_MARGIN = 0.5  # nats
 RELATIVE_MARGIN = 0.25
 CONFIRMATION_COUNT = 3  # a single spike often heals
@@ -12,7 +12,7 @@ CONFIRMATION_COUNT = 3  # a single spike often heals
 
 def find_best_loss(state: RunState) -> tuple[int, float] | None:
     """Return the (step, loss) with the lowest recent loss since the latest rollback or accepted divergence."""
-    recent = state.heldout_losses[-WINDOW_LOSS_COUNT:]
+    recent = [(point.step, point.loss) for point in state.progress.losses[-RECENT_LOSS_COUNT:]]
     losses = [(step, loss) for step, loss in recent if step >= state.baseline_step and math.isfinite(loss)]
     return min(losses, key=lambda item: item[1], default=None)
 
@@ -27,7 +27,7 @@ def find_divergence(state: RunState, step: int, loss: float) -> str:
     if step < state.baseline_step or state.has_training_ended or not state.config.pause_on_divergence:
         return ""
     best = find_best_loss(state)
-    earlier = state.heldout_losses[1 - CONFIRMATION_COUNT :]
+    earlier = [(point.step, point.loss) for point in state.progress.losses[1 - CONFIRMATION_COUNT :]]
     is_confirmed = best is not None and all(
         later_step > best[0] and is_loss_elevated(state, later_loss)
         for later_step, later_loss in [*earlier, (step, loss)]

@@ -283,6 +283,12 @@ class KeysRetired(BaseEntry, frozen=True):
     generation: int
 
 
+class RefereeAdded(BaseEntry, frozen=True):
+    """It follows the referees of run.json and those added before. A restore drops it."""
+
+    contact: Contact
+
+
 class HeldoutMeasured(BaseEntry, frozen=True):
     step: int
     loss: float
@@ -353,6 +359,7 @@ Entry = (
     | StepSaved
     | NodesFlagged
     | AppealFiled
+    | RefereeAdded
     | HeldoutMeasured
     | RunRestored
     | TrainingEnded

@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from swarmpipe.config.run import RunConfig
-from swarmpipe.protocol.contact import ADMIN_ID, FIRST_COORDINATOR_ID, FIRST_RELAY_ID, REFEREE_ID, Contact, Role
+from swarmpipe.protocol.contact import ADMIN_ID, FIRST_COORDINATOR_ID, FIRST_RELAY_ID, REFEREE_IDS, Contact, Role
 from swarmpipe.protocol.secret import RunSecret
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.runtime.errors import UserError
@@ -37,6 +37,12 @@ class RunDescription(msgspec.Struct, frozen=True, kw_only=True):
     relays: list[Contact]
     weights: dict[str, float] = {}  # the initial mix by location, dataset first; none means dataset alone
     supervisor_host: Contact | None = None  # only in the directory of that host
+    other_referees: list[Contact] = []  # of `init`; the log has those that were added later
+    added_referee: Contact | None = None  # only in the directory of such a referee
+
+    @property
+    def referees(self) -> list[Contact]:
+        return [self.referee, *self.other_referees]
 
 
 @dataclass(frozen=True)
@@ -62,6 +68,12 @@ class LabDirectory:
     def role(self) -> DirectoryRole:
         return "supervisor" if self.description.supervisor_host else self.credentials.peer.role
 
+    def get_own_contact(self) -> Contact:
+        description = self.description
+        contacts = [*description.coordinators, *description.referees, *description.relays]
+        contacts += filter(None, (description.added_referee, description.supervisor_host))
+        return next(contact for contact in contacts if contact.node_id == self.credentials.peer.node_id)
+
     def load_secret(self) -> RunSecret:
         return RunSecret((self.path / SECRET_FILE_NAME).read_bytes())
 
@@ -75,6 +87,11 @@ class LabDirectory:
         """Record that the run has a log, so that this coordinator never creates another."""
         if not self.has_log_marker():
             write_durably(self.path / LOG_MARKER_NAME, [])
+
+
+def get_referee_name(index: int) -> str:
+    """Return the name of a referee's directory."""
+    return f"referee-{index}" if index else "referee"
 
 
 def parse_address(text: str) -> Address:
@@ -96,22 +113,25 @@ def create_lab_directories(
     config: RunConfig,
     dataset: str,
     coordinators: Sequence[Address],
-    referee: Address,
+    referees: Sequence[Address],
     relays: Sequence[Address] = (),
     weights: Mapping[str, float] | None = None,
 ) -> None:
-    """Write coordinator-N, referee, relay-N and admin under output_directory, each with only the secrets it needs."""
+    """Write the directory of each process, and admin, under output_directory, each with only the secrets it needs."""
+    referee_contacts = [Contact(REFEREE_IDS[index], *address) for index, address in enumerate(referees)]
     description = RunDescription(
         config=config,
         dataset=dataset,
         weights=dict(weights or {}),
         coordinators=[Contact(FIRST_COORDINATOR_ID + index, *address) for index, address in enumerate(coordinators)],
-        referee=Contact(REFEREE_ID, *referee),
+        referee=referee_contacts[0],
+        other_referees=referee_contacts[1:],
         relays=[Contact(FIRST_RELAY_ID + index, *address) for index, address in enumerate(relays)],
     )
     authority = CertificateAuthority.create(f"swarmpipe-{secrets.token_hex(4)}")
     run_secret = secrets.token_bytes(32)
-    members: list[tuple[str, int, Role]] = [("referee", REFEREE_ID, "referee"), ("admin", ADMIN_ID, "admin")]
+    members: list[tuple[str, int, Role]] = [("admin", ADMIN_ID, "admin")]
+    members += [(get_referee_name(i), REFEREE_IDS[i], "referee") for i in range(len(referees))]
     members += [(f"coordinator-{i}", FIRST_COORDINATOR_ID + i, "coordinator") for i in range(len(coordinators))]
     members += [(f"relay-{i}", FIRST_RELAY_ID + i, "relay") for i in range(len(relays))]
     for name, node_id, role in members:

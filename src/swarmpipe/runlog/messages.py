@@ -126,10 +126,17 @@ class RecordAudits(Message, frozen=True):
 
 
 class ListSteps(Message, frozen=True):
-    """To the referee. Reply: a list of those steps of this range that its disk can rebuild in every stage."""
+    """To a referee. Reply: for each of its stages, a list of those steps of this range that its disk can rebuild."""
 
     first_step: int
     last_step: int
+    stage_index: int | None = None  # omits the other stages
+
+
+class AddReferee(Message, frozen=True):
+    """From a new referee to the leader. Reply: OperateReply."""
+
+    contact: Contact
 
 
 class Operate(Message, frozen=True):

@@ -6,6 +6,7 @@ import msgspec
 
 MAX_POINT_COUNT = 512
 RECENT_POINT_COUNT = 16
+RECENT_LOSS_COUNT = 256  # the reference of a divergence; a slow rise, as from overfitting, moves it
 
 
 class StepPoint(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -29,10 +30,10 @@ class Progress(msgspec.Struct):
     losses: list[LossPoint] = []  # held-out
 
 
-def append_point(points: list[Point], point: Point) -> None:
-    """A full list keeps its first point, its RECENT_POINT_COUNT latest ones, and evenly spaced ones between them."""
+def append_point(points: list[Point], point: Point, recent_count: int = RECENT_POINT_COUNT) -> None:
+    """A full list keeps its first point, its recent_count latest ones, and evenly spaced ones between them."""
     points.append(point)
     if len(points) > MAX_POINT_COUNT:
-        step_gap = 1 + point.step // (MAX_POINT_COUNT // 2)
-        buckets = {item.step // step_gap: item for item in reversed(points[:-RECENT_POINT_COUNT])}
-        points[:-RECENT_POINT_COUNT] = reversed(buckets.values())
+        step_gap = 1 + point.step // ((MAX_POINT_COUNT - recent_count) // 2)
+        buckets = {item.step // step_gap: item for item in reversed(points[:-recent_count])}
+        points[:-recent_count] = reversed(buckets.values())

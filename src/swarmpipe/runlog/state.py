@@ -21,10 +21,9 @@ from swarmpipe.runlog.batches import BatchTable
 from swarmpipe.runlog.entries import Flag, Holder, InviteRecord, NodeRecord, RefusalReason, StageRecord
 from swarmpipe.runlog.optimizer_lineage import OptimizerLineage
 from swarmpipe.runlog.penalties import PenaltyTable
-from swarmpipe.runlog.progress import LossPoint, Progress, StepPoint, append_point
+from swarmpipe.runlog.progress import RECENT_LOSS_COUNT, LossPoint, Progress, StepPoint, append_point
 
 MAX_COUNTED_INTERVALS = 3  # a longer gap between saves is a pause
-MAX_HELDOUT_LOSS_COUNT = 512
 
 
 class StageState(msgspec.Struct):
@@ -62,7 +61,7 @@ class RunState(msgspec.Struct):
     phase: RunPhase = "training"
     last_step: int | None = None  # after FinishRequested
     settled_stages: set[int] = set()
-    heldout_losses: list[tuple[int, float]] = []  # the latest (step, loss)
+    added_referees: list[Contact] = []
     baseline_step: int = 0  # only losses from this step on count towards a divergence
     divergence: str = ""  # why the run paused itself
     rate_changes: list[tuple[int, float]] = []  # (latest saved step, the base_learning_rate that was replaced)
@@ -121,9 +120,14 @@ class RunState(msgspec.Struct):
         return self.phase in ("settling", "finished")
 
     @property
+    def evaluated_step(self) -> int:
+        """The latest step with a held-out loss, or -1."""
+        return self.progress.losses[-1].step if self.progress.losses else -1
+
+    @property
     def is_step_evaluated(self) -> bool:
         """Whether the referee has the latest step. Workers exit only then, since they hold its only other copies."""
-        return (self.heldout_losses[-1][0] if self.heldout_losses else -1) == self.step
+        return self.evaluated_step == self.step
 
     @property
     def stop_reason(self) -> str:
@@ -282,10 +286,10 @@ class RunState(msgspec.Struct):
                 self._apply_settings(entry)
             case entries.KeysRetired():
                 self.key_generations[entry.node_id] = max(entry.generation, self.key_generations.get(entry.node_id, 0))
+            case entries.RefereeAdded():
+                self.added_referees.append(entry.contact)
             case entries.HeldoutMeasured():
-                self.heldout_losses.append((entry.step, entry.loss))
-                del self.heldout_losses[:-MAX_HELDOUT_LOSS_COUNT]
-                append_point(self.progress.losses, LossPoint(entry.step, entry.loss))
+                append_point(self.progress.losses, LossPoint(entry.step, entry.loss), RECENT_LOSS_COUNT)
                 self.divergence = self.divergence or entry.pause_reason
             case entries.RollbackRequested():
                 self.rollback = entry
@@ -294,7 +298,7 @@ class RunState(msgspec.Struct):
                 self.rollback = None
             case entries.RunRestored():
                 self.skipped_step_count += entry.next_step - self.next_step
-                self.restored_step, self.key_generations = entry.next_step, {}
+                self.restored_step, self.key_generations, self.added_referees = entry.next_step, {}, []
                 self.ledger.apply_restore(self.step, entry.covers_payouts)
             case entries.FinishRequested() if self.phase == "training":
                 self.phase, self.last_step = "finishing", self.next_step

@@ -53,8 +53,12 @@ def save_manifest(directory: Path, manifest: Manifest) -> None:
 
 
 def get_node_directory(directory: Path, name: str) -> Path:
-    is_lab = name in (REFEREE_NAME, ADMIN_NAME) or name.startswith(("coordinator-", "supervisor-"))
+    is_lab = name == ADMIN_NAME or name.startswith((REFEREE_NAME, "coordinator-", "supervisor-"))
     return directory / (LAB_DIRECTORY_NAME if is_lab else "workers") / name
+
+
+def list_referee_directories(directory: Path) -> list[Path]:
+    return sorted((directory / LAB_DIRECTORY_NAME).glob(f"{REFEREE_NAME}*/"))
 
 
 def get_log_path(directory: Path, name: str) -> Path:

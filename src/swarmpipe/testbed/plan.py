@@ -8,11 +8,13 @@ from typing import Literal
 import msgspec
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
+from swarmpipe.runlog.lab_directories import get_referee_name
+from swarmpipe.runlog.referees import get_max_referee_count
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.testbed.cheaters.names import get_eligible_stages
 from swarmpipe.testbed.scenario import CheaterGroup, Event, Profile, Scenario
 
-REFEREE_NAME = "referee"
+REFEREE_NAME = get_referee_name(0)  # and the prefix of the others
 MAX_MACHINE_COUNT = 1000
 
 
@@ -59,16 +61,19 @@ def count_selected(event: Event, candidate_count: int) -> int:
 
 
 def create_plan(scenario: Scenario, machine_count: int = 1) -> Plan:
-    """With several machines, the coordinators and the referee take the first ones, and each other one is a host."""
-    lab_machine_count = scenario.swarm.coordinator_count + 1
+    """With several machines, the coordinators and the referees take the first ones, and each other one is a host."""
+    coordinator_count, referee_count = scenario.swarm.coordinator_count, scenario.swarm.referee_count
+    lab_machine_count = coordinator_count + referee_count
     if machine_count != 1 and not lab_machine_count + MIN_HOLDER_COUNT <= machine_count <= MAX_MACHINE_COUNT:
         raise UserError(
             f"machine_count={machine_count} must be from {lab_machine_count + MIN_HOLDER_COUNT} (one a coordinator, "
-            f"one for the referee and {MIN_HOLDER_COUNT} for workers) to {MAX_MACHINE_COUNT}"
+            f"one a referee and {MIN_HOLDER_COUNT} for workers) to {MAX_MACHINE_COUNT}"
         )
     if machine_count > 1 and any(event.phase for event in scenario.events):
         raise UserError("events.phase holds a process of the launcher's machine, so it needs machine_count=1")
     replica_counts = scenario.get_replica_counts()
+    if referee_count > (max_count := get_max_referee_count(len(replica_counts))):
+        raise UserError(f"referee_count={referee_count} must be at most {max_count} with {len(replica_counts)} stages")
     stage_indices: list[int | None] = [stage for stage, count in enumerate(replica_counts) for _ in range(count)]
     initial_count = len(stage_indices)
     cheats = _place_cheaters(scenario, replica_counts)
@@ -83,12 +88,12 @@ def create_plan(scenario: Scenario, machine_count: int = 1) -> Plan:
         events.append(PlannedEvent(index, event, [_get_worker_name(i) for i in range(first_index, len(stage_indices))]))
 
     lab_rtt_ms = min(profile.rtt_ms[0] for profile in scenario.profiles)
-    lab_names = [*map(get_coordinator_name, range(lab_machine_count - 1)), REFEREE_NAME]
+    lab_names = [*map(get_coordinator_name, range(coordinator_count)), *map(get_referee_name, range(referee_count))]
     nodes = {
         name: NodePlan(
             name=name,
-            role="referee" if name == REFEREE_NAME else "coordinator",
-            index=0 if name == REFEREE_NAME else index,
+            role="coordinator" if index < coordinator_count else "referee",
+            index=index if index < coordinator_count else index - coordinator_count,
             host_id=name,
             machine_index=index if machine_count > 1 else 0,
             rtt_ms=lab_rtt_ms,

@@ -12,7 +12,7 @@ from swarmpipe.config.presets import PRESETS
 from swarmpipe.config.run import RunConfig, create_config
 from swarmpipe.config.types import Count, Fraction, Index, Positive
 from swarmpipe.model.pretrained import resolve_initial_weights
-from swarmpipe.protocol.contact import MAX_SUPERVISOR_HOST_COUNT
+from swarmpipe.protocol.contact import MAX_SUPERVISOR_HOST_COUNT, REFEREE_IDS
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.testbed.cheaters.names import STRATEGIES
 
@@ -81,6 +81,7 @@ class SwarmTable(Table, frozen=True, kw_only=True):
     host_skew: Annotated[float, Meta(ge=0, le=16)] = 0.0
     coordinator_count: Literal[1, 3, 5] = 1
     supervisor_count: Annotated[int, Meta(ge=0, le=MAX_SUPERVISOR_HOST_COUNT)] = 0  # supervisor hosts
+    referee_count: Annotated[int, Meta(ge=1, le=len(REFEREE_IDS))] = 1
     churn_per_hour: NonNegative = 0.0
     pin_cores: bool | None = None  # None pins if every initial worker can have a core
     thread_count: Annotated[int, Meta(ge=1, le=1024)] = 1  # of each worker and the referee; above 1, none is pinned

@@ -5,11 +5,12 @@ fp32 weights of each step that it lists. A flag's evidence id is the hash of the
 """
 
 import asyncio
+import contextlib
 import itertools
 import mmap
 import struct
 import tempfile
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
@@ -29,7 +30,7 @@ from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.protocol.referee_messages import EvidencePart, FetchEvidence
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
-from swarmpipe.storage.files import write_durably
+from swarmpipe.storage.files import sync_file, write_durably
 from swarmpipe.transport.endpoint import Endpoint
 from swarmpipe.verification.materials import (
     ChunkFetcher,
@@ -90,14 +91,34 @@ def write_evidence(
     return hash_bytes(encoded)
 
 
-async def download_evidence(endpoint: Endpoint, referee: Contact, node_id: int, path: Path) -> None:
-    """Copy the evidence against node_id from the referee. endpoint needs the role admin."""
-    with path.open("wb") as file:
-        while True:
-            part = await endpoint.call(referee, FetchEvidence(node_id, file.tell()), EvidencePart, DOWNLOAD_TIMEOUT_S)
-            file.write(part.data)
-            if not part.data or file.tell() >= part.file_size:
-                return
+def read_evidence_id(path: Path) -> bytes:
+    """Return b"" for a file that is absent or has no header."""
+    with contextlib.suppress(FileNotFoundError, struct.error), path.open("rb") as file:
+        _, header_size = _PREFIX.unpack(file.read(_PREFIX.size))
+        return hash_bytes(file.read(min(header_size, path.stat().st_size)))
+    return b""
+
+
+async def download_evidence(endpoint: Endpoint, referees: Sequence[Contact], node_id: int, path: Path) -> None:
+    """Copy the evidence against node_id from the first of referees that has it. A failure leaves path unchanged."""
+    errors, partial_path = [], path.with_name(f".{path.name}.partial")
+    for referee in referees:
+        try:
+            with partial_path.open("wb") as file:
+                while True:
+                    request = FetchEvidence(node_id, file.tell())
+                    part = await endpoint.call(referee, request, EvidencePart, DOWNLOAD_TIMEOUT_S)
+                    file.write(part.data)
+                    if not part.data or file.tell() >= part.file_size:
+                        break
+            await asyncio.to_thread(sync_file, partial_path)
+            partial_path.replace(path)
+            return
+        except UnavailableError as error:
+            errors.append(str(error))
+        finally:
+            partial_path.unlink(missing_ok=True)
+    raise UnavailableError(f"no referee supplied the evidence against node {node_id} ({'; '.join(errors)})")
 
 
 class LocalReplayer:

@@ -4,6 +4,7 @@ import contextlib
 import math
 import statistics
 from collections import defaultdict, deque
+from collections.abc import Collection
 
 from swarmpipe.coordinator.audit import policy
 from swarmpipe.coordinator.audit.open_task import OpenTask, create_task
@@ -103,8 +104,9 @@ class AuditScheduler:
     def on_member_joined(self, node_id: int) -> None:
         self._tracker.send_retention(node_id)
 
-    def on_referee_started(self) -> None:
-        self._tracker.retry_referee_tasks()
+    def on_referee_started(self, running_ids: Collection[bytes] = ()) -> None:
+        """running_ids are the tasks that other referees still have."""
+        self._tracker.retry_referee_tasks(running_ids)
 
     def on_submitted(self, update: SubmittedUpdate, clearance: bytes = b"") -> bool:
         """Sample the update, which its signer can no longer change, for an audit or a screen."""

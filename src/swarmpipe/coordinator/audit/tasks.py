@@ -1,7 +1,7 @@
 """The open tasks of one stage: turns reports and time into events, and executes the transitions that they select."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from typing import NamedTuple, get_args
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
@@ -139,10 +139,10 @@ class TaskTracker:
         while recheck := self.rechecks.take_next():
             self.open_task(recheck)
 
-    def retry_referee_tasks(self) -> None:
+    def retry_referee_tasks(self, running_ids: Collection[bytes]) -> None:
         """A lost assignment would occupy its holder's slot until its timeout, which doubles up to 48 steps."""
         for entry in [entry for entry in self.tasks.values() if entry.state in ("escalated", "referee")]:
-            if entry.state != "closed":
+            if entry.state == "escalated" or (entry.state == "referee" and entry.task_id not in running_ids):
                 self.apply_event(entry, "referee_restarted")
 
     def send_retention(self, node_id: int) -> None:

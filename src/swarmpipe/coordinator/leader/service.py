@@ -16,6 +16,7 @@ from swarmpipe.runlog import entries
 from swarmpipe.runlog.divergence import find_divergence
 from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runlog.messages import (
+    AddReferee,
     BatchLease,
     FlagNode,
     LeaseBatches,
@@ -27,6 +28,7 @@ from swarmpipe.runlog.messages import (
     StagePrepared,
     StageStatus,
 )
+from swarmpipe.runlog.referees import find_referee_rejection, list_referees, list_retained_steps
 from swarmpipe.runlog.replica import create_rollback
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError
@@ -68,6 +70,7 @@ class LeaderService:
         endpoint.register(LeaseBatches, lambda _, message: self.lease_batches(message), ["coordinator"])
         endpoint.register(JoinRequest, self._handle_join, ["anonymous", "coordinator"])
         endpoint.register(FlagNode, self._handle_flag_request, ["referee"])
+        endpoint.register(AddReferee, self._handle_new_referee, ["referee"])
         endpoint.register(ReportLoss, self._handle_loss, ["referee"])
         endpoint.register(RecordAudits, lambda _, message: self.handle_audits(message), ["coordinator"])
         endpoint.register(Operate, self._handle_operation, ["admin"])
@@ -175,11 +178,23 @@ class LeaderService:
         state, step, loss = self._state, message.step, message.loss
 
         def propose(leader: Leader) -> Proposal | None:
-            if state.heldout_losses and step <= state.heldout_losses[-1][0]:
+            if step <= state.evaluated_step:
                 return None
             return entries.HeldoutMeasured(step, loss, find_divergence(state, step, loss)), []
 
         await self._append(propose)
+
+    async def _handle_new_referee(self, connection: Connection, message: AddReferee) -> OperateReply:
+        contact, rejection = message.contact, ""
+
+        def propose(leader: Leader) -> Proposal | None:
+            nonlocal rejection
+            referees = list_referees(self._lab.description, self._state)
+            rejection = find_referee_rejection(referees, self._state.config.stage_count, contact)
+            return None if rejection or contact in referees else (entries.RefereeAdded(contact), [])
+
+        await self._append(propose)
+        return OperateReply(rejection)
 
     async def _handle_operation(self, connection: Connection, message: Operate) -> OperateReply:
         entry, rejection = message.entry, ""
@@ -205,9 +220,9 @@ class LeaderService:
         if step > state.step - state.config.snapshot_steps and step >= state.min_version >= state.restored_step:
             return ""
         try:
-            request = ListSteps(step, step)
-            if await self._endpoint.call(self._lab.description.referee, request, list[int], REFEREE_TIMEOUT_S):
+            referees, request = list_referees(self._lab.description, state), ListSteps(step, step)
+            if await list_retained_steps(self._endpoint, referees, len(state.stages), request, REFEREE_TIMEOUT_S):
                 return ""
         except UnavailableError as error:
-            return f"only the referee can hold step {step}, and it does not answer: {error}"
+            return f"only referees can hold step {step}, and {error}"
         return f"step {step} is not retained; `swarmpipe admin steps` lists the steps that are"

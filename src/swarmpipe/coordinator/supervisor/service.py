@@ -5,7 +5,7 @@ import contextlib
 import functools
 import random
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import Any
 
 import msgspec
@@ -13,6 +13,7 @@ import msgspec
 from swarmpipe.coordinator.audit import scheduler as audits
 from swarmpipe.coordinator.leader.decisions import is_step_empty
 from swarmpipe.coordinator.leader.service import LeaderService
+from swarmpipe.coordinator.referee_router import RefereeRouter
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.coordinator.supervisor.incarnations import IncarnationRegistry
 from swarmpipe.coordinator.supervisor.leases import LeasePool
@@ -20,6 +21,7 @@ from swarmpipe.coordinator.supervisor.stage import MEMBER_MESSAGE_TYPES, Supervi
 from swarmpipe.data.mixture import Mixture
 from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol import session_messages as messages
+from swarmpipe.protocol.audit_messages import AuditReport
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, REFEREE_ID, WORKERS
 from swarmpipe.protocol.hosts import get_network
@@ -70,13 +72,14 @@ class SupervisorService:
         self._pool = LeasePool(state.config.max_unsaved_updates * MAX_UPDATE_HOPS)
         self._pool_changes = Notifier()
         self._incarnations = IncarnationRegistry(state, endpoint, lambda index: index in self.supervisors)
+        self.referees = RefereeRouter(endpoint, lab.description, state, self._retry_referee_tasks)
         endpoint.on_close = self._handle_close
         endpoint.register(messages.Register, self._handle_register, WORKERS)
         endpoint.register(messages.RequestLeases, self._handle_lease_request, WORKERS)
         endpoint.register(messages.GetCredit, lambda c, _: state.ledger.get_credit(c.peer.node_id), WORKERS)
         endpoint.register(messages.GetSources, self._handle_sources, ["worker", "referee", "admin"])
         endpoint.register(StageStatus, lambda c, status: self._store_status(c.peer.node_id, status), ["coordinator"])
-        endpoint.register(RefereeStarted, self._handle_referee_start, ["referee"])
+        endpoint.register(RefereeStarted, lambda c, _: self.referees.handle_loss(c.peer.node_id), ["referee"])
         for message_type in MEMBER_MESSAGE_TYPES:
             endpoint.register(message_type, self._handle_member_message, WORKERS)
         for audit_type, roles in audits.MESSAGE_TYPES.items():
@@ -173,7 +176,7 @@ class SupervisorService:
                 with contextlib.suppress(UnavailableError):
                     connection.send(message)
         elif node_id == REFEREE_ID:
-            self._endpoint.send(self._description.referee, message)
+            self.referees.send_message(message)
         elif node_id != self._node_id:
             if contact := self._state.list_supervisor_contacts(self._description.coordinators).get(node_id):
                 self._endpoint.send(contact, message)
@@ -234,7 +237,7 @@ class SupervisorService:
 
     def _handle_close(self, connection: Connection) -> None:
         if connection.peer.role == "referee" and not connection.is_retiring:  # it may have lost tasks or reports
-            self._handle_referee_start(connection, RefereeStarted())
+            self.referees.handle_loss(connection.peer.node_id)
         node = self._state.nodes.get(connection.peer.node_id)
         if node and node.stage_index in self.supervisors and self._endpoint.get_connection(node.node_id) is None:
             self._get_supervisor(node.stage_index).remove_member(node.node_id, "disconnected")
@@ -243,18 +246,19 @@ class SupervisorService:
         node = self._get_node(connection)
         return self._get_supervisor(node.stage_index).handle(node.node_id, message)
 
-    def _handle_audit_message(self, connection: Connection, message: Any) -> Any:
-        stage_index = (
-            self._get_node(connection).stage_index if connection.peer.role == "worker" else message.stage_index
-        )
-        return self._get_supervisor(stage_index).audits.handle(connection.peer.node_id, message)
+    def _handle_audit_message(self, connection: Connection, message: Any) -> None:
+        sender_id = connection.peer.node_id
+        if connection.peer.role == "worker":
+            self._get_supervisor(self._get_node(connection).stage_index).audits.handle(sender_id, message)
+        elif not isinstance(message, AuditReport) or self.referees.accept_report(sender_id, message):
+            self._get_supervisor(message.stage_index).audits.handle(REFEREE_ID, message)
 
-    def _handle_referee_start(self, connection: Connection, message: RefereeStarted) -> None:
+    def _retry_referee_tasks(self, running_ids: Collection[bytes]) -> None:
         for supervisor in self.supervisors.values():
-            supervisor.audits.on_referee_started()
+            supervisor.audits.on_referee_started(running_ids)
 
     def _handle_sources(self, connection: Connection, message: messages.GetSources) -> messages.Sources:
-        """The referee serves only a paused stage: after a restore from backup, it holds the only copy."""
+        """Referees serve only a paused stage: after a restore from backup, they hold the only copies."""
         state = self._state
         if not self._is_serving or message.stage_index >= state.config.stage_count:
             raise UnavailableError(f"this coordinator cannot list the sources of stage {message.stage_index}")
@@ -267,7 +271,7 @@ class SupervisorService:
         contacts = [contact for contact in contacts if contact.node_id != connection.peer.node_id]
         contacts = random.sample(contacts, min(len(contacts), MAX_SOURCE_COUNT))
         if (not contacts or state.rollback or (status and status.pause_reason)) and connection.peer.role != "referee":
-            contacts.append(self._description.referee)
+            contacts += self.referees.monitor.list_owners(message.stage_index)
         return messages.Sources(state.stages[message.stage_index].history, contacts)
 
     async def _handle_lease_request(self, connection: Connection, message: messages.RequestLeases) -> messages.Leases:

@@ -10,7 +10,6 @@ from swarmpipe.runlog.entries import AuditOutcomes, StageRecord
 from swarmpipe.testbed.checker.findings import Findings, Promise, Rule
 from swarmpipe.testbed.checker.observations import Observations
 from swarmpipe.testbed.checker.truth import TIME_TOLERANCE_S, GroundTruth
-from swarmpipe.testbed.plan import REFEREE_NAME
 
 # A screen recognizes any one operation of these.
 GROSS_STRATEGIES = (
@@ -92,7 +91,7 @@ class BoundaryRules:
         return f"node {node_id} ({self._truth.get_strategy(node_id)})"
 
     def _add_forgeries(self, record: StageRecord) -> None:
-        is_referee_up = not self._truth.list_faults(REFEREE_NAME, self._step_time, self._step_time)
+        is_referee_up = self._truth.has_referees(self._step_time, self._step_time)
         for work in record.work:
             if cheats := self._observations.cheats.get(work.node_id):
                 for update in work.updates:

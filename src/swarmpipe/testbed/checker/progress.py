@@ -12,7 +12,6 @@ from swarmpipe.testbed.checker.findings import Findings
 from swarmpipe.testbed.checker.observations import Observations
 from swarmpipe.testbed.checker.truth import GroundTruth
 from swarmpipe.testbed.layout import get_log_path
-from swarmpipe.testbed.plan import REFEREE_NAME
 
 RECOVERY_TIMEOUT_S = 30.0
 RECOVERY_INTERVAL_COUNT = 3  # replaces the timeout if these steps take longer
@@ -88,7 +87,7 @@ class ProgressRules:
 
     def _check_workers(self, start_time: float) -> None:
         truth, end_time = self._truth, self._times[-1]
-        is_referee_up = not truth.list_faults(REFEREE_NAME, start_time, end_time)
+        is_referee_up = truth.has_referees(start_time, end_time)
         for name, node_id in truth.latest_ids.items():
             if truth.nodes[name].role != "worker" or truth.is_cheater(node_id):
                 continue

@@ -1,28 +1,28 @@
 """What a lab relies on when it pays or excludes a volunteer: the payout periods, and the evidence of each flag."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from contextlib import closing
 from pathlib import Path
 
 from swarmpipe.ledger.statements import WHOLE_RUN, Period, Statements
 from swarmpipe.operations.runs import RunLocation
-from swarmpipe.referee.verdicts import get_evidence_path
+from swarmpipe.referee.verdicts import find_evidence_path, has_evidence
 from swarmpipe.runlog.entries import Flag
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.testbed.checker.findings import Findings, Promise
 from swarmpipe.verification.evidence import replay_evidence
 
 
-def examine_settlement(location: RunLocation, referee_directory: Path | None) -> Findings:
-    """Verify two payout periods, and replay the evidence of every flag if referee_directory has it."""
+def examine_settlement(location: RunLocation, referee_directories: Sequence[Path]) -> Findings:
+    """Verify two payout periods, and replay the evidence of every flag unless referee_directories is empty."""
     findings = Findings()
     with closing(location.open_archive()) as archive:
         statements = Statements(archive)
         if len(statements.saves) > 1:
             _check_periods(statements, findings)
-    if referee_directory is not None:
-        _check_evidence(referee_directory, statements.state.flags.values(), findings)
+    if referee_directories:
+        _check_evidence(referee_directories, statements.state.flags.values(), findings)
     return findings
 
 
@@ -45,11 +45,12 @@ def _check_periods(statements: Statements, findings: Findings) -> None:
             )
 
 
-def _check_evidence(referee_directory: Path, flags: Iterable[Flag], findings: Findings) -> None:
+def _check_evidence(referee_directories: Sequence[Path], flags: Iterable[Flag], findings: Findings) -> None:
     """flags are the latest of each node."""
     for flag in flags:
+        directory = max(referee_directories, key=lambda directory: has_evidence(directory, flag))
         try:
-            replay = replay_evidence(get_evidence_path(referee_directory, flag.node_id))
+            replay = replay_evidence(find_evidence_path(directory, flag.node_id, flag))
         except UserError as error:
             findings.add_violation(
                 Promise.CREDIT_AND_EXCLUSION, f"the flag of node {flag.node_id} has no evidence: {error}"

@@ -92,7 +92,7 @@ class Launcher:
     def _check_ports(self) -> None:
         manifest, description = self._manifest, self._admin.description
         address = manifest.addresses[manifest.machine_index]
-        for index, contact in enumerate([*description.coordinators, description.referee]):
+        for index, contact in enumerate([*description.coordinators, *description.referees]):
             if contact.host == address:
                 etcd_ports = manifest.etcd_ports[index] if index < len(manifest.etcd_ports) else ()
                 for port in (contact.port, *etcd_ports):

@@ -22,7 +22,7 @@ from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.storage.files import create_directory, sync_directory, write_durably
 from swarmpipe.testbed import layout
 from swarmpipe.testbed.layout import Manifest
-from swarmpipe.testbed.plan import REFEREE_NAME, NodePlan, create_plan, get_coordinator_name
+from swarmpipe.testbed.plan import NodePlan, create_plan, get_coordinator_name
 from swarmpipe.testbed.scenario import Scenario
 from swarmpipe.transport.certificates import CertificateAuthority
 
@@ -86,8 +86,8 @@ def prepare_lab(
 ) -> Manifest:
     """Write the lab's directories and the manifest into an empty directory. base_port=None selects free ports."""
     plan = create_plan(scenario, len(addresses))
-    count = scenario.swarm.coordinator_count
-    lab_port_count = 3 * count + 1 + scenario.swarm.supervisor_count
+    count, referee_count = scenario.swarm.coordinator_count, scenario.swarm.referee_count
+    lab_port_count = 3 * count + referee_count + scenario.swarm.supervisor_count
     ports = find_free_ports(lab_port_count) if base_port is None else range(base_port, base_port + lab_port_count)
     if base_port is not None and not 1024 <= base_port <= 65535 - lab_port_count - len(plan.nodes):
         raise UserError(f"base_port={base_port} must be from 1024 to {65535 - lab_port_count - len(plan.nodes)}")
@@ -99,15 +99,15 @@ def prepare_lab(
     if config.initial_weights and scenario.dataset:
         PretrainedModel(config.initial_weights).check_tokenizer(Dataset.open(scenario.dataset).tokenizer_json)
     layout.create_empty_directory(directory)
-    config = store_initial_weights(config, layout.get_node_directory(directory, REFEREE_NAME))
+    config = store_initial_weights(config, directory / layout.LAB_DIRECTORY_NAME, referee_count)
     hosts = [addresses[node.machine_index] for node in plan.nodes.values() if node.role in ("coordinator", "referee")]
-    *coordinators, referee = zip(hosts, ports, strict=False)
+    lab_addresses, etcd_ports = list(zip(hosts, ports, strict=False)), ports[len(hosts) :]
     create_lab_directories(
         directory / layout.LAB_DIRECTORY_NAME,
         config,
         layout.get_dataset_location(directory, scenario),
-        coordinators,
-        referee,
+        lab_addresses[:count],
+        lab_addresses[count : count + referee_count],
         relays,
     )
     for node in map(plan.nodes.__getitem__, plan.get_names("supervisor")):
@@ -121,7 +121,7 @@ def prepare_lab(
         run_id=secrets.token_hex(8),
         scenario=scenario,
         addresses=list(addresses),
-        etcd_ports=[(ports[count + 1 + i], ports[2 * count + 1 + i]) for i in range(count)] if count > 1 else [],
+        etcd_ports=[(etcd_ports[i], etcd_ports[count + i]) for i in range(count)] if count > 1 else [],
         first_worker_port=0 if base_port is None else base_port + lab_port_count,
     )
     layout.save_manifest(directory, manifest)
@@ -150,7 +150,10 @@ def install_lab(directory: Path, prepared_directory: Path, machine_index: int) -
 def prepare_dataset(directory: Path, manifest: Manifest) -> None:
     """Write the default corpus if the scenario names no dataset and this machine runs a lab node."""
     scenario = manifest.scenario
-    if scenario.dataset is None and manifest.machine_index <= scenario.swarm.coordinator_count:
+    if (
+        scenario.dataset is None
+        and manifest.machine_index < scenario.swarm.coordinator_count + scenario.swarm.referee_count
+    ):
         location = scenario.run.get("initial_weights")
         encoder = None if location is None else PretrainedModel(location).create_encoder()
         prepare_stdlib_corpus(Path(layout.get_dataset_location(directory, scenario)), encoder)

@@ -4,7 +4,7 @@ from collections.abc import Collection, Iterable
 
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.testbed.launch.run_view import RunView
-from swarmpipe.testbed.plan import REFEREE_NAME, Plan, PlannedEvent, count_selected, get_coordinator_name
+from swarmpipe.testbed.plan import Plan, PlannedEvent, count_selected, get_coordinator_name
 from swarmpipe.testbed.scenario import Event
 
 
@@ -56,7 +56,7 @@ def select_targets(plan: Plan, planned: PlannedEvent, present_names: Collection[
         case "supervisors":
             groups = [[name] for name in sort_names(plan.get_names("supervisor")) if name in present_names]
         case "referee":
-            groups = [[REFEREE_NAME]]
+            groups = [[name] for name in plan.get_names("referee")]
         case "all":
             groups = [[name] for name in sort_names(present_names)]
     groups = groups[: count_selected(event, len(groups))]

@@ -47,7 +47,7 @@ class Injector:
         self.conditions = conditions
         self._is_disk_full = bool(conditions.find_events("fill_disk", self._name))
         self._clock_offset_s = sum(event.offset_s or 0 for event in conditions.find_events("clock_skew", self._name))
-        self._armed_phase = None if self._name == REFEREE_NAME else conditions.armed_phase
+        self._armed_phase = None if self._name.startswith(REFEREE_NAME) else conditions.armed_phase
 
     def install_hooks(self) -> contextlib.ExitStack:
         """The hooks stay in place until the returned stack is closed."""

@@ -37,7 +37,7 @@ class RunViewService:
             token_count=state.token_count,
             working_count=sum(r.condition == "working" for status in statuses.values() for r in status.replicas),
             training_loss=last_status.training_loss if last_status else 0.0,
-            heldout_losses=[loss for _, loss in state.heldout_losses],
+            heldout_losses=[point.loss for point in state.progress.losses],
             pause_reasons=self._coordinator.get_pause_reasons(),
             is_finished=state.phase == "finished",
             flags={state.nodes[node_id].account: flag.reason for node_id, flag in state.flags.items()},

@@ -104,7 +104,7 @@ def summarize_node(task: NodeTask) -> Activity:
     activity.add_counts("dropped_hops", dropped_hops)
     activity.add_counts("dropped_updates", dropped_updates)
     for usage in usages.values():
-        is_referee = task.path.parent.name == "referee"
+        is_referee = task.path.parent.name.startswith("referee")
         activity.add_counts("referee_compute_s" if is_referee else "compute_s", usage.get("compute_s", {}))
         activity.add_counts("referee_sent_bytes" if is_referee else "sent_bytes", usage.get("sent_bytes", {}))
     return activity

@@ -6,8 +6,13 @@ from pathlib import Path
 from swarmpipe.ledger.statements import require_state
 from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.testbed.history import Record, read_history
-from swarmpipe.testbed.layout import ADMIN_NAME, create_empty_directory, get_node_directory, load_manifest
-from swarmpipe.testbed.plan import REFEREE_NAME
+from swarmpipe.testbed.layout import (
+    ADMIN_NAME,
+    create_empty_directory,
+    get_node_directory,
+    list_referee_directories,
+    load_manifest,
+)
 from swarmpipe.testbed.report.activity import Activity, summarize_machine
 from swarmpipe.testbed.report.output import write_report
 from swarmpipe.testbed.report.saved_work import open_longest_archive
@@ -34,7 +39,7 @@ def bundle_machine(directory: Path, histories: Histories, bundle_directory: Path
     config = LabDirectory.open(get_node_directory(directory, ADMIN_NAME)).description.config
     if not histories:
         print("Warning: no coordinator answered at the end, so this machine's disks cannot be verified.")
-    elif get_node_directory(directory, REFEREE_NAME).is_dir():
+    elif list_referee_directories(directory):
         record_final_loss(directory, config, histories)
     print("Verifying the disks and writing the bundle...", flush=True)
     record_disks(directory, config, histories)

@@ -11,7 +11,7 @@ from swarmpipe.runlog.entries import PauseChanged, RollbackRequested, SettingsCh
 from swarmpipe.testbed.history import append_history
 from swarmpipe.testbed.node.conditions import Fault
 from swarmpipe.testbed.node.injection import drop_unsynced_writes
-from swarmpipe.testbed.plan import REFEREE_NAME, PlannedEvent
+from swarmpipe.testbed.plan import PlannedEvent
 from swarmpipe.testbed.scenario import Event
 from swarmpipe.testbed.simulation.network import Partition
 from swarmpipe.testbed.simulation.nodes import operate_run
@@ -75,7 +75,9 @@ class FaultInjector:
         self.actions: dict[str, Callable[[NodeMachine], None]] = {
             "crash": lambda machine: self._crash_machines([self._choose_target(machine)]),
             "crash_leader": lambda machine: self._crash_machines([self._get_leader()]),
-            "crash_referee": lambda machine: self._crash_machines([world.machines[REFEREE_NAME]]),
+            "crash_referee": lambda machine: self._crash_machines(
+                [world.referees[self._fault_count % len(world.referees)]]
+            ),
             "crash_stage": self._crash_stage,
             "power_cut": lambda machine: self._crash_machines(list(world.machines.values()), is_power_cut=True),
             "local_power_cut": lambda machine: self._crash_machines([self._choose_target(machine)], is_power_cut=True),

@@ -23,7 +23,6 @@ from swarmpipe.testbed import layout
 from swarmpipe.testbed.history import append_history
 from swarmpipe.testbed.launch.preparation import create_supervisor_directory
 from swarmpipe.testbed.node.process import create_worker_class
-from swarmpipe.testbed.plan import REFEREE_NAME
 from swarmpipe.testbed.simulation.network import SimulatedEndpoint
 from swarmpipe.testbed.simulation.world import NodeMachine, World
 from swarmpipe.worker.settings import WorkerSettings
@@ -50,11 +49,11 @@ def prepare_directory(world: World) -> None:
     if scenario.dataset is None:
         _write_small_dataset(Path(dataset), scenario.create_run_config())
     config = scenario.create_run_config(Dataset.open(dataset).vocabulary_size)
-    *coordinators, referee = [
-        (world.network.interfaces[machine].address, LAB_PORT)
-        for machine in (*world.coordinators, world.machines[REFEREE_NAME])
-    ]
-    create_lab_directories(directory / layout.LAB_DIRECTORY_NAME, config, dataset, coordinators, referee)
+    coordinators, referees = (
+        [(world.network.interfaces[machine].address, LAB_PORT) for machine in machines]
+        for machines in (world.coordinators, world.referees)
+    )
+    create_lab_directories(directory / layout.LAB_DIRECTORY_NAME, config, dataset, coordinators, referees)
     for machine in map(world.machines.__getitem__, world.plan.get_names("supervisor")):
         create_supervisor_directory(directory, machine.node, (world.network.interfaces[machine].address, LAB_PORT))
     layout.save_manifest(directory, layout.Manifest(run_id="", scenario=scenario, addresses=["lab"], etcd_ports=[]))

@@ -80,6 +80,7 @@ def sample_settings(seed: int) -> SimulationSettings:
         host_count=generator.choice([None, 3]) if has_trusted_invite and not cheaters else None,
         coordinator_count=generator.choice([1, 3, 3, 5]) if has_faults else 1,
         supervisor_count=random.Random(f"supervisors {seed}").choice([0, 0, 0, 1, 2]),
+        referee_count=random.Random(f"referees {seed}").choice([1, 1, 2, 3]),
     )
     is_scripted = any(not group.strategy.startswith("mutate_") for group in cheaters)
     duration_s = 26.0 if is_scripted or generator.random() < 0.05 else 14.0  # some rules allow damage for six steps

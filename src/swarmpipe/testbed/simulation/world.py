@@ -93,6 +93,7 @@ class World:
         self.phase_actions: dict[str, Callable[[NodeMachine], None]] = {}
         self.machines = {name: NodeMachine(self, node) for name, node in self.plan.nodes.items()}
         self.coordinators = [self.machines[name] for name in self.plan.get_names("coordinator")]
+        self.referees = [self.machines[name] for name in self.plan.get_names("referee")]
         self.workers = [self.machines[name] for name in self.plan.get_names("worker")]
         self.log = ModelLog(self.network, self.coordinators)
         self._run_node = run_node

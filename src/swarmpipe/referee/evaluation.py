@@ -1,0 +1,190 @@
+"""Passes through the whole model. Each referee computes some of its stages, and passes the activations on."""
+
+import asyncio
+import math
+import secrets
+from collections import Counter
+from collections.abc import Callable, Mapping, Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from swarmpipe.config.run import RunConfig
+from swarmpipe.data.dataset import Dataset
+from swarmpipe.model.evaluation import forward_stages
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.referee_messages import ComputeStages, Evaluation, ReadTensor, StagesComputed, WriteTensor
+from swarmpipe.referee.metrics import measure_norms
+from swarmpipe.referee.stages import AccountedThread, StageCopy
+from swarmpipe.runlog.referees import POLL_INTERVAL_S, RefereeMonitor
+from swarmpipe.runtime.arrays import Floats
+from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.transport.endpoint import Endpoint, Priority
+from swarmpipe.verification.materials import MissingWeightsError
+
+PART_BYTES = 4 << 20
+PART_TIMEOUT_S = 60.0
+COMPUTE_TIMEOUT_S = 24 * 3600.0  # the monitor ends the wait for a lost referee
+MAX_BUFFER_COUNT = 4  # those of abandoned evaluations are dropped, oldest first
+
+Result = tuple[Floats, dict[str, float]]  # activations, gradients or each sequence's loss, and the norms
+
+
+def split_stages(holders: Sequence[Sequence[Contact]]) -> list[tuple[Contact, range]]:
+    """Return consecutive ranges of stages, spread over the holders of each stage. Every stage must have a holder."""
+    max_count = math.ceil(len(holders) / len({contact for contacts in holders for contact in contacts}))
+    counts: Counter[Contact] = Counter()
+    ranges: list[tuple[Contact, range]] = []
+    for index, contacts in enumerate(holders):
+        if ranges and (contact := ranges[-1][0]) in contacts and counts[contact] < max_count:
+            ranges[-1] = contact, range(ranges[-1][1].start, index + 1)
+        else:
+            contact = min(contacts, key=lambda other: counts[other])
+            start = ranges.pop()[1].start if ranges and ranges[-1][0] == contact else index
+            ranges.append((contact, range(start, index + 1)))
+        counts[contact] += 1
+    return ranges
+
+
+class Evaluator:
+    """Its results do not depend on which referees compute them. A failure raises MissingWeightsError."""
+
+    def __init__(
+        self,
+        endpoint: Endpoint,
+        monitor: RefereeMonitor,
+        get_config: Callable[[int], RunConfig],
+        stages: Sequence[StageCopy],
+        dataset: Dataset,
+        threads: Mapping[str, AccountedThread],
+    ) -> None:
+        """threads has one for the split "report" and one for "scoring"."""
+        self._endpoint = endpoint
+        self._monitor = monitor
+        self._get_config = get_config
+        self._stages = stages
+        self._dataset = dataset
+        self._threads = threads
+        self._node_id = endpoint.credentials.peer.node_id
+        self._buffers: dict[bytes, bytearray] = {}  # the input, and then the output, of each transfer
+        endpoint.register(WriteTensor, lambda _, message: self._write_part(message), ["referee"])
+        endpoint.register(ComputeStages, lambda _, message: self._serve_request(message), ["referee"])
+        endpoint.register(ReadTensor, lambda _, message: self._read_part(message), ["referee"], Priority.BULK)
+
+    def get_latest_step(self) -> int:
+        """Return the latest step that every stage has reached at some available referee."""
+        return min(max(self._get_steps(index).values(), default=-1) for index in range(len(self._stages)))
+
+    async def compute_loss(self, evaluation: Evaluation) -> float:
+        inputs: list[Floats] = []
+        for contact, indices in self._split_stages(evaluation.step):
+            inputs = [(await self._compute_range(contact, evaluation, indices, inputs))[0]]
+        return float(inputs[0].mean(dtype=np.float64))
+
+    async def measure_norms(self, evaluation: Evaluation) -> dict[str, float]:
+        ranges = self._split_stages(evaluation.step)
+        inputs: list[list[Floats]] = [[]]
+        for contact, indices in ranges[:-1]:
+            inputs.append([(await self._compute_range(contact, evaluation, indices, inputs[-1]))[0]])
+        gradients: list[Floats] = []
+        norms: dict[str, float] = {}
+        backward = replace(evaluation, is_backward=True)
+        for contact, indices in reversed(ranges):
+            gradient, values = await self._compute_range(contact, backward, indices, inputs.pop() + gradients)
+            gradients, norms = [gradient], norms | values
+        return norms
+
+    def _get_steps(self, stage_index: int) -> dict[Contact, int]:
+        own_step, monitor = self._stages[stage_index].step, self._monitor
+        return {
+            contact: own_step if contact.node_id == self._node_id else monitor.get_step(contact, stage_index)
+            for contact in monitor.referees
+        }
+
+    def _split_stages(self, step: int) -> list[tuple[Contact, range]]:
+        all_steps = map(self._get_steps, range(len(self._stages)))
+        holders = [[contact for contact, held_step in steps.items() if held_step >= step] for steps in all_steps]
+        if not all(holders):
+            raise MissingWeightsError(f"no available referee holds step {step} of stage {holders.index([])}")
+        return split_stages(holders)
+
+    async def _compute_range(
+        self, contact: Contact, evaluation: Evaluation, indices: range, inputs: Sequence[Floats]
+    ) -> Result:
+        if contact.node_id == self._node_id:
+            return await self._compute_locally(evaluation, indices, inputs)
+        task = asyncio.create_task(self._compute_remotely(contact, evaluation, indices, inputs))
+        try:
+            while not (await asyncio.wait([task], timeout=POLL_INTERVAL_S))[0]:
+                if contact.node_id not in self._monitor.statuses:
+                    raise UnavailableError("it does not answer")
+            return task.result()
+        except UnavailableError as error:
+            raise MissingWeightsError(f"referee {contact.node_id} did not compute its stages: {error}") from error
+        finally:
+            task.cancel()
+
+    async def _compute_locally(self, evaluation: Evaluation, indices: range, inputs: Sequence[Floats]) -> Result:
+        config, step = self._get_config(evaluation.settings_step), evaluation.step
+
+        def compute() -> Result:
+            tokens = self._dataset.read_heldout(
+                config, evaluation.split, evaluation.sequence_count, start=evaluation.first_sequence
+            )
+            activations = inputs[0] if indices.start else None
+            if evaluation.is_backward:
+                gradient = inputs[-1] if indices.stop < config.stage_count else None
+                stages = self._stages[indices.start : indices.stop]
+                return measure_norms(stages, step, tokens, evaluation.has_parent, activations, gradient)
+
+            def get_weights(index: int) -> Floats:
+                return self._stages[index].read_weights(step)
+
+            return forward_stages(config, get_weights, tokens, evaluation.precision, indices, activations), {}
+
+        kind = "heldout" if evaluation.split == "report" else "probe"
+        return await self._threads[evaluation.split].run(kind, compute)
+
+    async def _compute_remotely(
+        self, contact: Contact, evaluation: Evaluation, indices: range, inputs: Sequence[Floats]
+    ) -> Result:
+        call, transfer_id = self._endpoint.call, secrets.token_bytes(16)
+        values = np.array(inputs, np.float32)
+        data = values.reshape(-1).view(np.uint8)
+        for offset in range(0, len(data), PART_BYTES):
+            part = WriteTensor(transfer_id, data[offset : offset + PART_BYTES].tobytes())
+            await call(contact, part, type(None), PART_TIMEOUT_S, Priority.BULK)
+        request = ComputeStages(transfer_id, evaluation, indices.start, indices.stop, values.shape)
+        reply, output = await call(contact, request, StagesComputed, COMPUTE_TIMEOUT_S), bytearray()
+        while len(output) < 4 * math.prod(reply.shape):
+            output += await call(contact, ReadTensor(transfer_id, len(output)), bytes, PART_TIMEOUT_S)
+        return np.frombuffer(output, np.float32).reshape(reply.shape), reply.norms
+
+    def _open_buffer(self, transfer_id: bytes) -> bytearray:
+        buffer = self._buffers.setdefault(transfer_id, bytearray())
+        if len(self._buffers) > MAX_BUFFER_COUNT:
+            del self._buffers[next(iter(self._buffers))]
+        return buffer
+
+    def _write_part(self, message: WriteTensor) -> None:
+        self._open_buffer(message.transfer_id).extend(message.data)
+
+    async def _serve_request(self, request: ComputeStages) -> StagesComputed:
+        data = self._buffers.pop(request.transfer_id, bytearray())
+        if len(data) != 4 * math.prod(request.shape):
+            raise UnavailableError(f"the input has {len(data)} bytes, which is not shape={request.shape}")
+        inputs = list(np.frombuffer(data, np.float32).reshape(request.shape))
+        try:
+            output, norms = await self._compute_locally(request.evaluation, range(request.start, request.stop), inputs)
+        except MissingWeightsError as error:
+            raise UnavailableError(str(error)) from error
+        if output.size:
+            self._open_buffer(request.transfer_id).extend(output.tobytes())
+        return StagesComputed(output.shape, norms)
+
+    def _read_part(self, request: ReadTensor) -> bytes:
+        if (buffer := self._buffers.get(request.transfer_id)) is None:
+            raise UnavailableError("the output of this transfer was dropped")
+        if request.offset + PART_BYTES >= len(buffer):
+            del self._buffers[request.transfer_id]
+        return bytes(buffer[request.offset : request.offset + PART_BYTES])

@@ -1,0 +1,185 @@
+"""Keeps a referee's stages current, copies what it lacks from the other referees, and releases what they took over."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
+from swarmpipe.referee.stages import StageCopy
+from swarmpipe.referee.verdicts import VerdictService, fetch_evidence
+from swarmpipe.replication.download import select_chunks
+from swarmpipe.replication.retention import list_return_steps
+from swarmpipe.runlog.messages import ListSteps
+from swarmpipe.runlog.referees import RefereeMonitor
+from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.events import EventLog
+from swarmpipe.runtime.tasks import Notifier, TaskSet
+from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
+from swarmpipe.verification.materials import MissingWeightsError
+
+RETRY_DELAY_S = 0.25
+REPAIR_INTERVAL_S = 2.0
+EVIDENCE_RETRY_INTERVAL_S = 600.0
+LIST_TIMEOUT_S = 120.0
+
+
+class StageStorage:
+    def __init__(
+        self,
+        directory: Path,
+        state: RunState,
+        stages: Sequence[StageCopy],
+        endpoint: Endpoint,
+        monitor: RefereeMonitor,
+        verdicts: VerdictService,
+        events: EventLog,
+        changes: Notifier,
+    ) -> None:
+        self.audited_steps: dict[int, list[int]] = {}  # by stage, from its supervisor; the ledger has only saved ones
+        self._directory = directory
+        self._state = state
+        self._stages = stages
+        self._endpoint = endpoint
+        self._monitor = monitor
+        self._verdicts = verdicts
+        self._events = events
+        self._changes = changes
+        self._node_id = endpoint.credentials.peer.node_id
+        self._unrepaired_indices: set[int] = set()  # of the stages in which another referee may have more steps
+        self._evidence_times: dict[bytes, float] = {}  # of the next attempt to copy each flag's evidence
+        endpoint.register(ListSteps, self._handle_step_list, ["coordinator", "referee", "admin"])
+        endpoint.register(FetchChunks, self._handle_fetch, ["worker", "referee", "admin"], Priority.BULK)
+
+    def start_services(self, tasks: TaskSet) -> None:
+        for stage in self._stages:
+            tasks.spawn_service(self._follow_stage(stage))
+        for coroutine in (self._prepare_rollbacks(), self._repair_stages(), self._copy_evidence()):
+            tasks.spawn_service(coroutine)
+
+    def request_repair(self) -> None:
+        self._unrepaired_indices.update(range(len(self._stages)))
+        self._evidence_times.clear()
+
+    def _is_owner(self, stage_index: int) -> bool:
+        return any(contact.node_id == self._node_id for contact in self._monitor.list_owners(stage_index))
+
+    def _is_followed(self, stage: StageCopy) -> bool:
+        return stage.step >= 0 or stage.has_files or self._is_owner(stage.layout.stage_index)
+
+    async def _handle_fetch(self, connection: Connection, request: FetchChunks) -> Chunks:
+        def read_chunks() -> Chunks:
+            blobs = (
+                stage.checkpoints.get_blob(request.root, connection.peer.role != "worker") for stage in self._stages
+            )
+            return select_chunks(next(filter(None, blobs), None), request)
+
+        return await asyncio.to_thread(read_chunks)
+
+    async def _handle_step_list(self, connection: Connection, message: ListSteps) -> dict[int, list[int]]:
+        stages = {
+            index: stage
+            for index, stage in enumerate(self._stages)
+            if self._is_followed(stage) and message.stage_index in (None, index)
+        }
+        steps = message.first_step, message.last_step
+        return await asyncio.to_thread(
+            lambda: {i: sorted(stage.list_held_steps(*steps)) for i, stage in stages.items()}
+        )
+
+    async def _follow_stage(self, stage: StageCopy) -> None:
+        state, stage_index = self._state, stage.layout.stage_index
+        while True:
+            await self._changes.wait_until(lambda: stage.step < state.step and self._is_followed(stage))
+            previous_step = stage.step
+            audited_steps = state.ledger.list_audited_steps(stage_index).union(self.audited_steps.get(stage_index, ()))
+            try:
+                await stage.catch_up(audited_steps, list_return_steps(state), self._monitor.list_holders(stage_index))
+            except (UnavailableError, OSError) as error:
+                self._events.emit("sync_failed", stage_index=stage_index, reason=str(error))
+                self._unrepaired_indices.add(stage_index)
+            if previous_step < 0 or stage.step > previous_step + state.config.snapshot_steps:
+                self._unrepaired_indices.add(stage_index)
+            self._changes.notify()
+            if stage.step <= previous_step:
+                await asyncio.sleep(RETRY_DELAY_S)
+
+    async def _prepare_rollbacks(self) -> None:
+        state, prepared, prepared_indices = self._state, None, set[int]()
+        while True:
+            await self._changes.wait_until(lambda: state.rollback)
+            if (rollback := state.rollback) is not prepared:
+                prepared, prepared_indices = rollback, set()
+            next_step = state.next_step
+            for index, stage in enumerate(self._stages):
+                if rollback and index not in prepared_indices and self._is_followed(stage):
+                    try:
+                        await stage.copy_steps([rollback.step], self._monitor.list_holders(index))
+                        await asyncio.to_thread(stage.prepare_rollback, rollback.step, next_step)
+                        prepared_indices.add(index)
+                    except (MissingWeightsError, OSError) as error:
+                        self._events.emit("sync_failed", stage_index=index, reason=str(error))
+            await asyncio.sleep(2 * RETRY_DELAY_S)
+
+    async def _repair_stages(self) -> None:
+        while True:
+            await self._changes.wait_until(lambda: self._monitor.statuses)
+            for index, stage in enumerate(self._stages):
+                with contextlib.suppress(UnavailableError, OSError):
+                    if not self._is_owner(index):
+                        await self._release_stage(stage)
+                    elif index in self._unrepaired_indices and stage.step >= 0:
+                        await self._repair_stage(stage)
+            await asyncio.sleep(REPAIR_INTERVAL_S)
+
+    async def _fetch_held_steps(self, contact: Contact, stage: StageCopy, last_step: int) -> set[int]:
+        request = ListSteps(0, last_step, stage.layout.stage_index)
+        reply = await self._endpoint.call(contact, request, dict[int, list[int]], LIST_TIMEOUT_S)
+        return set(reply.get(stage.layout.stage_index, ()))
+
+    async def _repair_stage(self, stage: StageCopy) -> None:
+        """Copy the retained steps that were saved before this referee had the stage, or while it was down."""
+        index, last_step = stage.layout.stage_index, stage.step
+        holders = self._monitor.list_holders(index)
+        self._unrepaired_indices.discard(index)
+        is_complete = False
+        try:
+            offered = set[int]().union(*[await self._fetch_held_steps(item, stage, last_step) for item in holders])
+            offered -= await asyncio.to_thread(stage.list_held_steps, 0, last_step)
+            if missing_steps := stage.select_retained(offered, stage.retained_steps):
+                await stage.copy_steps(missing_steps, holders)
+                self._events.emit("steps_copied", stage_index=index, step_count=len(missing_steps))
+            is_complete = not missing_steps
+        finally:
+            if not is_complete:
+                self._unrepaired_indices.add(index)
+
+    async def _release_stage(self, stage: StageCopy) -> None:
+        """Delete a stage that this referee no longer owns, once both owners have every retained step of this copy."""
+        monitor, index = self._monitor, stage.layout.stage_index
+        owners = monitor.list_owners(index)
+        last_step = min(monitor.get_step(contact, index) for contact in owners)
+        if not stage.has_files or last_step < max(0, stage.step - 1):
+            return
+        retained_steps = min(stage.retained_steps, *(monitor.statuses[item.node_id].retained_steps for item in owners))
+        steps = stage.select_retained(await asyncio.to_thread(stage.list_held_steps, 0, last_step), retained_steps)
+        for contact in owners:
+            if not steps <= await self._fetch_held_steps(contact, stage, last_step):
+                return
+        if not self._verdicts.task_counts[index] and await stage.release_files():
+            self._events.emit("stage_released", stage_index=index)
+
+    async def _copy_evidence(self) -> None:
+        """The owners of a flagged node's stage each keep its evidence. A restored run has flags without any."""
+        while True:
+            await self._changes.wait_until(lambda: self._monitor.statuses)
+            for flag in list(self._state.flags.values()):
+                is_due = self._evidence_times.get(flag.evidence_id, 0.0) <= time.monotonic()
+                if is_due and self._is_owner(self._state.nodes[flag.node_id].stage_index):
+                    self._evidence_times[flag.evidence_id] = time.monotonic() + EVIDENCE_RETRY_INTERVAL_S
+                    with contextlib.suppress(UnavailableError, OSError):
+                        await fetch_evidence(self._endpoint, self._monitor.list_available(), self._directory, flag)
+            await asyncio.sleep(RETRY_DELAY_S)

@@ -16,7 +16,7 @@ from swarmpipe.testbed.launch.preparation import RANDOM_PORTS
 from tests.cli.commands import capture_command, run_command
 
 WAIT_TIMEOUT_S = 90
-PORT_COUNT = 14
+PORT_COUNT = 17
 
 
 def wait_until(get_value, describe_state=str):

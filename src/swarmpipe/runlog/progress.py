@@ -34,6 +34,6 @@ def append_point(points: list[Point], point: Point, recent_count: int = RECENT_P
     """A full list keeps its first point, its recent_count latest ones, and evenly spaced ones between them."""
     points.append(point)
     if len(points) > MAX_POINT_COUNT:
-        step_gap = 1 + point.step // ((MAX_POINT_COUNT - recent_count) // 2)
+        step_gap = 1 + point.step // (MAX_POINT_COUNT // 2)
         buckets = {item.step // step_gap: item for item in reversed(points[:-recent_count])}
         points[:-recent_count] = reversed(buckets.values())

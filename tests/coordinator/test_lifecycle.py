@@ -146,8 +146,9 @@ def test_run_ends_at_total_steps_once_every_stage_is_settled_and_the_referee_has
     for index in range(CONFIG.stage_count):
         assert propose_entry(leader) is None
         entry = entries.AuditsRecorded(index, entries.AuditOutcomes(), True)
-        leader.pending_audits = RecordAudits(entry, state.entry_count)
+        leader.pending_audits[index] = RecordAudits(entry, state.entry_count)
         state.apply_entry(propose_entry(leader))
+        leader.handle_entry(entry, 0.0)
     assert propose_entry(leader) is None and "the referee must copy" in state.stop_reason
     state.apply_entry(entries.HeldoutMeasured(3, 3.0))
     state.apply_entry(propose_entry(leader))

@@ -49,7 +49,7 @@ def test_withheld_tiles_are_dropped_without_a_restart_and_the_penalty_outlasts_t
     for _ in range(5):
         stage.members[CHEATER_ID].register()
         assert list_aggregator_ids(stage.save_steps()[0]).isdisjoint({0, CHEATER_ID})
-    assert stage.list_offenses() == {(CHEATER_ID, "withheld_tiles")}
+    assert stage.list_offenses() == {(CHEATER_ID, "withheld_tiles"), (CHEATER_ID, "repeated_restart")}
     assert not stage.list_events("round_restarted") and stage.state.stages[1].optimizer.reset_count == 0
 
 
@@ -81,10 +81,64 @@ def test_aggregator_whose_tiles_are_always_late_loses_its_duty(stage):
 def test_aggregator_that_drops_contributions_loses_its_duty(stage, kept_count):
     member = stage.members[CHEATER_ID]
     member.select_contributors = lambda duty: sorted(
-        duty.contributors, key=lambda node_id: (node_id + stage.state.step) % 8 if node_id != CHEATER_ID else -1
+        duty.contributors, key=lambda node_id: (node_id + stage.state.step) % 7 if node_id != CHEATER_ID else -1
     )[:kept_count]
     assert CHEATER_ID not in list_aggregator_ids(stage.save_steps(4)[-1])
     assert stage.list_offenses() == {(CHEATER_ID, "missed_aggregate")}
+
+
+@pytest.mark.parametrize("cheater_ids", [[100], [100, 101]])
+@pytest.mark.parametrize("is_aggregator", [False, True])
+def test_isolated_omissions_cost_their_victim_no_duty_and_stop_delaying_rounds(stage, cheater_ids, is_aggregator):
+    victim_id = 105
+    for member in map(stage.members.get, cheater_ids):
+        if is_aggregator:
+            member.select_contributors = lambda duty: [node_id for node_id in duty.contributors if node_id != victim_id]
+        else:
+            member.contributes_to = lambda aggregator_id: aggregator_id != victim_id
+    assert all(victim_id in list_aggregator_ids(record) for record in stage.save_steps(12))
+    assert stage.list_offenses() == set()
+    aggregator_id, contributor_id = (CHEATER_ID, victim_id) if is_aggregator else (victim_id, CHEATER_ID)
+    plans = []
+    stage.members[aggregator_id].handle_plan = plans.append
+    stage.prepare_record()
+    assert plans[0].duty.unawaited_ids == [contributor_id]
+
+
+def test_aggregator_that_restarts_after_each_report_fails_three_rounds_even_as_one_of_three_hosts():
+    stage = ScriptedStage(member_count=3)
+    stage.save_steps(2)
+    member = stage.members[CHEATER_ID]
+    handle_plan = member.handle_plan
+    member.handle_plan = lambda plan: (handle_plan(plan), plan.duty and member.register())
+    assert CHEATER_ID not in list_aggregator_ids(stage.save_steps()[0])
+    assert len(stage.list_events("round_restarted")) == 3
+    assert (CHEATER_ID, "repeated_restart") in stage.list_offenses()
+
+
+@pytest.mark.parametrize(("restarting_count", "expected"), [(1, {(CHEATER_ID, "repeated_restart")}), (8, set())])
+def test_reconnecting_in_every_step_costs_the_wiring_unless_the_whole_stage_does(stage, restarting_count, expected):
+    for _ in range(3):
+        stage.save_steps()
+        for member in list(stage.members.values())[:restarting_count]:
+            stage.supervisor.remove_member(member.node_id, "disconnected")
+            member.register()
+    assert stage.list_offenses() == expected
+    assert stage.context.offenses.is_allowed(CHEATER_ID, "wire") == (not expected)
+
+
+def test_round_is_redone_without_an_update_that_has_a_mismatch(stage):
+    member = stage.members[101]
+    handle_plan = member.handle_plan
+
+    def mark_mismatch(plan):
+        for update in stage.context.members[CHEATER_ID].submitted.values():
+            update.is_mismatched = True
+        handle_plan(plan)
+
+    member.handle_plan = mark_mismatch
+    (work,) = (work for work in stage.save_steps()[0].work if work.node_id == CHEATER_ID)
+    assert (work.updates, work.refused_hops) == ([], {"mismatch": 1})
 
 
 def test_contributor_that_withholds_its_contributions_loses_its_wiring(stage):

@@ -3,7 +3,8 @@ import pytest
 
 from swarmpipe.coordinator.supervisor.stage_wiring import StageWiring
 from swarmpipe.protocol import session_messages as messages
-from swarmpipe.protocol.work import PERMIT_LIFETIME_STEPS, WiringPermit
+from swarmpipe.protocol.encoding import pack_ids
+from swarmpipe.protocol.work import PERMIT_LIFETIME_STEPS, Receipt, WiringPermit
 from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
 from tests.worker.pipeline_network import Network
 
@@ -13,6 +14,7 @@ SENDER_IDS, RECEIVER_IDS = [100, 101, 102], [200, 201, 202, 203]
 class WiredStage:
     def __init__(self, directory):
         network, self.messages = Network(directory, [3, 4], 1), {}
+        self.network = network
         self.context, self.receiver_context = network.contexts
         self.context.send = self.messages.__setitem__
         for member in self.context.members.values():
@@ -52,6 +54,16 @@ def test_permit_names_the_witnesses_of_a_predecessor_s_invalid_message(stage):
         assert offenses.is_allowed(100, "wire")
         wiring.handle_report(node_id, report)
     assert not offenses.is_allowed(100, "wire")
+
+
+@pytest.mark.parametrize(
+    ("path", "signer_id", "is_offense"), [([100, 200], 100, False), ([100, 100], 100, True), ([100, 100], 101, False)]
+)
+def test_one_report_of_an_impossible_receipt_suffices_if_its_signature_is_valid(stage, path, signer_id, is_offense):
+    receipt = Receipt(0, 0, True, 0, pack_ids(path), b"", 0, b"", b"", b"", b"")
+    signed = msgspec.structs.replace(stage.network.nodes[signer_id].signer.sign(receipt), signer_id=100)
+    StageWiring(stage.receiver_context).handle_report(200, messages.PipelineReport(false_receipts=[signed]))
+    assert stage.receiver_context.offenses.is_allowed(100, "wire") != is_offense
 
 
 def test_permit_is_renewed_before_it_expires(stage):

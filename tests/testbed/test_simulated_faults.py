@@ -100,6 +100,22 @@ def test_repeated_offenses_do_not_prolong_the_settlement(simulation):
     simulation.wait_until(lambda: oracle.entry_counts["RunFinished"], lambda: "the end of the run")
 
 
+def test_penalties_and_samples_reach_the_log_while_no_step_is_saved(simulation):
+    """A supervisor's state is soft, so only what is in the log survives its failure."""
+    world, state, offender = simulation.world, simulation.oracle.state, simulation.world.workers[0]
+    world.kill_machine(world.machines[REFEREE_NAME], is_silent=False)
+    offender.node = msgspec.structs.replace(offender.node, cheat=CheaterGroup(strategy="mutate_messages"))
+    peers = [machine for machine in world.workers if machine.node.stage_index == 0]
+    world.network.partitions += [Partition([a], [b]) for a, b in itertools.permutations(peers, 2)]
+
+    async def send_invalid_message():
+        offender.worker.session.send(RefereeStarted())
+
+    offender.process.create_task(send_invalid_message())
+    simulation.wait_until(lambda: state.penalties.nodes and state.ledger.audited_ids, lambda: "the outcomes")
+    assert state.step == 0
+
+
 def test_tasks_are_repeated_when_the_connection_to_the_referee_is_reset(simulation):
     world, task_ids = simulation.world, []
     (endpoint,) = world.network.endpoints[world.machines[REFEREE_NAME]]

@@ -25,6 +25,7 @@ from swarmpipe.protocol.secret import RunSecret
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.work import UpdateHeader
 from swarmpipe.runlog.entries import (
+    LOG_FORMAT_VERSION,
     AuditOutcomes,
     NodeRecord,
     NodeWork,
@@ -43,7 +44,7 @@ class Harness:
 
     def __init__(self, node_count=6, **settings):
         config = create_config({"model": "tiny", "stage_count": 3, "screening": False, **settings})
-        state = RunState.create(RunCreated(1, config, 10**6, b""))
+        state = RunState.create(RunCreated(LOG_FORMAT_VERSION, config, 10**6, b""))
         self.sent = []
         self.stage = StageContext(
             state=state,

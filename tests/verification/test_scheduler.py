@@ -4,7 +4,7 @@ import itertools
 from typing import get_args
 
 import pytest
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from swarmpipe.coordinator.audit import rechecks as audit_rechecks
 from swarmpipe.coordinator.audit import sampling, transitions
@@ -22,9 +22,9 @@ from swarmpipe.protocol.audit_messages import (
     Verdict,
 )
 from swarmpipe.protocol.contact import REFEREE_ID, Contact
-from swarmpipe.protocol.encoding import pack_ids
+from swarmpipe.protocol.encoding import encode_blob, pack_ids
 from swarmpipe.protocol.referee_messages import RetainSteps
-from swarmpipe.protocol.work import AggregateStatement
+from swarmpipe.protocol.work import AggregateStatement, UpdateHeader
 from swarmpipe.runlog.entries import (
     AuditsRecorded,
     RunFinished,
@@ -590,6 +590,59 @@ def test_small_mismatch_voids_only_its_update_and_raises_the_rate(is_saved_first
     assert harness.audits.sampler.get_update_rate(SUBJECT_ID, 1) == sampling.SUSPECT_RATE
 
 
+def test_update_with_a_mismatch_is_refused_also_after_a_failover():
+    harness = Harness(audit_rate=1.0, arithmetic="inexact")
+    update, state = harness.submit(), harness.stage.state
+    for _ in range(2):
+        harness.report("failed", is_small_mismatch=True)
+    assert admit_updates(state, 1, harness.stage.members.values())[SUBJECT_ID].refused_hops == {"mismatch": 1}
+    state.apply_entry(AuditsRecorded(1, harness.audits.get_urgent_outcomes(), False))
+    harness.start_scheduler()
+    harness.audits.on_submitted(resubmitted := SubmittedUpdate(SUBJECT_ID, update.update_id, update.header))
+    assert resubmitted.is_mismatched and not harness.count_tasks()
+
+
+@pytest.mark.parametrize(("outcome", "is_wired"), [("passed", True), ("withheld", False)])
+def test_update_that_is_in_an_offset_but_was_never_submitted_is_replayed(outcome, is_wired):
+    harness = Harness(node_count=3, audit_rate=1.0)
+    harness.save_step()
+    header, signer = harness.submit().header, harness.signers[SUBJECT_ID]
+    submitted, hidden = (signer.sign(replace(header, sequence=sequence)) for sequence in (10, 11))
+    harness.audits.on_submitted(SubmittedUpdate(SUBJECT_ID, encode_blob(submitted).root, submitted.read(UpdateHeader)))
+    forged = replace(signer.sign(replace(header, sequence=12)), signature=bytes(64))
+    for headers in ([submitted, forged], [submitted, hidden]):
+        verifier_id, assignment = harness.pop_task()
+        harness.audits.handle(
+            verifier_id, AuditReport(assignment.task_id, 1, Verdict("passed", offset_headers=headers))
+        )
+    assert harness.report(outcome)[1] == UpdateTask(SUBJECT_ID, encode_blob(hidden).root)
+    assert harness.is_allowed("wire") == is_wired and not harness.count_tasks()
+
+
+@pytest.mark.parametrize(("delay_s", "expected_ids"), [(0.0, []), (12.0, [SUBJECT_ID])])
+def test_slow_replies_within_the_timeout_count_towards_the_settlement_deadline(delay_s, expected_ids):
+    """Each task takes 14 s. Without delay_s, the referee is the slow one, and the run waits for it."""
+    harness = Harness(audit_rate=1.0)
+    for _ in range(40):
+        harness.submit()
+    harness.save_step()
+    harness.stage.state.apply_entry(TrainingEnded())
+    harness.audits.on_training_ended()
+    for _ in range(8):
+        assignments = [harness.pop_task() for _ in range(harness.count_tasks())]
+        harness.advance(14)
+        for verifier_id, assignment in assignments:
+            if verifier_id == REFEREE_ID:
+                harness.audits.handle(
+                    verifier_id, AuditReport(assignment.task_id, 1, Verdict("passed", delay_s=delay_s))
+                )
+            else:
+                harness.report("passed", (verifier_id, assignment))
+        harness.advance(0.3)
+    harness.advance(14)
+    assert harness.audits.get_outcomes().unverified_ids == expected_ids
+
+
 def test_unanswered_screen_checks_the_screened_update_and_a_reconnect_does_not_end_that():
     harness = Harness(screening=True, screen_interval_hops=10**9, audit_rate=1e-9, probation_audit_rate=0.0)
     start_screened_round(harness)
@@ -612,18 +665,25 @@ def test_reason_text_does_not_select_what_an_alarm_disputes(errors, expected_ind
     assert harness.pop_task()[1].task.hop_index == expected_index
 
 
-def test_aggregator_that_withholds_a_tile_leaves_the_round_and_loses_the_duty_for_long():
-    harness = Harness(audit_rate=1.0)
-    harness.audits.on_round_started(b"round", {})
-    statement = AggregateStatement(b"round", 1, 0, b"", b"inputs", b"", b"state", b"payload")
-    harness.audits.on_aggregates(b"round", [harness.signers[SUBJECT_ID].sign(statement)])
-    harness.report("withheld")
-    harness.report("withheld")
-    assert harness.audits.excluded_ids == {SUBJECT_ID}
-    for _ in range(100):
-        harness.save_step()
-    harness.start_scheduler()
-    assert not harness.is_allowed("aggregate") and harness.is_allowed("wire")
+def test_aggregator_that_withholds_tiles_leaves_the_round_and_loses_the_duty_for_long_only_if_it_repeats_that():
+    harness, step_counts = Harness(audit_rate=1.0), []
+    for _ in range(4):
+        start_step, round_id = harness.stage.state.step, b"round %d" % len(step_counts)
+        harness.audits.on_round_started(round_id, {})
+        statements = [AggregateStatement(round_id, 1, index, b"", b"", b"", b"", b"") for index in range(2)]
+        harness.audits.on_aggregates(round_id, list(map(harness.signers[SUBJECT_ID].sign, statements)))
+        assignments = [harness.pop_task() for _ in statements]
+        for assignment in assignments:  # one crash loses both tiles, whose verdicts arrive in different steps
+            harness.report("withheld", assignment)
+            harness.report("withheld")
+            assert harness.audits.excluded_ids == {SUBJECT_ID}
+            harness.save_step()
+        harness.start_scheduler()
+        while not harness.is_allowed("aggregate"):
+            assert harness.is_allowed("wire")
+            harness.save_step()
+        step_counts.append(harness.stage.state.step - start_step)
+    assert step_counts == [8, 32, 128, 512]
 
 
 def test_settlement_waits_for_the_referee_but_not_long_for_an_absent_node():

@@ -99,6 +99,12 @@ def test_weights_older_than_the_receipt_names_are_convicted(swarm):
     assert swarm.verify_update(1, swarm.close_updates()[1]).outcome == "failed"
 
 
+def test_audit_reports_the_updates_of_the_offset_that_it_checked(swarm):
+    update = swarm.create_updates()[1]
+    expected = {term.signed_header for term in swarm.trainers[1].updates if term is not update}
+    assert expected and set(swarm.verify_update(1, update).offset_headers) == expected
+
+
 def test_offset_that_is_not_the_sum_of_its_updates_is_convicted(swarm):
     trainer = swarm.trainers[1]
     encode_offset_tile, bits = trainer.encode_offset_tile, swarm.config.offset_bits

@@ -6,10 +6,11 @@ from msgspec.structs import replace
 from swarmpipe.compression.activations import encode_tensor
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.encoding import pack_ids
-from swarmpipe.protocol.peer_messages import Backward, Forward, Repair
+from swarmpipe.protocol.peer_messages import Backward, Forward, GetLoad, Repair
 from swarmpipe.protocol.work import PERMIT_LIFETIME_STEPS, Grant, Receipt
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.worker.pipeline.open_hop import Phase
+from swarmpipe.worker.pipeline.rejections import REFUSAL_STEPS
 from tests.worker.pipeline_network import Network
 
 BATCH_IDS = list(range(6))
@@ -189,7 +190,32 @@ def test_repair_with_a_self_signed_gradient_is_rejected(tmp_path):
     substitute = network.nodes[401 - hop.downstream.signer_id]
     substitute.receive(cheater, Repair(forwards[0], gradient))
     assert (list_phases(substitute), network.list_rejected_ids()) == ([], [100])
-    assert substitute.machine.create_report(network.now).rejected_permits == forwards[0].permits
+    report = substitute.machine.create_report(network.now)
+    assert (report.rejected_permits, report.false_receipts) == (forwards[0].permits, [gradient.receipt])
+
+
+def test_sender_of_an_invalid_message_is_refused_and_reported_for_some_steps(tmp_path):
+    network, forwards, acks = Network(tmp_path, [1, 1], 1), [], []
+    cheater, receiver = network.nodes[100], network.nodes[200]
+    cheater.intercept = lambda _, message: forwards.append(message) if isinstance(message, Forward) else message
+    network.run_until(lambda: forwards)
+    receiver.receive(cheater, replace(forwards[0], path_signatures=bytes(64)))
+    for receiver.saved_step in (REFUSAL_STEPS - 1, REFUSAL_STEPS):
+        receiver.receive(cheater, GetLoad(), acks.append)
+        assert bool(receiver.machine.create_report(network.now).rejected_permits) == (not acks[-1].is_accepted)
+    assert [ack.is_accepted for ack in acks] == [False, True]
+
+
+@pytest.mark.parametrize(("settings_step", "expected_ids"), [(0, [100]), (1, [])])
+def test_tensor_of_earlier_settings_is_no_invalid_message(tmp_path, settings_step, expected_ids):
+    network = Network(tmp_path, [1, 1], 1)
+    sender, receiver = network.nodes[100], network.nodes[200]
+    receiver.view, receiver.saved_step = replace(receiver.view, settings_step=settings_step), settings_step
+    sender.intercept = lambda _, message: (
+        replace_tensor(sender, message, 2 * message.chunks) if isinstance(message, Forward) else message
+    )
+    network.run_until(timeout_s=2.0)
+    assert (network.list_rejected_ids(), network.list_saved_batches()) == (expected_ids, [[], []])
 
 
 def test_submission_must_follow_from_grants(tmp_path):

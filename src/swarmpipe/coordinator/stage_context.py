@@ -28,6 +28,7 @@ class SubmittedUpdate:
     update_id: bytes
     header: UpdateHeader
     is_sampled: bool = False
+    is_mismatched: bool = False  # the referee's replay differed
 
 
 @dataclass(eq=False, slots=True)

@@ -7,6 +7,7 @@ REFUSAL_DESCRIPTIONS = {
     "flagged_dependency": "computed from a flagged node's output",
     "wrong_arithmetic": "not computed in the run's arithmetic; a GPU needs the operator's permission",
     "forfeited": "submitted before an audit voided the escrow",
+    "mismatch": "a replay differed slightly; test this machine's memory",
     "undelivered": "under half was uploaded in time",
 }
 VOID_DESCRIPTIONS = {

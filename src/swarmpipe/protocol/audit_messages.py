@@ -5,9 +5,11 @@ from typing import Annotated, Literal
 import msgspec
 
 from swarmpipe.protocol.contact import Contact
-from swarmpipe.protocol.peer_messages import Message
+from swarmpipe.protocol.peer_messages import Message, Seconds
 from swarmpipe.protocol.signing import Signed, Statement
 from swarmpipe.protocol.work import Count, Digest
+
+MAX_OFFSET_HEADERS = 64
 
 Witness = Annotated[bytes, msgspec.Meta(max_length=4096)]
 
@@ -83,6 +85,8 @@ class Verdict(Message, frozen=True):
     neighbour_tasks: Annotated[list[ReceiptTask], msgspec.Meta(max_length=2)] = []
     latest_pass: ReceiptTask | None = None  # if the forward pass that a screen covered is not in its update
     is_small_mismatch: bool = False  # it failed only an exact comparison, within the tolerances of inexact devices
+    offset_headers: Annotated[list[Signed], msgspec.Meta(max_length=MAX_OFFSET_HEADERS)] = []  # of the checked offset
+    delay_s: Seconds = 0.0  # the wait for downloads, beyond what a slow link needs
 
 
 class AuditAssignment(Message, frozen=True):

@@ -5,9 +5,11 @@ an honest hop that passes its audit. Each raises ProtocolError, which no stateme
 """
 
 from swarmpipe.protocol.encoding import encode, pack_ids, unpack_ids
-from swarmpipe.protocol.signing import Signed
-from swarmpipe.protocol.work import Grant, Lease, Receipt, Ticket
+from swarmpipe.protocol.signing import Signed, Signer
+from swarmpipe.protocol.work import Grant, Lease, PathLink, Receipt, Ticket
 from swarmpipe.runtime.errors import ProtocolError
+
+SIGNATURE_SIZE = 64
 
 
 class AttemptMismatchError(ProtocolError):
@@ -16,6 +18,37 @@ class AttemptMismatchError(ProtocolError):
 
 def extend_path(path: bytes, node_id: int) -> bytes:
     return path + pack_ids([node_id])
+
+
+def sign_path_link(signer: Signer, ticket: Ticket, path: bytes, signatures: bytes) -> bytes:
+    """Return signatures, extended by the signer's. path ends in the signer and its successor."""
+    return signatures + signer.sign(PathLink(ticket.batch_id, ticket.lease_step, path, signatures)).signature
+
+
+def verify_path_link(ticket: Ticket, path: bytes, signatures: bytes, index: int, public_key: bytes) -> None:
+    """Check that the node at index of path signed for its successor, and for the path and signatures before."""
+    node_ids, start = unpack_ids(path), index * SIGNATURE_SIZE
+    if len(signatures) != (len(node_ids) - 1) * SIGNATURE_SIZE:
+        raise ProtocolError(f"the path of batch {ticket.batch_id} does not have one signature for each sender")
+    link = PathLink(ticket.batch_id, ticket.lease_step, pack_ids(node_ids[: index + 2]), signatures[:start])
+    Signed(node_ids[index], encode(link), signatures[start : start + SIGNATURE_SIZE]).verify(PathLink, public_key)
+
+
+def is_receipt_possible(signed: Signed, stage_count: int) -> bool:
+    """Return whether a correct node can sign this under any circumstances. If not, its signature proves an offense."""
+    try:
+        receipt = signed.read(Receipt)
+        path = unpack_ids(receipt.path)
+    except ProtocolError:
+        return True  # it may be a statement of another type
+    is_on_path = path[receipt.stage_index : receipt.stage_index + 1] == (signed.signer_id,)
+    if receipt.is_backward:
+        has_valid_path = len(set(path)) == len(path) >= stage_count and (
+            is_on_path or signed.signer_id in path[stage_count:]
+        )
+    else:
+        has_valid_path = is_on_path and len(path) == receipt.stage_index + 1
+    return has_valid_path and receipt.stage_index < stage_count and receipt.version <= receipt.weights_step
 
 
 def validate_forward_receipt(receipt: Receipt, signer_id: int, stage_index: int, token_digest: bytes) -> None:

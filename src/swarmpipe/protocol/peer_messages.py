@@ -5,7 +5,7 @@ from typing import Annotated
 import msgspec
 
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.protocol.work import Count, Digest, Path, Ticket
+from swarmpipe.protocol.work import Count, Digest, Path, PathSignatures, Ticket
 
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e6)]
 
@@ -38,6 +38,7 @@ class Forward(Message, frozen=True):
     chunks: list[bytes]
     permits: Permits
     segment_index: Count = 0  # the number of segments that were sent before, and that chunks omits
+    path_signatures: PathSignatures = b""
 
 
 class GetLoad(Message, frozen=True):

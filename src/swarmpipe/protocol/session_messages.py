@@ -8,7 +8,7 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Message, Seconds
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.protocol.work import MAX_UPDATE_HOPS, Count, Digest, Ticket
+from swarmpipe.protocol.work import MAX_UPDATE_HOPS, Count, Digest, PathSignatures, Ticket
 
 # "finishing" saves the last step, and "settling" audits what is in escrow.
 RunPhase = Literal["training", "finishing", "settling", "finished"]
@@ -97,6 +97,9 @@ class PipelineReport(Message, frozen=True):
     suspect_ids: Annotated[list[Count], msgspec.Meta(max_length=MAX_REPORTED_NEIGHBOURS)] = []
     rejected_permits: Annotated[list[Signed], msgspec.Meta(max_length=MAX_REPORTED_NEIGHBOURS)] = []
     upload_rate: Annotated[float, msgspec.Meta(ge=0, le=1e15)] = 0.0  # bytes a second; 0 is no report
+    false_receipts: Annotated[
+        list[Signed], msgspec.Meta(max_length=MAX_REPORTED_NEIGHBOURS)
+    ] = []  # of rejected senders
 
 
 class Heartbeat(Message, frozen=True):
@@ -151,6 +154,7 @@ class Claim(Message, frozen=True):
 
     ticket: Ticket
     receipt: Signed
+    path_signatures: PathSignatures = b""
 
 
 class ClaimRepair(Message, frozen=True):
@@ -189,6 +193,7 @@ class AggregatorDuty(Message, frozen=True):
     tiles: list[TileDuty]
     contributors: dict[int, list[tuple[bytes, int]]]  # node id -> (update id, hop count) of its admitted updates
     replicas: list[Contact]
+    unawaited_ids: list[int] = []  # contributors for which no tile waits
 
 
 class RoundPlan(Message, frozen=True):

@@ -19,6 +19,7 @@ PERMIT_LIFETIME_STEPS = 8
 Digest = Annotated[bytes, msgspec.Meta(max_length=32)]  # b"" means none
 Count = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 Path = Annotated[bytes, msgspec.Meta(max_length=4096)]  # packed node ids
+PathSignatures = Annotated[bytes, msgspec.Meta(max_length=1 << 16)]  # of one PathLink for each sender, concatenated
 
 
 class Lease(Statement, frozen=True):
@@ -66,6 +67,15 @@ class Receipt(Statement, frozen=True):
     gradient_root: Digest  # none going forward and on the last stage
     output_root: Digest  # none for the first stage's backward pass
     loss: float = 0.0  # only on the last stage
+
+
+class PathLink(Statement, frozen=True):
+    """The signer sent this lease's activation to the last node of path. Only the signature is transmitted."""
+
+    batch_id: Count
+    lease_step: Count
+    path: Path
+    earlier_signatures: PathSignatures
 
 
 class Grant(Statement, frozen=True):

@@ -11,11 +11,11 @@ from swarmpipe.protocol.encoding import decode
 from swarmpipe.runlog.appeals import Appeal
 from swarmpipe.runtime.errors import ProtocolError, UserError
 
-LOG_FORMAT_VERSION = 1
+LOG_FORMAT_VERSION = 2  # in 1, probation_audit_rate was a new node's rate, and not a cap
 PRICE_SCALE = 100  # a hop price of this value is one credit
 
 RefusalReason = Literal[
-    "stale", "duplicate_batch", "unleased_batch", "flagged_dependency", "wrong_arithmetic", "forfeited"
+    "stale", "duplicate_batch", "unleased_batch", "flagged_dependency", "wrong_arithmetic", "forfeited", "mismatch"
 ]
 Duty = Literal["aggregate", "hold", "audit", "wire", "base_rate"]  # a node without "base_rate" is audited more often
 
@@ -322,7 +322,7 @@ class TrainingEnded(BaseEntry, frozen=True):
 
 
 class AuditsRecorded(BaseEntry, frozen=True):
-    """After TrainingEnded, this carries the outcomes that a stage record would."""
+    """A stage's penalties, samples and mismatches between two steps. After TrainingEnded, all its outcomes."""
 
     stage_index: int
     audits: AuditOutcomes

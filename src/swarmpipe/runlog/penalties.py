@@ -14,7 +14,9 @@ class PenaltyHistory(msgspec.Struct, array_like=True):
     until_steps: dict[str, int] = {}  # by duty: the first saved step at which the duty is allowed again
 
     def add_penalty(self, penalty: Penalty) -> None:
-        self.latest[penalty.kind] = penalty
+        latest = self.latest.get(penalty.kind)
+        if not (latest and latest.node_id == penalty.node_id and latest.until_step > penalty.until_step):
+            self.latest[penalty.kind] = penalty  # a stage record may repeat a penalty after a later one
         for duty in penalty.duties:
             self.until_steps[duty] = max(self.until_steps.get(duty, 0), penalty.until_step)
 

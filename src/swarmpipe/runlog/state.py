@@ -84,6 +84,8 @@ class RunState(msgspec.Struct):
     def create(cls, entry: entries.RunCreated) -> "RunState":
         stages = [StageState() for _ in range(entry.config.stage_count)]
         config = entry.config
+        if entry.format_version == 1 and config.probation_audit_rate:  # as a cap, it would let new keys profit
+            config = msgspec.structs.replace(config, probation_audit_rate=1.0)
         state = cls(config, entry.batches_per_epoch, entry.dataset_digest, stages, config.learning_rate, Progress())
         if entry.datasets:
             state._add_data_phase(0, entry.datasets)

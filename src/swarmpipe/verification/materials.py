@@ -24,6 +24,8 @@ T = TypeVar("T")
 
 MAX_CONCURRENT_REQUESTS = 8
 MAX_REQUEST_CHUNKS = 64
+LATENCY_ALLOWANCE_S = 2.0  # the round trips of one task
+SLOW_HOLDER_RATE = 2.5e5  # bytes a second
 
 ChunkKey = tuple[bytes, int, int]  # root, start, stop
 RequestChunks = Callable[[int, FetchChunks], Awaitable[Chunks]]
@@ -85,7 +87,7 @@ class ChunkFetcher:
         self._is_bulk = is_bulk
         self._downloads: dict[ChunkKey, asyncio.Task[Sequence[Chunk]]] = {}
         self._open_requests: dict[ChunkKey, int] = {}  # the holder's id
-        self._latest_holder_id = 0
+        self._latest_holder_id = self._byte_count = 0
         self._wait_s = self._wait_start_time = 0.0
         self._slots = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
 
@@ -106,6 +108,10 @@ class ChunkFetcher:
         """Return the holder of the oldest open request, or of the last one, if requests were open for min_wait_s."""
         wait_s = self._wait_s + (time.monotonic() - self._wait_start_time if self._open_requests else 0.0)
         return next(iter(self._open_requests.values()), self._latest_holder_id) if wait_s >= min_wait_s else 0
+
+    def measure_delay_s(self) -> float:
+        """Return how much longer requests were open than a slow link needs for the downloaded bytes."""
+        return max(0.0, self._wait_s - LATENCY_ALLOWANCE_S - self._byte_count / SLOW_HOLDER_RATE)
 
     def cancel_downloads(self) -> None:
         for task in self._downloads.values():
@@ -144,6 +150,7 @@ class ChunkFetcher:
                 if not expected.startswith(hash_chunks(reply.chunks)):
                     raise WithheldError(holder_id, f"chunks of blob {root.hex()[:16]} do not match their digests")
                 chunks += reply.chunks
+                self._byte_count += sum(map(len, reply.chunks))
         self.ranges[key] = (
             collect_blob(chunks, self._spill_directory, self._budget).chunks if len(chunks) > 1 else chunks
         )

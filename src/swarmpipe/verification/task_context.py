@@ -60,6 +60,7 @@ class TaskContext:
         self.hop_count = 0
         self.witness = b""
         self.neighbour_tasks: list[ReceiptTask] = []
+        self.offset_headers: list[Signed] = []
         self.latest_pass: ReceiptTask | None = None
         self.small_mismatch: FalseStatementError | None = None  # the first
         self.seed = seed

@@ -9,7 +9,7 @@ from swarmpipe.compression.tiles import decode_tile, encode_tile
 from swarmpipe.model.accumulator import PartialAccumulator
 from swarmpipe.model.layout import Tile, list_screened_tiles
 from swarmpipe.optimization.local import measure_update_scale
-from swarmpipe.protocol.audit_messages import Attestation, ReceiptTask, RecheckTask, UpdateTask
+from swarmpipe.protocol.audit_messages import MAX_OFFSET_HEADERS, Attestation, ReceiptTask, RecheckTask, UpdateTask
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.signing import Signed
@@ -175,6 +175,12 @@ class UpdateAudit:
             offset = await context.fetcher.fetch_range(self._node_id, manifest.offset_root, len(context.layout.tiles))
             bits = context.config.offset_bits
             await check_tile_sum(context, self._node_id, "offset", manifest.update_ids, tile, offset[tile.index], bits)
+            chunks = [await context.fetcher.fetch_chunk(self._node_id, key) for key in manifest.update_ids]
+            headers = [decode(chunk, Signed) for chunk in chunks]
+            version = min(signed.read(UpdateHeader).version for signed in headers)
+            if manifest.step - version > context.config.max_staleness:
+                raise ProtocolError(f"the weights of step {manifest.step} include an update of {version=}")
+            context.offset_headers = generator.sample(headers, min(len(headers), MAX_OFFSET_HEADERS))
 
     async def _replay_control(self) -> PartialAccumulator:
         """Return the accumulator of an honest bf16 worker."""

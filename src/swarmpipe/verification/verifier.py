@@ -65,6 +65,8 @@ async def verify_task(task: Task, seed: bytes, materials: Materials, timeout_s: 
         context.neighbour_tasks,
         context.latest_pass if outcome == "failed" else None,
         is_small_mismatch=is_small_mismatch,
+        offset_headers=context.offset_headers,
+        delay_s=materials.fetcher.measure_delay_s(),
     )
 
 

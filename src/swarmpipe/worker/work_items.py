@@ -70,6 +70,7 @@ class Hop:
     downstream: Signed | None = None
     gradient: Blob | None = None
     backward: Pass | None = None
+    path_signatures: bytes = b""  # those that came with the activation
 
     def get_record(self) -> HopRecord:
         forward = self.forward.signed_receipt if self.forward else None

@@ -12,6 +12,8 @@ from swarmpipe.runlog.state import RunState
 OffenseKind = Literal[
     "invalid_message",
     "wasted_work",
+    "repeated_restart",
+    "unsubmitted_update",
     "missed_aggregate",
     "withheld_tiles",
     "missed_storage",
@@ -34,23 +36,29 @@ REPORT_LIFETIME_STEPS = 4
 @dataclass(frozen=True)
 class OffenseRule:
     duties: tuple[Duty, ...]
-    step_count: int  # of the first penalty; each repetition doubles it
+    step_count: int  # of the first penalty; each repetition multiplies it by growth_factor
     # From this level on, the penalty covers all nodes of the account, and before it only those admitted later.
     # None suits what a slow link or a crash causes, so that an account is not penalized for its size.
     account_level: int | None = None
+    growth_factor: int = 2
+
+    def count_steps(self, level: int) -> int:
+        return int(self.step_count * self.growth_factor**level)
 
 
 OFFENSE_RULES: dict[OffenseKind, OffenseRule] = {
     "invalid_message": OffenseRule(ALL_DUTIES, 4, account_level=2),  # it signed or sent what a validity rule refuses
     "wasted_work": OffenseRule(("wire",), 2),  # dropped or late microbatches, or a false notice
+    "repeated_restart": OffenseRule(("aggregate", "hold", "wire"), 2),
+    "unsubmitted_update": OffenseRule(("wire",), 2),  # its local weights include an update that cannot be replayed
     "missed_aggregate": OffenseRule(("aggregate",), 10),
     "withheld_tiles": OffenseRule(("aggregate",), 32, account_level=1),
     "missed_storage": OffenseRule(("hold",), 4),
     "false_root": OffenseRule(("aggregate", "hold"), 32, account_level=2),  # faulty memory causes it too
     "false_storage": OffenseRule(ALL_DUTIES, 100, account_level=1),
     # A restart, which loses the evidence in memory, can cause the next three once.
-    "withheld_evidence": OffenseRule(("aggregate", "audit", "base_rate"), 8, account_level=3),  # of a spot check
-    "withheld_aggregate": OffenseRule(("aggregate",), 256, account_level=2),  # the evidence of its published tile
+    "withheld_evidence": OffenseRule(("aggregate", "audit", "base_rate"), 8),  # of a spot check
+    "withheld_aggregate": OffenseRule(("aggregate",), 8, growth_factor=4),  # the evidence of its published tile
     "abandoned_audit": OffenseRule(("aggregate", "audit", "wire"), 2, account_level=3),
     "mismatch": OffenseRule(("aggregate", "audit", "base_rate"), 64),  # as small as a memory fault's
     "missed_audit": OffenseRule(("audit",), 8),
@@ -59,11 +67,11 @@ OFFENSE_RULES: dict[OffenseKind, OffenseRule] = {
 
 
 def _get_offense_step(penalty: Penalty) -> int:
-    return penalty.until_step - (OFFENSE_RULES[cast(OffenseKind, penalty.kind)].step_count << penalty.level)
+    return penalty.until_step - OFFENSE_RULES[cast(OffenseKind, penalty.kind)].count_steps(penalty.level)
 
 
 class OffenseTracker:
-    """One supervisor's view of the penalties: those in the log, and its own until a stage record saves them.
+    """One supervisor's view of the penalties: those in the log, and its own until the log has them.
 
     Penalties end at a saved step, so a caller that cannot save without a barred node must use it anyway.
     """
@@ -97,10 +105,17 @@ class OffenseTracker:
             if penalty
         )
 
+    def has_offended(self, kind: OffenseKind, node_id: int, first_step: int) -> bool:
+        """Return whether an offense of this kind was recorded at first_step or later."""
+        histories = (table.nodes.get(node_id) for table in (self._state.penalties, self._unsaved_table))
+        penalties = (history.latest.get(kind) for history in histories if history)
+        return any(_get_offense_step(penalty) >= first_step for penalty in penalties if penalty)
+
     def record_offense(self, kind: OffenseKind, node_id: int, reason: str = "") -> None:
         """Penalize what the supervisor observed or verified itself. One kind counts once a step for each node."""
         state, rule, account = self._state, OFFENSE_RULES[kind], self._state.nodes[node_id].account
-        if any((penalty.node_id, penalty.kind) == (node_id, kind) for penalty in self.unsaved):
+        is_unsaved = any((penalty.node_id, penalty.kind) == (node_id, kind) for penalty in self.unsaved)
+        if is_unsaved or self.has_offended(kind, node_id, state.step):
             return
         tables = state.penalties, self._unsaved_table
         histories: list[PenaltyHistory | None] = [table.nodes.get(node_id) for table in tables]
@@ -109,7 +124,7 @@ class OffenseTracker:
         levels = [history.get_next_level(kind, state.step) for history in histories if history]
         level = min(max(levels, default=0), MAX_LEVEL)
         is_account_wide = rule.account_level is not None and level >= rule.account_level
-        until_step = state.step + (rule.step_count << level)
+        until_step = state.step + rule.count_steps(level)
         penalty = Penalty(node_id, kind, rule.duties, level, until_step, 0 if is_account_wide else state.next_node_id)
         self.unsaved.append(penalty)
         self._unsaved_table.add_penalty(penalty, account)
@@ -134,7 +149,7 @@ class OffenseTracker:
         self.record_offense(kind, node_id, f"reported by {vote_count} of {len(accounts)} accounts")
         return True
 
-    def handle_step_saved(self, saved: Collection[Penalty]) -> None:
+    def handle_recorded(self, saved: Collection[Penalty]) -> None:
         state = self._state
         self.unsaved = [penalty for penalty in self.unsaved if penalty not in saved]
         self._unsaved_table = PenaltyTable()

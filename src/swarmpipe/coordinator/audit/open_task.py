@@ -32,6 +32,7 @@ class OpenTask:
     unanswered_s: float = 0.0
     counted_until_s: float = 0.0  # in the settlement, the end of the latest interval that unanswered_s includes
     was_delayed: bool = False
+    is_unsubmitted: bool = False  # it checks an update that its signer used in an offset, but did not submit
     disputed_id: int = 0
     reporter_id: int = 0
     is_refutable: bool = True  # a pass by the referee shows that the reporter erred

@@ -47,6 +47,18 @@ class UnsavedOutcomes:
             hop_price=hop_price,
         )
 
+    def create_urgent_record(self, hop_price: int, penalties: Iterable[Penalty]) -> AuditOutcomes:
+        """Return what a node would escape in a failover. Applying it twice within one step changes nothing.
+
+        A forfeiture closes all logged audits of its node, so that node's later samples wait for the same record.
+        """
+        return AuditOutcomes(
+            penalties=list(penalties),
+            samples=[sample for sample in self.samples.values() if sample.node_id not in self.last_sequences],
+            mismatches=[result for result in self.results.values() if isinstance(result, AuditMismatch)],
+            hop_price=hop_price,
+        )
+
     def remove_saved(self, saved: AuditOutcomes) -> None:
         """saved may be a previous supervisor's record, with another auditor. A second pass would be paid again."""
         for sample in saved.samples:

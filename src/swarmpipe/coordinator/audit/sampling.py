@@ -33,8 +33,10 @@ class Sampler:
 
     def sample_tile(self, aggregator_id: int, statement: bytes) -> bool:
         """Aggregation is unpaid, so a newcomer's rate follows the number of its updates instead of a price."""
-        update_count = self._stage.state.ledger.get_balance(aggregator_id).update_count
-        rate = self._get_rate(aggregator_id, min(SUSPECT_RATE, get_deterrent_rate(update_count, 1)))
+        state = self._stage.state
+        update_count = state.ledger.get_balance(aggregator_id).update_count
+        has_withheld = state.penalties.count_offenses(aggregator_id, "withheld_aggregate", state.step)
+        rate = self._get_rate(aggregator_id, min(SUSPECT_RATE, has_withheld or get_deterrent_rate(update_count, 1)))
         return self._stage.secret.sample("tile", statement) < rate
 
     def sample_recheck(self, auditor_id: int, update: AuditSample) -> bool:

@@ -26,7 +26,7 @@ from swarmpipe.protocol.audit_messages import (
 )
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import REFEREE_ID, Role
-from swarmpipe.protocol.encoding import unpack_ids
+from swarmpipe.protocol.encoding import encode_blob, unpack_ids
 from swarmpipe.protocol.peer_messages import Message
 from swarmpipe.protocol.referee_messages import (
     PathLoss,
@@ -37,8 +37,8 @@ from swarmpipe.protocol.referee_messages import (
     ScoreUpdates,
 )
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.protocol.work import AggregateStatement, Receipt, Ticket
-from swarmpipe.runlog.entries import AuditOutcomes, AuditSample, StageRecord
+from swarmpipe.protocol.work import AggregateStatement, Receipt, Ticket, UpdateHeader
+from swarmpipe.runlog.entries import AuditMismatch, AuditOutcomes, AuditSample, StageRecord
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 
 MESSAGE_TYPES: dict[type[Message], tuple[Role, ...]] = {
@@ -57,6 +57,7 @@ RECEIPT_SAMPLES_PER_STEP = 4
 MAX_WAITING_RECEIPTS = 64
 SCORED_UPDATE_COUNT = 32  # offered each step; the referee takes only the latest offer when it scores
 MAX_LOSS_SAMPLES = 8192
+SUBMISSION_HISTORY_STEPS = 64
 
 
 class AuditScheduler:
@@ -84,6 +85,7 @@ class AuditScheduler:
         self._receipt_sample_count = 0
         self._waiting_receipts: deque[tuple[int, ReceiptTask]] = deque(maxlen=MAX_WAITING_RECEIPTS)  # (due step, task)
         self._submitted: deque[list[SubmittedUpdate]] = deque([[]], maxlen=stage.config.max_staleness + 3)  # by step
+        self._submitted_ids: deque[set[bytes]] = deque([set()], maxlen=SUBMISSION_HISTORY_STEPS)
         self._screen_interval: float = stage.config.screen_interval_hops
         self._losses: deque[PathLoss] = deque(maxlen=MAX_LOSS_SAMPLES)
         self._follow_ledger()
@@ -115,6 +117,8 @@ class AuditScheduler:
         if sampled_id not in (None, b"", update.update_id):  # it would inherit the pass
             raise ProtocolError(f"node {update.node_id} submitted two updates with sequence={header.sequence}")
         self._submitted[-1].append(update)
+        self._submitted_ids[-1].add(update.update_id)
+        update.is_mismatched = self._is_mismatched(update)
         node_state.latest_sequence = max(node_state.latest_sequence, header.sequence)
         if sampled_id is not None:
             return True
@@ -191,12 +195,13 @@ class AuditScheduler:
         hop_rate = sum(len(update.header.batch_ids) for update in self._submitted[-1]) / stage.state.step_interval_s
         self._screen_interval = max(stage.config.screen_interval_hops, hop_rate / MAX_RANDOM_SCREENS_PER_S)
         self._submitted.append([])
+        self._submitted_ids.append(set())
         stage.send(REFEREE_ID, RetainSteps(stage.stage_index, self._tracker.list_audited_steps()))
         self._send_scoring_samples()
 
     def on_outcomes_recorded(self, outcomes: AuditOutcomes) -> None:
         """React to outcomes that the ledger already includes."""
-        self._stage.offenses.handle_step_saved(outcomes.penalties)
+        self._stage.offenses.handle_recorded(outcomes.penalties)
         self._unsaved.remove_saved(outcomes)
         self._follow_ledger()
         closed_ids = {result.node_id for results in (outcomes.passes, outcomes.mismatches) for result in results}
@@ -207,7 +212,9 @@ class AuditScheduler:
     def on_training_ended(self) -> None:
         """Every update in escrow was sampled at a rate that deters cheating before an exit, so none is added."""
         stage = self._stage
-        self._settlement_deadline_s = stage.now + policy.get_settlement_deadline_s(stage.state.step_interval_s)
+        duration_s = policy.get_settlement_deadline_s(stage.state.step_interval_s)
+        self._settlement_deadline_s = stage.now + duration_s
+        self._tracker.peer_deadline_s = stage.now + policy.PEER_SETTLEMENT_SHARE * duration_s
         self._follow_ledger()
 
     def is_settled(self) -> bool:
@@ -247,6 +254,9 @@ class AuditScheduler:
         penalties = self._stage.offenses.unsaved
         return self._unsaved.create_record(self.sampler.hop_price, penalties, self._tracker.iterate_progress())
 
+    def get_urgent_outcomes(self) -> AuditOutcomes:
+        return self._unsaved.create_urgent_record(self.sampler.hop_price, self._stage.offenses.unsaved)
+
     def _handle_report(self, sender_id: int, report: AuditReport) -> None:
         """Apply a report from the assigned verifier. Any other report is ignored."""
         entry, verdict = self._tracker.tasks.get(report.task_id), report.verdict
@@ -263,6 +273,7 @@ class AuditScheduler:
         self._update_exclusions()
         if verdict.outcome == "passed":
             self._sample_neighbours(verdict.neighbour_tasks)
+            self._check_unsubmitted_updates(entry.holder_id, verdict.offset_headers)
 
     def _validate_report(self, entry: OpenTask, sender_id: int, report: AuditReport) -> None:
         verdict, nodes = report.verdict, self._stage.state.nodes
@@ -294,6 +305,12 @@ class AuditScheduler:
             return audit.sample.update_id
         known = balance.early_results.get(sequence) or self._unsaved.results.get(key) or self._unsaved.samples.get(key)
         return known.update_id if known else None
+
+    def _is_mismatched(self, update: SubmittedUpdate) -> bool:
+        sequence, balance = update.header.sequence, self._stage.state.ledger.get_balance(update.node_id)
+        if result := balance.find_early_result(sequence, update.update_id):
+            return not result.is_passed
+        return isinstance(self._unsaved.results.get((update.node_id, sequence)), AuditMismatch)
 
     def _describe_update(self, update: SubmittedUpdate) -> AuditSample:
         header, step = update.header, self._stage.state.step
@@ -377,6 +394,28 @@ class AuditScheduler:
                 entry = create_task(stage, "spot_check", task, task.receipt.signature, [task.node_id])
                 entry.blame_until_step = entry.opened_step + 1
                 self._open_if_capacity(entry)
+
+    def _check_unsubmitted_updates(self, node_id: int, signed_headers: list[Signed]) -> None:
+        """Replay an update of an audited offset that was not submitted here, since no sample could have covered it."""
+        stage = self._stage
+        first_step = max(self._start_step + 1, stage.state.step + 2 - SUBMISSION_HISTORY_STEPS)
+        for signed in signed_headers:
+            update_id = encode_blob(signed).root
+            if any(update_id in update_ids for update_ids in reversed(self._submitted_ids)):
+                continue
+            with contextlib.suppress(ProtocolError):
+                header = signed.verify(UpdateHeader, stage.state.nodes[node_id].public_key)
+                if header.version >= first_step and (signed.signer_id, header.stage_index) == (
+                    node_id,
+                    stage.stage_index,
+                ):
+                    self._submitted_ids[-1].add(update_id)
+                    sample = self._describe_update(SubmittedUpdate(node_id, update_id, header))
+                    entry = create_task(
+                        stage, "spot_check", UpdateTask(node_id, update_id), update_id, [node_id], sample
+                    )
+                    entry.is_unsubmitted = True
+                    return self._open_if_capacity(entry)
 
     def _send_scoring_samples(self) -> None:
         stage = self._stage

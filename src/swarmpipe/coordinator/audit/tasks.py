@@ -1,11 +1,13 @@
 """The open tasks of one stage: turns reports and time into events, and executes the transitions that they select."""
 
+import math
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator
 from typing import NamedTuple, get_args
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.coordinator.audit import policy
+from swarmpipe.coordinator.audit.offenses import OffenseKind
 from swarmpipe.coordinator.audit.open_task import OpenTask, create_task
 from swarmpipe.coordinator.audit.outcomes import UnsavedOutcomes
 from swarmpipe.coordinator.audit.rechecks import RecheckQueue
@@ -45,6 +47,7 @@ class TaskTracker:
         self.disputes: dict[bytes, OpenTask] = {}  # the tasks with a disputed node
         self.overdue: dict[bytes, OpenTask] = {}
         self.withholding_times: dict[int, float] = {}  # by node, if it withheld evidence since the latest save
+        self.peer_deadline_s = math.inf  # in the settlement; only the referee's word on a holder's delay counts
         self.rechecks = RecheckQueue(stage, node_states)
         self._tasks_by_holder: defaultdict[int, dict[bytes, OpenTask]] = defaultdict(dict)
         self._stage = stage
@@ -102,6 +105,9 @@ class TaskTracker:
             hop_count=verdict.hop_count,
             duration_s=round(self._stage.now - entry.opened_s, 3),
         )
+        if self._stage.state.has_training_ended and entry.kind == "audit" and entry.verifier_id == REFEREE_ID:
+            is_overdue = verdict.outcome == "unanswered"
+            self._count_settlement_delay(entry, self._stage.now - entry.assigned_s if is_overdue else verdict.delay_s)
         entry.overdue_id = 0
         self.overdue.pop(entry.task_id, None)
         is_mismatch = verdict.outcome == "failed" and verdict.is_small_mismatch
@@ -216,7 +222,8 @@ class TaskTracker:
         stage, step = self._stage, entry.update.step if entry.update else entry.opened_step
         is_too_old = stage.state.step - step > stage.config.revertible_step_count
         attempt_count = 1 if stage.state.has_training_ended else policy.PEER_ATTEMPT_COUNT
-        if entry.state == "escalated" or is_too_old or len(entry.tried_ids) >= attempt_count:
+        is_late = stage.now > self.peer_deadline_s
+        if entry.state == "escalated" or is_too_old or is_late or len(entry.tried_ids) >= attempt_count:
             return REFEREE_ID
         disputed_ids = {other.disputed_id for other in self.disputes.values()}
         return self._node_states.select_auditor(
@@ -256,6 +263,13 @@ class TaskTracker:
             return "deadline_excused" if entry.was_delayed else "deadline"
         settlement_s = policy.get_settlement_deadline_s(stage.state.step_interval_s)
         return "deadline_excused" if stage.state.has_training_ended and entry.unanswered_s > settlement_s else None
+
+    def _count_settlement_delay(self, entry: OpenTask, delay_s: float) -> None:
+        """The run waits, so the time that a holder costs one audit counts for all of them."""
+        now = self._stage.now
+        for other in self.list_tasks(entry.holder_id) if delay_s else ():
+            other.unanswered_s += min(delay_s, now - other.counted_until_s)
+            other.counted_until_s = now
 
     def _remove_task(self, entry: OpenTask) -> None:
         del self.tasks[entry.task_id], self._tasks_by_holder[entry.holder_id][entry.task_id]
@@ -377,6 +391,9 @@ class TaskTracker:
         self._stage.offenses.record_offense("mismatch", node_id, cause.verdict.reason)
         if update and update.node_id == node_id:
             self._unsaved.add_result(AuditMismatch(node_id, update.sequence, update.update_id))
+            member = self._stage.members.get(node_id)
+            if member and (submitted := member.submitted.get(update.sequence)):
+                submitted.is_mismatched = True
 
     def _refute_dispute(self, entry: OpenTask, cause: Cause) -> None:
         is_peer = entry.reporter_id not in (0, REFEREE_ID)
@@ -386,10 +403,6 @@ class TaskTracker:
     def _mark_overdue(self, entry: OpenTask, cause: Cause) -> None:
         entry.overdue_id = cause.verdict.node_id or entry.holder_id
         self.overdue[entry.task_id] = entry
-        if self._stage.state.has_training_ended and entry.kind == "audit":  # the run waits, so this attempt counts too
-            for other in self.list_tasks(entry.holder_id):
-                other.unanswered_s += self._stage.now - max(entry.assigned_s, other.counted_until_s)
-                other.counted_until_s = self._stage.now
 
     def _mark_delayed(self, entry: OpenTask, cause: Cause) -> None:
         entry.was_delayed |= entry.holder_id in self._stage.members
@@ -404,13 +417,14 @@ class TaskTracker:
             self._penalize_holder(entry, entry.overdue_id, "it did not answer the referee")
 
     def _penalize_holder(self, entry: OpenTask, node_id: int, reason: str) -> None:
+        """One crash loses the evidence of all open checks, so those count as one offense."""
         if isinstance(entry.task, ReceiptTask):
-            self._node_states.record_evasion(node_id)
-        elif isinstance(entry.task, TileTask) and node_id == entry.holder_id:
-            self.withholding_times[node_id] = self._stage.now
-            self._stage.offenses.record_offense("withheld_aggregate", node_id, reason)
-        else:
-            self._stage.offenses.record_offense("withheld_evidence", node_id, reason)
+            return self._node_states.record_evasion(node_id)
+        kind: OffenseKind = "unsubmitted_update" if entry.is_unsubmitted else "withheld_evidence"
+        if isinstance(entry.task, TileTask) and node_id == entry.holder_id:
+            kind, self.withholding_times[node_id] = "withheld_aggregate", self._stage.now
+        if not self._stage.offenses.has_offended(kind, node_id, entry.opened_step):
+            self._stage.offenses.record_offense(kind, node_id, reason)
 
     def _forfeit_credit(self, entry: OpenTask, cause: Cause) -> None:
         reason = cause.verdict.reason or "an audit passed its deadline"

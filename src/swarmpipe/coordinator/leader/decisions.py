@@ -50,12 +50,13 @@ class Leader:
     def __init__(self, state: RunState, statuses: Mapping[int, StageStatus], now: float) -> None:
         self.state = state
         self.pending_flags: dict[int, Flag] = {}
-        self.pending_audits: RecordAudits | None = None
+        self.pending_audits: dict[int, RecordAudits] = {}  # by stage index, oldest first
         self._statuses = statuses
         self._prepared: dict[int, tuple[StageRecord, float]] = {}  # with the time of arrival
         self._node_ids = {node.public_key: node.node_id for node in state.nodes.values()}
         self._account_sizes = Counter(node.account for node in state.nodes.values())
         self._arrivals: dict[int, tuple[int, float]] = {}  # node id -> its new stage and the time of assignment
+        self._audits_entry_count = state.entry_count  # a RecordAudits of an earlier state is obsolete
         self._cutoff_time = now
         self._commit_times: deque[float] = deque(maxlen=state.config.max_staleness)
         self._flag_gap_steps = 0.0
@@ -73,6 +74,11 @@ class Leader:
             self._prepared[message.record.stage_index] = message.record, now
 
     def handle_entry(self, entry: entries.Entry, now: float) -> None:
+        # Passes count once, so only a supervisor that has seen every entry with them knows which ones the log lacks.
+        if isinstance(entry, entries.StepSaved) or self.state.has_training_ended:
+            self._audits_entry_count = self.state.entry_count
+        if isinstance(entry, entries.AuditsRecorded):
+            self.pending_audits.pop(entry.stage_index, None)
         if isinstance(entry, entries.StepSaved):
             self._prepared, self._flag_gap_steps = {}, 0.0
             self._commit_times.append(now)
@@ -96,9 +102,9 @@ class Leader:
             return flags, []
         if proposal := self._propose_step(now, unix_time):
             return proposal
-        # Outcomes count once: only a supervisor that has seen every entry knows which ones the log lacks.
-        if self.pending_audits and self.pending_audits.entry_count == self.state.entry_count:
-            return self.pending_audits.entry, []
+        for message in self.pending_audits.values():
+            if self._audits_entry_count <= message.entry_count <= self.state.entry_count:
+                return message.entry, []
         if end := self._propose_end(now):
             return end, []
         if now < self._placement_time or self.state.has_training_ended:

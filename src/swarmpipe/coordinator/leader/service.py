@@ -99,7 +99,7 @@ class LeaderService:
 
     def handle_audits(self, message: RecordAudits) -> None:
         if self.leader:
-            self.leader.pending_audits = message
+            self.leader.pending_audits[message.entry.stage_index] = message
             self._wakeup.set()
 
     async def lease_batches(self, message: LeaseBatches) -> BatchLease:

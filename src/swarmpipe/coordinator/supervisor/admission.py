@@ -30,6 +30,8 @@ def admit_updates(state: RunState, stage_index: int, members: Iterable[Member]) 
                 admission.refused_hops["flagged_dependency"] += len(header.batch_ids)
             elif state.ledger.get_balance(member.node_id).is_forfeited(header.sequence):
                 admission.refused_hops["forfeited"] += len(header.batch_ids)
+            elif update.is_mismatched:
+                admission.refused_hops["mismatch"] += len(header.batch_ids)
             elif not is_arithmetic_allowed(state.config, header.arithmetic, state.nodes[member.node_id].account):
                 admission.refused_hops["wrong_arithmetic"] += len(header.batch_ids)
             elif reason := state.find_refusal(stage_index, header.version, header.batch_ids, planned_ids):

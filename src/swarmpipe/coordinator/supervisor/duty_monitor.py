@@ -1,6 +1,6 @@
 """Attributes the failures in rounds that a slow link or a peer can also cause. Only repeated ones are offenses."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
@@ -12,6 +12,8 @@ SUCCESS_WEIGHT = 0.25  # so a node may fail in a fifth of its rounds
 MAX_BARRED_FRACTION = 0.25  # of the members; some node is always the slowest, and barring it must not cascade
 HANDOVER_STEP_COUNT = 4
 TOLERATED_OMISSION_FRACTION = 0.1  # of the contributors: twice the share of dishonest workers
+MIN_TOLERATED_COUNT = 2
+OMISSION_HISTORY_STEPS = 32
 
 
 @dataclass(frozen=True)
@@ -33,6 +35,39 @@ class DutyMonitor:
         self._stage = stage
         self._scores: dict[tuple[str, int], float] = {}  # by activity and node id
         self._backups: Sequence[BackupRequest] = ()
+        # By node id and by the other party of an isolated omission: its latest step.
+        self._omission_steps: defaultdict[int, dict[int, int]] = defaultdict(dict)
+        # Both by (aggregator id, contributor id).
+        self._pair_scores: dict[tuple[int, int], float] = {}
+        self._unawaited_until_steps: dict[tuple[int, int], int] = {}
+        self._session_ids: set[int] = set()  # the nodes that have registered here
+        self._restart_scores: dict[int, float] = {}
+
+    def record_session(self, node_id: int) -> None:
+        """A new session of a node drops its work in flight. If many nodes restart as often, the fault is the lab's."""
+        stage, scores = self._stage, self._restart_scores
+        if node_id in self._session_ids:
+            scores[node_id] = scores.get(node_id, 0.0) + 1
+        self._session_ids.add(node_id)
+        if (score := scores.get(node_id, 0.0)) > MAX_FAILURE_SCORE - 1:
+            restarting_count = sum(other >= score - 1 for other in scores.values())
+            if not is_corroborated(restarting_count, len(stage.members.keys() | scores.keys())):
+                del scores[node_id]
+                stage.offenses.record_offense("repeated_restart", node_id, "it registered again repeatedly")
+
+    def handle_step_saved(self) -> None:
+        scores = self._restart_scores
+        self._restart_scores = {key: score - SUCCESS_WEIGHT for key, score in scores.items() if score > SUCCESS_WEIGHT}
+
+    def list_unawaited_ids(self) -> dict[int, list[int]]:
+        """Return, by aggregator, the contributors that it has repeatedly lacked, whoever of the two is at fault."""
+        step, unawaited_ids = self._stage.state.step, defaultdict(list)
+        self._unawaited_until_steps = {
+            pair: until for pair, until in self._unawaited_until_steps.items() if step < until
+        }
+        for aggregator_id, node_id in self._unawaited_until_steps:
+            unawaited_ids[aggregator_id].append(node_id)
+        return unawaited_ids
 
     def record_round(
         self, activity: str, kind: OffenseKind, node_ids: Iterable[int], failed_ids: Collection[int]
@@ -51,21 +86,28 @@ class DutyMonitor:
         """omitted_ids lists, for each aggregator, the contributors that some of its tiles lack.
 
         A contributor that many aggregators lack is at fault, and so is an aggregator that lacks many of the others.
-        An isolated omission counts against both, and costs at most the duty of aggregating.
+        Either party can cause an isolated omission, so it counts only against one that has too many other parties.
         """
         offenses = self._stage.offenses
         counts = Counter(node_id for node_ids in omitted_ids.values() for node_id in node_ids)
         absent_ids = {node_id for node_id, count in counts.items() if is_corroborated(count, len(omitted_ids))}
         self.record_round("contributing", "wasted_work", contributor_ids, absent_ids)
         failed_ids: set[int] = set()
+        pairs: list[tuple[int, int]] = []
+        tolerated_count = TOLERATED_OMISSION_FRACTION * len(contributor_ids)
         for aggregator_id, node_ids in omitted_ids.items():
             node_ids = node_ids - absent_ids
             if len(node_ids) > max(1, len(contributor_ids) / 2):
                 offenses.record_offense("missed_aggregate", aggregator_id, f"it omitted {len(node_ids)} contributions")
-            elif len(node_ids) > max(1, TOLERATED_OMISSION_FRACTION * len(contributor_ids)):
+            elif len(node_ids) > max(MIN_TOLERATED_COUNT, tolerated_count):
                 failed_ids.add(aggregator_id)
-            elif node_ids := node_ids - offenses.list_barred_ids(node_ids, "aggregate"):
-                failed_ids |= {aggregator_id, *node_ids}
+            else:
+                pairs += [(aggregator_id, node_id) for node_id in sorted(node_ids)]
+        for aggregator_id, node_id in pairs:
+            for subject_id, other_id in ((aggregator_id, node_id), (node_id, aggregator_id)):
+                if self._add_party(subject_id, other_id) > tolerated_count:
+                    failed_ids.add(subject_id)
+        self._score_pairs(pairs, max(1.0, tolerated_count))
         self.record_round("including contributions", "missed_aggregate", {*contributor_ids, *omitted_ids}, failed_ids)
 
     def record_backups(self, requests: Sequence[BackupRequest]) -> None:
@@ -85,6 +127,25 @@ class DutyMonitor:
         for activity, balances in (("sending backups", sent), ("holding backups", held)):
             failed_ids = {node_id for node_id, balance in balances.items() if balance < 0}
             self.record_round(activity, "missed_aggregate", balances, failed_ids)
+
+    def _add_party(self, node_id: int, other_id: int) -> int:
+        """Return the number of the node's recent other parties if other_id is a new one, and otherwise 0."""
+        step = self._stage.state.step
+        steps = {
+            key: item for key, item in self._omission_steps[node_id].items() if item + OMISSION_HISTORY_STEPS > step
+        }
+        self._omission_steps[node_id] = steps | {other_id: step}
+        return 0 if other_id in steps else len(steps) + 1
+
+    def _score_pairs(self, pairs: Collection[tuple[int, int]], max_pair_count: float) -> None:
+        """Stop a repeated omission from delaying rounds. No node is in more than max_pair_count unawaited pairs."""
+        scores = {pair: score - SUCCESS_WEIGHT for pair, score in self._pair_scores.items() if score > SUCCESS_WEIGHT}
+        scores |= {pair: min(self._pair_scores.get(pair, 0.0) + 1, MAX_FAILURE_SCORE) for pair in pairs}
+        self._pair_scores = scores
+        for pair in (pair for pair in pairs if scores[pair] >= MAX_FAILURE_SCORE):
+            others = self._unawaited_until_steps
+            if all(sum(other[side] == pair[side] for other in others) + 1 <= max_pair_count for side in (0, 1)):
+                others.setdefault(pair, self._stage.state.step + OMISSION_HISTORY_STEPS)
 
     def _can_bar_another(self, kind: OffenseKind) -> bool:
         members = self._stage.members

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 import msgspec
 
 from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.coordinator.supervisor.path_monitor import PathMonitor, SignedPath
 from swarmpipe.protocol import hop_rules
 from swarmpipe.protocol.encoding import decode, unpack_ids
 from swarmpipe.protocol.session_messages import Claim, ClaimRepair, ClaimReply
@@ -18,12 +19,13 @@ class GrantTable:
 
     def __init__(self, stage: StageContext) -> None:
         self._stage = stage
-        self._claims: dict[int, tuple[Ticket, bytes]] = {}  # batch id -> ticket and path
+        self._claims: dict[int, SignedPath] = {}  # by batch id
+        self._unreported_ids: set[int] = set()  # the claimed batches whose loss is not reported yet
+        self._monitor = PathMonitor(stage)
         # Batch id -> the node that has submitted it or is its substitute in this stage, and the grant's version.
         self._owners: dict[int, tuple[int, int]] = {}
 
     def handle_claim(self, node_id: int, claim: Claim) -> ClaimReply:
-        """A path with a false node gets no grant. Its author is unknown here, but loses its predecessors' traffic."""
         stage, ticket = self._stage, claim.ticket
         if not stage.layout.is_last:
             raise UnavailableError(f"node {node_id} of stage {stage.stage_index} sent a claim; only the last stage may")
@@ -31,14 +33,14 @@ class GrantTable:
         hop_rules.validate_forward_receipt(receipt, claim.receipt.signer_id, stage.stage_index, receipt.token_digest)
         hop_rules.verify_ticket(ticket, receipt, stage.secret.grant_signer.public_key)
         path = hop_rules.extend_path(receipt.path, node_id)
-        nodes = map(stage.state.nodes.get, unpack_ids(path))
-        if any(node is None or node.stage_index != index for index, node in enumerate(nodes)):
-            stage.emit("claim_refused", batch_id=ticket.batch_id, path=path)
+        earlier, signed_path = self._claims.get(ticket.batch_id), SignedPath(ticket, path, claim.path_signatures)
+        if (earlier and earlier.ticket.lease_step > ticket.lease_step) or not self._is_fresh(receipt.version):
             return ClaimReply()
-        earlier = self._claims.get(ticket.batch_id)
-        if (earlier and earlier[0].lease_step >= ticket.lease_step) or not self._is_fresh(receipt.version):
+        earlier = earlier if earlier and earlier.ticket.lease_step == ticket.lease_step else None
+        if not self._monitor.check_claim(signed_path, earlier) or earlier:
             return ClaimReply()
-        self._claims[ticket.batch_id] = ticket, path
+        self._claims[ticket.batch_id] = signed_path
+        self._unreported_ids.add(ticket.batch_id)
         if self.get_probe_index(ticket) is not None:
             return ClaimReply(is_probe=True)
         return ClaimReply(stage.secret.sign_grant(Grant(ticket.batch_id, receipt.version, path, receipt.token_digest)))
@@ -92,12 +94,17 @@ class GrantTable:
     def get_probe_index(self, ticket: Ticket) -> int | None:
         return self._stage.secret.get_probe_index(ticket.batch_id, ticket.lease_step, self._stage.config.probe_rate)
 
-    def find_claim(self, node_id: int, batch_id: int) -> tuple[Ticket, bytes] | None:
-        claim = self._claims.get(batch_id)
-        return claim if claim and unpack_ids(claim[1])[-1] == node_id else None
+    def take_unreported_claim(self, node_id: int, batch_id: int) -> SignedPath | None:
+        """Return the node's claim of the batch, once: a repeated loss would outweigh the others in path scores."""
+        if batch_id not in self._unreported_ids or unpack_ids(self._claims[batch_id].path)[-1] != node_id:
+            return None
+        self._unreported_ids.remove(batch_id)
+        return self._claims[batch_id]
 
-    def expire_claims(self) -> None:
-        self._claims = {key: claim for key, claim in self._claims.items() if self._is_fresh(claim[0].lease_step)}
+    def handle_step_saved(self) -> None:
+        self._monitor.handle_step_saved()
+        self._claims = {key: claim for key, claim in self._claims.items() if self._is_fresh(claim.ticket.lease_step)}
+        self._unreported_ids &= self._claims.keys()
         self._owners = {key: owner for key, owner in self._owners.items() if self._is_fresh(owner[1])}
 
     def _read_grant(self, encoded_grant: bytes) -> Grant:

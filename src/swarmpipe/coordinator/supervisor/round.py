@@ -3,7 +3,7 @@
 import math
 import statistics
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -73,8 +73,10 @@ class Round:
         excluded_ids: Collection[int],
         timing: RoundTiming,
         overdue_ids: Collection[int] = (),
+        unawaited_ids: Mapping[int, list[int]] | None = None,
     ) -> None:
         self.stage = stage
+        self._unawaited_ids = unawaited_ids or {}  # by aggregator
         self.step = stage.state.next_step
         self.replicas = {member.node_id: member for member in replicas}
         self.failure = ""
@@ -129,7 +131,9 @@ class Round:
             return RoundTiming(scale, scale * MAX_GRACE_S)
         scale = self._timeout_scale * min(1.0, 2 * (self.stage.now - self._start_time) / self._timeout_s)
         grace_s = self._grace_s
-        if any(self._list_omitted_ids().values()):
+        if any(
+            node_ids.difference(self._unawaited_ids.get(key, ())) for key, node_ids in self._list_omitted_ids().items()
+        ):
             grace_s *= 2
         elif self._report_times:
             typical_s = statistics.median_low(self._report_times.values()) - self._start_time
@@ -321,7 +325,9 @@ class Round:
                 [update_id for update_id, _ in contributors.get(node_id, ())],
                 aggregators,
                 tile_owners,
-                AggregatorDuty(duties[member], contributors, replica_contacts) if member in duties else None,
+                AggregatorDuty(duties[member], contributors, replica_contacts, self._unawaited_ids.get(node_id, []))
+                if member in duties
+                else None,
                 self._timeout_s,
                 self._grace_s,
                 backup_indices.get(member, []),

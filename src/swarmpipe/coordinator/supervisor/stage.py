@@ -12,11 +12,12 @@ from swarmpipe.coordinator.supervisor.duty_monitor import DutyMonitor
 from swarmpipe.coordinator.supervisor.flow_control import FlowController
 from swarmpipe.coordinator.supervisor.grants import GrantTable
 from swarmpipe.coordinator.supervisor.holders import count_hosts
+from swarmpipe.coordinator.supervisor.outcome_recorder import OutcomeRecorder
 from swarmpipe.coordinator.supervisor.rollback import RollbackRound
 from swarmpipe.coordinator.supervisor.round import Round, RoundTiming
-from swarmpipe.coordinator.supervisor.settlement import Settlement
 from swarmpipe.coordinator.supervisor.stage_status import describe_replicas, describe_traffic, get_median_return_s
 from swarmpipe.coordinator.supervisor.stage_wiring import StageWiring
+from swarmpipe.coordinator.supervisor.training_loss import TrainingLoss
 from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Contact
@@ -66,7 +67,7 @@ class Supervisor:
         self.claims = GrantTable(stage)
         self.flow = FlowController(stage)
         self.round: Round | None = None
-        self._settlement: Settlement | None = None
+        self._recorder = OutcomeRecorder(stage, self.audits)
         self._duty_monitor = DutyMonitor(stage)
         self._statuses = statuses
         self._publish_status = publish_status
@@ -79,7 +80,7 @@ class Supervisor:
         self._failure = ""
         self._stop_reason = stage.state.stop_reason
         self._timing = RoundTiming()
-        self._training_loss = 0.0
+        self._training_loss = TrainingLoss()
         # After a failover, an empty roster must not unwire the stage or produce an empty step.
         inherited = statuses.get(stage.stage_index)
         self._expected_count = 0.9 * len(inherited.replicas) if inherited else float("inf")
@@ -93,6 +94,7 @@ class Supervisor:
         if node_id not in stage.members:
             account = stage.state.get_holder_account(node_id)
             stage.members[node_id] = Member(contact, host_id, account, incarnation, stage.now)
+            self._duty_monitor.record_session(node_id)
         stage.members[node_id].heard_time, stage.members[node_id].is_confirmed = stage.now, False
         self._is_roster_changed = True
         return self._create_view(node_id, pack_ids(stage.state.flags))
@@ -146,7 +148,8 @@ class Supervisor:
             if entry.step:
                 self.flow.record_save(stage.now - self._cutoff_time)
             self._commit_time, self._cutoff_time = stage.now, stage.now + entry.cutoff_delay_s
-            self.claims.expire_claims()
+            self.claims.handle_step_saved()
+            self._duty_monitor.handle_step_saved()
         if isinstance(entry, entries.NodesDraining):
             for node_id in stage.members.keys() & entry.node_ids:
                 stage.members[node_id].draining_until_step = entry.until_step
@@ -193,9 +196,7 @@ class Supervisor:
             if stage.layout.is_first:
                 self.flow.update_window({**self._statuses, 0: status})
         self._wiring.refresh(self._statuses.get(stage.stage_index + 1), self.audits.excluded_ids)
-        if stage.state.has_training_ended:
-            self._settlement = self._settlement or Settlement(stage, self.audits)
-            self._settlement.tick()
+        self._recorder.tick()
         if self._is_record_empty() and is_step_empty(stage.state, self._statuses) and self._has_admissible_work():
             self.round, self._is_roster_changed = None, True
             self._withdraw_record()
@@ -234,9 +235,9 @@ class Supervisor:
             self.stage.send(member.node_id, flow_control)
         self._is_roster_changed |= was_working != self._is_working(member)
         for batch_id, loss in message.losses:
-            if (claim := self.claims.find_claim(member.node_id, batch_id)) and 0 <= loss < 100:
-                self._training_loss += (loss - self._training_loss) * (0.02 if self._training_loss else 1.0)
-                self.audits.on_loss(*claim, loss, self.claims.get_probe_index(claim[0]))
+            if (claim := self.claims.take_unreported_claim(member.node_id, batch_id)) and 0 <= loss < 100:
+                self._training_loss.add_loss(member.node_id, loss, self.stage.state.step)
+                self.audits.on_loss(claim.ticket, claim.path, loss, self.claims.get_probe_index(claim.ticket))
 
     def _handle_submission(self, member: Member, message: messages.SubmitUpdate) -> None:
         stage, node_id = self.stage, member.node_id
@@ -334,7 +335,8 @@ class Supervisor:
             self.round = RollbackRound(stage, self._list_replicas(), self._timing)
         else:
             excluded_ids, overdue_ids = self.audits.excluded_ids, self.audits.excluded_ids - self.audits.suspect_ids
-            self.round = Round(stage, self._list_replicas(), excluded_ids, self._timing, overdue_ids)
+            unawaited_ids = self._duty_monitor.list_unawaited_ids()
+            self.round = Round(stage, self._list_replicas(), excluded_ids, self._timing, overdue_ids, unawaited_ids)
         stage.emit("round_started", step=self.round.step, round_id=self.round.round_id)
         self.audits.on_round_started(self.round.round_id, self.round.admitted)
 
@@ -349,6 +351,8 @@ class Supervisor:
                 return None
             if not current.participant_ids.isdisjoint(self.audits.suspect_ids):
                 return self._redo_round("the round contains a suspect")
+            if any(update.is_mismatched for updates in current.admitted.values() for update in updates):
+                return self._redo_round("the round contains an update with a mismatch")
             self._record, self._record_send_time = current.create_record(self.audits.get_outcomes()), 0.0
             self._timing = current.get_next_timing()
             self._is_roster_changed |= self._is_record_empty()
@@ -414,7 +418,7 @@ class Supervisor:
             replicas,
             pause_reason,
             get_median_return_s(members),
-            self._training_loss,
+            self._training_loss.compute_median(self.stage.state.step, len(members)),
             empty_step=self.stage.state.next_step if self._is_record_empty() else -1,
             prepared_step=self._record.step if self._record else -1,
             traffic=describe_traffic([member for member in members if self._is_working(member)]),

@@ -1,14 +1,17 @@
 """The current successors of each member of a stage, and the permits that prove them. wiring.py samples them."""
 
+import contextlib
 from collections.abc import Collection
 
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.coordinator.supervisor.wiring import drop_relayed_edges, sample_wiring, swap_relayed_edges
+from swarmpipe.protocol import hop_rules
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import pack_ids, unpack_ids
-from swarmpipe.protocol.work import PERMIT_LIFETIME_STEPS, WiringPermit
+from swarmpipe.protocol.work import PERMIT_LIFETIME_STEPS, Receipt, WiringPermit
 from swarmpipe.runlog.messages import StageStatus
+from swarmpipe.runtime.errors import ProtocolError
 
 MAX_BARRED_SHARE = 0.5  # of a stage
 WIRING_LIFETIME_STEPS = 10  # on average, a replica has one successor resampled in this many steps
@@ -42,6 +45,12 @@ class StageWiring:
         for node_id in set(report.suspect_ids) & stage.state.nodes.keys():
             witness_ids = [key for key, items in self._successors.items() if any(c.node_id == node_id for c in items)]
             stage.offenses.record_report("wasted_work", node_id, reporter_id, witness_ids)
+        for signed in report.false_receipts:
+            node = stage.state.nodes.get(signed.signer_id)
+            if node and not hop_rules.is_receipt_possible(signed, stage.config.stage_count):
+                with contextlib.suppress(ProtocolError):  # the reporter may lack the signer's key
+                    signed.verify(Receipt, node.public_key)
+                    stage.offenses.record_offense("invalid_message", node.node_id, "it signed an impossible receipt")
         # Replicas adopt new settings at different moments, and meanwhile reject each other's tensors.
         is_changing = stage.state.settings_step > 0 and stage.state.step <= stage.state.settings_step + 1
         for signed in () if is_changing else report.rejected_permits:

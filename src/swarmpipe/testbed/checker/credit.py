@@ -162,8 +162,9 @@ class CreditRules:
             node.expiry_step, node.open_steps = step, {}
             node.forfeited_sequence = max(node.forfeited_sequence, audits.last_sequences.get(node_id, -1))
         for sample in audits.samples:
-            if sample.sequence not in self._nodes[sample.node_id].passed_sequences:
-                self._nodes[sample.node_id].open_steps.setdefault(sample.sequence, self._step)
+            node = self._nodes[sample.node_id]
+            if sample.sequence not in node.passed_sequences and sample.sequence not in node.mismatched_sequences:
+                node.open_steps.setdefault(sample.sequence, self._step + (step > self._step))
 
     def _add_record(self, record: StageRecord) -> None:
         self._add_outcomes(record.step, record.audits)

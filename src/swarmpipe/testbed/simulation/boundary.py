@@ -70,10 +70,7 @@ class BoundaryOracle:
     def check_rejections(self) -> None:
         """Rule 1: a rejection is attributed, so no honest node may send or forward what another one rejects."""
         rejections = self._world.network.rejections
-        has_changed = self._oracle.state is not None and self._oracle.state.settings_step > 0
         for sender, receiver, reason in rejections:
-            if has_changed and "size" in reason:  # supervisors ignore these, or _check_penalties finds the penalty
-                continue
             if all(isinstance(machine, NodeMachine) and not machine.node.cheat for machine in (sender, receiver)):
                 self._report_framing(f"{receiver.name} rejects a message of the honest {sender.name}: {reason}")
         rejections.clear()

@@ -23,7 +23,8 @@ class InputWindow:
         self._start_time = now
         self._positions = {item.tile_index: position for position, item in enumerate(duty.tiles)}
         self._inputs: dict[int, dict[int, AggregateInput]] = {index: {} for index in self._positions}  # open tiles
-        self._awaited_counts = dict.fromkeys(duty.contributors, len(duty.tiles))  # tiles still to come
+        awaited_ids = duty.contributors.keys() - set(duty.unawaited_ids)
+        self._awaited_counts = dict.fromkeys(awaited_ids, len(duty.tiles))  # tiles still to come
         self._quorum_time: float | None = None
 
     def add_input(self, tile_index: int, statement: Signed, payload: bytes, now: float) -> None:

@@ -4,6 +4,7 @@ import math
 from functools import partial
 
 from swarmpipe.compression.segments import get_segment
+from swarmpipe.protocol import hop_rules
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import (
     Abort,
@@ -187,7 +188,10 @@ class Exchange:
         self._state.statistics.activation_size.add(result.output.byte_count)
         index = config.sequence_chunk_count - 1 if open_hop.stream_permit else 0
         chunks = list(map(bytes, get_segment(config, result.output.chunks, index) if index else result.output.chunks))
-        return Forward(open_hop.ticket, hop.tokens, result.signed_receipt, chunks, self._list_permits(open_hop), index)
+        path = hop_rules.extend_path(result.receipt.path, open_hop.successors[-1].contact.node_id)
+        signatures = hop_rules.sign_path_link(self._state.replica.signer, open_hop.ticket, path, hop.path_signatures)
+        permits = self._list_permits(open_hop)
+        return Forward(open_hop.ticket, hop.tokens, result.signed_receipt, chunks, permits, index, signatures)
 
     def _assign_successor(self, open_hop: OpenHop, successor: Successor) -> None:
         state = self._state

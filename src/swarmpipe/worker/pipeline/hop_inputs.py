@@ -12,7 +12,7 @@ from swarmpipe.protocol import hop_rules
 from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import unpack_ids
-from swarmpipe.protocol.peer_messages import Backward, BackwardSegment, Forward, ForwardSegment
+from swarmpipe.protocol.peer_messages import Backward, BackwardSegment, Forward, ForwardSegment, Message, Repair
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import PERMIT_LIFETIME_STEPS, Grant, Receipt, WiringPermit
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
@@ -23,6 +23,18 @@ from swarmpipe.worker.work_items import Hop
 @functools.lru_cache(maxsize=256)
 def _verify_permit(signed: Signed, grant_public_key: bytes) -> WiringPermit:
     return signed.verify(WiringPermit, grant_public_key)
+
+
+def may_have_other_settings(replica: ReplicaView, message: Message) -> bool:
+    """Replicas adopt new settings at different moments, and until then a correct sender's tensors have other sizes."""
+    message = message.forward if isinstance(message, Repair) else message
+    if isinstance(message, Forward | Backward):
+        version = message.receipt.read(Receipt).version
+    elif isinstance(message, ForwardSegment):
+        version = message.version
+    else:
+        return False
+    return not replica.view.settings_step <= version <= replica.saved_step
 
 
 def read_permits(replica: ReplicaView, sender_id: int, signed_permits: list[Signed]) -> list[Contact]:
@@ -42,7 +54,9 @@ def read_forward(replica: ReplicaView, contacts: list[Contact], public_key: byte
     """message has the whole tensor. contacts is the result of read_permits, and public_key that of the sender."""
     receipt = message.receipt.verify(Receipt, public_key)
     hop = _create_hop(replica, contacts, message, receipt, message.receipt.signer_id)
+    hop_rules.verify_path_link(message.ticket, hop.path, message.path_signatures, receipt.stage_index, public_key)
     hop.upstream, hop.input = message.receipt, read_tensor(replica.config, message.chunks, receipt)
+    hop.path_signatures = message.path_signatures
     return hop
 
 

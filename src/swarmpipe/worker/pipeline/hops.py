@@ -182,6 +182,7 @@ class HopLifeCycle:
         if (valid.path, valid.version) != (hop.path, hop.version):
             raise UnavailableError(f"the activation of batch {hop.batch_id} continues another attempt")
         hop.upstream, hop.input, open_hop.request = valid.upstream, valid.input, request
+        hop.path_signatures = valid.path_signatures
         self._record_activation(open_hop)
         if self._state.layout.is_last:
             self._claim_batch(open_hop)
@@ -215,7 +216,8 @@ class HopLifeCycle:
 
     def _claim_batch(self, open_hop: OpenHop) -> None:
         assert open_hop.hop.upstream is not None
-        self._send_claim(open_hop, Claim(open_hop.ticket, open_hop.hop.upstream), partial(self._handle_grant, open_hop))
+        claim = Claim(open_hop.ticket, open_hop.hop.upstream, open_hop.hop.path_signatures)
+        self._send_claim(open_hop, claim, partial(self._handle_grant, open_hop))
         self.streams.send_notice(open_hop, 1)
 
     def _send_claim(self, open_hop: OpenHop, claim: Claim | ClaimRepair, on_result: partial[None]) -> None:

@@ -2,8 +2,8 @@
 
 import math
 import random
-from collections import Counter
 
+from swarmpipe.protocol import hop_rules
 from swarmpipe.protocol.peer_messages import (
     Abort,
     Backward,
@@ -17,11 +17,13 @@ from swarmpipe.protocol.peer_messages import (
     Repair,
 )
 from swarmpipe.protocol.session_messages import MAX_REPORTED_NEIGHBOURS, FlowControl, PipelineReport, Wiring
-from swarmpipe.protocol.signing import Signed
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+from swarmpipe.worker.pipeline import hop_inputs
 from swarmpipe.worker.pipeline.effects import Call, Effect, Reply, RunJob
 from swarmpipe.worker.pipeline.exchange import Exchange
 from swarmpipe.worker.pipeline.feeder import Feeder
 from swarmpipe.worker.pipeline.hops import HopLifeCycle
+from swarmpipe.worker.pipeline.rejections import Rejections
 from swarmpipe.worker.pipeline.scheduler import Scheduler
 from swarmpipe.worker.pipeline.state import PipelineState, ReplicaView
 
@@ -37,38 +39,21 @@ class PipelineMachine:
         self.feeder = Feeder(state, self.hops) if state.layout.is_first else None
         self.scheduler.on_result, state.estimate_wait_s = self.hops.handle_job_result, self.scheduler.estimate_wait_s
         state.on_close = [part.handle_closed_hop for part in (self.hops, self.feeder) if part]
-        self._rejection_counts: Counter[int] = Counter()  # by sender id
-        self._rejected_permits: dict[int, Signed] = {}  # until the next report
+        self._rejections = Rejections()
 
     def handle_message(
         self, sender_id: int, public_key: bytes, message: Message, now: float, request: object = None
     ) -> list[Effect]:
         """A Reply effect answers Forward, Repair and GetLoad, and a return the others. An exception is a refusal."""
         self.state.now = now
-        match message:
-            case ForwardSegment():
-                self.hops.handle_forward_segment(sender_id, message)
-            case BackwardSegment():
-                self.hops.streams.handle_gradient_segment(sender_id, message)
-            case ExpectGradient():
-                self.hops.streams.handle_notice(sender_id, message)
-            case GetLoad():
-                return [Reply(request, self.state.create_ack(self.hops.has_free_slot))]
-            case Forward():
-                self.hops.handle_forward(sender_id, public_key, message, request)
-            case Repair():
-                self.hops.handle_repair(sender_id, public_key, message, request)
-            case Backward():
-                self.hops.handle_backward(sender_id, public_key, message)
-            case Abort():
-                self.exchange.handle_abort(sender_id, message)
-            case CheckHop():
-                self.hops.get_open_hop(message.batch_id)
-            case Wiring():
-                self.exchange.handle_wiring(message)
-            case FlowControl() if self.feeder:
-                self.feeder.handle_flow_control(message)
-        return self._advance()
+        try:
+            return self._dispatch_message(sender_id, public_key, message, request)
+        except ProtocolError as error:
+            if isinstance(message, Forward | Backward | Repair):
+                self._keep_false_receipts(sender_id, message)
+            if hop_inputs.may_have_other_settings(self.state.replica, message):
+                raise UnavailableError(f"the sender may have other settings: {error}") from error
+            raise
 
     def handle_rejection(self, sender_id: int, reason: str, now: float) -> list[Effect]:
         """Any handler of this replica has refused a message of sender_id as invalid."""
@@ -94,7 +79,8 @@ class PipelineMachine:
         state.router.recover_successors(now, state.replica.view.step_interval_s)
         state.statistics.sample_utilization(now, state.upload_s)
         self.hops.forget_stale_batches()
-        permits, self._rejected_permits = list(self._rejected_permits.values()), {}
+        refused_ids = self._rejections.list_refused_ids(state.replica.saved_step)
+        permits = list(filter(None, map(self.hops.predecessor_permits.get, refused_ids)))
         return PipelineReport(
             queue_s=state.statistics.queue_time.value,
             busy_s=state.statistics.cpu_time.value and max(state.statistics.cpu_time.value, state.upload_s),
@@ -105,16 +91,54 @@ class PipelineMachine:
             suspect_ids=state.router.list_suspect_ids(state.replica.view.step_interval_s)[:MAX_REPORTED_NEIGHBOURS],
             rejected_permits=permits[:MAX_REPORTED_NEIGHBOURS],
             upload_rate=min(state.replica.get_upload_rate(), 1e15),
+            false_receipts=self._rejections.take_false_receipts(),
         )
+
+    def _dispatch_message(self, sender_id: int, public_key: bytes, message: Message, request: object) -> list[Effect]:
+        is_refused = self._rejections.is_refused(sender_id, self.state.replica.saved_step)
+        match message:
+            case GetLoad() | Forward() | Repair() if is_refused:
+                return [Reply(request, self.state.create_ack(False))]
+            case ForwardSegment() if is_refused:
+                return []
+            case ForwardSegment():
+                self.hops.handle_forward_segment(sender_id, message)
+            case BackwardSegment():
+                self.hops.streams.handle_gradient_segment(sender_id, message)
+            case ExpectGradient():
+                self.hops.streams.handle_notice(sender_id, message)
+            case GetLoad():
+                return [Reply(request, self.state.create_ack(self.hops.has_free_slot))]
+            case Forward():
+                self.hops.handle_forward(sender_id, public_key, message, request)
+            case Repair():
+                self.hops.handle_repair(sender_id, public_key, message, request)
+            case Backward():
+                self.hops.handle_backward(sender_id, public_key, message)
+            case Abort():
+                self.exchange.handle_abort(sender_id, message)
+            case CheckHop():
+                self.hops.get_open_hop(message.batch_id)
+            case Wiring():
+                self.exchange.handle_wiring(message)
+            case FlowControl() if self.feeder:
+                self.feeder.handle_flow_control(message)
+        return self._advance()
+
+    def _keep_false_receipts(self, sender_id: int, message: Forward | Backward | Repair) -> None:
+        """Keep a receipt that proves an offense of its sender. The supervisor verifies the signature."""
+        for part in (message.forward, message.backward) if isinstance(message, Repair) else (message,):
+            signed = part.receipt
+            if signed.signer_id == sender_id and not hop_rules.is_receipt_possible(
+                signed, self.state.config.stage_count
+            ):
+                self._rejections.add_false_receipt(signed)
 
     def _record_rejection(self, sender_id: int, reason: str) -> None:
         """Only counts that are powers of two are logged, so that a peer cannot fill the disk."""
-        self._rejection_counts[sender_id] += 1
-        if (count := self._rejection_counts[sender_id]).bit_count() == 1:
+        if (count := self._rejections.add_rejection(sender_id, self.state.replica.saved_step)).bit_count() == 1:
             self.state.emit("message_rejected", sender_id=sender_id, count=count, reason=reason[:200])
         self.state.router.record_rejection(sender_id)
-        if permit := self.hops.predecessor_permits.get(sender_id):
-            self._rejected_permits[sender_id] = permit
 
     def _advance(self) -> list[Effect]:
         self.exchange.route_hops()

@@ -9,6 +9,7 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.protocol.peer_messages import Abort, ForwardAck
 from swarmpipe.protocol.session_messages import StageView
+from swarmpipe.protocol.signing import Signer
 from swarmpipe.worker.pipeline.effects import Effect, Emit, ReleasePass, Reply, Send
 from swarmpipe.worker.pipeline.open_hop import OpenHop, Phase
 from swarmpipe.worker.pipeline.routing import Router
@@ -21,6 +22,7 @@ class ReplicaView(Protocol):
     config: RunConfig
     layout: StageLayout
     grant_public_key: bytes
+    signer: Signer
     view: StageView
     flagged_ids: frozenset[int]
     commit_times: dict[int, float]

@@ -52,6 +52,7 @@ class Experiment:
     rtt_range_ms: tuple[float, float]
     slow_fraction: float  # of the replicas, which have half the upload rate
     is_busy: bool
+    hop_interval_s: float
     seed: int
 
 
@@ -102,7 +103,8 @@ class Driver:
         if upload_mbps and len(self.contacts) <= experiment.slow_fraction * experiment.replica_count:
             upload_mbps /= 2
         rtt_ms = self.stage.random.uniform(*experiment.rtt_range_ms)
-        return Setup(experiment.config, upload_mbps, experiment.download_mbps, rtt_ms, experiment.is_busy)
+        load = experiment.is_busy, experiment.hop_interval_s
+        return Setup(experiment.config, upload_mbps, experiment.download_mbps, rtt_ms, *load)
 
     def handle_alive(self, connection: Connection, message: Alive) -> None:
         stage, node_id = self.stage, connection.peer.node_id
@@ -214,6 +216,10 @@ class Driver:
                 "mean_cpu_s": _average_fields([report.cpu_s for report in reports], 1),
                 "mean_sent_mb": _average_fields([dict(report.sent_bytes) for report in reports], 1e6),
             }
+            if delays_s := sorted(delay_s for report in reports for delay_s in report.hop_delays_s):
+                summary["hop_delay_s"] = {
+                    f"p{percent}": round(delays_s[(len(delays_s) - 1) * percent // 100], 2) for percent in (50, 99, 100)
+                }
         return summary
 
 

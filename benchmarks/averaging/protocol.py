@@ -26,6 +26,7 @@ class Setup(msgspec.Struct, frozen=True):
     download_mbps: float | None
     rtt_ms: float
     is_busy: bool
+    hop_interval_s: float  # 0: no hop traffic
 
 
 class Alive(msgspec.Struct, frozen=True):
@@ -34,6 +35,12 @@ class Alive(msgspec.Struct, frozen=True):
     update_ids: list[bytes]
     is_reconnected: bool  # the previous one failed, after which a worker would register again
     upload_rate: float
+
+
+class Hop(msgspec.Struct, frozen=True):
+    """One segment of an activation or a gradient. Reply: None."""
+
+    payload: bytes
 
 
 class Depart(msgspec.Struct, frozen=True):
@@ -45,6 +52,7 @@ class Collected(msgspec.Struct, frozen=True):
     update_root: bytes
     cpu_s: dict[str, float]  # cumulative, by kind of work
     sent_bytes: dict[str, int]  # cumulative, by message
+    hop_delays_s: list[float]  # until each Hop of this round was acknowledged
 
 
 class Stop(msgspec.Struct, frozen=True):

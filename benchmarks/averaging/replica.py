@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import random
 import shutil
 import threading
 import time
@@ -18,15 +19,17 @@ from benchmarks.averaging.protocol import (
     Collected,
     Depart,
     Enrol,
+    Hop,
     Setup,
     Stop,
     issue_credentials,
 )
+from swarmpipe.compression.activations import get_nominal_size
 from swarmpipe.compression.tiles import encode_tile
 from swarmpipe.model.hardware import configure_process
 from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.protocol.blobs import Blob
-from swarmpipe.protocol.contact import COORDINATORS, Contact
+from swarmpipe.protocol.contact import COORDINATORS, WORKERS, Contact
 from swarmpipe.protocol.encoding import encode_blob
 from swarmpipe.protocol.session_messages import RoundResult, StageView, TilesMissing
 from swarmpipe.protocol.signing import Signer
@@ -46,6 +49,7 @@ from swarmpipe.worker.work_items import LocalUpdate
 
 ENROL_ATTEMPT_COUNT = 60
 FREEZE_S = 20.0
+HOP_TIMEOUT_S = 30.0
 
 
 def create_update(layout: StageLayout, signer: Signer, sequence: int) -> LocalUpdate:
@@ -67,6 +71,28 @@ def multiply_forever() -> None:
     matrix = np.ones((1024, 1024), np.float32)
     while True:
         matrix @ matrix
+
+
+async def send_hops(context: ReplicaContext, averager: Averager, interval_s: float, delays_s: list[float]) -> None:
+    """Send an activation and a gradient every interval_s, in segments, to aggregators that stand for the neighbours."""
+    config, generator = context.config, random.Random(context.node_id)
+    segment_count = 2 * config.sequence_chunk_count
+    hop = Hop(bytes(sum(get_nominal_size(config, is_gradient=value) for value in (False, True)) // segment_count))
+
+    async def send_segment(contact: Contact) -> None:
+        start_time = time.monotonic()
+        with contextlib.suppress(UnavailableError):  # the neighbour may be one that departs
+            await context.endpoint.call(contact, hop, type(None), HOP_TIMEOUT_S, context.tensor_priority)
+            delays_s.append(time.monotonic() - start_time)
+
+    neighbours: list[Contact] = []
+    while True:
+        await asyncio.sleep(generator.uniform(0, 2) * interval_s / segment_count)
+        if neighbours:
+            context.tasks.spawn(send_segment(generator.choice(neighbours)))
+        elif averager.round:
+            others = [contact for contact in averager.round.plan.aggregators if contact.node_id != context.node_id]
+            neighbours = generator.sample(others, min(len(others), 2 * config.successor_count))
 
 
 async def request_setup(endpoint: Endpoint, coordinator: Contact, port: int) -> Setup:
@@ -107,13 +133,15 @@ async def run_replica(node_id: int, coordinator: Contact, port: int, authority: 
     )
     updates = [create_update(context.layout, context.signer, sequence) for sequence in range(setup.config.local_steps)]
     averager = Averager(context, lambda: updates)
+    hop_delays_s: list[float] = []
 
     async def collect_tiles(result: RoundResult) -> None:
         if averager.round is None or averager.round.plan.round_id != result.round_id:
             return session.send(TilesMissing(result.round_id, []))
         update = await Collector(context, averager.round, result).collect_tiles()
         cpu_s = {**context.compute.cpu_seconds, "event_loop": time.thread_time()}
-        session.send(Collected(result.round_id, update.root, cpu_s, dict(endpoint.sent_bytes)))
+        session.send(Collected(result.round_id, update.root, cpu_s, dict(endpoint.sent_bytes), hop_delays_s.copy()))
+        hop_delays_s.clear()
 
     async def send_heartbeats() -> None:
         is_reconnected = False
@@ -138,6 +166,9 @@ async def run_replica(node_id: int, coordinator: Contact, port: int, authority: 
     endpoint.register(RoundResult, handle_result, COORDINATORS)
     endpoint.register(Depart, lambda *_: exit_process(FREEZE_S), COORDINATORS)
     endpoint.register(Stop, lambda *_: exit_process(0.0), COORDINATORS)
+    endpoint.register(Hop, lambda *_: None, WORKERS)
+    if setup.hop_interval_s:
+        context.tasks.spawn(send_hops(context, averager, setup.hop_interval_s, hop_delays_s))
     if setup.is_busy:
         threading.Thread(target=multiply_forever, daemon=True).start()
     context.tasks.spawn(send_heartbeats())

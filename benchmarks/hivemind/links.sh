@@ -1,7 +1,7 @@
 # Sourced with install_directory and host_count set. Creates the namespaces $prefix1 to $prefix$host_count, at the
-# addresses $subnet.1 and up, and deletes them on exit. Each has a 40 Mbps upload, a 100 ms round trip to the others,
-# and no default route.
-prefix=hivemind$$- subnet=10.210.0 upload_mbps=40 one_way_delay_ms=50
+# addresses $subnet.1 and up, and deletes them on exit. Each has an upload of upload_mbps (40), a 100 ms round trip to the
+# others, and no default route.
+prefix=hivemind$$- subnet=10.210.0 upload_mbps=${upload_mbps:-40} one_way_delay_ms=50
 delay_line_core=$("$install_directory/bin/python" -c 'import os; print(sorted(os.sched_getaffinity(0))[:16][-1])')
 
 delete_namespaces() {

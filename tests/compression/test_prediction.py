@@ -70,7 +70,7 @@ def test_segments_and_audit_windows_start_a_context(sequence_length, expected):
     assert not measure_tensor_excess(config, chunks[expected:], values[rows], is_gradient=False).any()
 
 
-@pytest.mark.parametrize(("width", "expected"), [(256, "285cc5fd1598ed1e"), (48, "3910ff25cb42258c")])
+@pytest.mark.parametrize(("width", "expected"), [(256, "30d81588b02de4e3"), (48, "4d2de4bcb3aab36f")])
 def test_encoding_and_decoding_are_identical_on_every_machine(width, expected):
     integers = np.frombuffer(blake3(b"rows").digest(CONTEXT_ROWS * width), np.int8).reshape(-1, width).cumsum(0)
     values = integers.astype(np.float32) / np.float32(77)

@@ -3,7 +3,7 @@
 1. A Hadamard rotation, seeded by the data, spreads outlier channels and makes each row nearly Gaussian.
 2. Each row is predicted as a sparse weighted sum of the earlier rows in its group of context_rows.
 3. The residual is rounded to uniform steps with subtractive dither, which never clips and has no bias.
-4. A range coder takes the integers to their entropy.
+4. A table-based ANS coder takes the integers to their entropy.
 
 Independent Gaussian rows take about `bits` bits a value, at an SNR of 6.02 * bits - 1.53 dB. Similar rows and uneven
 gradient rows take fewer. Every result is bit-identical on every CPU. native/predictive_codec.h defines the byte layout,

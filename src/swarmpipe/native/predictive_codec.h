@@ -1,18 +1,18 @@
 /* The predictive tensor format; compression/variable_rate.py describes the method. Its rotation, steps and cells are
    those of variable_codec.h.
 
-   A chunk is a little-endian PredictiveHeader and, unless its exponent is 0, one stream of range_coder.h. For each row
+   A chunk is a little-endian PredictiveHeader and, unless its exponent is 0, one stream of ans_coder.h. For each row
    that holds, in order: the change of its stored step and of its model, its reference count, the model that scales
    the weights, each reference's index and weight, and its codes. */
 #pragma once
-#include "range_coder.h"
+#include "ans_coder.h"
 #include "reference_search.h"
 #include "variable_codec.h"
 
 #define WEIGHT_STEP 6.0f /* in deviations of the residual, along a reference */
 #define MAX_WEIGHT_CODE 8191
 #define MAX_RESIDUAL 0x1p18f /* in steps; a row of up to 65,536 columns cannot exceed it */
-#define MAX_ROW_SYMBOL_COUNT ((4 + MAX_REFERENCE_COUNT) * (MAX_INTEGER_BITS + 3)) /* apart from its codes */
+#define MAX_ROW_HEADER_SIZE (6 * (4 + MAX_REFERENCE_COUNT))
 
 typedef struct __attribute__((packed)) {
     uint16_t seed; /* the same in all chunks of a context */
@@ -27,14 +27,17 @@ typedef struct {
 
 typedef struct {
     VariableCodec variable;
-    ReferenceSearch search; /* of the encoder, as is intervals */
-    Interval *intervals;
+    ReferenceSearch search; /* of the encoder, as is symbols */
+    uint16_t *symbols;      /* [CHUNK_ROWS][width] */
     float *context;       /* [context_rows][width]: the decoded rows, each in units of its step */
     float *inverse_norms; /* [context_rows] */
     float *dithers;       /* [width] */
 } PredictiveCodec;
 
-INLINE Size count_chunk_symbols(Size width) { return CHUNK_ROWS * (2 * width + MAX_ROW_SYMBOL_COUNT); }
+/* Includes the header, the states and the padding. */
+INLINE Size get_max_predictive_size(Size width) {
+    return 64 + CHUNK_ROWS * (width * (STATE_BITS + MAX_LOW_BITS) / 8 + MAX_ROW_HEADER_SIZE);
+}
 
 /* A weight scales a unit vector, so a chain of references cannot grow without bound. */
 INLINE float get_weight_step(PredictiveCodec predictive, int weight_model, int index) {
@@ -97,11 +100,11 @@ INLINE void quantize_row(PredictiveCodec predictive, const float *record, uint16
     }
     for (Size column = 0; column < codec.width; column++)
         codec.codes[column] = rintf(residual[column] - predictive.dithers[column]);
-    row->model = widen_gaussian_model(find_gaussian_model(get_mean_square(residual, codec.width)), magnitude + 1);
+    row->model = widen_gaussian_model(find_gaussian_model(get_mean_square(residual, codec.width)), magnitude);
     complete_row(predictive, row_index);
 }
 
-INLINE void write_row_header(RangeWriter *writer, const RowHeader *row, int previous_model, int row_index) {
+INLINE void write_row_header(StreamWriter *writer, const RowHeader *row, int previous_model, int row_index) {
     write_signed_integer(writer, row->model - previous_model, 1);
     write_integer(writer, row->count, 1);
     if (row->count) write_signed_integer(writer, row->weight_model - row->model, 0);
@@ -112,7 +115,7 @@ INLINE void write_row_header(RangeWriter *writer, const RowHeader *row, int prev
 }
 
 /* row holds the previous row's model. Returns false if a field is out of range. */
-INLINE bool read_row_header(RangeReader *reader, RowHeader *row, int row_index) {
+INLINE bool read_row_header(StreamReader *reader, RowHeader *row, int row_index) {
     row->model += read_signed_integer(reader, 1);
     row->count = read_integer(reader, 1);
     row->weight_model = row->model + (row->count ? read_signed_integer(reader, 0) : 0);
@@ -147,7 +150,7 @@ DISPATCHED Size encode_predictive_chunk(PredictiveCodec predictive, const float 
         for (Size column = 0; column < codec.width; column++) codec.records[index * codec.width + column] *= inverse;
     }
     add_search_chunk(predictive.search, codec.records + codec.width, start);
-    RangeWriter writer = {predictive.intervals, 0};
+    StreamWriter writer = {.data = chunk + sizeof header, .symbols = predictive.symbols};
     RowHeader row = {0};
     for (int index = 1; index < RECORD_COUNT; index++) {
         int row_index = start + index - 1, previous_model = row.model;
@@ -155,11 +158,9 @@ DISPATCHED Size encode_predictive_chunk(PredictiveCodec predictive, const float 
         quantize_row(predictive, codec.records + index * codec.width, header.seed, row_index, &row);
         write_signed_integer(&writer, stored_steps[index] - stored_steps[index - 1], 1);
         write_row_header(&writer, &row, previous_model, row_index);
-        write_gaussian_codes(&writer, row.model, codec.codes, predictive.dithers, (int32_t *)codec.scratch, codec.width);
+        write_gaussian_codes(&writer, row.model, codec.codes, predictive.dithers, codec.width);
     }
-    uint8_t *end = predictive.variable.bytes + 2 * writer.count + STATES_SIZE, *stream = finish_stream(writer, end);
-    memcpy(chunk + sizeof header, stream, end - stream);
-    return sizeof header + (end - stream);
+    return sizeof header + finish_stream(writer);
 }
 
 /* Fills variable.decoded and `cells` as decode_records does, or returns false if the chunk is malformed. On entry,
@@ -179,8 +180,9 @@ INLINE bool decode_context_rows(PredictiveCodec predictive, const uint8_t *chunk
         clear_chunk(predictive, position * CHUNK_ROWS);
         return size == sizeof header;
     }
-    if (size < (Size)sizeof header + STATES_SIZE) return false;
-    RangeReader reader = create_range_reader(chunk + sizeof header, size - sizeof header);
+    if (size == sizeof header || size > get_max_predictive_size(codec.width) || !chunk[size - 1]) return false;
+    uint8_t *stream = memcpy(predictive.variable.bytes + STREAM_PADDING, chunk + sizeof header, size - sizeof header);
+    StreamReader reader = create_stream_reader(stream, size - sizeof header);
     RowHeader row = {0};
     for (int index = 1; index < RECORD_COUNT; index++) {
         int row_index = position * CHUNK_ROWS + index - 1;
@@ -213,14 +215,15 @@ static const char *process_predictive_chunks(Action action, const Array *arrays,
                                              bool is_gradient) {
     Array values = arrays[0];
     int64_t *offsets = arrays[2].data;
-    Size width = values.column_count, symbol_count = count_chunk_symbols(width);
-    const char *error = check_chunk_arrays(action, arrays, sizeof(PredictiveHeader) + STATES_SIZE + 2 * symbol_count, step_ratio);
+    Size width = values.column_count, max_size = get_max_predictive_size(width);
+    const char *error = check_chunk_arrays(action, arrays, max_size, step_ratio);
     if (error) return error;
     REQUIRE(context_rows > 0 && context_rows <= MAX_CONTEXT_ROWS && context_rows % CHUNK_ROWS == 0 && width <= 65536);
     REQUIRE(action != ENCODE || step_ratio >= 0x1p-6f);
     Size shared_count = width * (CODEC_ROW_COUNT + RECORD_COUNT + 1 + context_rows) + context_rows;
     Size search_count = count_search_floats(width, context_rows);
-    void *allocation = malloc(64 + STATES_SIZE + 4 * shared_count + (action == ENCODE ? 4 * search_count + 6 * symbol_count : 0));
+    Size extra_size = action == ENCODE ? 4 * search_count + 2 * CHUNK_ROWS * width : max_size + 2 * STREAM_PADDING;
+    void *allocation = malloc(64 + 4 * shared_count + extra_size);
     REQUIRE(allocation != NULL);
     float *buffer = align_allocation(allocation), *decoded = buffer + CODEC_ROW_COUNT * width;
     PredictiveCodec predictive = {{create_codec(width, 0, buffer), is_gradient, step_ratio, decoded}};
@@ -230,8 +233,9 @@ static const char *process_predictive_chunks(Action action, const Array *arrays,
     predictive.inverse_norms = predictive.context + context_rows * width;
     if (action == ENCODE) {
         predictive.search = create_reference_search(width, context_rows, buffer + shared_count);
-        predictive.intervals = (Interval *)(buffer + shared_count + search_count);
-        predictive.variable.bytes = (uint8_t *)(predictive.intervals + symbol_count);
+        predictive.symbols = (uint16_t *)(buffer + shared_count + search_count);
+    } else {
+        predictive.variable.bytes = (uint8_t *)(buffer + shared_count);
     }
     bool is_valid = true;
     VariableHeader cells = {0};

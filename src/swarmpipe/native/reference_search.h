@@ -9,14 +9,15 @@
 #define MAX_REFERENCE_COUNT 64
 #define NOISE_VARIANCE (1.0f / 12)
 #define GRAM_RIDGE 0x1p-16f /* of a squared norm; it exceeds the rounding errors of the factorization */
+#define STRIDE_PADDING 16
 #define WEIGHT_COST_BITS 5  /* of a reference, beyond its index */
 
 typedef struct {
-    Size width, row_count;
+    Size width, stride; /* stride exceeds the row count, so that a column does not map to one cache set */
     float *panels;  /* [row_count / CHUNK_ROWS][width][CHUNK_ROWS]: each chunk, transposed */
-    float *gram;    /* [row_count][row_count] */
+    float *gram;    /* [row_count][stride] */
     float *norms;   /* [row_count]: the diagonal, with the noise that the receiver's copy has */
-    float *factors; /* [MAX_REFERENCE_COUNT + 2][row_count]: rows of the Cholesky factor, then scratch */
+    float *factors; /* [MAX_REFERENCE_COUNT + 2][stride]: rows of the Cholesky factor, then scratch */
 } ReferenceSearch;
 
 typedef struct {
@@ -27,12 +28,13 @@ typedef struct {
 } References;
 
 INLINE Size count_search_floats(Size width, Size row_count) {
-    return row_count * (width + row_count + MAX_REFERENCE_COUNT + 3);
+    return row_count * width + (row_count + MAX_REFERENCE_COUNT + 3) * (row_count + STRIDE_PADDING);
 }
 
 INLINE ReferenceSearch create_reference_search(Size width, Size row_count, float *buffer) {
-    float *gram = buffer + row_count * width, *norms = gram + row_count * row_count;
-    return (ReferenceSearch){width, row_count, buffer, gram, norms, norms + row_count};
+    Size stride = row_count + STRIDE_PADDING;
+    float *gram = buffer + row_count * width, *norms = gram + row_count * stride;
+    return (ReferenceSearch){width, stride, buffer, gram, norms, norms + stride};
 }
 
 INLINE int count_index_bits(int row_index) { return row_index > 1 ? 32 - __builtin_clz(row_index - 1) : 0; }
@@ -49,7 +51,7 @@ INLINE void multiply_panel(const float *rows, const float *panel, Size width, fl
 
 /* Extends the Gram matrix by rows[CHUNK_ROWS][width], which get the indices from `start` on. */
 INLINE void add_search_chunk(ReferenceSearch search, const float *rows, int start) {
-    Size width = search.width, stride = search.row_count;
+    Size width = search.width, stride = search.stride;
     float *panel = search.panels + start * width;
     for (Size column = 0; column < width; column++)
         for (int row = 0; row < CHUNK_ROWS; row++) panel[column * CHUNK_ROWS + row] = rows[row * width + column];
@@ -76,7 +78,7 @@ INLINE int find_best_candidate(const float *products, const float *norms, int co
 
 /* Adds references while each saves more bits than it costs. */
 INLINE void select_references(ReferenceSearch search, int row_index, References *references) {
-    Size stride = search.row_count;
+    Size stride = search.stride;
     int count = round_up(row_index, 16); /* the padding has infinite norms */
     float *restrict products = search.factors + MAX_REFERENCE_COUNT * stride, *restrict norms = products + stride;
     for (int index = 0; index < count; index++) {
@@ -110,7 +112,7 @@ INLINE void select_references(ReferenceSearch search, int row_index, References 
 
 /* Returns the least-squares weight of reference `rank`, given the weights of the later references. */
 INLINE float solve_weight(ReferenceSearch search, const References *references, const float *weights, int rank) {
-    const float *factor = search.factors + rank * search.row_count;
+    const float *factor = search.factors + rank * search.stride;
     float projection = references->projections[rank];
     for (int later = rank + 1; later < references->count; later++)
         projection -= factor[references->indices[later]] * weights[later];

@@ -28,6 +28,15 @@ INITIAL_RATE_ESTIMATE = 5e6
 MIN_RATE_ESTIMATE = 1e5
 # Averaging can fill the uplink for minutes, and these would time out behind it; journal/real-20b-swarm.md.
 SHARING_PRIORITIES = (Priority.URGENT_FETCH, Priority.BULK)
+SHARE = 1 / 2
+BULK_SHARE_OF_AVERAGING = 1 / 8  # a step waits for averaging, and not for audits or joiners; journal/save-time.md
+
+
+def get_share(sharing_priority: int, higher_priority: int) -> float:
+    """Return the bytes that a waiting frame of SHARING_PRIORITIES may send for each byte of higher_priority."""
+    return (
+        BULK_SHARE_OF_AVERAGING if (sharing_priority, higher_priority) == (Priority.BULK, Priority.AVERAGING) else SHARE
+    )
 
 
 class Outbox:
@@ -76,7 +85,7 @@ class Scheduler:
         self._link = link
         self._queues: list[deque[Frame]] = [deque() for _ in Priority]
         self._free_at = 0.0
-        self._credits = dict.fromkeys(SHARING_PRIORITIES, 0)
+        self._credits = dict.fromkeys(SHARING_PRIORITIES, 0.0)
         self._timer: asyncio.TimerHandle | None = None
         self._wake_at = 0.0
         self._rate_estimate = INITIAL_RATE_ESTIMATE
@@ -218,7 +227,7 @@ class Scheduler:
                 self._queues[priority] = deque(frame for frame in self._queues[priority] if frame.outbox is not outbox)
 
     def _select_frame(self) -> Frame | None:
-        """Strict priority, except that SHARING_PRIORITIES get one byte for every two of the others but CONTROL."""
+        """Strict priority, except that SHARING_PRIORITIES get a share of all bytes but those of CONTROL."""
         while True:
             control, urgent_tensor, averaging, fetch, tensor, bulk, idle = self._queues
             queue = (
@@ -271,9 +280,9 @@ class Scheduler:
             self._free_at += get_wire_size(byte_count) / rate
         for sharing, credit in self._credits.items():
             if priority == sharing:
-                self._credits[sharing] = max(credit - 2 * byte_count, -2 * max(byte_count, MAX_FRAGMENT_BYTES))
+                self._credits[sharing] = max(credit - byte_count, -max(byte_count, MAX_FRAGMENT_BYTES))
             elif Priority.CONTROL < priority < sharing and self._queues[sharing]:
-                self._credits[sharing] += byte_count
+                self._credits[sharing] += get_share(sharing, priority) * byte_count
 
     def _write_records(self, outbox: Outbox, ciphertext: bytes) -> None:
         self.written_bytes += len(ciphertext)

@@ -14,6 +14,8 @@ from swarmpipe.testbed.node.shaper import LinkSettings
 from swarmpipe.testbed.plan import Plan
 from swarmpipe.testbed.scenario import Scenario
 from swarmpipe.testbed.simulation.network import Interface
+from swarmpipe.testbed.simulation.scheduler import Scheduler
+from swarmpipe.testbed.simulation.uplink import SharedUplink, Uplink
 from swarmpipe.transport.link import convert_mbps
 
 
@@ -30,7 +32,7 @@ class ThreadMeter:
 METER_DEFAULTS = compute.CostMeter
 
 
-def create_interfaces(plan: Plan) -> dict[str, Interface]:
+def create_interfaces(plan: Plan, scheduler: Scheduler) -> dict[str, Interface]:
     """Return each node's link by name. The nodes of one host share an address."""
     scenario, interfaces = plan.scenario, {}
     link = EmulatedLink(LinkSettings("", None, None, 0.0, is_lab=False), scenario) if scenario.emulation else None
@@ -39,6 +41,7 @@ def create_interfaces(plan: Plan) -> dict[str, Interface]:
         host_index = host_indices.setdefault(node.host_id, len(host_indices) + 1)
         interfaces[name] = Interface(
             address=f"10.{host_index >> 8}.{host_index & 255}.1",
+            uplink=SharedUplink(scheduler) if link else Uplink(scheduler),
             round_trip_s=node.rtt_ms / 1000 / scenario.time_scale,
             upload_rate=scenario.time_scale * (convert_mbps(node.upload_mbps) or math.inf),
             tensor_weight=link.tensor_weight if link else 1.0,

@@ -3,9 +3,10 @@
 import asyncio
 import contextlib
 import inspect
+import math
 from collections import Counter, deque
 from collections.abc import Callable, Collection, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any, cast
 
 import msgspec
@@ -14,6 +15,7 @@ from swarmpipe.protocol.contact import Contact, Role
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.testbed.simulation.scheduler import Machine, Scheduler
+from swarmpipe.testbed.simulation.uplink import Uplink
 from swarmpipe.transport.certificates import ANONYMOUS_PEER, Credentials, Peer
 from swarmpipe.transport.connection import DEAD_SWEEP_COUNT, DEFAULT_MAX_FRAME_BYTES, STALE_SWEEP_COUNT
 from swarmpipe.transport.errors import CallTimeoutError, RefusedError
@@ -39,18 +41,11 @@ class Interface:
     """A machine's link. A pair's round trip is the mean of the two."""
 
     address: str
+    uplink: Uplink
     round_trip_s: float
     upload_rate: float  # bytes a second
     tensor_weight: float = 1.0  # as in transport.link.Link
     count_extra_bytes: Callable[[Any], float] | None = None  # of a message, in the emulated model
-    idle_times: list[float] = field(default_factory=lambda: [0.0] * PRIORITY_COUNT)  # of each priority's queue
-
-    def reserve_uplink(self, now: float, priority: int, duration_s: float) -> float:
-        """Return when the frame has left. It also delays the frames that are queued later at a lower priority."""
-        times = self.idle_times
-        for index in range(priority, PRIORITY_COUNT):
-            times[index] = max(times[index], now) + duration_s
-        return times[priority]
 
 
 class Network:
@@ -145,11 +140,18 @@ class SimulatedConnection:
         if self.is_closed or len(body) > DEFAULT_MAX_FRAME_BYTES:
             raise UnavailableError(f"cannot send {name} to {self}")
         local.network.message_counts[name] += 1
-        if local.interface.idle_times[priority] < local.scheduler.now + timeout_s:  # otherwise it is cancelled
+        if local.interface.uplink.get_backlog_s(priority) < timeout_s:  # otherwise it is cancelled
             duration_s = local.count_frame(name, message, body)
-            self._transmit(priority, duration_s, self.other._receive_request, name, body, future)
+            self._transmit(priority, duration_s, self.other._receive_request, name, body, future, timeout_s=timeout_s)
 
-    def _transmit(self, priority: int, duration_s: float, receive: Callable[..., None], *arguments: Any) -> None:
+    def _transmit(
+        self,
+        priority: int,
+        duration_s: float,
+        receive: Callable[..., None],
+        *arguments: Any,
+        timeout_s: float = math.inf,
+    ) -> None:
         network, scheduler = self.local.network, self.local.scheduler
         now, sample = scheduler.now, scheduler.random.random
         if network.reset_rate and sample() < network.reset_rate:
@@ -159,9 +161,15 @@ class SimulatedConnection:
         if network.delay_spike_rate and sample() < network.delay_spike_rate:
             end_time = now + sample() * MAX_DELAY_SPIKE_S
             self._departure_times = [max(time, end_time) for time in self._departure_times]
-        departure_time = self.local.interface.reserve_uplink(now, priority, duration_s)
-        departure_time = self._departure_times[priority] = max(departure_time, self._departure_times[priority] + 1e-7)
-        scheduler.environment.call_later(departure_time + self.delay_s - now, self._deliver_frame, receive, arguments)
+
+        def depart(departure_time: float) -> None:
+            departure_time = self._departure_times[priority] = max(
+                departure_time, self._departure_times[priority] + 1e-7
+            )
+            delay_s = departure_time + self.delay_s - scheduler.now
+            scheduler.environment.call_later(delay_s, self._deliver_frame, receive, arguments)
+
+        self.local.interface.uplink.submit_frame(priority, duration_s, depart, now + timeout_s)
 
     def _deliver_frame(self, receive: Callable[..., None], arguments: tuple[Any, ...]) -> None:
         if self._unacknowledged or not self._try_delivery(receive, arguments):
@@ -328,7 +336,7 @@ class SimulatedEndpoint:
         return self.interface.upload_rate / self.interface.tensor_weight
 
     def get_upload_backlog_s(self, priority: Priority = Priority.TENSOR) -> float:
-        return max(0.0, self.interface.idle_times[priority] - self.scheduler.now)
+        return self.interface.uplink.get_backlog_s(priority)
 
     def get_connection(self, node_id: int) -> SimulatedConnection | None:
         for connection in reversed(self._connections.get(node_id, ())):

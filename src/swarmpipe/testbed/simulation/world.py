@@ -18,6 +18,7 @@ from swarmpipe.testbed.simulation.log import ModelLog
 from swarmpipe.testbed.simulation.network import Interface, Network
 from swarmpipe.testbed.simulation.scheduler import Machine, Process, Scheduler
 from swarmpipe.testbed.simulation.settings import SimulationSettings
+from swarmpipe.testbed.simulation.uplink import Uplink
 from swarmpipe.worker.process import Worker
 
 RESTART_DELAY_S = 2.0  # of the service manager
@@ -99,9 +100,11 @@ class World:
         self._run_node = run_node
         self._admin_injector = PhaseInjector(directory, ADMIN_NAME, self.reach_phase)
         self.network.interfaces[self.scheduler.environment.machine] = Interface(
-            address="10.0.0.1", round_trip_s=0.002, upload_rate=math.inf
+            address="10.0.0.1", uplink=Uplink(self.scheduler), round_trip_s=0.002, upload_rate=math.inf
         )
-        self.network.interfaces |= {self.machines[name]: item for name, item in create_interfaces(self.plan).items()}
+        self.network.interfaces |= {
+            self.machines[name]: item for name, item in create_interfaces(self.plan, self.scheduler).items()
+        }
 
     def get_machine(self) -> NodeMachine:
         return self.machines[self.scheduler.current.machine.name]

@@ -1,0 +1,83 @@
+"""Two models of a machine's uplink. Both call depart with the time at which a frame has left."""
+
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from swarmpipe.testbed.simulation.scheduler import Callback, Scheduler
+from swarmpipe.transport.frames import PRIORITY_COUNT, Priority
+from swarmpipe.transport.scheduler import SHARING_PRIORITIES, get_share
+
+MIN_REMAINING_S = 1e-9
+
+
+class Uplink:
+    """A frame's departure is fixed when it is queued, so it delays only the frames that are queued later."""
+
+    def __init__(self, scheduler: Scheduler) -> None:
+        self._scheduler = scheduler
+        self._idle_times = [0.0] * PRIORITY_COUNT  # of each priority's queue
+
+    def get_backlog_s(self, priority: int) -> float:
+        return max(0.0, self._idle_times[priority] - self._scheduler.now)
+
+    def submit_frame(self, priority: int, duration_s: float, depart: Callable[[float], None], deadline: float) -> None:
+        now, times = self._scheduler.now, self._idle_times
+        for index in range(priority, PRIORITY_COUNT):
+            times[index] = max(times[index], now) + duration_s
+        depart(times[priority])
+
+
+@dataclass(slots=True)
+class QueuedFrame:
+    remaining_s: float
+    depart: Callable[[float], None]
+    deadline: float  # of its call, which then cancels it
+
+
+class SharedUplink(Uplink):
+    """A fluid model of transport.scheduler: frames preempt each other, and some priorities get a share.
+
+    An emulated tile occupies the uplink for many seconds, so this decides the duration of a round.
+    """
+
+    def __init__(self, scheduler: Scheduler) -> None:
+        super().__init__(scheduler)
+        self._queues: list[deque[QueuedFrame]] = [deque() for _ in Priority]
+        self._rates: dict[int, float] = {}  # the fraction of the uplink, by priority
+        self._update_time = 0.0
+        self._timer: Callback | None = None
+
+    def get_backlog_s(self, priority: int) -> float:
+        self._advance_frames()
+        return sum(frame.remaining_s for queue in self._queues[: priority + 1] for frame in queue)
+
+    def submit_frame(self, priority: int, duration_s: float, depart: Callable[[float], None], deadline: float) -> None:
+        if priority == Priority.CONTROL:
+            return super().submit_frame(priority, duration_s, depart, deadline)
+        self._queues[priority].append(QueuedFrame(duration_s, depart, deadline))
+        return self._update_rates() if len(self._queues[priority]) == 1 else None
+
+    def _advance_frames(self) -> None:
+        elapsed_s, self._update_time = self._scheduler.now - self._update_time, self._scheduler.now
+        for priority, rate in self._rates.items():
+            self._queues[priority][0].remaining_s -= rate * elapsed_s
+
+    def _update_rates(self) -> None:
+        self._advance_frames()
+        now = self._scheduler.now
+        weights: dict[int, float] = {}
+        for priority, queue in enumerate(self._queues):
+            while queue and min(queue[0].remaining_s, queue[0].deadline - now) <= MIN_REMAINING_S:
+                if (frame := queue.popleft()).remaining_s <= MIN_REMAINING_S:
+                    frame.depart(now)
+            if queue and not weights:
+                weights[priority] = 1.0
+            elif queue and priority in SHARING_PRIORITIES:
+                weights[priority] = sum(weight * get_share(priority, other) for other, weight in weights.items())
+        self._rates = {priority: weight / sum(weights.values()) for priority, weight in weights.items()}
+        if self._timer:
+            self._timer.cancel()
+        heads = [(self._queues[priority][0], rate) for priority, rate in self._rates.items()]
+        if delays := [min(frame.remaining_s / rate, frame.deadline - now) for frame, rate in heads]:
+            self._timer = self._scheduler.environment.call_later(min(delays), self._update_rates)

@@ -29,14 +29,12 @@ MIN_RATE_ESTIMATE = 1e5
 # Averaging can fill the uplink for minutes, and these would time out behind it; journal/real-20b-swarm.md.
 SHARING_PRIORITIES = (Priority.URGENT_FETCH, Priority.BULK)
 SHARE = 1 / 2
-BULK_SHARE_OF_AVERAGING = 1 / 8  # a step waits for averaging, and not for audits or joiners; journal/save-time.md
+BULK_SHARE_DURING_AVERAGING = 1 / 16  # a step waits for averaging, and not for audits or joiners; journal/save-time.md
 
 
-def get_share(sharing_priority: int, higher_priority: int) -> float:
-    """Return the bytes that a waiting frame of SHARING_PRIORITIES may send for each byte of higher_priority."""
-    return (
-        BULK_SHARE_OF_AVERAGING if (sharing_priority, higher_priority) == (Priority.BULK, Priority.AVERAGING) else SHARE
-    )
+def get_share(priority: int, is_averaging: bool) -> float:
+    """Return the bytes that a waiting frame of SHARING_PRIORITIES may send for each byte of a higher priority."""
+    return BULK_SHARE_DURING_AVERAGING if is_averaging and priority == Priority.BULK else SHARE
 
 
 class Outbox:
@@ -282,7 +280,7 @@ class Scheduler:
             if priority == sharing:
                 self._credits[sharing] = max(credit - byte_count, -max(byte_count, MAX_FRAGMENT_BYTES))
             elif Priority.CONTROL < priority < sharing and self._queues[sharing]:
-                self._credits[sharing] += get_share(sharing, priority) * byte_count
+                self._credits[sharing] += get_share(sharing, bool(self._queues[Priority.AVERAGING])) * byte_count
 
     def _write_records(self, outbox: Outbox, ciphertext: bytes) -> None:
         self.written_bytes += len(ciphertext)

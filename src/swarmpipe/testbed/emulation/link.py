@@ -33,9 +33,13 @@ class EmulatedLink(ShapedLink):
         )
         self._config = config = scenario.create_run_config()
         shape = scenario.emulation.create_config(config.stage_count)
-        emulated = msgspec.structs.replace(shape, **{key: getattr(config, key) for key in _list_bit_settings()})
-        self.tensor_weight = _get_hop_size(emulated) / _get_hop_size(config)
-        self._tile_weight = _get_round_size(emulated) / _get_round_size(config)
+        self._emulated = msgspec.structs.replace(shape, **{key: getattr(config, key) for key in _list_bit_settings()})
+        self.tensor_weight = _get_hop_size(self._emulated) / _get_hop_size(config)
+        self.set_stage(1)
+
+    def set_stage(self, stage_index: int) -> None:
+        """An end stage of a large preset trades a block for its vocabulary matrix, and one of a small preset cannot."""
+        self._tile_weight = _get_round_size(self._emulated, stage_index) / _get_round_size(self._config, stage_index)
 
     def set_upload_mbps(self, value: float | None) -> None:
         super().set_upload_mbps(value and self._time_scale * value)
@@ -47,11 +51,11 @@ class EmulatedLink(ShapedLink):
         if message_type is None or self.upload_rate is None:
             return 1.0
         try:
-            return 1 + self._count_extra_bytes(decode(body, message_type)) / len(body)
+            return 1 + self.count_extra_bytes(decode(body, message_type)) / len(body)
         except ProtocolError:
             return 1.0
 
-    def _count_extra_bytes(self, message: msgspec.Struct) -> float:
+    def count_extra_bytes(self, message: msgspec.Struct) -> float:
         if isinstance(message, Chunks):
             with contextlib.suppress(ProtocolError):
                 decode_tensor(self._config, message.chunks)
@@ -65,13 +69,13 @@ class EmulatedLink(ShapedLink):
             elif name in PARAMETER_FIELDS:
                 byte_count += (self._tile_weight - 1) * len(value)
             elif isinstance(value, Message):
-                byte_count += self._count_extra_bytes(value)
+                byte_count += self.count_extra_bytes(value)
         return byte_count
 
     def _count_extra_chunk_bytes(self, chunk: bytes) -> float:
         """A blob does not name its format, so the decoder that accepts a chunk identifies it."""
         with contextlib.suppress(ProtocolError):
-            return self._count_extra_bytes(decode(chunk, AggregateInput))
+            return self.count_extra_bytes(decode(chunk, AggregateInput))
         with contextlib.suppress(ProtocolError):
             decode(chunk, list[object])  # any other record
             return 0.0
@@ -100,7 +104,7 @@ def _get_hop_size(config: RunConfig) -> int:
     return get_nominal_size(config, is_gradient=False) + get_nominal_size(config, is_gradient=True)
 
 
-def _get_round_size(config: RunConfig) -> int:
-    """Return the bytes that a replica of a middle stage uploads to average one step."""
-    layout = create_layout(config, 1)
+def _get_round_size(config: RunConfig, stage_index: int) -> int:
+    """Return the bytes that a replica uploads to average one step."""
+    layout = create_layout(config, stage_index)
     return get_quantized_size(layout, config.contribution_bits) + get_quantized_size(layout, config.published_bits)

@@ -98,19 +98,19 @@ async def run_node(directory: Path, plan: Plan, launch: NodeLaunch) -> None:
                 precision=restrict_kernels(node.kernels),
                 is_verbose=True,
             )
-            process = create_worker_class(plan, node.name, injector)(settings, node_link)
+            process = create_worker_class(plan, node.name, injector, link)(settings, node_link)
             loop.add_signal_handler(signal.SIGTERM, process.leave, True)
         signal.pthread_sigmask(signal.SIG_SETMASK, ())
         await process.run()
 
 
-def create_worker_class(plan: Plan, name: str, injector: Injector) -> type[Worker]:
+def create_worker_class(plan: Plan, name: str, injector: Injector, link: ShapedLink | None) -> type[Worker]:
     node = plan.nodes[name]
     worker_class = Worker
     if plan.scenario.emulation:
-        worker_class = create_slow_worker_class(create_emulated_thread_class(plan.scenario, node.slowdown))
+        worker_class = create_slow_worker_class(create_emulated_thread_class(plan.scenario, node.slowdown), link)
     elif node.slowdown != 1:
-        worker_class = create_slow_worker_class(create_slow_thread_class(node.slowdown))
+        worker_class = create_slow_worker_class(create_slow_thread_class(node.slowdown), link)
     if (cheat := node.cheat) is None:
         return worker_class
 
@@ -153,9 +153,14 @@ def create_slow_thread_class(slowdown: float) -> type[ComputeThread]:
     return SlowComputeThread
 
 
-def create_slow_worker_class(thread_class: type[ComputeThread]) -> type[Worker]:
+def create_slow_worker_class(thread_class: type[ComputeThread], link: ShapedLink | None) -> type[Worker]:
     class SlowReplica(Replica):
         compute_class = thread_class
+
+        async def run(self) -> None:
+            if isinstance(link, EmulatedLink):
+                link.set_stage(self.context.stage_index)
+            await super().run()
 
     class SlowWorker(Worker):
         replica_class = SlowReplica

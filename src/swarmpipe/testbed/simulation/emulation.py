@@ -35,17 +35,17 @@ METER_DEFAULTS = compute.CostMeter
 def create_interfaces(plan: Plan, scheduler: Scheduler) -> dict[str, Interface]:
     """Return each node's link by name. The nodes of one host share an address."""
     scenario, interfaces = plan.scenario, {}
-    link = EmulatedLink(LinkSettings("", None, None, 0.0, is_lab=False), scenario) if scenario.emulation else None
     host_indices: dict[str, int] = {}
     for name, node in plan.nodes.items():
         host_index = host_indices.setdefault(node.host_id, len(host_indices) + 1)
+        link = EmulatedLink(LinkSettings("", None, None, 0.0, is_lab=False), scenario) if scenario.emulation else None
         interfaces[name] = Interface(
             address=f"10.{host_index >> 8}.{host_index & 255}.1",
             uplink=SharedUplink(scheduler) if link else Uplink(scheduler),
             round_trip_s=node.rtt_ms / 1000 / scenario.time_scale,
             upload_rate=scenario.time_scale * (convert_mbps(node.upload_mbps) or math.inf),
             tensor_weight=link.tensor_weight if link else 1.0,
-            count_extra_bytes=link._count_extra_bytes if link else None,
+            link=link,
         )
     return interfaces
 

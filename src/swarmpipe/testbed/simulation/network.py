@@ -14,6 +14,7 @@ import msgspec
 from swarmpipe.protocol.contact import Contact, Role
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+from swarmpipe.testbed.emulation.link import EmulatedLink
 from swarmpipe.testbed.simulation.scheduler import Machine, Scheduler
 from swarmpipe.testbed.simulation.uplink import Uplink
 from swarmpipe.transport.certificates import ANONYMOUS_PEER, Credentials, Peer
@@ -45,7 +46,7 @@ class Interface:
     round_trip_s: float
     upload_rate: float  # bytes a second
     tensor_weight: float = 1.0  # as in transport.link.Link
-    count_extra_bytes: Callable[[Any], float] | None = None  # of a message, in the emulated model
+    link: EmulatedLink | None = None
 
 
 class Network:
@@ -278,8 +279,10 @@ class SimulatedEndpoint:
 
     def count_frame(self, name: str, message: object, body: bytes) -> float:
         """Return the seconds for which the frame occupies the uplink."""
-        count_extra_bytes = self.interface.count_extra_bytes if isinstance(message, msgspec.Struct) else None
-        byte_count = len(body) + (count_extra_bytes(message) if count_extra_bytes else 0)
+        link = self.interface.link
+        byte_count = len(body) + (
+            link.count_extra_bytes(message) if link and isinstance(message, msgspec.Struct) else 0
+        )
         self.sent_bytes[name] += round(byte_count)
         return (byte_count + FRAME_OVERHEAD_BYTES) / self.interface.upload_rate
 

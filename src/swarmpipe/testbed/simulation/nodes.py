@@ -96,6 +96,7 @@ async def run_node(world: World, machine: NodeMachine) -> None:
         settings = WorkerSettings(directory=machine.directory, invite=invite, is_verbose=True)
         if is_trusted:
             settings = replace(settings, account=node.name, host_id=node.host_id, stage_index=node.stage_index)
-        machine.worker = worker = create_worker_class(world.plan, node.name, machine.injector)(settings)
+        link = world.network.interfaces[machine].link
+        machine.worker = worker = create_worker_class(world.plan, node.name, machine.injector, link)(settings)
         await worker.run()
         machine.has_departed |= worker.is_run_finished

@@ -74,7 +74,7 @@ class SharedUplink(Uplink):
             if queue and not weights:
                 weights[priority] = 1.0
             elif queue and priority in SHARING_PRIORITIES:
-                weights[priority] = sum(weight * get_share(priority, other) for other, weight in weights.items())
+                weights[priority] = sum(weights.values()) * get_share(priority, bool(self._queues[Priority.AVERAGING]))
         self._rates = {priority: weight / sum(weights.values()) for priority, weight in weights.items()}
         if self._timer:
             self._timer.cancel()

@@ -1,6 +1,7 @@
 import msgspec
 import pytest
 
+from swarmpipe.coordinator.supervisor.holders import select_deferred_ids
 from swarmpipe.coordinator.supervisor.stage_status import get_reported_median
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.blobs import get_digest
@@ -247,3 +248,14 @@ def test_holders_that_leave_during_a_late_commit_are_replaced_within_the_round(s
     for holder in record.holders[:3]:
         stage.supervisor.remove_member(holder.node_id, "disconnected")
     assert stage.prepare_record().round_id == record.round_id
+
+
+def test_first_receivers_are_a_fast_majority_with_three_hosts(stage):
+    members = list(stage.context.members.values())
+    for index, member in enumerate(members):
+        member.service_s = 1.0 + index
+    assert select_deferred_ids(stage.context, members) == [105, 106, 107]
+    for member in members[:6]:
+        member.host_id = "shared"
+    assert select_deferred_ids(stage.context, members) == [103, 104, 105]
+    assert select_deferred_ids(stage.context, members[5:]) == []

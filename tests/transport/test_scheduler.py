@@ -86,15 +86,20 @@ def test_control_overtakes_in_the_middle_of_a_frame(monkeypatch, is_shaped):
     assert simulation.completions["large"] == pytest.approx(1.037, rel=0.003)
 
 
-def test_priorities_are_strict_but_fetches_and_bulk_get_a_share(monkeypatch):
+# Of every 9 bytes, the highest priority sends 4, URGENT_FETCH 2 and BULK 3. While averaging waits, BULK sends 1 of 17.
+@pytest.mark.parametrize(
+    "expected",
+    [
+        {"CONTROL": 1, "URGENT_TENSOR": 3.25, "BULK": 4, "URGENT_FETCH": 4, "TENSOR": 5, "IDLE": 6},
+        {"CONTROL": 1, "URGENT_TENSOR": 2.6, "URGENT_FETCH": 4.19, "AVERAGING": 4.19, "TENSOR": 5.69, "BULK": 6},
+    ],
+)
+def test_priorities_are_strict_but_fetches_and_bulk_get_a_share(monkeypatch, expected):
     simulation = Simulation(monkeypatch)
-    for priority in reversed(Priority):
-        simulation.submit_frame(simulation.create_outbox(), priority.name, priority, 1_000_000)
+    for name in reversed(expected):
+        simulation.submit_frame(simulation.create_outbox(), name, Priority[name], 1_000_000)
     simulation.run_until(10)
     frame_s = 1_000_000 * 1.037 / RATE
-    # Of every 9 bytes, the highest priority sends 4, URGENT_FETCH 2 and BULK 3, until BULK has finished.
-    expected = {"CONTROL": 1, "URGENT_TENSOR": 3.25, "BULK": 4, "URGENT_FETCH": 5, "AVERAGING": 5}
-    expected |= {"TENSOR": 6, "IDLE": 7}
     assert {name: at / frame_s for name, at in simulation.completions.items()} == pytest.approx(expected, abs=0.06)
 
 

@@ -63,12 +63,14 @@ def test_invalid_contribution_enters_no_tile(node_id, payload, reason):
     assert window.close_tile(0) == []
 
 
-def start_collection():
+def start_collection(is_deferred=False):
     """Return a collection at time 2, to which all tiles but the last have arrived."""
     state, payloads = RoundState(LAYOUT, PLAN, 0.0), [bytes([index]) for index in range(len(NODE_IDS))]
     for index, payload in enumerate(payloads[:-1]):
         state.add_published(NODE_IDS[index], index, payload, 1.5)
-    collection = TileCollection(state, RoundResult(b"round", 1, 0.1, Blob(payloads).digests, CONTACTS[:2]), 2.0)
+    collection = TileCollection(
+        state, RoundResult(b"round", 1, 0.1, Blob(payloads).digests, CONTACTS[:2]), 2.0, is_deferred
+    )
     return state, collection, len(payloads) - 1
 
 
@@ -83,6 +85,12 @@ def test_withheld_tile_is_fetched_then_reported_once_and_still_accepted():
     state.add_published(NODE_IDS[index], index, bytes([index]), 21.0)
     assert collection.advance(21.0).arrived_indices == [index]
     assert collection.list_late_ids() == [NODE_IDS[index]]
+
+
+def test_deferred_replica_waits_for_the_publication_to_the_others():
+    _, collection, index = start_collection(is_deferred=True)
+    assert collection.advance(4.9).fetch_indices == []
+    assert collection.advance(5.0).fetch_indices == [index]
 
 
 def test_silence_covers_the_tensors_that_overtake_tiles():

@@ -209,6 +209,7 @@ class RoundPlan(Message, frozen=True):
     grace_s: float  # the shortest wait for a replica that is later than the others
     backup_indices: list[int] = []  # the tiles whose next optimizer state the receiver is to hold
     retained_roots: list[bytes] = []  # those of its optimizer states that the log still names
+    deferred_ids: list[int] = []  # the replicas that get the published tiles last, since the step needs only a majority
 
 
 class ContributorLost(Message, frozen=True):

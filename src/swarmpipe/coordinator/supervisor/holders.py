@@ -1,7 +1,8 @@
 """Agreement on a step's weights root, and storage challenges to the replicas that claim to hold it."""
 
+import math
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.coordinator.stage_context import Member, StageContext
@@ -13,11 +14,24 @@ from swarmpipe.runlog.entries import Holder
 
 CHALLENGED_HOST_COUNT = 5  # spares, so that one slow proof does not delay the save
 CHALLENGE_TIMEOUT_S = 1.5  # after it, another replica is challenged too
+FIRST_RECEIVER_FRACTION = 0.6  # of the replicas: a majority, and spares for dishonest ones
 
 
 def count_hosts(members: Iterable[Member]) -> int:
     """Return how many of members are independent holders, up to MIN_HOLDER_COUNT."""
     return count_independent((member.host_key for member in members), MIN_HOLDER_COUNT)
+
+
+def select_deferred_ids(stage: StageContext, replicas: Collection[Member]) -> list[int]:
+    """Return the replicas that a save can do without. The others can agree on a root, hold it and compute fastest."""
+    barred_ids = stage.offenses.list_barred_ids((member.node_id for member in replicas), "hold")
+    ordered = sorted(
+        replicas,
+        key=lambda member: (member.node_id in barred_ids, not member.is_accepting, member.service_s or math.inf),
+    )
+    quorum = select_independent(ordered, lambda member: member.host_key, MIN_HOLDER_COUNT)
+    others = [member.node_id for member in ordered if member not in quorum]
+    return others[max(0, math.ceil(FIRST_RECEIVER_FRACTION * len(replicas)) - len(quorum)) :]
 
 
 class HolderTally:

@@ -19,7 +19,7 @@ from swarmpipe.coordinator.supervisor.aggregators import (
     index_state_holders,
 )
 from swarmpipe.coordinator.supervisor.duty_monitor import BackupRequest, DutyMonitor, is_corroborated
-from swarmpipe.coordinator.supervisor.holders import HolderTally, count_hosts
+from swarmpipe.coordinator.supervisor.holders import HolderTally, count_hosts, select_deferred_ids
 from swarmpipe.optimization.state import get_state_size
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode, merge_ids, pack_ids, unpack_ids
@@ -318,6 +318,7 @@ class Round:
         replica_contacts = [member.contact for member in self.replicas.values()]
         aggregators = [member.contact for member in positions]
         tile_owners = [positions[item.owner] for item in self._assignments]
+        deferred_ids = select_deferred_ids(stage, self.replicas.values())
         for node_id, member in self.replicas.items():
             self._plans[node_id] = RoundPlan(
                 self.round_id,
@@ -332,6 +333,7 @@ class Round:
                 self._grace_s,
                 backup_indices.get(member, []),
                 sorted(member.state_roots & named_roots),
+                deferred_ids,
             )
             stage.send(node_id, self._plans[node_id])
         if not self._awaited_ids:

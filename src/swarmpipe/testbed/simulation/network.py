@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import inspect
-import math
 from collections import Counter, deque
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
@@ -16,7 +15,7 @@ from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.testbed.emulation.link import EmulatedLink
 from swarmpipe.testbed.simulation.scheduler import Machine, Scheduler
-from swarmpipe.testbed.simulation.uplink import Uplink
+from swarmpipe.testbed.simulation.uplink import Call, Uplink
 from swarmpipe.transport.certificates import ANONYMOUS_PEER, Credentials, Peer
 from swarmpipe.transport.connection import DEAD_SWEEP_COUNT, DEFAULT_MAX_FRAME_BYTES, STALE_SWEEP_COUNT
 from swarmpipe.transport.errors import CallTimeoutError, RefusedError
@@ -143,7 +142,7 @@ class SimulatedConnection:
         local.network.message_counts[name] += 1
         if local.interface.uplink.get_backlog_s(priority) < timeout_s:  # otherwise it is cancelled
             duration_s = local.count_frame(name, message, body)
-            self._transmit(priority, duration_s, self.other._receive_request, name, body, future, timeout_s=timeout_s)
+            self._transmit(priority, duration_s, self.other._receive_request, name, body, future, call=future)
 
     def _transmit(
         self,
@@ -151,7 +150,7 @@ class SimulatedConnection:
         duration_s: float,
         receive: Callable[..., None],
         *arguments: Any,
-        timeout_s: float = math.inf,
+        call: Call = None,
     ) -> None:
         network, scheduler = self.local.network, self.local.scheduler
         now, sample = scheduler.now, scheduler.random.random
@@ -170,7 +169,7 @@ class SimulatedConnection:
             delay_s = departure_time + self.delay_s - scheduler.now
             scheduler.environment.call_later(delay_s, self._deliver_frame, receive, arguments)
 
-        self.local.interface.uplink.submit_frame(priority, duration_s, depart, now + timeout_s)
+        self.local.interface.uplink.submit_frame(priority, duration_s, depart, call)
 
     def _deliver_frame(self, receive: Callable[..., None], arguments: tuple[Any, ...]) -> None:
         if self._unacknowledged or not self._try_delivery(receive, arguments):

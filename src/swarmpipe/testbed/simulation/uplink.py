@@ -1,5 +1,6 @@
 """Two models of a machine's uplink. Both call depart with the time at which a frame has left."""
 
+import asyncio
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -9,6 +10,8 @@ from swarmpipe.transport.frames import PRIORITY_COUNT, Priority
 from swarmpipe.transport.scheduler import SHARING_PRIORITIES, get_share
 
 MIN_REMAINING_S = 1e-9
+
+Call = asyncio.Future[bytes] | None  # a request is cancelled when its call ends
 
 
 class Uplink:
@@ -21,7 +24,7 @@ class Uplink:
     def get_backlog_s(self, priority: int) -> float:
         return max(0.0, self._idle_times[priority] - self._scheduler.now)
 
-    def submit_frame(self, priority: int, duration_s: float, depart: Callable[[float], None], deadline: float) -> None:
+    def submit_frame(self, priority: int, duration_s: float, depart: Callable[[float], None], call: Call) -> None:
         now, times = self._scheduler.now, self._idle_times
         for index in range(priority, PRIORITY_COUNT):
             times[index] = max(times[index], now) + duration_s
@@ -32,7 +35,7 @@ class Uplink:
 class QueuedFrame:
     remaining_s: float
     depart: Callable[[float], None]
-    deadline: float  # of its call, which then cancels it
+    call: Call
 
 
 class SharedUplink(Uplink):
@@ -52,10 +55,10 @@ class SharedUplink(Uplink):
         self._advance_frames()
         return sum(frame.remaining_s for queue in self._queues[: priority + 1] for frame in queue)
 
-    def submit_frame(self, priority: int, duration_s: float, depart: Callable[[float], None], deadline: float) -> None:
+    def submit_frame(self, priority: int, duration_s: float, depart: Callable[[float], None], call: Call) -> None:
         if priority == Priority.CONTROL:
-            return super().submit_frame(priority, duration_s, depart, deadline)
-        self._queues[priority].append(QueuedFrame(duration_s, depart, deadline))
+            return super().submit_frame(priority, duration_s, depart, call)
+        self._queues[priority].append(QueuedFrame(duration_s, depart, call))
         return self._update_rates() if len(self._queues[priority]) == 1 else None
 
     def _advance_frames(self) -> None:
@@ -68,7 +71,7 @@ class SharedUplink(Uplink):
         now = self._scheduler.now
         weights: dict[int, float] = {}
         for priority, queue in enumerate(self._queues):
-            while queue and min(queue[0].remaining_s, queue[0].deadline - now) <= MIN_REMAINING_S:
+            while queue and (queue[0].remaining_s <= MIN_REMAINING_S or (queue[0].call and queue[0].call.done())):
                 if (frame := queue.popleft()).remaining_s <= MIN_REMAINING_S:
                     frame.depart(now)
             if queue and not weights:
@@ -78,6 +81,5 @@ class SharedUplink(Uplink):
         self._rates = {priority: weight / sum(weights.values()) for priority, weight in weights.items()}
         if self._timer:
             self._timer.cancel()
-        heads = [(self._queues[priority][0], rate) for priority, rate in self._rates.items()]
-        if delays := [min(frame.remaining_s / rate, frame.deadline - now) for frame, rate in heads]:
+        if delays := [self._queues[priority][0].remaining_s / rate for priority, rate in self._rates.items()]:
             self._timer = self._scheduler.environment.call_later(min(delays), self._update_rates)

@@ -144,15 +144,19 @@ class Aggregator:
 
     async def _publish_to_replicas(self) -> None:
         receivers = [contact for contact in self._duty.replicas if contact.node_id != self._context.node_id]
+        deferred_ids = set(self._state.plan.deferred_ids)
+        random.shuffle(receivers)
+        receivers.sort(key=lambda contact: contact.node_id in deferred_ids)
         if self._tiles:
-            await asyncio.gather(*map(self._publish_tiles, random.sample(receivers, len(receivers))))
+            await asyncio.gather(*(self._publish_tiles(item, item.node_id in deferred_ids) for item in receivers))
 
-    async def _publish_tiles(self, contact: Contact) -> None:
+    async def _publish_tiles(self, contact: Contact, is_deferred: bool) -> None:
         """Send the rarest tile first, so that every tile survives this node's early departure."""
         sent_indices: dict[int, int] = {}  # by position
 
         async def wait_until_ready(position: int) -> None:
-            await self._publication_changes.wait_until(lambda: len(self._publications) > position)
+            required_count = len(self._tiles) if is_deferred else position + 1
+            await self._publication_changes.wait_until(lambda: len(self._publications) >= required_count)
 
         async def select_publication(position: int) -> Publish:
             index = min(self._publications.keys() - sent_indices.values(), key=self._send_counts.__getitem__)
@@ -167,8 +171,9 @@ class Aggregator:
         mean_size = sum(tile.size for tile in self._tiles) // len(self._tiles)
         transfer = Transfer(
             contact=contact,
-            phase=Phase.PUBLISH,
-            peer_count=len(self._duty.replicas) - 1,
+            phase=Phase.PUBLISH_DEFERRED if is_deferred else Phase.PUBLISH,
+            # A larger share keeps a first receiver waiting for the window, which a deferred one would otherwise take.
+            peer_count=max(1, len(self._duty.replicas) // 4),
             message_count=len(self._tiles),
             mean_message_bytes=mean_size * self._context.config.published_bits // 8,
             create_message=select_publication,

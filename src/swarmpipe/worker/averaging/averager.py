@@ -105,7 +105,7 @@ class Averager:
             raise
 
     async def handle_publication(self, connection: Connection, message: Publish) -> None:
-        state = await self._wait_for_round(message.round_id)
+        state = await self._find_recent_round(message.round_id)
         state.add_published(connection.peer.node_id, message.tile_index, message.payload, time.monotonic())
         state.changes.notify()
 
@@ -115,9 +115,7 @@ class Averager:
 
     async def handle_backup(self, connection: Connection, message: BackUpState) -> None:
         """Only a state that this replica could aggregate from is reported as held."""
-        state = self._previous_round
-        if state is None or state.plan.round_id != message.round_id:
-            state = await self._wait_for_round(message.round_id)
+        state = await self._find_recent_round(message.round_id)
         state.admit_backup(connection.peer.node_id, message.tile_index)
 
         def validate_state() -> Blob:
@@ -139,6 +137,11 @@ class Averager:
     ) -> tuple[bytes, bytes]:
         contributions = [(item.payload, item.hop_counts) for item in inputs]
         return aggregate_tile(self.config, tile, contributions, state.chunks[0] if state else None)
+
+    async def _find_recent_round(self, round_id: bytes) -> RoundState:
+        """Deferred publications and backups may arrive after the next plan."""
+        previous = self._previous_round
+        return previous if previous and previous.plan.round_id == round_id else await self._wait_for_round(round_id)
 
     async def _wait_for_round(self, round_id: bytes) -> RoundState:
         """A peer may get the plan before this replica does, even by the time that a new session takes."""

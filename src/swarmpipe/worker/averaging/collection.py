@@ -29,7 +29,7 @@ class CollectionEffects:
 
 
 class TileCollection:
-    def __init__(self, state: RoundState, result: RoundResult, now: float) -> None:
+    def __init__(self, state: RoundState, result: RoundResult, now: float, is_deferred: bool = False) -> None:
         self.digests = [get_digest(result.digests, tile.index) for tile in state.layout.tiles]
         self.pending_indices = set(range(len(self.digests)))
         # The result takes about as long as one contribution's upload. Sending one tile to all may take longer.
@@ -40,7 +40,9 @@ class TileCollection:
         overtaking_s = hop_bytes / BUSY_UPLINK_RATE if config.has_long_passes else 0.0
         self.silence_s = max(state.plan.grace_s, overtaking_s, fraction * (now - state.start_time))
         self._state = state
-        self._start_time = now
+        # Publishing to all other replicas takes about as long as a contribution of as many bits.
+        publishing_s = config.published_bits / config.contribution_bits * (now - state.start_time)
+        self._start_time = now + is_deferred * publishing_s
         self._report_times: dict[int, float] = {}  # of the tiles that are being fetched
         self._completion_times: dict[int, float] = {}  # by aggregator
 

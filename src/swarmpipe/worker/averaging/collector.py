@@ -20,7 +20,7 @@ VALIDATION_BATCH_SIZE = 1 << 24  # parameters; a larger stage is validated while
 
 class Collector:
     def __init__(self, context: ReplicaContext, state: RoundState, result: RoundResult) -> None:
-        self.collection = TileCollection(state, result, time.monotonic())
+        self.collection = TileCollection(state, result, time.monotonic(), context.node_id in state.plan.deferred_ids)
         self._context = context
         self._state = state
         self._result = result

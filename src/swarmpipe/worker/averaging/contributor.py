@@ -15,6 +15,7 @@ from swarmpipe.worker.averaging.sender import Phase, TileSender, Transfer
 from swarmpipe.worker.context import ReplicaContext
 
 SCREENED_TILE_COUNT = 16
+MAX_LOAD_RATIO = 1.25  # of an aggregator's usual parameter count to the mean
 
 
 class Contributor:
@@ -43,8 +44,12 @@ class Contributor:
                 message = await self._create_message(tile)
                 own_aggregator.add_input(tile.index, message)
 
-        # A random order spreads the first tiles of all contributors over all aggregators.
-        await asyncio.gather(*map(contribute_to, random.sample(plan.aggregators, len(plan.aggregators))))
+        # A random order spreads the first tiles of all contributors over all aggregators. One with an unusual load
+        # comes first, because it needs longest to publish.
+        max_load = MAX_LOAD_RATIO * self._context.layout.parameter_count / len(plan.aggregators)
+        contacts = random.sample(plan.aggregators, len(plan.aggregators))
+        contacts.sort(key=lambda contact: sum(tile.size for tile in assignments[contact]) <= max_load)
+        await asyncio.gather(*map(contribute_to, contacts))
 
     async def _send_tiles(self, contact: Contact, tiles: list[Tile]) -> None:
         mean_size = sum(tile.size for tile in tiles) // len(tiles)

@@ -25,7 +25,8 @@ class Phase(IntEnum):
 
     CONTRIBUTE = 0
     PUBLISH = 1
-    BACK_UP = 2
+    PUBLISH_DEFERRED = 2
+    BACK_UP = 3
 
 
 @dataclass(frozen=True, kw_only=True)

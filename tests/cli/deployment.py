@@ -71,7 +71,7 @@ def reserve_ports(stack):
 class Deployment(contextlib.ExitStack):
     """Two stages of the tiny preset."""
 
-    def __init__(self, directory, dataset, coordinator_count=1, settings=""):
+    def __init__(self, directory, dataset, coordinator_count=1, settings="", referee_count=1):
         super().__init__()
         self.directory, self.lab, self.path = directory, directory / "lab", directory / "run.toml"
         self.port = reserve_ports(self)
@@ -79,6 +79,7 @@ class Deployment(contextlib.ExitStack):
         self.callback(self.kill_processes)
         addresses = [f"--coordinator=127.0.0.1:{self.port + 4 * index}" for index in range(coordinator_count)]
         addresses += [f"--referee=127.0.0.1:{self.port + 12}", f"--relay=127.0.0.1:{self.port + 13}"]
+        addresses += [f"--referee=127.0.0.1:{self.port + 13 + index}" for index in range(1, referee_count)]
         run_command("init", self.path, "--dataset", dataset, "--model=tiny", "--stage-count=2", *addresses)
         self.path.write_text(self.path.read_text() + settings)
         run_command("init", self.path, "--output-directory", self.lab)

@@ -2,7 +2,7 @@
 
 python -m benchmarks.referees --referee-counts 1 2 4 --output-directory runs/referees
 
-All workers share one account, so referees replay every update. Each replay then sleeps for a multiple of its CPU time,
+All workers share one account, so referees do every audit. Each replay then sleeps for a multiple of its CPU time,
 so that a referee's capacity does not depend on the cores that it shares with the workers.
 """
 
@@ -27,7 +27,7 @@ from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.history import iterate_records
 from tests.cli.deployment import Deployment
 
-SETTINGS = "audit_rate = 1.0\nscreening = false\nstep_interval_s = 3.0\nmicrobatch_size = 2\nmax_window_size = 2\n"
+SETTINGS = "audit_rate = 0.2\nprobation_audit_rate = 0.2\nscreening = false\nstep_interval_s = 3.0\nmicrobatch_size = 2\n"
 
 
 def slow_replays(slowdown: float) -> None:
@@ -92,8 +92,8 @@ def summarize_run(lab: Path, kill_time: float, duration_s: float) -> dict[str, A
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--referee-counts", type=int, nargs="+", default=[1, 2, 4])
-    parser.add_argument("--slowdown", type=float, default=20.0)
-    parser.add_argument("--duration-s", type=float, default=60.0)
+    parser.add_argument("--slowdown", type=float, default=14.0)
+    parser.add_argument("--duration-s", type=float, default=48.0)
     parser.add_argument("--output-directory", type=Path, required=True)
     arguments = parser.parse_args()
     prepare_stdlib_corpus(dataset := arguments.output_directory / "dataset")

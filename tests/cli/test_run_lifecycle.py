@@ -45,6 +45,8 @@ def check_update(run):
     text = run.path.read_text()
     run.path.write_text(text + "momentum = 0.5\nsequence_length = 256\n")
     assert "cannot change during a run: momentum=0.5" in get_error("admin", "update", run.lab, run.path)
+    run.path.write_text(text.replace("microbatch_size = 4\n", "microbatch_size = 2048\n"))
+    assert "of memory instead of" in get_error("admin", "update", run.lab, run.path)
     run.path.write_text(text + 'sequence_length = 256\n[[datasets]]\nlocation = "more"\nweight = 3\n')
     output = run_command("admin", "update", run.lab, run.path)
     assert "sequence_length: 128 -> 256" in output and "75.0%" in output

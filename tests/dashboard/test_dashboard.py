@@ -121,6 +121,15 @@ def test_server_explains_a_missing_status_and_a_used_port(run):
     asyncio.run(request_pages())
 
 
+def test_private_page_on_loopback_is_refused_under_another_name(run):
+    async def request_status(name, is_public):
+        async with serve_dashboard(run, "127.0.0.1", 0, is_public) as port, aiohttp.ClientSession() as session:
+            return (await session.get(f"http://127.0.0.1:{port}/status.json", headers={"Host": name})).status
+
+    cases = [("localhost:7403", False), ("[::1]:7403", False), ("example.org:7403", False), ("example.org", True)]
+    assert [asyncio.run(request_status(*case)) for case in cases] == [200, 200, 403, 200]
+
+
 def test_open_appeal_is_counted_and_shown_with_its_node(tmp_path):
     run = SyntheticRun(tmp_path, stage_count=2, replica_count=8)
     run.log.append_entry(entries.AppealFiled(Appeal(100, "my memory was faulty", 0.0, 12, "")))

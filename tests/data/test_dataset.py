@@ -141,6 +141,15 @@ def test_http_dataset_equals_the_directory_and_downloads_each_shard_once(directo
     assert np.array_equal(Dataset.open(server.url).read_batch(config, 9), local.read_batch(config, 9))
 
 
+def test_cache_of_downloads_is_bounded(directory, server, tmp_path, monkeypatch):
+    monkeypatch.setattr("swarmpipe.data.source.MAX_CACHED_FILES", 3)
+    monkeypatch.setattr("swarmpipe.data.source.MAX_MAPPED_FILES", 4)
+    config = create_test_config()
+    dataset, local = Dataset.open(server.url, tmp_path / "cache"), Dataset.open(str(directory))
+    assert all(np.array_equal(dataset.read_batch(config, i), local.read_batch(config, i)) for i in range(20))
+    assert len(set(server.requested_paths)) > 6 and len(list((tmp_path / "cache").iterdir())) == 3
+
+
 def test_corrupt_cached_shard_is_downloaded_again(server, tmp_path):
     config = create_test_config()
     expected = read_epoch(Dataset.open(server.url, tmp_path / "cache"), config)

@@ -1,5 +1,6 @@
 """The HTTP server of the dashboard, its JSON and the Prometheus metrics. It is read-only and unauthenticated."""
 
+import ipaddress
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from importlib.resources import files
@@ -40,6 +41,7 @@ class StatusSource(Protocol):
 @asynccontextmanager
 async def serve_dashboard(source: StatusSource, host: str, port: int, is_public: bool = False) -> AsyncIterator[int]:
     """Serve until the context exits, and yield the bound port."""
+    is_local = not is_public and _is_loopback(host)
 
     async def send_status(_: web.Request) -> web.Response:
         status = await source.fetch_status()
@@ -55,6 +57,8 @@ async def serve_dashboard(source: StatusSource, host: str, port: int, is_public:
     async def complete_response(
         request: web.Request, handler: Callable[..., Awaitable[web.StreamResponse]]
     ) -> web.StreamResponse:
+        if is_local and not _is_loopback(request.url.host or ""):  # a web page can rebind its own name to loopback
+            return web.Response(status=403, text="the Host header must be localhost or a loopback address")
         try:
             response = await handler(request)
         except UnavailableError as error:
@@ -79,6 +83,13 @@ async def serve_dashboard(source: StatusSource, host: str, port: int, is_public:
         yield runner.addresses[0][1]
     finally:
         await runner.cleanup()
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
 
 
 def _create_json_response(value: object) -> web.Response:

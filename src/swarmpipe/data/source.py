@@ -1,8 +1,10 @@
 """Hash-checked access to the files of a dataset in a directory or on an HTTP server."""
 
+import contextlib
 import functools
 import http.client
 import mmap
+import os
 import tempfile
 import urllib.request
 from pathlib import Path
@@ -12,11 +14,12 @@ from swarmpipe.runtime.errors import UserError
 
 HTTP_TIMEOUT_S = 30.0
 MAX_MAPPED_FILES = 192
+MAX_CACHED_FILES = 512  # eight shuffle windows; a coordinator's cache shares its disk with the log
 MAX_FILE_BYTES = 256 << 20  # a manifest of 2.5M shards; a shard has at most 64 MiB
 
 
 class DatasetSource:
-    """Reads files by their path relative to location. Downloaded shards are kept in cache_directory."""
+    """Reads files by their path relative to location. The latest downloads are kept in cache_directory."""
 
     def __init__(self, location: str, cache_directory: Path | None) -> None:
         self.location = location
@@ -59,7 +62,7 @@ class DatasetSource:
         return content
 
     def _open_mapping(self, name: str, expected_digest: str) -> mmap.mmap:
-        if name not in self._verified_paths:
+        if name not in self._verified_paths or not self._verified_paths[name].exists():
             self._verified_paths[name] = self._fetch_file(name, expected_digest)
         with self._verified_paths[name].open("rb") as file:
             return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
@@ -72,4 +75,12 @@ class DatasetSource:
             content = self.read_file(name, expected_digest)
             path.parent.mkdir(parents=True, exist_ok=True)
             path.write_bytes(content)
+            self._trim_cache(path)
         return path
+
+    def _trim_cache(self, new_path: Path) -> None:
+        """Delete the oldest downloads beside new_path. Those that are mapped stay readable."""
+        with contextlib.suppress(OSError):  # another dataset of the mix may be trimming them too
+            paths = sorted(set(new_path.parent.glob(f"*{new_path.suffix}")) - {new_path}, key=os.path.getmtime)
+            for path in paths[: max(0, len(paths) + 1 - MAX_CACHED_FILES)]:
+                path.unlink()

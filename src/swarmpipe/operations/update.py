@@ -16,8 +16,10 @@ from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog.entries import SettingsChanged
 from swarmpipe.runlog.lab_directories import RunDescription, format_address
 from swarmpipe.runtime.errors import UserError
+from swarmpipe.runtime.formatting import format_bytes
 
 DATASET_TIMEOUT_S = 120.0
+MAX_MEMORY_INCREASE_BYTES = 10**9
 
 
 def find_changes(run_file: RunFile, config: RunConfig, source: str = "run") -> dict[str, Any]:
@@ -35,7 +37,12 @@ def find_changes(run_file: RunFile, config: RunConfig, source: str = "run") -> d
 
 
 async def update_run(
-    client: AdminClient, lab: RunDescription, run_file: RunFile, is_confirmed: bool, report: Callable[[str], None]
+    client: AdminClient,
+    lab: RunDescription,
+    run_file: RunFile,
+    is_confirmed: bool,
+    estimate_memory: Callable[[RunConfig], float],
+    report: Callable[[str], None],
 ) -> None:
     """Apply every change or none."""
     settings = await client.query(GetSettings(), RunSettings)
@@ -43,6 +50,8 @@ async def update_run(
     changes = find_changes(run_file, settings.config)
     config = apply_changes(settings.config, changes)
     check_config(config)
+    if not is_confirmed:
+        check_memory(estimate_memory(settings.config), estimate_memory(config))
     datasets = await _resolve_mix(client, lab, run_file, config, settings.datasets, is_confirmed)
     is_mix_changed = datasets != settings.datasets
     if changes or is_mix_changed:
@@ -56,6 +65,15 @@ async def update_run(
         report(f"learning_rate stays {settings.learning_rate:g}, as a command set it; the file's value is unchanged.")
     for record in datasets if is_mix_changed else ():
         report(f"{record.weight / sum(other.weight for other in datasets):6.1%} {record.location or lab.dataset}")
+
+
+def check_memory(previous_bytes: float, new_bytes: float) -> None:
+    """Workers without the memory leave, and only a saved step can undo the change."""
+    if new_bytes > previous_bytes + MAX_MEMORY_INCREASE_BYTES:
+        raise UserError(
+            f"each worker would need {format_bytes(new_bytes)} of memory instead of {format_bytes(previous_bytes)}; "
+            "that needs --yes"
+        )
 
 
 def _check_addresses(lab: RunDescription, run_file: RunFile, referees: list[Contact]) -> None:

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import create_layout
-from swarmpipe.planning.requirements import estimate_referee_requirements, estimate_requirements
+from swarmpipe.planning.requirements import Requirements, estimate_referee_requirements, estimate_requirements
 from swarmpipe.planning.roofline import Estimate, Swarm, estimate_run
 from swarmpipe.protocol.work import get_token_dtype
 from swarmpipe.runtime.formatting import format_bytes, format_duration, format_table
@@ -18,6 +18,10 @@ HOP_RECORD_BYTES = 5
 TILE_RECORD_BYTES = 80
 
 
+def estimate_worker_requirements(config: RunConfig) -> Requirements:
+    return estimate_requirements(config, "bf16" if config.arithmetic == "inexact" else config.arithmetic)
+
+
 def render_plan(config: RunConfig, swarms: Mapping[str, Swarm], token_count: float | None) -> str:
     """Return one column of estimates for each named swarm. No token_count selects TOKENS_PER_PARAMETER."""
     layouts = [create_layout(config, index) for index in range(config.stage_count)]
@@ -29,7 +33,7 @@ def render_plan(config: RunConfig, swarms: Mapping[str, Swarm], token_count: flo
         for swarm in swarms.values()
     ]
     rows = [("", *swarms), *((label, *(column[label] for column in columns)) for label in columns[0])]
-    needs = estimate_requirements(config, "bf16" if config.arithmetic == "inexact" else config.arithmetic)
+    needs = estimate_worker_requirements(config)
     referee = estimate_referee_requirements(config)
     fixed_rows = [
         ("Each worker needs", ""),

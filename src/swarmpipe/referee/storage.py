@@ -127,13 +127,14 @@ class StageStorage:
     async def _repair_stages(self) -> None:
         while True:
             await self._changes.wait_until(lambda: self._monitor.statuses)
+            start_time = time.monotonic()
             for index, stage in enumerate(self._stages):
                 with contextlib.suppress(UnavailableError, OSError):
                     if not self._is_owner(index):
                         await self._release_stage(stage)
                     elif index in self._unrepaired_indices and stage.step >= 0:
                         await self._repair_stage(stage)
-            await asyncio.sleep(REPAIR_INTERVAL_S)
+            await asyncio.sleep(max(REPAIR_INTERVAL_S, time.monotonic() - start_time))  # a copy can fail repeatedly
 
     async def _fetch_held_steps(self, contact: Contact, stage: StageCopy, last_step: int) -> set[int]:
         request = ListSteps(0, last_step, stage.layout.stage_index)

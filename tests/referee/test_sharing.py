@@ -1,0 +1,136 @@
+"""The placement of stages, the routing of tasks, and passes through the stages of several referees."""
+
+import asyncio
+from collections import Counter, defaultdict
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from swarmpipe.config.run import create_config
+from swarmpipe.coordinator.referee_router import RefereeRouter
+from swarmpipe.model.evaluation import compute_heldout_loss
+from swarmpipe.model.layout import create_initial_weights, create_layout
+from swarmpipe.protocol.audit_messages import AuditReport, Verdict
+from swarmpipe.protocol.contact import REFEREE_ID, REFEREE_IDS, Contact
+from swarmpipe.protocol.referee_messages import Evaluation, RefereeStatus
+from swarmpipe.referee import evaluation
+from swarmpipe.referee.metrics import measure_norms
+from swarmpipe.referee.stages import AccountedThread
+from swarmpipe.runlog.referees import assign_stages, get_max_referee_count
+from swarmpipe.verification.materials import MissingWeightsError
+from tests.transport.network import Network
+from tests.verification.audit_harness import Harness
+
+
+@pytest.mark.parametrize("stage_count", [2, 3, 5, 24, 48])
+def test_every_stage_has_two_owners_and_an_addition_replaces_at_most_one(stage_count):
+    for referee_count in range(2, get_max_referee_count(stage_count) + 1):
+        assignments, previous = (assign_stages(stage_count, count) for count in (referee_count, referee_count - 1))
+        assert Counter(index for stages in assignments for index in stages) == dict.fromkeys(range(stage_count), 2)
+        assert all(stages <= earlier for stages, earlier in zip(assignments, previous, strict=False))
+        assert max(map(len, assignments)) - min(map(len, assignments)) <= 1
+
+
+def test_placement_is_stable_across_releases():
+    expected = [[0, 1, 2], [0, 1, 4], [2, 3, 5], [3, 4, 5]]
+    assert [sorted(stages) for stages in assign_stages(6, 4)] == expected
+
+
+class RoutedHarness(Harness):
+    """Nodes 100 to 102 share a host or an account, so two referees get every audit of node 100."""
+
+    def __init__(self):
+        super().__init__(node_count=3, audit_rate=1.0)
+        self.delivered = []
+        endpoint = SimpleNamespace(send=lambda contact, message: self.delivered.append((contact.node_id, message)))
+        description = SimpleNamespace(referees=[Contact(node_id, "", 0) for node_id in REFEREE_IDS[:2]])
+        self.router = RefereeRouter(endpoint, description, self.stage.state, self.audits.on_referee_started)
+        self.router.monitor.statuses = dict.fromkeys(REFEREE_IDS[:2], RefereeStatus({1: 0}, 0, 64))
+        self.stage.send = lambda node_id, message: node_id == REFEREE_ID and self.router.send_message(message)
+
+    def deliver_report(self, referee_id, assignment, outcome):
+        report = AuditReport(assignment.task_id, 1, Verdict(outcome))
+        if self.router.accept_report(referee_id, report):
+            self.audits.handle(REFEREE_ID, report)
+
+
+def test_only_the_tasks_of_a_lost_referee_move_and_its_late_report_costs_nothing():
+    harness = RoutedHarness()
+    harness.submit(), harness.submit()
+    (first_id, first), (second_id, second) = harness.delivered
+    assert first_id != second_id
+    harness.router.handle_loss(first_id)
+    [(new_id, moved)] = harness.delivered[2:]
+    assert (new_id, moved.task) == (second_id, first.task)
+    harness.deliver_report(first_id, first, "withheld")
+    outcomes = harness.audits.get_outcomes()
+    assert (outcomes.passes, outcomes.expired_ids, outcomes.unverified_ids) == ([], [], [])
+    for assignment in (moved, second):
+        harness.deliver_report(second_id, assignment, "passed")
+    assert len(harness.audits.get_outcomes().passes) == 2
+
+
+def test_task_avoids_a_referee_that_lags_and_a_retry_goes_to_the_other_owner():
+    harness = RoutedHarness()
+    harness.submit()
+    [(first_id, assignment)] = harness.delivered
+    harness.deliver_report(first_id, assignment, "missing_step")
+    harness.stage.now += 10
+    harness.audits.tick()
+    assert harness.delivered[1][0] != first_id
+    harness.set_step(9)
+    harness.router.monitor.statuses[harness.delivered[1][0]] = RefereeStatus({1: 9}, 100, 64)
+    harness.submit()
+    assert harness.delivered[2][0] == harness.delivered[1][0]
+
+
+def test_loss_and_norms_do_not_depend_on_which_referees_compute_them(tmp_path, monkeypatch):
+    monkeypatch.setattr(evaluation, "PART_BYTES", 10_000)
+    config = create_config({"model": "tiny", "stage_count": 4, "sequence_length": 32, "microbatch_size": 2})
+    tokens = np.random.default_rng(0).integers(256, size=(3, 33))
+    layouts = [create_layout(config, index) for index in range(4)]
+    weights = list(map(create_initial_weights, layouts))
+    network, assignments, read_counts = Network(tmp_path), assign_stages(4, 4), Counter()
+
+    def create_stages(referee_index, indices):
+        def create_stage(index):
+            def read_weights(step):
+                assert index in indices
+                read_counts[referee_index] += 1
+                return weights[index].copy()
+
+            return SimpleNamespace(layout=layouts[index], step=0 if index in indices else -1, read_weights=read_weights)
+
+        return list(map(create_stage, range(4)))
+
+    expected_loss = compute_heldout_loss(config, weights.__getitem__, tokens, "fp32")
+    expected_norms = measure_norms(create_stages(None, range(4)), 0, tokens, False, None, None)[1]
+
+    async def run_case():
+        endpoints = [await network.start_node(node_id, "referee") for node_id in REFEREE_IDS[:4]]
+        statuses = dict(zip(REFEREE_IDS, assignments, strict=False))
+        monitor = SimpleNamespace(
+            referees=[endpoint.contact for endpoint in endpoints],
+            statuses=statuses,
+            get_step=lambda contact, index: 0 if index in statuses.get(contact.node_id, ()) else -1,
+        )
+        dataset = SimpleNamespace(read_heldout=lambda *_, start: tokens)
+        threads = {"report": AccountedThread(defaultdict(float))}
+        lead, *_ = [
+            evaluation.Evaluator(endpoint, monitor, lambda _: config, create_stages(i, stages), dataset, threads)
+            for i, (endpoint, stages) in enumerate(zip(endpoints, assignments, strict=True))
+        ]
+        request = Evaluation(0, 0, "report", 0, 3)
+        assert await lead.compute_loss(request) == expected_loss
+        assert len(read_counts.keys() - {None}) > 2
+        del statuses[REFEREE_IDS[3]]
+        assert await asyncio.gather(lead.compute_loss(request), lead.measure_norms(request)) == [
+            expected_loss,
+            expected_norms,
+        ]
+        statuses.clear()
+        with pytest.raises(MissingWeightsError, match="no available referee holds step 0"):
+            await lead.compute_loss(request)
+
+    network.run(run_case)

@@ -27,7 +27,9 @@ from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.history import iterate_records
 from tests.cli.deployment import Deployment
 
-SETTINGS = "audit_rate = 0.2\nprobation_audit_rate = 0.2\nscreening = false\nstep_interval_s = 3.0\nmicrobatch_size = 2\n"
+SETTINGS = (
+    "audit_rate = 0.2\nprobation_audit_rate = 0.2\nscreening = false\nstep_interval_s = 3.0\nmicrobatch_size = 2\n"
+)
 
 
 def slow_replays(slowdown: float) -> None:

@@ -207,4 +207,4 @@ class Peers:
         return encode_tile(values.reshape(tile.row_count, tile.column_count), bits)
 
     def _get_connection(self, node_id):
-        return SimpleNamespace(peer=Peer(node_id, "worker", self.signers[node_id].public_key, ""))
+        return SimpleNamespace(peer=Peer(node_id, "worker", self.signers[node_id].public_key))

@@ -67,6 +67,7 @@ was when they were written, some in earlier terms. [The manual](../README.md#doc
 - [audit-rates](audit-rates.md): audit rates that follow the stake
 - [audit-state-machine](audit-state-machine.md): the audit policy as a transition table
 - [audit-evidence](audit-evidence.md): writing only the evidence that is sampled
+- [referees](referees.md): several referees, their stages, and a takeover
 - [screens](screens.md): catching gross cheats before a save
 - [pathway-scoring](pathway-scoring.md): calibrating path and update scores
 - [hop-validity](hop-validity.md): one set of rules for receivers and the verifier

@@ -132,3 +132,11 @@ def test_backup_in_a_directory_without_write_access_opens_unchanged(run, tmp_pat
     monkeypatch.setattr(os, "access", lambda path, mode: False)  # permissions do not restrict root
     assert "step 1" in run_command("export", backup, "--output-directory", tmp_path / "model")
     assert set(backup.rglob("*")) == paths
+
+
+def test_restore_gives_each_of_several_referees_only_its_stages(run, tmp_path):
+    path, names = tmp_path / "run.toml", ["referee", "referee-1", "referee-2"]
+    path.write_text(path.read_text().replace('"127.0.0.1:7450"', '["127.0.0.1:7450", "b:7450", "c:7450"]'))
+    run_command("admin", "restore", run, path, "--output-directory", tmp_path / "lab")
+    stages = [sorted(blob.parts[-4] for blob in (tmp_path / "lab" / name).rglob("*.blob")) for name in names]
+    assert stages == [["stage-0"], ["stage-0", "stage-1"], ["stage-1"]]

@@ -30,9 +30,9 @@ def handle_echo(connection, message):
     return asyncio.sleep(message.delay_s, message) if message.delay_s else message
 
 
-def issue_credentials(authority, directory, node_id, role="worker", account=""):
+def issue_credentials(authority, directory, node_id, role="worker"):
     seed = os.urandom(32)
-    certificate_pem = authority.issue(bytes(SigningKey(seed).verify_key), node_id, role, account)
+    certificate_pem = authority.issue(bytes(SigningKey(seed).verify_key), node_id, role)
     return Credentials.save(directory / f"node-{node_id}", seed, certificate_pem, authority.certificate_pem)
 
 

@@ -15,11 +15,10 @@ def test_saved_authority_issues_credentials_that_load_again(tmp_path):
     created.save(tmp_path / "authority")
     authority = CertificateAuthority.load(tmp_path / "authority")
     assert authority.fingerprint == created.fingerprint
-    account = "Zoë, title=admin/" * 8
-    issued = issue_credentials(authority, tmp_path, 123, "worker", account)
+    issued = issue_credentials(authority, tmp_path, 123, "worker")
     loaded = Credentials.load(issued.directory)
     assert loaded.seed == issued.seed
-    assert loaded.peer == Peer(123, "worker", bytes(SigningKey(issued.seed).verify_key), account)
+    assert loaded.peer == Peer(123, "worker", bytes(SigningKey(issued.seed).verify_key))
     assert [path.stat().st_mode & 0o077 for path in tmp_path.rglob("*.key")] == [0, 0]
 
 

@@ -133,7 +133,9 @@ def run_update(arguments: argparse.Namespace) -> None:
         return estimate_worker_requirements(config).memory_bytes
 
     live, run_file = get_run_location(arguments).require_live(), load_run_file(arguments.path)
-    live.execute(lambda client: update_run(client, live.admin.description, run_file, arguments.yes, estimate_memory, print))
+    live.execute(
+        lambda client: update_run(client, live.admin.description, run_file, arguments.yes, estimate_memory, print)
+    )
 
 
 def run_steps(arguments: argparse.Namespace) -> None:

@@ -69,6 +69,7 @@ def run_plan(arguments: argparse.Namespace) -> None:
         raise UserError(f"--replicas {arguments.replicas} is below the {MIN_HOLDER_COUNT} copies that a step needs")
     if arguments.core_share and arguments.core_share > 1:
         raise UserError(f"--core-share {arguments.core_share:g} is above 1; --gflops covers all of a worker's cores")
+    referee_count = 1
     if arguments.model:
         values = {"stage_count": arguments.stage_count or 24, "vocabulary_size": arguments.vocabulary_size or 256}
         config = create_config({"model": arguments.model, **values})
@@ -78,14 +79,15 @@ def run_plan(arguments: argparse.Namespace) -> None:
     elif "swarm" in read_toml(arguments.path):
         config, swarms = read_scenario_swarm(arguments)
     else:
-        config = load_run_file(arguments.path).config
+        run_file = load_run_file(arguments.path)
+        config, referee_count = run_file.config, len(run_file.referees)
         swarms = create_desktop_swarms(config, arguments)
     if arguments.calibration:
         calibration = read_calibration(arguments.calibration, config)
         swarms = {"calibrated": calibrate_swarm(next(iter(swarms.values())), calibration)}
     if arguments.core_share:
         swarms = {name: replace(swarm, core_share=arguments.core_share) for name, swarm in swarms.items()}
-    print(render_plan(config, swarms, arguments.tokens))
+    print(render_plan(config, swarms, arguments.tokens, referee_count))
 
 
 def create_desktop_swarms(config: "RunConfig", arguments: argparse.Namespace) -> dict[str, "Swarm"]:

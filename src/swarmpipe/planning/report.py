@@ -7,6 +7,7 @@ from swarmpipe.model.layout import create_layout
 from swarmpipe.planning.requirements import Requirements, estimate_referee_requirements, estimate_requirements
 from swarmpipe.planning.roofline import Estimate, Swarm, estimate_run
 from swarmpipe.protocol.work import get_token_dtype
+from swarmpipe.runlog.referees import assign_stages
 from swarmpipe.runtime.formatting import format_bytes, format_duration, format_table
 
 TOKENS_PER_PARAMETER = 20  # the usual compute-optimal budget
@@ -22,7 +23,9 @@ def estimate_worker_requirements(config: RunConfig) -> Requirements:
     return estimate_requirements(config, "bf16" if config.arithmetic == "inexact" else config.arithmetic)
 
 
-def render_plan(config: RunConfig, swarms: Mapping[str, Swarm], token_count: float | None) -> str:
+def render_plan(
+    config: RunConfig, swarms: Mapping[str, Swarm], token_count: float | None, referee_count: int = 1
+) -> str:
     """Return one column of estimates for each named swarm. No token_count selects TOKENS_PER_PARAMETER."""
     layouts = [create_layout(config, index) for index in range(config.stage_count)]
     parameter_count = sum(layout.parameter_count for layout in layouts)
@@ -35,15 +38,17 @@ def render_plan(config: RunConfig, swarms: Mapping[str, Swarm], token_count: flo
     rows = [("", *swarms), *((label, *(column[label] for column in columns)) for label in columns[0])]
     needs = estimate_worker_requirements(config)
     referee = estimate_referee_requirements(config)
+    assignments = assign_stages(config.stage_count, referee_count)
+    share = max(sum(layouts[index].parameter_count for index in stages) for stages in assignments) / parameter_count
     fixed_rows = [
         ("Each worker needs", ""),
         ("  memory", format_bytes(needs.memory_bytes)),
         ("  disk, at most", format_bytes(needs.disk_bytes)),
         ("  download to join", format_bytes(needs.download_bytes)),
-        ("The referee needs", ""),
+        ("Each referee needs" if referee_count > 1 else "The referee needs", ""),
         ("  memory", format_bytes(referee.memory_bytes)),
-        ("  disk", format_bytes(referee.disk_bytes)),
-        ("  download a step", format_bytes(referee.download_bytes)),
+        ("  disk", format_bytes(share * referee.disk_bytes)),
+        ("  download a step", format_bytes(share * referee.download_bytes)),
     ]
     heading = (
         f"{config.model}: {parameter_count:,} parameters in {config.stage_count} stages, trained on "

@@ -1,4 +1,4 @@
-"""The run's certificate authority, and the Ed25519 certificates that fix a node's id, role and account."""
+"""The run's certificate authority, and the Ed25519 certificates that fix a node's id and role."""
 
 import datetime
 import ssl
@@ -30,11 +30,10 @@ class Peer(msgspec.Struct, frozen=True):
     node_id: int
     role: Role
     public_key: bytes
-    account: str
     generation: int = 0  # of a lab node's key; each rotation raises it
 
 
-ANONYMOUS_PEER = Peer(ANONYMOUS_ID, "anonymous", b"", "")
+ANONYMOUS_PEER = Peer(ANONYMOUS_ID, "anonymous", b"")
 
 
 def read_peer(certificate: x509.Certificate) -> Peer:
@@ -44,7 +43,6 @@ def read_peer(certificate: x509.Certificate) -> Peer:
     fields = {
         "node_id": subject.get(NameOID.SERIAL_NUMBER),
         "role": subject.get(NameOID.TITLE),
-        "account": subject.get(NameOID.USER_ID, ""),
         "generation": subject.get(NameOID.GENERATION_QUALIFIER, 0),
         "public_key": public_key.public_bytes_raw() if isinstance(public_key, Ed25519PublicKey) else None,
     }
@@ -117,11 +115,11 @@ class CertificateAuthority:
         write_durably(directory / AUTHORITY_KEY_FILE, [_encode_key(self._key)], private=True)
         write_durably(directory / AUTHORITY_FILE, [self.certificate_pem])
 
-    def issue(self, public_key: bytes, node_id: int, role: Role, account: str = "", generation: int = 0) -> bytes:
+    def issue(self, public_key: bytes, node_id: int, role: Role, generation: int = 0) -> bytes:
         """Return a PEM certificate. public_key may come from a peer, so an invalid one is a ProtocolError."""
         if len(public_key) != 32:
             raise ProtocolError(f"public_key has {len(public_key)} bytes; expected 32")
-        fields = {NameOID.SERIAL_NUMBER: str(node_id), NameOID.TITLE: role, NameOID.USER_ID: account}
+        fields = {NameOID.SERIAL_NUMBER: str(node_id), NameOID.TITLE: role}
         fields[NameOID.GENERATION_QUALIFIER] = str(generation or "")
         subject = x509.Name([x509.NameAttribute(oid, value) for oid, value in fields.items() if value])
         return _sign_certificate(subject, Ed25519PublicKey.from_public_bytes(public_key), self._name, self._key)

@@ -156,7 +156,7 @@ class LeaderService:
             self._wakeup.set()
             await self._changes.wait_until(is_decided, REQUEST_TIMEOUT_S)
         if node := leader.find_node(request.public_key):
-            certificate_pem = self._authority.issue(node.public_key, node.node_id, "worker", node.account)
+            certificate_pem = self._authority.issue(node.public_key, node.node_id, "worker")
             return JoinReply(state.get_rejection(node.node_id), certificate_pem, self._lab.description.relays)
         if not leader.find_join_rejection(request):
             raise UnavailableError("the admission is not in the log yet")

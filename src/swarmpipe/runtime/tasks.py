@@ -27,6 +27,13 @@ class TaskSet:
         task.add_done_callback(lambda _: self._propagate_error(None if task.cancelled() else task.exception()))
         return task
 
+    def call_service(self, function: Callable[..., None], *arguments: Any) -> None:
+        """Call function now, with the error handling of spawn_service but without the cost of a task."""
+        try:
+            function(*arguments)
+        except Exception as error:
+            self._propagate_error(error)
+
     def cancel(self) -> None:
         for task in self._tasks:
             task.cancel()

@@ -1,6 +1,7 @@
 """The thread that runs the model, and the accounting of CPU time by kind of work."""
 
 import asyncio
+import functools
 import itertools
 import queue
 import threading
@@ -32,6 +33,16 @@ class JobTimes(NamedTuple):
     cpu_s: float  # less than run_s when other processes share the core
 
 
+class Job(NamedTuple):
+    urgency: Urgency
+    kind: str
+    function: Callable[[], Any]
+    on_result: Callable[[Any, JobTimes], None]  # gets the result or the exception, on the event loop
+    is_cancelled: Callable[[], bool]
+    # While this holds and no other job waits, function runs again without a hand-over. The times are then means.
+    should_repeat: Callable[[], bool] = bool
+
+
 class ComputeThread:
     """Runs jobs one at a time, so the executor and the accumulator need no lock."""
 
@@ -39,48 +50,33 @@ class ComputeThread:
         self.cpu_seconds: dict[str, float] = defaultdict(float)
         self.queued_count = 0
         self._loop = asyncio.get_running_loop()
-        self._jobs: queue.PriorityQueue[tuple[int, int, int, Callable[[], None] | None]] = queue.PriorityQueue()
+        self._jobs: queue.PriorityQueue[tuple[int, int, int, float, Job | None]] = queue.PriorityQueue()
         self._job_numbers = itertools.count()
         self._round_index = 0  # of the latest job of Urgency.PASS that has begun
         self._last_round_indices: dict[str, int] = defaultdict(int)  # of the latest job of each kind
         threading.Thread(target=self._run_jobs, name="compute", daemon=True).start()
 
     async def run(self, urgency: Urgency, kind: str, function: Callable[..., T], *arguments: Any) -> T:
-        return (await self.run_timed(urgency, kind, function, *arguments))[0]
+        future: asyncio.Future[T] = self._loop.create_future()
 
-    async def run_timed(
-        self, urgency: Urgency, kind: str, function: Callable[..., T], *arguments: Any
-    ) -> tuple[T, JobTimes]:
-        future: asyncio.Future[tuple[T, JobTimes]] = self._loop.create_future()
-        queue_time = time.monotonic()
-        round_index = self._last_round_indices[kind] = max(self._last_round_indices[kind] + 1, self._round_index)
-
-        def complete_future(setter: Callable[[Any], None], value: object) -> None:
+        def complete_future(result: T | Exception, _: JobTimes) -> None:
             if not future.done():
-                setter(value)
+                future.set_exception(result) if isinstance(result, Exception) else future.set_result(result)
 
-        def run_job() -> None:
-            if urgency is Urgency.PASS:
-                self._round_index = round_index
-            if future.cancelled():
-                return
-            start_time, start_cpu_s = time.monotonic(), self.get_cpu_time()
-            try:
-                result = self.execute(lambda: self._call_accounted(kind, function, *arguments))
-            except Exception as error:
-                self._loop.call_soon_threadsafe(complete_future, future.set_exception, error)
-            else:
-                times = JobTimes(
-                    start_time - queue_time, time.monotonic() - start_time, self.get_cpu_time() - start_cpu_s
-                )
-                self._loop.call_soon_threadsafe(complete_future, future.set_result, (result, times))
+        self.submit(Job(urgency, kind, functools.partial(function, *arguments), complete_future, future.cancelled))
+        return await future
 
-        self._jobs.put((urgency, round_index, next(self._job_numbers), run_job))
+    def submit(self, job: Job) -> None:
+        round_index = max(self._last_round_indices[job.kind] + 1, self._round_index)
+        self._last_round_indices[job.kind] = round_index
         self.queued_count += 1
-        try:
-            return await future
-        finally:
-            self.queued_count -= 1
+        self._jobs.put((job.urgency, round_index, next(self._job_numbers), time.monotonic(), job))
+
+    def complete(self, job: Job, result: object, times: JobTimes) -> None:
+        """Deliver the result on the event loop."""
+        self.queued_count -= 1
+        if not job.is_cancelled():
+            job.on_result(result, times)
 
     async def run_beside(self, kind: str, function: Callable[..., T], *arguments: Any) -> T:
         """Run a function that does not touch the executor on another thread, without waiting for a pass."""
@@ -95,7 +91,7 @@ class ComputeThread:
         return time.thread_time()
 
     def stop(self) -> None:
-        self._jobs.put((-1, 0, 0, None))
+        self._jobs.put((-1, 0, 0, 0.0, None))
 
     def _call_accounted(self, kind: str, function: Callable[..., T], *arguments: Any) -> T:
         start_seconds = time.thread_time()
@@ -105,10 +101,26 @@ class ComputeThread:
             self.cpu_seconds[kind] += time.thread_time() - start_seconds
 
     def _run_jobs(self) -> None:
-        while job := self._jobs.get()[-1]:
+        while True:
+            urgency, round_index, _, queue_time, job = self._jobs.get()
+            if job is None:
+                return
+            if urgency is Urgency.PASS:
+                self._round_index = round_index
             try:
-                job()
+                self._loop.call_soon_threadsafe(self.complete, job, *self._run_job(job, queue_time))
             except RuntimeError:
                 if not self._loop.is_closed():
                     raise
             del job  # it references the pass's tensors
+
+    def _run_job(self, job: Job, queue_time: float) -> tuple[object, JobTimes]:
+        start_time, start_cpu_s, run_count, result = time.monotonic(), self.get_cpu_time(), 0, None
+        try:
+            while not job.is_cancelled() and (not run_count or (job.should_repeat() and self._jobs.empty())):
+                result = self.execute(functools.partial(self._call_accounted, job.kind, job.function))
+                run_count += 1
+        except Exception as error:
+            return error, JobTimes(0.0, 0.0, 0.0)
+        run_s, cpu_s, divisor = time.monotonic() - start_time, self.get_cpu_time() - start_cpu_s, max(1, run_count)
+        return result, JobTimes(start_time - queue_time, run_s / divisor, cpu_s / divisor)

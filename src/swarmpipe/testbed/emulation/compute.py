@@ -1,6 +1,7 @@
 """A compute thread on which each job lasts as long as it would with the emulated model."""
 
 import functools
+import math
 import threading
 import time
 from collections.abc import Callable
@@ -15,10 +16,14 @@ from swarmpipe.model.weight_gradients import GradientSlice
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.testbed.emulation.costs import StageCosts, compute_stage_costs
 from swarmpipe.testbed.scenario import Scenario
-from swarmpipe.worker.compute import ComputeThread
+from swarmpipe.worker.compute import ComputeThread, Job, JobTimes
 from swarmpipe.worker.pipeline.trainer import Trainer
 
 T = TypeVar("T")
+
+# time_scale would magnify the real time that threads take to wake each other. A job is therefore charged from when it
+# could have begun, up to this long before it did. A longer delay indicates CPU starvation; journal/emulation.md.
+MAX_HANDOVER_S = 0.003
 
 
 class CostMeter(threading.local):
@@ -34,10 +39,27 @@ def create_emulated_thread_class(scenario: Scenario, slowdown: float) -> type[Co
     _meter_operations(scenario, meter)
 
     class EmulatedComputeThread(ComputeThread):
+        _end_time = -math.inf  # of the latest job, as scheduled
+        _submit_time = math.inf  # of the latest job; one that a result triggers has the _end_time before it
+        _is_completing = False
+
+        def submit(self, job: Job) -> None:
+            self._submit_time = self._end_time if self._is_completing else time.monotonic()
+            super().submit(job)
+
+        def complete(self, job: Job, result: object, times: JobTimes) -> None:
+            self._is_completing = True
+            try:
+                super().complete(job, result, times)
+            finally:
+                self._is_completing = False
+
         def execute(self, job: Callable[[], T]) -> T:
-            start_time, start_s = time.monotonic(), self.get_cpu_time()
+            start_time = max(self._end_time, self._submit_time, time.monotonic() - MAX_HANDOVER_S)
+            start_s = self.get_cpu_time()
             result = job()
-            time.sleep(max(0.0, start_time + self.get_cpu_time() - start_s - time.monotonic()))
+            self._end_time = start_time + self.get_cpu_time() - start_s
+            time.sleep(max(0.0, self._end_time - time.monotonic()))
             return result
 
         def get_cpu_time(self) -> float:

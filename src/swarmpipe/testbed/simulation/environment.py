@@ -86,6 +86,9 @@ class BlockingQueue:
             self._process.call_soon(self._consumer.switch)
             self._consumer = None
 
+    def empty(self) -> bool:
+        return not self._items
+
     def get(self) -> Any:
         if not self._items:
             self._consumer = get_current_thread()

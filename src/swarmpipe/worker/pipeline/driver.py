@@ -6,6 +6,7 @@ import math
 import random
 import time
 from collections.abc import AsyncIterator
+from functools import partial
 from typing import Any
 
 from swarmpipe.protocol.contact import COORDINATORS, WORKERS
@@ -26,12 +27,13 @@ from swarmpipe.protocol.session_messages import FlowControl, Wiring
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.transport.endpoint import Connection, Priority
-from swarmpipe.worker.compute import Urgency
+from swarmpipe.worker.compute import Job, JobTimes, Urgency
 from swarmpipe.worker.context import Handlers, ReplicaContext
 from swarmpipe.worker.pipeline.effects import Call, Connect, Effect, Emit, JobResult, ReleasePass, Reply, RunJob, Send
 from swarmpipe.worker.pipeline.machine import PipelineMachine
 from swarmpipe.worker.pipeline.open_hop import OpenHop
 from swarmpipe.worker.pipeline.trainer import Trainer
+from swarmpipe.worker.work_items import JobOutput
 
 TENSOR_MESSAGE_TYPES = (Forward, ForwardSegment, Backward, BackwardSegment, Repair)
 MIN_TICK_DELAY_S = 0.001  # the event loop rounds its timers to this
@@ -120,7 +122,7 @@ class Pipeline:
             case Call():
                 context.tasks.spawn_service(self._send_call(effect))
             case RunJob():
-                context.tasks.spawn_service(self._run_job(effect))
+                self._submit_job(effect)
             case Reply(request=asyncio.Future() as future) if not future.done():
                 future.set_result(effect.result)
             case Send():
@@ -131,11 +133,8 @@ class Pipeline:
                 self.trainer.release_pass(effect.hop)
 
     def _handle_timer(self) -> None:
-        async def tick() -> None:  # a task, so that an exception terminates the process
-            self._tick()
-
         self._timer, self._timer_time = None, math.inf
-        self.context.tasks.spawn_service(tick())
+        self.context.tasks.call_service(self._tick)
 
     def _tick(self) -> None:
         self.apply_effects(self.machine.tick(time.monotonic()))
@@ -153,19 +152,27 @@ class Pipeline:
             result = error.with_traceback(None)
         self.apply_effects(self.machine.complete(call, result, time.monotonic()))
 
-    async def _run_job(self, job: RunJob) -> None:
-        trainer, open_hop = self.trainer, job.open_hop
-        arguments = job.kind, open_hop and open_hop.hop, job.segment_index, job.chunks
+    def _submit_job(self, job: RunJob) -> None:
+        run = partial(self.trainer.run_job, job.kind, job.open_hop and job.open_hop.hop, job.segment_index, job.chunks)
         kind = "backward" if job.kind in ("recompute", "accumulate") else job.kind
+        on_result = partial(self.context.tasks.call_service, self._complete_job, job)
+        should_repeat = self._has_partial_gradient if job.kind == "accumulate" else bool
+        self.context.compute.submit(Job(Urgency.PASS, kind, run, on_result, lambda: self._is_stopped, should_repeat))
+
+    def _has_partial_gradient(self) -> bool:
+        """The scheduler needs a result only when a hop's last slice has freed its buffer."""
+        return bool(self.trainer.deferred_job_count % max(1, self.context.config.weight_gradient_slice_count))
+
+    def _complete_job(self, job: RunJob, output: JobOutput | Exception, times: JobTimes) -> None:
         result: JobResult | Exception
-        try:
-            output, times = await self.context.compute.run_timed(Urgency.PASS, kind, trainer.run_job, *arguments)
-        except (UnavailableError, ProtocolError, FloatingPointError, OSError) as error:
-            result = error.with_traceback(None)
+        if isinstance(output, UnavailableError | ProtocolError | FloatingPointError | OSError):
+            result = output.with_traceback(None)
+        elif isinstance(output, Exception):
+            raise output
         else:
-            result = JobResult(*times, trainer.deferred_job_count, output)
-            if open_hop and job.kind in ("forward", "backward"):
-                self._record_pass(job.kind, open_hop)
+            result = JobResult(*times, self.trainer.deferred_job_count, output)
+            if job.open_hop and job.kind in ("forward", "backward"):
+                self._record_pass(job.kind, job.open_hop)
         self.apply_effects(self.machine.complete(job, result, time.monotonic()))
 
     def _record_pass(self, event: str, open_hop: OpenHop) -> None:

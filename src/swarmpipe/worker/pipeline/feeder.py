@@ -1,9 +1,9 @@
 """The first stage's source of microbatches."""
 
 import math
+import statistics
 from collections import deque
 
-from swarmpipe.model.layout import get_block_indices
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.protocol.session_messages import FlowControl, Leases, RequestLeases
@@ -22,9 +22,10 @@ LEASE_TIMEOUT_S = 5.0
 RETRY_DELAY_S = 0.3
 RETURN_QUANTILE = 0.95  # the cutoff waits for this share of the last microbatches of a version; journal/step-timing.md
 PACING_GAIN = 1.25  # of the rate at which the window turns over
-# Until it has its share of the window, a replica feeds this share of what it would sustain in a middle stage. Unpaced,
+# Until it has its share of the window, a replica feeds this share of what it and a successor sustain. Unpaced,
 # a window enters at 4 to 8 times the capacity, while new nodes' audits lower that; journal/operating-point.md.
 STARTUP_UTILIZATION = 0.5
+MAX_STAGE_RATIO = 3.0  # of a successor's reported service time to this replica's
 
 
 class Feeder:
@@ -38,7 +39,6 @@ class Feeder:
         self._request_time = 0.0  # the earliest for the next RequestLeases; infinite while one is unanswered
         self._release_time = 0.0  # of the latest microbatch, as scheduled
         self._is_window_assigned = False
-        self._block_ratio = len(get_block_indices(state.config, 1)) / len(get_block_indices(state.config, 0))
         self._return_delays = RecentQuantile(RETURN_QUANTILE)
 
     @property
@@ -87,8 +87,9 @@ class Feeder:
         state = self._state
         if self._is_window_assigned and self.round_trip.sample_count:
             return self.round_trip.value / (PACING_GAIN * self.window_size)
-        hop_s = state.statistics.compute_s or 4 * state.statistics.forward_time.value
-        return self._block_ratio * hop_s / STARTUP_UTILIZATION
+        reported = [item.service_s for item in state.router.successors.values() if item.service_s]
+        successor_s = min(statistics.median_low(reported or [math.inf]), MAX_STAGE_RATIO * state.expected_service_s)
+        return max(state.expected_service_s, successor_s) / STARTUP_UTILIZATION
 
     def _can_start(self) -> bool:
         state = self._state

@@ -33,7 +33,7 @@ class Scheduler:
         self._state = state
         self._config = config = state.config
         self._hops: dict[OpenHop, None] = {}  # those with a pass to run or to continue
-        self._job_count = 0
+        self._job_count = 0  # of passes, which interrupt an accumulation after its current slice
         self._max_job_count = 1 if config.has_long_passes else MAX_SHORT_JOB_COUNT
         self._deferred_job_count = 0  # of weight gradients
         self._is_accumulating = False
@@ -79,7 +79,9 @@ class Scheduler:
     def start_jobs(self) -> None:
         while self._job_count < self._max_job_count and self._start_next_job():
             pass
-        self._state.statistics.set_busy(self._state.now, self.has_other_job or self._job_count > 0)
+        self._state.statistics.set_busy(
+            self._state.now, self.has_other_job or self._is_accumulating or self._job_count > 0
+        )
 
     def _start_next_job(self) -> bool:
         candidates = filter(None, map(self._find_candidate, self._hops))
@@ -162,12 +164,10 @@ class Scheduler:
         if self._is_accumulating or not self._deferred_job_count:
             return False
         self._is_accumulating = True
-        self._job_count += 1
         self._state.effects.append(RunJob("accumulate", None, 0, None, self._finish_accumulation))
         return True
 
     def _finish_accumulation(self, result: JobResult | Exception) -> None:
         assert isinstance(result, JobResult), f"a weight gradient failed: {result!r}"
         self._is_accumulating, self._deferred_job_count = False, result.deferred_job_count
-        self._job_count -= 1
         self._state.statistics.accumulate_time.add(result.run_s * self._config.weight_gradient_slice_count)

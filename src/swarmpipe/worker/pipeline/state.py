@@ -74,6 +74,11 @@ class PipelineState:
         return compute_s and max(compute_s, self.upload_s)
 
     @property
+    def expected_service_s(self) -> float:
+        """Before the first backward pass, a forward pass counts as a quarter of a hop."""
+        return self.service_s or 4 * self.statistics.forward_time.value
+
+    @property
     def segment_timeout_s(self) -> float:
         return max(self.service_s, 0.1 * self.replica.view.step_interval_s)
 
@@ -92,7 +97,7 @@ class PipelineState:
 
     def create_ack(self, is_accepted: bool) -> ForwardAck:
         wait_s = self.estimate_wait_s() + self.replica.get_upload_backlog_s() if self.config.has_long_passes else 0.0
-        return ForwardAck(is_accepted, len(self.open_hops), self.service_s, min(wait_s, 1e6))
+        return ForwardAck(is_accepted, len(self.open_hops), self.expected_service_s, min(wait_s, 1e6))
 
     def answer_request(self, open_hop: OpenHop) -> None:
         """Acknowledge the message that brought the hop, once."""

@@ -153,7 +153,8 @@ class Pipeline:
         self.apply_effects(self.machine.complete(call, result, time.monotonic()))
 
     def _submit_job(self, job: RunJob) -> None:
-        run = partial(self.trainer.run_job, job.kind, job.open_hop and job.open_hop.hop, job.segment_index, job.chunks)
+        hop = job.open_hop.hop if job.open_hop else None
+        run = partial(self.trainer.run_job, job.kind, hop, job.segment_index, job.chunks)
         kind = "backward" if job.kind in ("recompute", "accumulate") else job.kind
         on_result = partial(self.context.tasks.call_service, self._complete_job, job)
         should_repeat = self._has_partial_gradient if job.kind == "accumulate" else bool

@@ -18,7 +18,6 @@ from swarmpipe.testbed.cheaters.names import STRATEGIES
 
 DEMO_PATH = Path(__file__).with_name("demo.toml")
 MAX_WORKER_COUNT = 100_000
-EMULATED_VOCABULARY_SIZE = 49_152
 # The settings that decide what is sent and stored. An emulation takes them from the emulated preset.
 EMULATED_KEYS = (
     "sequence_chunk_count",
@@ -107,13 +106,14 @@ class EmulationTable(Table, frozen=True, kw_only=True):
     model: str
     hop_s: Positive  # of a middle stage at slowdown 1, before time_scale
     time_scale: Positive = 1.0
+    vocabulary_size: Count = 49_152
 
     def __post_init__(self) -> None:
         if self.model not in PRESETS:
             raise ValueError(f"model={self.model!r} is not a preset; expected one of {', '.join(PRESETS)}")
 
     def create_config(self, stage_count: int) -> RunConfig:
-        values = {"model": self.model, "stage_count": stage_count, "vocabulary_size": EMULATED_VOCABULARY_SIZE}
+        values = {"model": self.model, "stage_count": stage_count, "vocabulary_size": self.vocabulary_size}
         return create_config(values)
 
 

@@ -112,7 +112,7 @@ class Stage:
 
     def report_loss(self, node_id):
         for node in self.nodes:
-            node.averager.handle_contributor_lost(None, ContributorLost(ROUND_ID, node_id))
+            node.averager.handle_contributor_lost(None, ContributorLost(ROUND_ID, [node_id]))
 
 
 @contextlib.asynccontextmanager

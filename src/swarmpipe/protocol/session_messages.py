@@ -213,10 +213,10 @@ class RoundPlan(Message, frozen=True):
 
 
 class ContributorLost(Message, frozen=True):
-    """Tells the replicas of a round not to wait for the contribution or the tiles of one that has left."""
+    """Tells the replicas of a round not to wait for the contributions or the tiles of those that have left."""
 
     round_id: bytes
-    node_id: int
+    node_ids: list[int]
 
 
 class TilesDue(Message, frozen=True):

@@ -19,7 +19,9 @@ from swarmpipe.worker.pipeline.statistics import MovingAverage
 
 T = TypeVar("T")
 
-HEARTBEAT_INTERVAL_S = 1.0
+HEARTBEAT_INTERVAL_S = 1.0  # the shortest; heartbeats are most of a supervisor's load where steps are long
+HEARTBEATS_PER_TIMEOUT = 4
+HEARTBEATS_PER_STEP = 10
 CALL_TIMEOUT_S = 5.0
 HEARTBEAT_TIMEOUT_FRACTION = 0.625  # of heartbeat_timeout_s, so that a worker reconnects before its session expires
 RECONNECT_WAIT_FRACTION = 1.5  # of heartbeat_timeout_s; a call waits this long for a session
@@ -36,6 +38,7 @@ class Session:
         self.round_trip = MovingAverage(0.15, 0.2)
         self.last_error = ""
         self._timeout_s = CALL_TIMEOUT_S  # the run's heartbeat_timeout_s, once it is known
+        self._interval_s = HEARTBEAT_INTERVAL_S
         self._expiry_time = math.inf
         self.needs_welcome = False
         self._changes = Notifier()
@@ -76,6 +79,10 @@ class Session:
             supervisor, welcome = await self._register(get_contact, previous)
             self.supervisor = previous = supervisor
             self.coordinators, self._timeout_s = welcome.coordinators, welcome.config.heartbeat_timeout_s
+            interval_s = min(
+                self._timeout_s / HEARTBEATS_PER_TIMEOUT, welcome.config.step_interval_s / HEARTBEATS_PER_STEP
+            )
+            self._interval_s = max(HEARTBEAT_INTERVAL_S, interval_s)
             self.needs_welcome = False
             on_welcome(welcome)
             self._expiry_time = math.inf
@@ -94,7 +101,7 @@ class Session:
         while not self.has_expired:
             self._expiry_time = get_boot_time() + self._timeout_s
             self._heartbeat_request.clear()
-            timer = loop.call_later(HEARTBEAT_INTERVAL_S, self._heartbeat_request.set)
+            timer = loop.call_later(self._interval_s, self._heartbeat_request.set)
             start_time = time.monotonic()
             await self.endpoint.call(supervisor, create_heartbeat(), type(None), timeout_s)
             if connection and connection is not self.endpoint.get_connection(supervisor.node_id):

@@ -96,6 +96,8 @@ class OffenseTracker:
         """Return whether the node abandoned an audit, or replaces one that did, and has not passed one since."""
         state = self._state
         histories = state.penalties.nodes.get(node_id), state.penalties.accounts.get(state.nodes[node_id].account)
+        if not any(histories):
+            return False
         penalties = (history.latest.get("abandoned_audit") for history in histories if history)
         pass_step = state.ledger.get_balance(node_id).last_pass_step
         return any(

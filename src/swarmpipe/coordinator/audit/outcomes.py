@@ -1,5 +1,6 @@
 """The samples and results that a supervisor holds until the log has them."""
 
+from collections import defaultdict
 from collections.abc import Iterable
 
 from swarmpipe.runlog.entries import AuditMismatch, AuditOutcomes, AuditPass, AuditProgress, AuditSample, Penalty
@@ -11,6 +12,7 @@ class UnsavedOutcomes:
     def __init__(self) -> None:
         self.samples: dict[UpdateKey, AuditSample] = {}
         self.results: dict[UpdateKey, AuditPass | AuditMismatch] = {}
+        self._result_sequences: defaultdict[int, list[int]] = defaultdict(list)  # an index of results, by node id
         self.last_sequences: dict[int, int] = {}  # of the nodes that forfeit their pending credit
         self._unverified_ids: set[int] = set()  # those of them whose credit the operator may compensate
 
@@ -20,6 +22,11 @@ class UnsavedOutcomes:
     def add_result(self, result: AuditPass | AuditMismatch) -> None:
         self.samples.pop((result.node_id, result.sequence), None)
         self.results[result.node_id, result.sequence] = result
+        self._result_sequences[result.node_id].append(result.sequence)
+
+    def list_result_ids(self, node_id: int) -> list[bytes]:
+        """Return the update ids of the node's results."""
+        return [self.results[node_id, sequence].update_id for sequence in self._result_sequences.get(node_id, ())]
 
     def add_forfeiture(self, node_id: int, last_sequence: int, is_unverified: bool) -> None:
         if not is_unverified:
@@ -70,6 +77,9 @@ class UnsavedOutcomes:
         for mismatch in saved.mismatches:
             self.samples.pop(key := (mismatch.node_id, mismatch.sequence), None)
             self.results.pop(key, None)
+        self._result_sequences.clear()
+        for node_id, sequence in self.results:
+            self._result_sequences[node_id].append(sequence)
         for node_id, last_sequence in saved.last_sequences.items():
             if self.last_sequences.get(node_id, -1) <= last_sequence:
                 self.last_sequences.pop(node_id, None)

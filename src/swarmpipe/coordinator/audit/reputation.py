@@ -95,20 +95,19 @@ class NodeStates:
         def is_eligible(node_id: int) -> bool:
             member, node_state = stage.members[node_id], self[node_id]
             return (
-                node_id not in unusable_ids
+                node_state.open_task_count < MAX_OPEN_TASKS
+                and node_id not in unusable_ids
                 and member.host_id != subject.host_id
                 and stage.state.nodes[node_id].account != subject_account
                 # Spares the relay. A "relayed" subject keeps all auditors, or it could choose the open ones.
                 and (member.contact.reachability != "relayed" or subject.contact.reachability == "open")
                 and (member.is_accepting or stage.state.has_training_ended)
                 and member.step >= max(stage.state.step - 1, 0)
-                and node_state.open_task_count < MAX_OPEN_TASKS
                 and not node_state.open_dispute_count
                 and stage.offenses.is_allowed(node_id, "audit")
             )
 
         node_ids = list(stage.members)
-        for node_id in stage.random.choices(node_ids, k=RANDOM_ATTEMPT_COUNT):
-            if is_eligible(node_id) and not self[node_id].open_task_count:
-                return node_id
+        if sampled_ids := list(filter(is_eligible, stage.random.choices(node_ids, k=RANDOM_ATTEMPT_COUNT))):
+            return min(sampled_ids, key=lambda node_id: self[node_id].open_task_count > 0)
         return stage.random.choice(list(filter(is_eligible, node_ids)) or [REFEREE_ID])

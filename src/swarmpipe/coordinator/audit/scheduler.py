@@ -268,9 +268,11 @@ class AuditScheduler:
             self._node_states[sender_id].report_count += verdict.outcome == "passed"
             if verdict.outcome == "passed" and entry.kind == "audit":
                 self._offer_recheck(entry, sender_id, report.attestation)
+        is_routine = verdict.outcome == "passed" and entry.kind != "second_opinion" and not entry.disputed_id
         self._tracker.apply_verdict(entry, verdict)
         self._tracker.open_rechecks()
-        self._update_exclusions()
+        if not is_routine or entry.holder_id in self.excluded_ids:  # the update reads every open task
+            self._update_exclusions()
         if verdict.outcome == "passed":
             self._sample_neighbours(verdict.neighbour_tasks)
             self._check_unsubmitted_updates(entry.holder_id, verdict.offset_headers)

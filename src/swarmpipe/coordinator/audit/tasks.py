@@ -155,7 +155,7 @@ class TaskTracker:
         """Tell node_id which updates to keep. A pass is included until it is saved, because a failover loses it."""
         stage, node_state, entries = self._stage, self._node_states[node_id], self.list_tasks(node_id)
         update_ids = [update.update_id for entry in entries if (update := entry.pinned_update)]
-        update_ids += [result.update_id for result in self._unsaved.results.values() if result.node_id == node_id]
+        update_ids += self._unsaved.list_result_ids(node_id)
         update_ids += [update_id for _, update_id in stage.state.ledger.get_open_audits(node_id)]
         update_ids += self.rechecks.list_update_ids(node_id)
         sequences = [entry.first_sequence for entry in entries if entry.first_sequence is not None]

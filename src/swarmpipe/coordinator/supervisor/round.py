@@ -43,6 +43,7 @@ from swarmpipe.verification.round_rules import EMPTY_DIGEST, validate_aggregate
 
 SLOW_LINK_RATE = 1.25e6  # bytes a second; a round on links this slow still meets its timeout
 BASE_TIMEOUT_S = 5.0
+PEER_TIMEOUT_S = 0.02  # an aggregator's time for the handshake and the messages of one replica
 # A late contribution or published tile gets a grace period, and an aggregator, which waits for those, twice as long.
 MIN_GRACE_S = 0.15
 MAX_GRACE_S = 0.8  # beyond it, waits grow with the time that the other replicas take
@@ -50,6 +51,7 @@ GRACE_SMOOTHING = 0.2
 DUE_FRACTION = 0.6  # of an aggregator's grace period; it is then told to close its tiles
 LATE_FRACTION = 0.8
 MAX_SOURCE_COUNT = 16
+LOSS_NOTICE_INTERVAL_PER_REPLICA_S = 0.001  # a partition would otherwise cost a message for each pair of replicas
 TIMEOUT_BACKOFF = 1.5
 MAX_TIMEOUT_SCALE = 16.0
 RETRY_TIMEOUT_SCALE = 2.0  # two rounds in a row have timed out
@@ -93,7 +95,9 @@ class Round:
         config, layout = stage.config, stage.layout
         round_bytes = layout.parameter_count * (config.contribution_bits + config.published_bits) / 8
         self._timeout_scale, self._grace_s = timing.timeout_scale, timing.grace_s
-        self._timeout_s = timing.timeout_scale * (BASE_TIMEOUT_S + round_bytes / SLOW_LINK_RATE)
+        round_bytes *= max(1.0, len(replicas) / len(layout.tiles))  # with few tiles, few uplinks carry the round
+        base_timeout_s = BASE_TIMEOUT_S + PEER_TIMEOUT_S * len(replicas) + round_bytes / SLOW_LINK_RATE
+        self._timeout_s = timing.timeout_scale * base_timeout_s
         self._has_timed_out = False
         self._start_time = stage.now
         self._deadline = stage.now + self._timeout_s
@@ -107,6 +111,8 @@ class Round:
         self._statements: dict[int, AggregateStatement] = {}
         self._missing_reporters: dict[int, set[int]] = {}  # by aggregator
         self._late_ids: dict[int, set[int]] = {}  # by reporter
+        self._lost_ids: list[int] = []  # not yet announced
+        self._loss_notice_time = 0.0
         self._revision = -1
         self._update_root = b""
         if self.step == 0 and not stage.state.imposed_roots:
@@ -219,8 +225,7 @@ class Round:
     def remove_replica(self, node_id: int) -> None:
         if self.replicas.pop(node_id, None) is None:
             return
-        for replica_id in self.replicas:
-            self.stage.send(replica_id, ContributorLost(self.round_id, node_id))
+        self._lost_ids.append(node_id)
         if node_id in self._awaited_ids:
             if self.stage.state.nodes[node_id].stage_index == self.stage.stage_index:  # or the leader has moved it
                 self.stage.offenses.record_offense("missed_aggregate", node_id, "it left during its duty")
@@ -231,6 +236,11 @@ class Round:
             self.holders.advance()
 
     def tick(self) -> None:
+        if self._lost_ids and self.stage.now >= self._loss_notice_time:
+            message, self._lost_ids = ContributorLost(self.round_id, self._lost_ids), []
+            self._loss_notice_time = self.stage.now + LOSS_NOTICE_INTERVAL_PER_REPLICA_S * len(self.replicas)
+            for node_id in self.replicas:
+                self.stage.send(node_id, message)
         self._has_timed_out = self.stage.now >= self._deadline
         if self.holders is None:
             if self._has_timed_out:

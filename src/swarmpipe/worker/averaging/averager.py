@@ -81,10 +81,11 @@ class Averager:
 
     def handle_contributor_lost(self, connection: Connection, message: ContributorLost) -> None:
         if self.round and self.round.plan.round_id == message.round_id:
-            self.round.lost_ids.add(message.node_id)
+            self.round.lost_ids.update(message.node_ids)
             self.round.changes.notify()
             if self._aggregator:
-                self._aggregator.stop_awaiting(message.node_id)
+                for node_id in message.node_ids:
+                    self._aggregator.stop_awaiting(node_id)
 
     def handle_tiles_due(self, connection: Connection, message: TilesDue) -> None:
         if self._aggregator and self.round and self.round.plan.round_id == message.round_id:

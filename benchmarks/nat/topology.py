@@ -104,6 +104,10 @@ class Topology:
         self._address_count = 0
         self._stack = contextlib.ExitStack()
 
+    def __getstate__(self) -> dict:
+        """A copy in another process does not own the daemons."""
+        return {**vars(self), "_stack": None}
+
     def __enter__(self) -> "Topology":
         self._create_namespace(self.internet)
         lines = [

@@ -82,7 +82,7 @@ def test_pair_moves_to_the_relay_after_two_circuits_with_a_timeout(network, fast
             assert not lab_relay.switch.circuits
             report_bytes = client.sent_bytes["CircuitFailed"]
             with pytest.raises(UnavailableError):
-                await connection.call(Echo(delay_s=0.3), Echo, 0.01)
+                await connection.call(Echo(delay_s=0.3), Echo, 0.01, Priority.AVERAGING)
             await wait_until(lambda: client.sent_bytes["CircuitFailed"] > report_bytes)  # noqa: B023
         await client.connect(server.contact)
         assert lab_relay.switch.circuits

@@ -116,7 +116,7 @@ class Connection:
         self.is_closed = False
         self.is_retiring = False  # closes, or has closed, by agreement: this does not indicate a failed peer
         self.is_pinned = False  # exempt from eviction by the pool
-        self.retires_after_timeout = self.has_timed_out = False  # of a call
+        self.retires_after_timeout = self.has_timed_out = False  # of a call that carries tensors
         self.close_reason = ""
         self.contacts: tuple[Contact, ...] = ()  # the contacts for which the pool returns this connection
         self.used_at = self._received_at = time.monotonic()
@@ -175,7 +175,7 @@ class Connection:
         call_id = self._last_call_id = self._last_call_id % 0xFFFFFFFF + 1
         frame = self._submit_message(REQUEST, call_id, message, priority)
         future = self._calls[call_id] = self._loop.create_future()
-        timer = self._loop.call_later(timeout_s, self._expire_call, future, name, timeout_s)
+        timer = self._loop.call_later(timeout_s, self._expire_call, future, name, timeout_s, priority)
         try:
             reply: Reply = _decode_body(await future, reply_type, "reply")
         except ProtocolError as error:
@@ -320,11 +320,13 @@ class Connection:
         if self._unacknowledged_sweep_count is None:
             self._unacknowledged_sweep_count = 0
 
-    def _expire_call(self, future: asyncio.Future[bytes | bytearray], name: str, timeout_s: float) -> None:
+    def _expire_call(
+        self, future: asyncio.Future[bytes | bytearray], name: str, timeout_s: float, priority: int
+    ) -> None:
         if not future.done():
             future.set_exception(CallTimeoutError(f"{name} to {self} timed out after {timeout_s:.3g} s"))
-            self.has_timed_out = True
-            self.is_retiring |= self.retires_after_timeout
+            if self.retires_after_timeout and Priority.CONTROL < priority < Priority.BULK:  # not an audit's fetch
+                self.is_retiring = self.has_timed_out = True
             if self._silent_sweep_count is None:
                 self._silent_sweep_count = PING_SWEEP_COUNT - 1
                 self._send_signal(Signal.PING)

@@ -1,36 +1,49 @@
 """Where a backward pass adds its weight gradient."""
 
 from collections.abc import Iterable
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
+from swarmpipe.config.types import Arithmetic
 from swarmpipe.model.layout import Matrix, StageLayout, Tile
 from swarmpipe.runtime.arrays import Floats
+
+Sums = NDArray[Any]  # float32, or bfloat16 as uint16
+
+
+def get_sum_type(layout: StageLayout, arithmetic: Arithmetic) -> type[np.generic]:
+    """A large int8 stage rounds its sums to bfloat16 after each hop, which is part of its arithmetic."""
+    return np.uint16 if layout.is_large and arithmetic == "int8" else np.float32
+
+
+def expand_sums(sums: Sums) -> Floats:
+    return np.left_shift(sums, 16, dtype=np.uint32).view(np.float32) if sums.dtype == np.uint16 else sums
 
 
 class PartialAccumulator:
     """The gradients of only the matrices that contain `tiles`. A backward pass skips the products of the others."""
 
-    def __init__(self, layout: StageLayout, tiles: Iterable[Tile]) -> None:
+    def __init__(self, layout: StageLayout, tiles: Iterable[Tile], arithmetic: Arithmetic = "inexact") -> None:
         self._matrices = layout.matrices
+        self.dtype = np.dtype(get_sum_type(layout, arithmetic))
         self.gradients = {
-            matrix: np.zeros((matrix.row_count, matrix.column_count), np.float32)
+            matrix: np.zeros((matrix.row_count, matrix.column_count), self.dtype)
             for matrix in {layout.matrices[tile.matrix_index] for tile in tiles}
         }
 
-    def get_matrix(self, matrix_index: int) -> Floats:
-        return self.gradients[self._matrices[matrix_index]]
-
     def get_tile(self, tile: Tile) -> Floats:
-        """Return a [rows, columns] view."""
-        first_row = (tile.start - self._matrices[tile.matrix_index].start) // tile.column_count
-        return self.get_matrix(tile.matrix_index)[first_row : first_row + tile.row_count]
+        """Return [rows, columns] values, which the caller must not modify."""
+        matrix = self._matrices[tile.matrix_index]
+        first_row = (tile.start - matrix.start) // tile.column_count
+        return expand_sums(self.gradients[matrix][first_row : first_row + tile.row_count])
 
 
-Accumulator = Floats | PartialAccumulator  # Floats is flat and covers the whole stage
+Accumulator = Sums | PartialAccumulator  # Sums is flat and covers the whole stage
 
 
-def get_gradient(accumulator: Accumulator, matrix: Matrix) -> Floats | None:
+def get_gradient(accumulator: Accumulator, matrix: Matrix) -> Sums | None:
     """Return a [rows, columns] view, or None if accumulator does not cover matrix."""
     if isinstance(accumulator, PartialAccumulator):
         return accumulator.gradients.get(matrix)

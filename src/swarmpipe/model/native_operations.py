@@ -90,8 +90,13 @@ class NativeOperations:
     def gather_rows(self, weights: Weights, indices: Indices) -> Floats:
         return self.expand_array(weights[indices])
 
-    def accumulate_rows(self, accumulator: Floats, indices: Indices, rows: Floats) -> None:
-        self._kernels.add_rows(accumulator, indices, rows)
+    def accumulate_rows(self, accumulator: Weights, indices: Indices, rows: Floats) -> None:
+        if accumulator.dtype == np.float32:
+            self._kernels.add_rows(accumulator, indices, rows)
+            return
+        row_indices, positions = np.unique(indices, return_inverse=True)  # each row is rounded once
+        self._kernels.add_rows(sums := self.expand_array(accumulator[row_indices]), positions, rows)
+        accumulator[row_indices] = self.compact_array(sums)
 
     def multiply(self, left: Floats, right: Weights) -> Floats:
         product = POOL.allocate_floats(len(left), right.shape[1])

@@ -93,7 +93,7 @@ class StageExecutor:
     def backward(self, inputs: Floats | Tokens, output_gradient: Floats, accumulator: Accumulator) -> Floats | None:
         """Recompute, add the weight gradient to accumulator and return the input gradient (None on the first stage)."""
         chunks = self._split_tokens(inputs)
-        stage_pass = StagePass(self._model, inputs.shape[1], True, accumulator, is_deferred=len(chunks) > 1)
+        stage_pass = self._start_backward_pass(inputs, accumulator)
         for chunk in chunks:
             stage_pass.recompute(inputs[:, chunk])
         gradient = output_gradient.reshape(*inputs.shape[:2], -1)
@@ -102,12 +102,17 @@ class StageExecutor:
     def backward_loss(self, inputs: Floats, targets: Tokens, accumulator: Accumulator) -> tuple[Floats, float]:
         """Add the weight gradient of the mean loss to accumulator. Return its input gradient and the mean loss."""
         chunks = self._split_tokens(inputs)
-        stage_pass = StagePass(self._model, inputs.shape[1], True, accumulator, is_deferred=len(chunks) > 1)
+        stage_pass = self._start_backward_pass(inputs, accumulator)
         for chunk in chunks:
             stage_pass.forward_loss(inputs[:, chunk], targets[:, chunk])
         input_gradient = _finish_backward(stage_pass, [None] * len(chunks), accumulator)
         assert input_gradient is not None, "the last stage is not the first"
         return input_gradient, stage_pass.get_loss()
+
+    def _start_backward_pass(self, inputs: Floats | Tokens, accumulator: Accumulator) -> StagePass:
+        """Unless it is deferred, the head's gradient is added in bands, each of which would round bfloat16 sums."""
+        is_deferred = len(self._split_tokens(inputs)) > 1 or accumulator.dtype == np.uint16
+        return StagePass(self._model, inputs.shape[1], True, accumulator, is_deferred)
 
     def _split_tokens(self, inputs: Floats | Tokens) -> list[slice]:
         """Chunks bound the temporaries. They defer the weight gradient, which saves memory only in int8."""

@@ -45,17 +45,18 @@ INLINE Size round_up(Size value, Size multiple) { return (value + multiple - 1) 
 INLINE void *align_allocation(void *allocation) { return (char *)allocation + (-(uintptr_t)allocation & 63); }
 
 /* Argument codes: f and F are contiguous float32 (read-only and writable), b and B contiguous bytes, i and I
-   contiguous int64, r and R float32 with contiguous rows, s strided float32 or bfloat16 (as uint16), n a number. */
+   contiguous int64, r and R float32 with contiguous rows, s strided float32 or bfloat16 (as uint16), S like R but
+   also bfloat16, n a number. */
 static int acquire_array(PyObject *object, char code, Py_buffer *view, Array *array) {
-    bool is_strided = strchr("srR", code);
+    bool is_strided = strchr("sSrR", code);
     int flags = is_strided ? PyBUF_STRIDES : PyBUF_C_CONTIGUOUS;
-    if (strchr("FBIR", code)) flags |= PyBUF_WRITABLE;
+    if (strchr("FBIRS", code)) flags |= PyBUF_WRITABLE;
     if (PyObject_GetBuffer(object, view, flags | PyBUF_FORMAT) < 0) return -1;
-    const char *formats = code == 's' ? "fH" : strchr("iI", code) ? "lq" : strchr("fFrR", code) ? "f" : "B";
+    const char *formats = strchr("sS", code) ? "fH" : strchr("iI", code) ? "lq" : strchr("fFrR", code) ? "f" : "B";
     const char *format = view->format + (view->format[0] == '=' || view->format[0] == '<');
     int last = view->ndim - 1;
     if (last < 0 || last > 1 || !strchr(formats, format[0]) || (strchr("iI", code) && view->itemsize != 8) ||
-        (strchr("rR", code) && view->strides[last] != view->itemsize)) {
+        (strchr("rRS", code) && view->strides[last] != view->itemsize)) {
         PyErr_Format(PyExc_TypeError, "buffer has format=%s and ndim=%d; expected code %c and ndim 1 or 2",
                      view->format, view->ndim, code);
         PyBuffer_Release(view);

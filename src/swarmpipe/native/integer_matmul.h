@@ -2,6 +2,7 @@
    the float32 target in the order of the depth. */
 #pragma once
 #include "integer_operands.h"
+#include "words.h"
 
 #if defined __AVX512VNNI__
 enum { INTEGER_TILE_ROWS = 8, TILE_PANELS = 3 };
@@ -193,9 +194,21 @@ static void multiply_integer_block(Operand left, Operand right, Size depth, Arra
     }
 }
 
+/* Adds the product to the bfloat16 `target` in float32, and rounds once. `floats` holds SUM_ROWS x SUM_COLUMNS. */
+static void accumulate_bfloat16_block(Operand left, Operand right, Size depth, Array target, float *sums,
+                                      float *floats) {
+    Array expanded = {floats, target.row_count, target.column_count, SUM_COLUMNS, 1, sizeof(float)};
+    for (Size row = 0; row < target.row_count; row++)
+        expand_bfloat16(get_row(expanded, row), (uint16_t *)target.data + row * target.row_stride, target.column_count);
+    multiply_integer_block(left, right, depth, expanded, true, sums);
+    for (Size row = 0; row < target.row_count; row++)
+        round_to_bfloat16((uint16_t *)target.data + row * target.row_stride, get_row(expanded, row),
+                          target.column_count);
+}
+
 /* multiply_integers(left bytes, right bytes, target, left_index_count, right_index_count, depth, first_row,
    first_column, accumulate): target (+)= the part of left @ right.T that starts at first_row and first_column. */
-KERNEL(multiply_integers, "bbRnnnnnn") {
+KERNEL(multiply_integers, "bbSnnnnnn") {
     Array target = arrays[2];
     Size depth = numbers[2], first_row = numbers[3], first_column = numbers[4];
     Operand operands[2];
@@ -206,14 +219,20 @@ KERNEL(multiply_integers, "bbRnnnnnn") {
         operands[side] = (Operand){arrays[side].data, count_panels(numbers[side]), 0};
         REQUIRE(has_shape(arrays[side], 1, 4 * LANES * operands[side].panel_count * count_panel_vectors(depth)));
     }
-    void *allocation = malloc(64 + 4 * SUM_ROWS * SUM_COLUMNS);
+    bool is_bfloat16 = target.item_size == 2;
+    REQUIRE(numbers[5] || !is_bfloat16);
+    void *allocation = malloc(64 + 4 * SUM_ROWS * SUM_COLUMNS * (1 + is_bfloat16));
     REQUIRE(allocation != NULL);
+    float *sums = align_allocation(allocation);
     for (Size column = 0; column < target.column_count; column += SUM_COLUMNS)
         for (Size row = 0; row < target.row_count; row += SUM_ROWS) {
             operands[0].first_panel = (first_row + row) / LANES;
             operands[1].first_panel = (first_column + column) / LANES;
             Array block = slice_array(target, row, SUM_ROWS, column, SUM_COLUMNS);
-            multiply_integer_block(operands[0], operands[1], depth, block, numbers[5], align_allocation(allocation));
+            if (is_bfloat16)
+                accumulate_bfloat16_block(operands[0], operands[1], depth, block, sums, sums + SUM_ROWS * SUM_COLUMNS);
+            else
+                multiply_integer_block(operands[0], operands[1], depth, block, numbers[5], sums);
         }
     free(allocation);
     return NULL;

@@ -163,8 +163,7 @@ KERNEL(add_rows, "Fif") {
 KERNEL(compact_values, "fB") {
     Size count = arrays[0].row_count * arrays[0].column_count;
     REQUIRE(arrays[1].row_count * arrays[1].column_count == 2 * count);
-    for (Size index = 0; index < count; index += LANES * WORD_DEPTH)
-        store_bfloat16((uint16_t *)arrays[1].data + index, get_row(arrays[0], 0) + index, count - index);
+    round_to_bfloat16(arrays[1].data, arrays[0].data, count);
     return NULL;
 }
 
@@ -172,9 +171,7 @@ KERNEL(compact_values, "fB") {
 KERNEL(expand_values, "bF") {
     Size count = arrays[1].row_count * arrays[1].column_count;
     REQUIRE(arrays[0].row_count * arrays[0].column_count == 2 * count);
-    const uint16_t *halves = arrays[0].data;
-    uint32_t *bits = arrays[1].data;
-    for (Size index = 0; index < count; index++) bits[index] = (uint32_t)halves[index] << 16;
+    expand_bfloat16(arrays[1].data, arrays[0].data, count);
     return NULL;
 }
 

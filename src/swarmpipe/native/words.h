@@ -82,3 +82,15 @@ INLINE void store_bfloat16(uint16_t *target, const float *source, Size count) {
         memcpy(target, &halves, 2 * count);
 }
 #endif
+
+INLINE void round_to_bfloat16(uint16_t *target, const float *source, Size count) {
+    for (Size index = 0; index < count; index += LANES * WORD_DEPTH)
+        store_bfloat16(target + index, source + index, count - index);
+}
+
+INLINE void expand_bfloat16(float *target, const uint16_t *source, Size count) {
+    for (Size index = 0; index < count; index++) {
+        uint32_t bits = (uint32_t)source[index] << 16;
+        memcpy(target + index, &bits, sizeof bits);
+    }
+}

@@ -1,13 +1,14 @@
 """The stateless local optimizer: local weights are a pure function of a saved step and submitted updates."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 
 from swarmpipe.compression.norms import compute_rms, sum_row_squares
 from swarmpipe.compression.tiles import Term, encode_tile, sum_tiles
 from swarmpipe.config.run import RunConfig
+from swarmpipe.model.accumulator import Sums, expand_sums
 from swarmpipe.model.layout import StageLayout, Tile
 from swarmpipe.model.tile_threads import map_tiles
 from swarmpipe.optimization.schedule import get_local_rate
@@ -22,27 +23,28 @@ def get_update_weight(hop_count: int) -> float:
     return math.sqrt(min(hop_count, MAX_WEIGHTED_HOP_COUNT))
 
 
-def encode_local_update(layout: StageLayout, accumulator: Floats) -> Iterator[bytes]:
+def encode_local_update(layout: StageLayout, accumulator: Sums) -> Iterator[bytes]:
     """Yield one payload a tile: `accumulator` at unit RMS per matrix, quantized to config.update_bits.
 
     Raises FloatingPointError before the first payload if `accumulator` is not finite.
     """
 
     def get_rows(tile: Tile) -> Floats:
-        return accumulator[tile.start : tile.stop].reshape(tile.row_count, tile.column_count)
+        return expand_sums(accumulator[tile.start : tile.stop]).reshape(tile.row_count, tile.column_count)
 
-    square_sums: list[list[float]] = [[] for _ in layout.matrices]
-    tile_sums = map_tiles(lambda tile: sum_row_squares(get_rows(tile)), layout.tiles)
-    for tile, sums in zip(layout.tiles, tile_sums, strict=True):
+    return encode_update_tiles(layout, get_rows, layout.tiles)
+
+
+def encode_update_tiles(layout: StageLayout, get_rows: Callable[[Tile], Floats], tiles: Sequence[Tile]) -> Iterator[bytes]:
+    """Yield some payloads of a local update. get_rows must cover the whole matrix of each of tiles."""
+    square_sums: dict[int, list[float]] = {tile.matrix_index: [] for tile in tiles}
+    matrix_tiles = [tile for tile in layout.tiles if tile.matrix_index in square_sums]
+    tile_sums = map_tiles(lambda tile: sum_row_squares(get_rows(tile)), matrix_tiles)
+    for tile, sums in zip(matrix_tiles, tile_sums, strict=True):
         square_sums[tile.matrix_index] += sums
-    scales = [_get_scale(sums, item.column_count) for sums, item in zip(square_sums, layout.matrices, strict=True)]
+    scales = {index: _get_scale(sums, layout.matrices[index].column_count) for index, sums in square_sums.items()}
     bits = layout.config.update_bits
-    yield from map_tiles(lambda tile: encode_tile(get_rows(tile) * scales[tile.matrix_index], bits), layout.tiles)
-
-
-def measure_update_scale(gradient: Floats) -> np.float32:
-    """Return the factor that gives one matrix unit RMS. Raises FloatingPointError if its norm is not finite."""
-    return _get_scale(sum_row_squares(gradient), gradient.shape[-1])
+    yield from map_tiles(lambda tile: encode_tile(get_rows(tile) * scales[tile.matrix_index], bits), tiles)
 
 
 def _get_scale(square_sums: Sequence[float], column_count: int) -> np.float32:

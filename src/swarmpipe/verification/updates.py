@@ -5,10 +5,11 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from swarmpipe.compression.tiles import decode_tile, encode_tile
+from swarmpipe.compression.tiles import decode_tile
+from swarmpipe.config.types import Arithmetic
 from swarmpipe.model.accumulator import PartialAccumulator
 from swarmpipe.model.layout import Tile, list_screened_tiles
-from swarmpipe.optimization.local import measure_update_scale
+from swarmpipe.optimization.local import encode_update_tiles
 from swarmpipe.protocol.audit_messages import MAX_OFFSET_HEADERS, Attestation, ReceiptTask, RecheckTask, UpdateTask
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import decode
@@ -68,7 +69,7 @@ class UpdateAudit:
                 )
                 for index in self._tile_indices
             }
-            accumulator = self._create_accumulator()
+            accumulator = self._create_accumulator(header.arithmetic)
             for replay in self._passes:
                 await replay.check(accumulator)
             self._claimed_tiles = {index: (await download)[0] for index, download in tile_downloads.items()}
@@ -185,7 +186,7 @@ class UpdateAudit:
     async def _replay_control(self) -> PartialAccumulator:
         """Return the accumulator of an honest bf16 worker."""
         if self._control is None:
-            self._control = self._create_accumulator()
+            self._control = self._create_accumulator("bf16")
             for replay in self._passes:
                 if replay.receipt.is_backward:
                     await replay.replay("bf16", self._control)
@@ -193,15 +194,13 @@ class UpdateAudit:
 
     def _encode_tiles(self, accumulator: PartialAccumulator) -> dict[int, Payload]:
         """Return the sampled tiles as encode_local_update would."""
-        tiles = [self._context.layout.tiles[index] for index in self._tile_indices]
-        matrix_indices = {tile.matrix_index for tile in tiles}
-        scales = {index: measure_update_scale(accumulator.get_matrix(index)) for index in matrix_indices}
-        bits = self._context.config.update_bits
-        return {tile.index: encode_tile(accumulator.get_tile(tile) * scales[tile.matrix_index], bits) for tile in tiles}
+        layout, indices = self._context.layout, self._tile_indices
+        payloads = encode_update_tiles(layout, accumulator.get_tile, [layout.tiles[index] for index in indices])
+        return dict(zip(indices, payloads, strict=True))
 
-    def _create_accumulator(self) -> PartialAccumulator:
+    def _create_accumulator(self, arithmetic: Arithmetic) -> PartialAccumulator:
         layout = self._context.layout
-        return PartialAccumulator(layout, [layout.tiles[index] for index in self._tile_indices])
+        return PartialAccumulator(layout, [layout.tiles[index] for index in self._tile_indices], arithmetic)
 
     def _compute_witness(self, accumulator: PartialAccumulator) -> bytes:
         """Return a sample of what quantization removed from one tile, which no downloaded byte reveals."""

@@ -8,6 +8,7 @@ import numpy as np
 
 from swarmpipe.compression.tiles import decode_tile, encode_tile
 from swarmpipe.model.layout import Tile
+from swarmpipe.optimization.local import encode_local_update
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.encoding import encode_blob
 from swarmpipe.protocol.session_messages import SubmitUpdate
@@ -26,13 +27,11 @@ class FalseUpdate(Dishonest, Trainer):
     _is_forged = False
 
     def forge_update(self) -> Floats:
-        return np.zeros_like(self.accumulator)
+        return np.zeros(self.layout.parameter_count, np.float32)
 
     def encode_update(self) -> Iterator[bytes]:
         self._is_forged = self.sample_cheat()
-        if self._is_forged:
-            self.accumulator[:] = self.forge_update()
-        return super().encode_update()
+        return encode_local_update(self.layout, self.forge_update()) if self._is_forged else super().encode_update()
 
     def create_header(self, hops: Sequence[Hop], tiles: Blob, hop_records: Blob) -> UpdateHeader:
         header = super().create_header(hops, tiles, hop_records)

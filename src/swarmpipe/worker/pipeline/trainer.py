@@ -10,6 +10,7 @@ import numpy as np
 from swarmpipe.compression.activations import decode_tensor, encode_tensor
 from swarmpipe.compression.noise_gradient import add_noise_gradient
 from swarmpipe.compression.segments import GradientScaler, get_positions, get_segment, join_segments
+from swarmpipe.model.accumulator import Sums, get_sum_type
 from swarmpipe.model.layout import Tile
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.model.stage_pass import StagePass
@@ -64,7 +65,8 @@ class Trainer:
         self.saved = saved
         self.executor = self._create_executor()
         self.kept_passes = KeptPasses(self.layout)
-        self.accumulator: Floats = np.zeros(self.layout.parameter_count, np.float32)
+        sum_type = get_sum_type(self.layout, self.executor.arithmetic)
+        self.accumulator: Sums = np.zeros(self.layout.parameter_count, sum_type)
         self.hops: list[Hop] = []  # those in the accumulator and its deferred jobs
         self.updates: tuple[LocalUpdate, ...] = ()
         self.salvaged_hops: deque[Hop] = deque()  # valid hops that were dropped with invalid ones, oldest first

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator, Sequence
 import numpy as np
 
 from swarmpipe.compression.norms import compute_rms, sum_row_squares
-from swarmpipe.compression.tiles import Term, encode_tile, sum_tiles
+from swarmpipe.compression.tiles import Term, encode_tile, get_tile_size, sum_tiles
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.accumulator import Sums, expand_sums
 from swarmpipe.model.layout import StageLayout, Tile
@@ -23,6 +23,10 @@ def get_update_weight(hop_count: int) -> float:
     return math.sqrt(min(hop_count, MAX_WEIGHTED_HOP_COUNT))
 
 
+def get_quantized_size(layout: StageLayout, bits: int) -> int:
+    return sum(get_tile_size(tile.row_count, tile.column_count, bits) for tile in layout.tiles)
+
+
 def encode_local_update(layout: StageLayout, accumulator: Sums) -> Iterator[bytes]:
     """Yield one payload a tile: `accumulator` at unit RMS per matrix, quantized to config.update_bits.
 
@@ -35,7 +39,9 @@ def encode_local_update(layout: StageLayout, accumulator: Sums) -> Iterator[byte
     return encode_update_tiles(layout, get_rows, layout.tiles)
 
 
-def encode_update_tiles(layout: StageLayout, get_rows: Callable[[Tile], Floats], tiles: Sequence[Tile]) -> Iterator[bytes]:
+def encode_update_tiles(
+    layout: StageLayout, get_rows: Callable[[Tile], Floats], tiles: Sequence[Tile]
+) -> Iterator[bytes]:
     """Yield some payloads of a local update. get_rows must cover the whole matrix of each of tiles."""
     square_sums: dict[int, list[float]] = {tile.matrix_index: [] for tile in tiles}
     matrix_tiles = [tile for tile in layout.tiles if tile.matrix_index in square_sums]

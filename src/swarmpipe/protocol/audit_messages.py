@@ -125,3 +125,6 @@ class RetainEvidence(Message, frozen=True):
     first_sequence: int
     resolved_sequence: int = -1  # unlisted updates up to it will never be audited
     clearances: dict[bytes, bytes] = {}  # by id, of the updates that were not sampled; see SubmitUpdate
+    stage_index: Count = 0
+    # By update id, on a large stage: the only tiles that a check of it reads, of itself and of its offsets' terms.
+    audited_tiles: dict[bytes, list[Count]] = {}

@@ -1,6 +1,6 @@
 """Content-addressed chunk lists. Any chunk can be verified alone against the root."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 from blake3 import blake3
 
@@ -34,3 +34,14 @@ class Blob:
     @property
     def byte_count(self) -> int:
         return sum(map(len, self.chunks))
+
+    def select_chunks(self, indices: Collection[int]) -> "Blob":
+        """Return a partial blob: a copy with the same root, whose other chunks are empty."""
+        chunk_indices = range(len(self.chunks))
+        return Blob(tuple(bytes(self.chunks[i]) if i in indices else b"" for i in chunk_indices), self.digests)
+
+
+def merge_partial_blobs(blobs: Sequence[Blob]) -> Blob:
+    """Return a blob with each chunk that one of blobs has. They have the same root."""
+    versions = zip(*(blob.chunks for blob in blobs), strict=True)
+    return Blob(tuple(max(chunks, key=len) for chunks in versions), blobs[0].digests)

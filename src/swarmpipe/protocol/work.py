@@ -14,6 +14,7 @@ if TYPE_CHECKING:  # importing numpy would double the start-up time of the opera
     from swarmpipe.runtime.arrays import Tokens
 
 MAX_UPDATE_HOPS = 256
+MAX_COMMITTED_WEIGHTS = 8  # of one update
 PERMIT_LIFETIME_STEPS = 8
 
 Digest = Annotated[bytes, msgspec.Meta(max_length=32)]  # b"" means none
@@ -98,6 +99,8 @@ class HopRecord(msgspec.Struct, frozen=True, array_like=True):
     grant: Signed | None = None
     downstream: Signed | None = None  # the successor's backward receipt
     backward: Signed | None = None
+    # The ids of earlier updates whose weights_ids list the weights of these passes.
+    commitment_ids: Annotated[list[Digest], msgspec.Meta(max_length=2)] = []
 
 
 class UpdateHeader(Statement, frozen=True):
@@ -111,6 +114,8 @@ class UpdateHeader(Statement, frozen=True):
     tiles_root: Digest  # one chunk a tile
     hops_root: Digest  # one encoded HopRecord a batch, in the order of batch_ids, which is that of accumulation
     arithmetic: Arithmetic = "inexact"  # of all its passes
+    # Local weights whose offsets an audit of this update checks, so that later updates need not keep their terms.
+    weights_ids: Annotated[list[Digest], msgspec.Meta(max_length=MAX_COMMITTED_WEIGHTS)] = []
 
 
 class WeightsManifest(msgspec.Struct, frozen=True, array_like=True):

@@ -1,5 +1,6 @@
 """Builds blobs of any size in bounded memory."""
 
+import contextlib
 import tempfile
 import threading
 import weakref
@@ -24,6 +25,22 @@ class HeapBudget:
         self.max_bytes = max_bytes
         self._lock = threading.Lock()
         self._holders: weakref.WeakValueDictionary[int, BudgetedChunks] = weakref.WeakValueDictionary()
+        self._evictable: list[weakref.ref[Blob]] = []  # oldest first
+
+    def mark_evictable(self, blob: Blob) -> None:
+        """Let a blob that stays for long yield to others: writing it frees the most memory for each written byte."""
+        with self._lock:
+            self._evictable = [item for item in self._evictable if item()] + [weakref.ref(blob)]
+
+    def evict_blob(self, spill_directory: Path) -> bool:
+        """Move the newest evictable blob to an unlinked file. Return False if there is none, or the disk is full."""
+        with self._lock:
+            blobs = [blob for item in self._evictable if (blob := item()) and isinstance(blob.chunks, BudgetedChunks)]
+        if blobs:
+            with contextlib.suppress(OSError):
+                blobs[-1].chunks = _spill_chunks(blobs[-1].chunks, spill_directory).chunks
+                return True
+        return False
 
     def reserve(self, chunks: BudgetedChunks, byte_count: int) -> bool:
         """Return whether chunks may grow to byte_count bytes."""
@@ -35,7 +52,9 @@ class HeapBudget:
             return True
 
 
-def collect_blob(chunks: Iterable[Chunk], spill_directory: Path, budget: HeapBudget | None = None) -> Blob:
+def collect_blob(
+    chunks: Iterable[Chunk], spill_directory: Path, budget: HeapBudget | None = None, is_evictable: bool = False
+) -> Blob:
     """Return a Blob with a copy of chunks. Above MAX_HEAP_BYTES and budget, it maps an unlinked file.
 
     Raises OSError if spill_directory's disk is full.
@@ -45,10 +64,14 @@ def collect_blob(chunks: Iterable[Chunk], spill_directory: Path, budget: HeapBud
     for chunk in remaining_chunks:
         buffered_chunks.append(bytes(chunk))
         byte_count += len(chunk)
-        if byte_count > MAX_HEAP_BYTES and not (budget and budget.reserve(buffered_chunks, byte_count)):
-            return _spill_chunks(chain(buffered_chunks, remaining_chunks), spill_directory)
+        while byte_count > MAX_HEAP_BYTES and not (budget and budget.reserve(buffered_chunks, byte_count)):
+            if is_evictable or not (budget and budget.evict_blob(spill_directory)):
+                return _spill_chunks(chain(buffered_chunks, remaining_chunks), spill_directory)
         digests.append(hash_bytes(chunk))
-    return Blob(buffered_chunks if buffered_chunks.byte_count else list(buffered_chunks), b"".join(digests))
+    blob = Blob(buffered_chunks if buffered_chunks.byte_count else list(buffered_chunks), b"".join(digests))
+    if is_evictable and budget and buffered_chunks.byte_count:
+        budget.mark_evictable(blob)
+    return blob
 
 
 def _spill_chunks(chunks: Iterable[Chunk], spill_directory: Path) -> Blob:

@@ -19,6 +19,7 @@ class LinkedHop:
     tokens: bytes
     forward: Receipt | None
     backward: Receipt
+    commitment_ids: Sequence[bytes]
 
 
 def validate_hop(context: TaskContext, node_id: int, batch_id: int, record: HopRecord) -> LinkedHop:
@@ -73,7 +74,7 @@ def validate_hop(context: TaskContext, node_id: int, batch_id: int, record: HopR
     hop_rules.validate_attempt(grant, sent, source if forward else None)
     require(backward.version <= source.version, "relabelled the version of its gradient")
     require(backward.path == path, "altered the path of its gradient")
-    return LinkedHop(record.tokens, forward, backward)
+    return LinkedHop(record.tokens, forward, backward, record.commitment_ids)
 
 
 def is_forward_node(grant: Grant, stage_index: int, node_id: int) -> bool:

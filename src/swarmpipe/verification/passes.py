@@ -78,13 +78,13 @@ def validate_receipt_shape(layout: StageLayout, receipt: Receipt) -> None:
         raise ProtocolError(f"the receipt of batch {receipt.batch_id} is not a pass of stage {layout.stage_index}")
 
 
-async def fetch_manifest(context: TaskContext, node_id: int, receipt: Receipt) -> WeightsManifest:
-    manifest = decode(await context.fetcher.fetch_chunk(node_id, receipt.weights_id), WeightsManifest)
-    update_count = len(manifest.update_ids)
-    if manifest.step != receipt.weights_step or bool(update_count) != bool(manifest.offset_root):
-        raise ProtocolError(f"the weights manifest of batch {receipt.batch_id} contradicts its receipt or itself")
+async def fetch_manifest(context: TaskContext, node_id: int, weights_id: bytes) -> WeightsManifest:
+    manifest = decode(await context.fetcher.fetch_chunk(node_id, weights_id), WeightsManifest)
+    update_count, name = len(manifest.update_ids), weights_id.hex()[:16]
+    if bool(update_count) != bool(manifest.offset_root):
+        raise ProtocolError(f"the weights manifest {name} contradicts itself")
     if len(set(manifest.update_ids)) != update_count or update_count > context.config.max_unsaved_updates:
-        raise ProtocolError(f"the weights of batch {receipt.batch_id} repeat updates or have too many: {update_count}")
+        raise ProtocolError(f"the weights {name} repeat updates or have too many: {update_count}")
     return manifest
 
 
@@ -105,7 +105,7 @@ class PassReplay:
         )
 
     async def fetch_arithmetic(self) -> Arithmetic:
-        return (await fetch_manifest(self._context, self._node_id, self.receipt)).arithmetic
+        return (await fetch_manifest(self._context, self._node_id, self.receipt.weights_id)).arithmetic
 
     async def fetch_weights(self) -> ReplayWeights:
         context, config = self._context, self._context.config
@@ -113,7 +113,9 @@ class PassReplay:
             read_saved_tile = await context.replayer.open_step(self.receipt.weights_step)
         except UnsavedStepError as error:
             raise WithheldError(self._node_id, str(error)) from error
-        manifest = await fetch_manifest(context, self._node_id, self.receipt)
+        manifest = await fetch_manifest(context, self._node_id, self.receipt.weights_id)
+        if manifest.step != self.receipt.weights_step:
+            raise ProtocolError(f"the weights manifest of batch {self.receipt.batch_id} contradicts its receipt")
         offset = None
         if manifest.offset_root:
             offset = await context.fetcher.fetch_range(self._node_id, manifest.offset_root, len(context.layout.tiles))

@@ -20,14 +20,20 @@ def measure_tile_error(tile: Tile, claimed: Payload, expected: Payload, bits: in
     return measure_relative_error(decode_tile(claimed, *shape, bits), decode_tile(expected, *shape, bits))
 
 
+async def fetch_own_header(context: TaskContext, node_id: int, kind: str, update_id: bytes) -> UpdateHeader:
+    """Return the header that a statement of node_id names. Raises ProtocolError if another node or stage made it."""
+    signed = decode(await context.fetcher.fetch_chunk(node_id, update_id), Signed)
+    header = context.verify_statement(signed, UpdateHeader)
+    if signed.signer_id != node_id or header.stage_index != context.layout.stage_index:
+        raise ProtocolError(f"the {kind} includes an update of node {signed.signer_id}, stage {header.stage_index}")
+    return header
+
+
 async def check_tile_sum(
     context: TaskContext, node_id: int, kind: str, update_ids: Sequence[bytes], tile: Tile, claimed: Payload, bits: int
 ) -> None:
     async def fetch_term(update_id: bytes) -> tuple[Payload, int]:
-        signed = decode(await context.fetcher.fetch_chunk(node_id, update_id), Signed)
-        header = context.verify_statement(signed, UpdateHeader)
-        if signed.signer_id != node_id or header.stage_index != context.layout.stage_index:
-            raise ProtocolError(f"the {kind} includes an update of node {signed.signer_id}, stage {header.stage_index}")
+        header = await fetch_own_header(context, node_id, kind, update_id)
         payload = await context.fetcher.fetch_chunk(node_id, header.tiles_root, len(context.layout.tiles), tile.index)
         return payload, len(header.batch_ids)
 

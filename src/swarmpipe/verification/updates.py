@@ -1,6 +1,5 @@
 """Audits of local updates, of single receipts and of other audits."""
 
-import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -20,18 +19,16 @@ from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.links import validate_header, validate_hop
 from swarmpipe.verification.materials import MissingWeightsError, WithheldError, gather_in_order
 from swarmpipe.verification.passes import PassReplay, fetch_manifest
-from swarmpipe.verification.sums import check_tile_sum, measure_tile_error
+from swarmpipe.verification.sums import check_tile_sum, fetch_own_header, measure_tile_error
 from swarmpipe.verification.task_context import InvalidTaskError, TaskContext, attribute_errors
+from swarmpipe.verification.tile_samples import select_compared_tiles, select_offset_tile
 from swarmpipe.verification.tolerances import Errors, measure_cosine, measure_norm, measure_relative_error
 
-COMPARED_TILE_SHARE = 0.25
-MAX_COMPARED_TILES = 16
-LARGE_STAGE_MATRIX_COUNT = 2  # a tile's scale depends on its whole matrix, whose gradient the replay must hold
 WITNESS_VALUE_COUNT = 1024
 
 
 class UpdateAudit:
-    """Replays the passes of one update, then compares its tiles and one tile of one offset."""
+    """Replays the passes of one update, then compares its tiles and one tile of its offsets."""
 
     def __init__(self, context: TaskContext, node_id: int, update_id: bytes) -> None:
         self._context = context
@@ -39,17 +36,11 @@ class UpdateAudit:
         self._update_id = update_id
         self._passes: list[PassReplay] = []
         self._sampled_receipts: list[Receipt] = []  # of one hop
+        self._commitment_ids: Sequence[bytes] = ()  # of that hop
         self._claimed_tiles: dict[int, Payload] = {}
         self._control: PartialAccumulator | None = None
-        tiles = context.layout.tiles
         self._witness_tile = list_screened_tiles(context.layout)[-1]
-        sample_size = min(MAX_COMPARED_TILES, math.ceil(COMPARED_TILE_SHARE * len(tiles)))
-        sampled_tiles = context.create_random("tiles").sample(tiles, sample_size)
-        if context.layout.is_large:
-            matrix_indices = {tile.matrix_index for tile in sampled_tiles[:LARGE_STAGE_MATRIX_COUNT]}
-            candidates = [tile for tile in tiles if tile.matrix_index in matrix_indices]
-            sampled_tiles = context.create_random("rows").sample(candidates, min(sample_size, len(candidates)))
-        self._tile_indices = sorted({tile.index for tile in (*sampled_tiles, self._witness_tile)})
+        self._tile_indices = select_compared_tiles(context.layout, context.seed)
 
     async def check_hop(self, hop_index: int) -> None:
         header = await self._fetch_header()
@@ -75,7 +66,7 @@ class UpdateAudit:
             self._claimed_tiles = {index: (await download)[0] for index, download in tile_downloads.items()}
             await self._check_tiles(header, accumulator)
             context.witness = await context.replayer.compute(lambda: self._compute_witness(accumulator))
-            await self._check_offset()
+            await self._check_offsets(header)
 
     async def check_witness(self, auditor_id: int, witness: bytes) -> None:
         """Compare an auditor's witness with the one that check_update obtained."""
@@ -122,6 +113,7 @@ class UpdateAudit:
         context.hop_count = len(hops)
         sampled = context.create_random("forward").choice(hops)
         self._sampled_receipts = [sampled.forward or sampled.backward, sampled.backward]
+        self._commitment_ids = sampled.commitment_ids
         # Backward passes keep the order of accumulation. A forward pass precedes the first with the same weights.
         positions = {hop.backward.weights_id: index for index, hop in reversed(list(enumerate(hops)))}
         passes = [((index, 1, b""), hop.backward, hop.tokens) for index, hop in enumerate(hops)]
@@ -168,20 +160,37 @@ class UpdateAudit:
         else:
             context.report_mismatch(self._node_id, f"update {header.sequence}", errors)
 
-    async def _check_offset(self) -> None:
-        context, generator = self._context, self._context.create_random("offset")
-        manifest = await fetch_manifest(context, self._node_id, generator.choice(self._sampled_receipts))
+    async def _check_offsets(self, header: UpdateHeader) -> None:
+        """Check those that header lists, and that of a secret pass unless an earlier header has listed it.
+
+        The supervisor then checks that the headers on which this relies were submitted.
+        """
+        context, node_id, generator = self._context, self._node_id, self._context.create_random("offset")
+        weights_id = generator.choice(self._sampled_receipts).weights_id
+        commitments = await gather_in_order(
+            fetch_own_header(context, node_id, "hop", update_id) for update_id in self._commitment_ids
+        )
+        is_listed = any(weights_id in item.weights_ids for item in (header, *commitments))
+        weights_ids = [*header.weights_ids, *([] if is_listed else [weights_id])]
+        term_ids = sorted({key for keys in await gather_in_order(map(self._check_offset, weights_ids)) for key in keys})
+        update_ids = [*self._commitment_ids, *generator.sample(term_ids, len(term_ids))][:MAX_OFFSET_HEADERS]
+        context.offset_headers = [decode(await context.fetcher.fetch_chunk(node_id, key), Signed) for key in update_ids]
+
+    async def _check_offset(self, weights_id: bytes) -> list[bytes]:
+        """Return the ids of its terms."""
+        context, node_id, tiles = self._context, self._node_id, self._context.layout.tiles
+        manifest = await fetch_manifest(context, node_id, weights_id)
         if manifest.offset_root:
-            tile = context.layout.tiles[_select_offset_tile_index(context.seed, len(context.layout.tiles))]
-            offset = await context.fetcher.fetch_range(self._node_id, manifest.offset_root, len(context.layout.tiles))
+            tile = tiles[select_offset_tile(context.layout, context.seed)]
+            claimed = await context.fetcher.fetch_chunk(node_id, manifest.offset_root, len(tiles), tile.index)
             bits = context.config.offset_bits
-            await check_tile_sum(context, self._node_id, "offset", manifest.update_ids, tile, offset[tile.index], bits)
-            chunks = [await context.fetcher.fetch_chunk(self._node_id, key) for key in manifest.update_ids]
-            headers = [decode(chunk, Signed) for chunk in chunks]
-            version = min(signed.read(UpdateHeader).version for signed in headers)
+            await check_tile_sum(context, node_id, "offset", manifest.update_ids, tile, claimed, bits)
+            version = min(
+                [(await fetch_own_header(context, node_id, "offset", key)).version for key in manifest.update_ids]
+            )
             if manifest.step - version > context.config.max_staleness:
                 raise ProtocolError(f"the weights of step {manifest.step} include an update of {version=}")
-            context.offset_headers = generator.sample(headers, min(len(headers), MAX_OFFSET_HEADERS))
+        return manifest.update_ids
 
     async def _replay_control(self) -> PartialAccumulator:
         """Return the accumulator of an honest bf16 worker."""
@@ -212,10 +221,6 @@ class UpdateAudit:
         exact_unit = exact[indices] / max(measure_norm(exact), 1e-30)
         claimed_unit = claimed[indices] / max(measure_norm(claimed), 1e-30)
         return bytes((exact_unit - measure_cosine(exact, claimed) * claimed_unit).astype("<f4").tobytes())
-
-
-def _select_offset_tile_index(seed: bytes, tile_count: int) -> int:
-    return int.from_bytes(hash_bytes(seed + b"offset tile")[:8], "little") % tile_count
 
 
 def _sample_indices(context: TaskContext, tile: Tile) -> Sequence[int]:

@@ -30,6 +30,7 @@ from swarmpipe.transport.link import Link
 from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.context import ReplicaContext
 from swarmpipe.worker.identity import open_identity
+from swarmpipe.worker.memory import get_heap_budget_bytes
 from swarmpipe.worker.replica import Replica
 from swarmpipe.worker.session import Session
 from swarmpipe.worker.settings import WorkerSettings
@@ -153,9 +154,7 @@ class Worker:
         self._signer = Signer(self.node_id, identity.seed)
         self._sequences = itertools.count(identity.incarnation << SEQUENCE_BITS)
         self._compute = self.replica_class.compute_class()
-        self._evidence = EvidenceStore(
-            settings.directory / "evidence", settings.syncs_evidence, settings.max_memory_bytes
-        )
+        self._evidence = EvidenceStore(settings.directory / "evidence", settings.syncs_evidence)
         self.endpoint.register(FetchChunks, self._serve_evidence, ["worker", "referee"], REPLY_PRIORITIES[FetchChunks])
         try:
             port = await self.endpoint.listen(settings.listen_host, settings.listen_port)
@@ -234,6 +233,8 @@ class Worker:
             device=settings.device,
             view=welcome.view,
         )
+        budget_bytes = get_heap_budget_bytes(context.layout, context.precision, settings.max_memory_bytes)
+        self._evidence.heap_budget.max_bytes = budget_bytes
         is_first_replica = self.replica is None
         self.replica = self.replica_class(context, self._sequences)
         if is_first_replica:

@@ -184,7 +184,7 @@ class Replica:
         self._rebases.notify()
         self.evidence.advance(step, view.resolved_sequence)
         if view.checked_tile_indices is not None:
-            self.evidence.release_unchecked_tiles(view.resolved_sequence, set(view.checked_tile_indices))
+            self.evidence.release_unchecked_tiles(context.layout, view.resolved_sequence, view.checked_tile_indices)
         self.refresh_acceptance()
         if not was_able:
             await context.changes.wait_until(lambda: self.saver.follower.durable_step >= step, RETRY_DELAY_S)

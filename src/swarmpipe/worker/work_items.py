@@ -26,13 +26,18 @@ class LocalUpdate:
         return SubmitUpdate(self.signed_header, list(self.grants), clearance)
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True, weakref_slot=True, eq=False)
 class LocalWeights:
     step: int
     manifest: Blob  # an encoded WeightsManifest, whose root is the weights id
     offset: Blob | None
     rate_factor: float
-    updates: tuple[LocalUpdate, ...]
+    updates: tuple[LocalUpdate, ...]  # the terms of offset; none once it has a commitment
+    commitment: Blob | None = None  # the header of the update that lists these weights
+
+    def list_blobs(self) -> list[Blob]:
+        terms = [blob for update in self.updates for blob in (update.header_blob, update.tiles)]
+        return [blob for blob in (self.manifest, self.offset, self.commitment, *terms) if blob]
 
 
 @dataclass(slots=True)
@@ -75,13 +80,15 @@ class Hop:
     def get_record(self) -> HopRecord:
         forward = self.forward.signed_receipt if self.forward else None
         backward = self.backward.signed_receipt if self.backward else None
-        return HopRecord(self.tokens, self.upstream, forward, self.grant, self.downstream, backward)
+        commitment_ids = [weights.commitment.root for weights in self.list_weights() if weights.commitment]
+        return HopRecord(self.tokens, self.upstream, forward, self.grant, self.downstream, backward, commitment_ids)
+
+    def list_weights(self) -> list[LocalWeights]:
+        return [result.weights for result in (self.forward, self.backward) if result]
 
     def list_blobs(self) -> list[Blob]:
         """Return every blob that a replay of this hop can ask for."""
         blobs = [self.input, self.gradient]
         for result in filter(None, (self.forward, self.backward)):
-            blobs += [result.output, result.weights.manifest, result.weights.offset]
-            for update in result.weights.updates:
-                blobs += [update.header_blob, update.tiles]
+            blobs += [result.output, *result.weights.list_blobs()]
         return [blob for blob in blobs if blob is not None]

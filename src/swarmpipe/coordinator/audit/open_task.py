@@ -51,6 +51,11 @@ class OpenTask:
         return None if self.kind == "screen" else self.update
 
 
+def derive_seed(stage: StageContext, identity: bytes) -> bytes:
+    """Every task of an update has its id as identity, so that its holder may release the tiles that none reads."""
+    return stage.secret.derive("seed", identity)
+
+
 def create_task(
     stage: StageContext,
     kind: Kind,
@@ -61,5 +66,5 @@ def create_task(
 ) -> OpenTask:
     """Return a task that is not yet open. Tasks with the same identity have the same seed."""
     task_id = stage.secret.derive("assignment", type(task).__name__, task.node_id, identity)[:16]
-    seed = stage.secret.derive("seed", identity)
+    seed = derive_seed(stage, identity)
     return OpenTask(kind, task_id, task, seed, stage.now, stage.state.step, holder_ids, update)

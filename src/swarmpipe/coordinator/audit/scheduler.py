@@ -14,7 +14,6 @@ from swarmpipe.coordinator.audit.sampling import Sampler
 from swarmpipe.coordinator.audit.tasks import TaskTracker
 from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
 from swarmpipe.ledger.balance import OpenAudit
-from swarmpipe.model.layout import list_screened_tiles
 from swarmpipe.protocol.audit_messages import (
     Attestation,
     AuditReport,
@@ -243,12 +242,11 @@ class AuditScheduler:
         )
 
     def list_checked_tiles(self) -> list[int] | None:
-        """Return the tiles that open checks and the referee's scores need. Only a large stage releases the others."""
+        """Return the tiles that open checks need. Only a large stage releases the others."""
         if not self._stage.layout.is_large:
             return None
         tasks = (entry.task for entry in self._tracker.tasks.values() if isinstance(entry.task, TileTask))
-        indices = {task.statement.read(AggregateStatement).tile_index for task in tasks}
-        return sorted(indices.union(tile.index for tile in list_screened_tiles(self._stage.layout)))
+        return sorted({task.statement.read(AggregateStatement).tile_index for task in tasks})
 
     def get_outcomes(self) -> AuditOutcomes:
         penalties = self._stage.offenses.unsaved

@@ -8,7 +8,7 @@ from typing import NamedTuple, get_args
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.coordinator.audit import policy
 from swarmpipe.coordinator.audit.offenses import OffenseKind
-from swarmpipe.coordinator.audit.open_task import OpenTask, create_task
+from swarmpipe.coordinator.audit.open_task import OpenTask, create_task, derive_seed
 from swarmpipe.coordinator.audit.outcomes import UnsavedOutcomes
 from swarmpipe.coordinator.audit.rechecks import RecheckQueue
 from swarmpipe.coordinator.audit.reputation import NodeStates
@@ -26,6 +26,7 @@ from swarmpipe.protocol.audit_messages import (
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.runlog.entries import AuditMismatch, AuditPass, AuditProgress
+from swarmpipe.verification.tile_samples import list_audited_tiles
 from swarmpipe.verification.tolerances import REFUTATION_SEVERITY, TOLERANCES, get_severity
 
 OPINION_SUFFIX = b"/opinion"  # of the id of a second opinion, after that of its dispute
@@ -162,7 +163,11 @@ class TaskTracker:
         clearances, node_state.clearances, node_state.unreleased_hop_count = node_state.clearances, {}, 0
         first_sequence = min([node_state.latest_sequence, *sequences])
         resolved_sequence = stage.state.resolved_sequences.get(node_id, -1)
-        stage.send(node_id, RetainEvidence(sorted(set(update_ids)), first_sequence, resolved_sequence, clearances))
+        update_ids, layout = sorted(set(update_ids)), stage.layout
+        named_ids = (*update_ids, *clearances) if layout.is_large else ()
+        tiles = {update_id: list_audited_tiles(layout, derive_seed(stage, update_id)) for update_id in named_ids}
+        message = RetainEvidence(update_ids, first_sequence, resolved_sequence, clearances, stage.stage_index, tiles)
+        stage.send(node_id, message)
 
     def list_tasks(self, holder_id: int) -> list[OpenTask]:
         return list(self._tasks_by_holder.get(holder_id, {}).values())

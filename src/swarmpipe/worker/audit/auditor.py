@@ -168,7 +168,7 @@ class Auditor:
 
     def handle_retention(self, connection: Connection, message: RetainEvidence) -> None:
         self.context.evidence.apply_retention(message)
-        if message.update_ids:
+        if message.update_ids or message.audited_tiles:
             self._has_new_pins.set()
 
     def handle_task(self, connection: Connection, assignment: AuditAssignment) -> None:

@@ -3,34 +3,31 @@
 import asyncio
 import contextlib
 import errno
-import math
 import shutil
 import threading
 import time
 import weakref
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from swarmpipe.model.layout import StageLayout
+from swarmpipe.model.layout import StageLayout, list_screened_tiles
 from swarmpipe.protocol.audit_messages import ReceiptTask, RetainEvidence
-from swarmpipe.protocol.blobs import Blob, Chunk
+from swarmpipe.protocol.blobs import Blob, Chunk, merge_partial_blobs
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import UpdateHeader
-from swarmpipe.runtime.machine import read_memory
-from swarmpipe.storage.computed_chunks import ComputedChunks
 from swarmpipe.storage.spill import HeapBudget, collect_blob
 from swarmpipe.worker.audit.evidence_files import (
     EvidenceFiles,
     Record,
     create_record,
-    list_update_blobs,
     pack_blobs,
+    trim_record,
     unpack_blobs,
 )
 from swarmpipe.worker.audit.round_evidence import RoundEvidence
-from swarmpipe.worker.work_items import Hop, LocalUpdate
+from swarmpipe.worker.work_items import Hop, LocalUpdate, LocalWeights
 
 UPDATE_STEPS = 8  # the tensors of a resolved update, unless the supervisor releases them earlier
 UNRESOLVED_STEPS = 20
@@ -39,15 +36,6 @@ UNPINNED_STEPS = 3  # a new supervisor may reopen an audit that it did not know 
 SAMPLE_WAIT_S = 5.0  # without an answer by then, the connection may have lost the notice of a sample
 MAX_ITEM_COUNT = 4096  # of each kind; it bounds the store while no step is saved
 MAX_HEAP_BYTES = 256 << 20  # of the small blobs of updates, and again of aggregates
-# Large blobs are tensors, local updates, an aggregator's inputs and an audit's downloads; journal/step-costs.md.
-OTHER_MEMORY_BYTES = 12_000_000_000  # the peak of a 20b replica without them
-MEMORY_SHARE = 0.7  # of the machine, for this process; 12 GB of 16 GiB
-
-
-def get_heap_budget_bytes(max_memory_bytes: float | None) -> int:
-    """Memory that a large stage leaves free holds blobs that would otherwise be written to disk."""
-    usable_bytes = min(MEMORY_SHARE * read_memory().total_bytes, max_memory_bytes or math.inf)
-    return max(0, int(usable_bytes) - OTHER_MEMORY_BYTES)
 
 
 @dataclass
@@ -67,20 +55,22 @@ class Pin:
 
 
 class EvidenceStore:
-    """register, register_chunks, get and write_update are thread-safe; the other methods belong to the event loop.
+    """The register methods, get and write_update are thread-safe; the other methods belong to the event loop.
 
     The index is weak, so a blob is served for as long as anything holds it. An update's record is kept until the
     supervisor clears it, and is synced at once if it is sampled; is_durable syncs every record before its submission.
     """
 
-    def __init__(self, directory: Path, is_durable: bool = False, max_memory_bytes: float | None = None) -> None:
+    def __init__(self, directory: Path, is_durable: bool = False) -> None:
         self._directory = directory
         self._files = EvidenceFiles(directory, self.register)
         self._is_durable = is_durable
         self._files_lock = asyncio.Lock()
         self._lock = threading.Lock()
         self._index: weakref.WeakValueDictionary[bytes, Blob] = weakref.WeakValueDictionary()
-        self.heap_budget = HeapBudget(get_heap_budget_bytes(max_memory_bytes))
+        self.heap_budget = HeapBudget(0)  # each replica sets it for its stage
+        self._partial_blobs: weakref.WeakSet[Blob] = weakref.WeakSet()  # of trimmed records
+        self._audited_tiles: dict[bytes, list[int]] = {}  # by update id, until its record is trimmed
         self._step = -1
         self._resolved_sequence = -1
         self._clearances: dict[bytes, bytes] = {}  # by update id
@@ -104,18 +94,28 @@ class EvidenceStore:
         """Index blob and return it, or the equal blob that is already indexed. The caller must keep the result."""
         with self._lock:
             indexed = self._index.setdefault(blob.root, blob)
-            # A term of an unversioned record has only its audited tiles, and an equal blob may have the others.
+            # A stored record may have only the audited tiles of an update, and an equal blob the others.
             if type(indexed.chunks) is tuple and not all(map(len, indexed.chunks)):
-                indexed.chunks = tuple(max(pair, key=len) for pair in zip(indexed.chunks, blob.chunks, strict=True))
+                indexed.chunks = merge_partial_blobs([indexed, blob]).chunks
             return indexed
 
     def register_chunks(self, chunks: Iterable[Chunk]) -> Blob:
         """Index a copy of chunks. A large one is written to disk only beyond heap_budget, and may raise OSError."""
         return self.register(collect_blob(chunks, self._directory, self.heap_budget))
 
+    def register_offset(self, chunks: list[bytes]) -> Blob:
+        """Offsets outlive local updates, so they are the first to go to disk. On a full one they stay in memory."""
+        try:
+            return self.register(collect_blob(chunks, self._directory, self.heap_budget, is_evictable=True))
+        except OSError:
+            return self.register(Blob(chunks))
+
     def get(self, root: bytes) -> Blob | None:
         with self._lock:
-            return self._index.get(root) or self._rounds.get_partial_tiles(root)
+            if indexed := self._index.get(root):
+                return indexed
+            parts = [blob for blob in (*self._partial_blobs, *self._rounds.list_partial_blobs()) if blob.root == root]
+        return merge_partial_blobs(parts) if parts else None
 
     def retain_hop(self, hop: Hop) -> None:
         self._hops[id(hop)] = (self._step, hop)
@@ -128,20 +128,22 @@ class EvidenceStore:
             return None
         return ReceiptTask(hop.forward.signed_receipt.signer_id, hop.forward.signed_receipt, hop.tokens)
 
-    def write_update(self, layout: StageLayout, update: LocalUpdate, hops: Sequence[Hop]) -> None:
+    def write_update(
+        self, layout: StageLayout, update: LocalUpdate, hops: Sequence[Hop], committed: Sequence[LocalWeights]
+    ) -> None:
         """Keep the evidence of update until its sample is known. After an OSError, update must not be submitted.
 
         A small stage's record goes to the page cache, which outlives a crash of this process, and is deleted before it
         reaches the disk. A large stage's would reach it, so it stays in memory, and only needs free space. Blocking.
         """
-        record = create_record(layout, update, hops)
+        record = create_record(layout, update, hops, committed)
         if self._is_durable:
             self._files.sync_record(record)
         elif not layout.is_large:
             self._files.write_record(record)
         else:
             unwritten = [other for other in (record, *self._records.copy().values()) if other.path is None]
-            blobs = {blob for other in unwritten for blob in other.blobs if not isinstance(blob.chunks, ComputedChunks)}
+            blobs = {blob for other in unwritten for blob in other.blobs}
             if (byte_count := sum(blob.byte_count for blob in blobs)) > shutil.disk_usage(self._directory).free:
                 raise OSError(errno.ENOSPC, f"No space left on device for {byte_count} bytes of audit evidence")
         self._records[update.update_id] = record
@@ -151,9 +153,9 @@ class EvidenceStore:
         return self._clearances.get(update_id, b"")
 
     def retain_update(self, update: LocalUpdate, hops: list[Hop]) -> None:
-        passes = [result for hop in hops for result in (hop.forward, hop.backward) if result]
-        term_roots = {term.tiles.root for result in passes for term in result.weights.updates}
-        blobs = list_update_blobs(update, hops)
+        """Call after write_update, and before the update is submitted."""
+        record = self._records[update.update_id]
+        blobs, term_roots = record.blobs, set(record.update_roots) - {update.tiles.root}
         heap_bytes = sum(blob.byte_count for blob in list_spillable(blobs) if blob.root not in term_roots)
         self._bundles[update.update_id] = Bundle(self._step, update.header.sequence, blobs, heap_bytes)
         self._rounds.add_update(self._step, update)
@@ -163,9 +165,12 @@ class EvidenceStore:
     def retain_aggregate(self, round_step: int, tile_index: int, blobs: list[Blob]) -> None:
         self._rounds.add_aggregate(self._step, round_step, tile_index, blobs)
 
-    def release_unchecked_tiles(self, resolved_sequence: int, checked_indices: Collection[int]) -> None:
+    def release_unchecked_tiles(
+        self, layout: StageLayout, resolved_sequence: int, checked_indices: Iterable[int]
+    ) -> None:
         """Call after advance, with the tiles that the supervisor was still checking when it announced that step."""
-        self._rounds.release_tiles(self._step, resolved_sequence, checked_indices)
+        screened_indices = {tile.index for tile in list_screened_tiles(layout)}
+        self._rounds.release_tiles(self._step, resolved_sequence, set(checked_indices), screened_indices)
 
     def apply_retention(self, message: RetainEvidence) -> None:
         """Pin the audited updates until a later message omits them. sync_records makes them durable."""
@@ -179,6 +184,10 @@ class EvidenceStore:
             if evidence := self._records.get(update_id) or self._bundles.get(update_id):
                 self._pins[update_id] = Pin(evidence.blobs)
         self._resolved_sequence = max(self._resolved_sequence, message.resolved_sequence)
+        for update_id, tile_indices in message.audited_tiles.items():
+            record = self._records.get(update_id)
+            if record and record.index and record.index.stage_index == message.stage_index:
+                self._audited_tiles[update_id] = tile_indices
         self._clearances.update(message.clearances)
         while len(self._clearances) > MAX_ITEM_COUNT:
             del self._clearances[next(iter(self._clearances))]
@@ -205,11 +214,14 @@ class EvidenceStore:
 
     def sync_unanswered_records(self) -> None:
         """Sync every record that may be sampled, before this process exits. Blocking."""
+        if not self._files_lock.locked():
+            self._trim_records()
         self._sync_records(self._list_unsynced_records(wait_s=0.0))
 
     async def sync_records(self) -> None:
         """Sync the pinned records, and those whose sample is overdue. After an OSError they are served from memory."""
         async with self._files_lock:
+            self._trim_records()
             if records := self._list_unsynced_records(SAMPLE_WAIT_S):
                 await asyncio.to_thread(self._sync_records, records)
 
@@ -230,6 +242,14 @@ class EvidenceStore:
             tile_blobs = list_spillable(self._rounds.list_blobs())
             if sum(blob.byte_count for blob in tile_blobs) > MAX_HEAP_BYTES:
                 await asyncio.to_thread(self._spill_blobs, tile_blobs)
+
+    def _trim_records(self) -> None:
+        """No thread may be writing a record."""
+        while self._audited_tiles:
+            update_id, tile_indices = self._audited_tiles.popitem()
+            if (record := self._records.get(update_id)) and record.index:
+                with self._lock:
+                    self._partial_blobs.update(trim_record(record, set(tile_indices)))
 
     def _is_released(self, update_id: bytes, record: Record) -> bool:
         is_answered = update_id in self._clearances or record.sequence <= self._resolved_sequence

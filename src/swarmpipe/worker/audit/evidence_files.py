@@ -1,13 +1,13 @@
 """A worker's audit evidence on disk: one record for each update.
 
-The tiles of an update are a file of their own, because the offsets of later updates sum them. Offsets are recomputed,
-not stored.
+The tiles of an update are a file of their own, because the offsets of later updates sum them. A small stage recomputes
+its offsets. A large stage stores them like tiles, and of the updates only the tiles that the supervisor has named.
 """
 
 import contextlib
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -16,14 +16,14 @@ import msgspec
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.optimization.local import combine_updates
-from swarmpipe.protocol.blobs import Blob, Chunk, hash_bytes
+from swarmpipe.protocol.blobs import Blob, Chunk, hash_bytes, hash_chunks
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.storage import files
 from swarmpipe.storage.blob_directory import BlobDirectory
 from swarmpipe.storage.computed_chunks import ComputedChunks
 from swarmpipe.storage.mapped_chunks import MAX_HEAP_BYTES
-from swarmpipe.worker.work_items import Hop, LocalUpdate
+from swarmpipe.worker.work_items import Hop, LocalUpdate, LocalWeights
 
 FORMAT_VERSION = 1
 
@@ -50,17 +50,24 @@ class Record:
 
     sequence: int  # -1 if an earlier process wrote it
     blobs: list[Blob]  # the header first
-    tiles: dict[bytes, Blob] = field(default_factory=dict)  # by root: its own, and those that its offsets sum
+    tiles: dict[bytes, Blob] = field(default_factory=dict)  # by root, the blobs with files of their own
+    update_roots: Collection[bytes] = ()  # among tiles: its own, and those that its offsets sum
     index: RecordIndex | None = None  # until it is written
     path: Path | None = None  # once it is written
     is_synced: bool = False
     creation_time: float = field(default_factory=lambda: time.monotonic())
 
 
-def create_record(layout: StageLayout, update: LocalUpdate, hops: Sequence[Hop]) -> Record:
-    weights = [result.weights for hop in hops for result in (hop.forward, hop.backward) if result]
+def create_record(
+    layout: StageLayout, update: LocalUpdate, hops: Sequence[Hop], committed: Sequence[LocalWeights]
+) -> Record:
+    """committed are the weights that the header lists."""
+    weights = [*(item for hop in hops for item in hop.list_weights()), *committed]
     tiles = {term.tiles.root: term.tiles for item in weights for term in item.updates}
     tiles[update.tiles.root] = update.tiles
+    update_roots = set(tiles)
+    if layout.is_large:
+        tiles.update((item.offset.root, item.offset) for item in weights if item.offset)
     offsets = {
         item.offset.root: StoredOffset(
             item.offset.digests,
@@ -68,10 +75,25 @@ def create_record(layout: StageLayout, update: LocalUpdate, hops: Sequence[Hop])
             [len(term.header.batch_ids) for term in item.updates],
         )
         for item in weights
-        if item.offset
+        if item.offset and not layout.is_large
     }
     index = RecordIndex(FORMAT_VERSION, layout.config, layout.stage_index, list(tiles), list(offsets.values()))
-    return Record(update.header.sequence, list_update_blobs(update, hops), tiles, index)
+    blobs = [update.header_blob, update.tiles, update.hop_records]
+    blobs += [blob for hop in hops for blob in hop.list_blobs()]
+    blobs += [blob for item in committed for blob in item.list_blobs()]
+    return Record(
+        update.header.sequence, list({blob.root: blob for blob in blobs}.values()), tiles, update_roots, index
+    )
+
+
+def trim_record(record: Record, tile_indices: Collection[int]) -> list[Blob]:
+    """Replace the updates of an unwritten record by partial blobs with only tile_indices, and return those."""
+    assert record.index is not None
+    partial = {root: record.tiles[root].select_chunks(tile_indices) for root in record.update_roots}
+    record.blobs[:] = [partial.get(blob.root, blob) for blob in record.blobs]
+    record.tiles = {root: blob for root, blob in record.tiles.items() if root not in partial}
+    record.update_roots, record.index = (), msgspec.structs.replace(record.index, tiles_roots=list(record.tiles))
+    return list(partial.values())
 
 
 class EvidenceFiles:
@@ -94,7 +116,8 @@ class EvidenceFiles:
         separate_roots = record.tiles.keys() | {hash_bytes(offset.digests) for offset in index.offsets}
         inline_blobs = [blob for blob in record.blobs if blob.root not in separate_roots]
         chunks = [encode(index), *pack_blobs(inline_blobs)]
-        digests = [hash_bytes(chunks[0]), hash_bytes(chunks[1]), *(blob.digests for blob in inline_blobs)]
+        digests = [hash_chunks(chunks[:2])]
+        digests += [blob.digests if all(map(len, blob.chunks)) else hash_chunks(blob.chunks) for blob in inline_blobs]
         packed = Blob(chunks, b"".join(digests))
         path = self._records.get_path(packed.root)
         with self._lock:
@@ -103,6 +126,9 @@ class EvidenceFiles:
             self._records.put(packed, durable=False)
             self._roots_by_record[path] = self._latest_roots = index.tiles_roots
         record.index, record.path = None, path
+        if packed.byte_count > MAX_HEAP_BYTES and (stored := self._records.get(packed.root)):
+            for blob, copy in zip(inline_blobs, unpack_blobs(stored, 1), strict=True):
+                blob.chunks = copy.chunks  # an audit can stay open for days
 
     def load_records(self) -> list[Record]:
         """Return the intact records of earlier processes, and delete the others."""
@@ -173,12 +199,6 @@ def _rebuild_offset(layout: StageLayout, offset: StoredOffset, tiles: dict[bytes
         return combine_updates(config, layout.tiles[index], payloads, offset.hop_counts, config.offset_bits)
 
     return Blob(ComputedChunks(len(layout.tiles), compute_chunk), offset.digests)
-
-
-def list_update_blobs(update: LocalUpdate, hops: Sequence[Hop]) -> list[Blob]:
-    """Return each blob that an audit of update can request once, the header first."""
-    blobs = [update.header_blob, update.tiles, update.hop_records, *(blob for hop in hops for blob in hop.list_blobs())]
-    return list({blob.root: blob for blob in blobs}.values())
 
 
 def pack_blobs(blobs: Sequence[Blob]) -> Iterator[Chunk]:

@@ -1,10 +1,12 @@
 """The passes and local updates of one replica. Every method runs on the compute thread."""
 
+import weakref
 from collections import deque
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from typing import cast
 
+import msgspec
 import numpy as np
 
 from swarmpipe.compression.activations import decode_tensor, encode_tensor
@@ -20,6 +22,7 @@ from swarmpipe.optimization.local import combine_updates, compute_local_tile, en
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.encoding import encode, encode_blob, merge_ids
 from swarmpipe.protocol.work import (
+    MAX_COMMITTED_WEIGHTS,
     MAX_UPDATE_HOPS,
     Receipt,
     UpdateHeader,
@@ -30,7 +33,6 @@ from swarmpipe.protocol.work import (
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runtime.arrays import Floats, Tokens
 from swarmpipe.runtime.errors import UnavailableError
-from swarmpipe.storage.computed_chunks import ComputedChunks
 from swarmpipe.worker.context import ReplicaContext
 from swarmpipe.worker.pipeline.effects import JobKind
 from swarmpipe.worker.pipeline.kept_passes import KeptPass, KeptPasses
@@ -72,6 +74,7 @@ class Trainer:
         self.salvaged_hops: deque[Hop] = deque()  # valid hops that were dropped with invalid ones, oldest first
         self.weights: LocalWeights | None = None
         self._update_hops: dict[int, list[Hop]] = {}  # of updates, by sequence, without their backward passes
+        self._uncommitted: list[weakref.ref[LocalWeights]] = []  # of a large stage; their terms occupy memory
         self._sequences = sequences
         self._passes: dict[int, OpenPass] = {}  # by id(hop)
         self._deferred_jobs: deque[list[GradientSlice]] = deque()
@@ -230,11 +233,16 @@ class Trainer:
             return None
         hops = self.hops
         hop_records = register(Blob([encode(hop.get_record()) for hop in hops]))
+        committed = [weights for item in self._uncommitted if (weights := item())][:MAX_COMMITTED_WEIGHTS]
         header = self.create_header(hops, tiles, hop_records)
+        header = msgspec.structs.replace(header, weights_ids=[weights.manifest.root for weights in committed])
         signed_header = self.context.signer.sign(header)
         grants = tuple(hop.grant.body for hop in hops if hop.grant)
         update = LocalUpdate(header, signed_header, register(encode_blob(signed_header)), tiles, hop_records, grants)
-        self.context.evidence.write_update(self.layout, update, hops)
+        self.context.evidence.write_update(self.layout, update, hops, committed)
+        for weights in committed:
+            weights.updates, weights.commitment = (), update.header_blob
+        self._uncommitted.clear()
         self.hops = []
         self._clear_accumulator()
         self.updates += (update,)
@@ -289,21 +297,26 @@ class Trainer:
         if step is None:
             step = self._get_weights().step
         updates = self.updates
-        if self.weights and self.weights.step == step and self.weights.updates == updates:
+        if (
+            self.weights
+            and not self.weights.commitment
+            and (self.weights.step, self.weights.updates) == (step, updates)
+        ):
             return
         self.weights = None  # a failure below leaves the executor between two versions
         register = self.context.evidence.register
         tiles, offset, rate_factor = self.layout.tiles, None, self.context.view.rate_factor
         if updates:
-            offset = Blob(list(map_tiles(lambda tile: self.encode_offset_tile(tile, updates), tiles)))
+            offset = self.context.evidence.register_offset(
+                list(map_tiles(lambda tile: self.encode_offset_tile(tile, updates), tiles))
+            )
         self._replace_used_executor()
         self.load_executor(step, offset, rate_factor)
-        if offset and self.layout.is_large:  # only an audit reads it again, so it is recomputed
-            offset.chunks = ComputedChunks(len(tiles), lambda index: self.encode_offset_tile(tiles[index], updates))
-        offset = offset and register(offset)
         update_ids, offset_root = [update.update_id for update in updates], offset.root if offset else b""
         manifest = WeightsManifest(step, update_ids, offset_root, rate_factor, self.executor.arithmetic)
         self.weights = LocalWeights(step, register(encode_blob(manifest)), offset, rate_factor, updates)
+        if offset and self.layout.is_large:
+            self._uncommitted.append(weakref.ref(self.weights))
 
     def encode_offset_tile(self, tile: Tile, updates: Sequence[LocalUpdate]) -> bytes:
         payloads = [update.tiles.chunks[tile.index] for update in updates]

@@ -1,0 +1,37 @@
+"""The memory of one replica, and how much of the rest may hold blobs that would otherwise be written to disk."""
+
+import math
+
+from swarmpipe.config.types import Precision
+from swarmpipe.model.layout import StageLayout, get_deferred_size, get_kept_size_limit, get_trace_size
+from swarmpipe.optimization.local import get_quantized_size
+from swarmpipe.runtime.machine import read_memory
+
+PROCESS_BYTES = 550e6  # the interpreter, torch, the connections, and up to 256 MiB of audit evidence
+LARGE_STAGE_BYTES = 0.9e9  # measured: tensors on the heap, an audit's gradients, and temporaries
+WEIGHT_BYTES: dict[Precision, int] = {"fp32": 4, "bf16": 2, "int8": 2}
+MEMORY_SHARE = 0.695  # of the machine, for this process; just under 12 GB of 16 GiB
+
+
+def get_resident_step_size(layout: StageLayout) -> int:
+    """A large stage reads its saved steps from mapped files. Others hold the latest step and a lagging copy."""
+    return 0 if layout.is_large else 8 * layout.parameter_count
+
+
+def estimate_memory_bytes(layout: StageLayout, precision: Precision) -> float:
+    """Return the peak of a replica whose heap budget is zero."""
+    config = layout.config
+    sum_bytes = 2 if layout.is_large and precision == "int8" else 4
+    weight_bytes = get_resident_step_size(layout) + (sum_bytes + WEIGHT_BYTES[precision]) * layout.parameter_count
+    trace_bytes = get_trace_size(layout) + get_deferred_size(layout) + get_kept_size_limit(layout)
+    if config.holds_passes:  # the other open passes, and the weights that they keep after an update
+        trace_bytes += (config.max_open_pass_count - 1) * max(get_trace_size(layout), get_deferred_size(layout))
+        trace_bytes += WEIGHT_BYTES[precision] * layout.parameter_count
+    round_bytes = sum(get_quantized_size(layout, bits) for bits in (config.published_bits, config.contribution_bits))
+    return PROCESS_BYTES + weight_bytes + trace_bytes + round_bytes + layout.is_large * LARGE_STAGE_BYTES
+
+
+def get_heap_budget_bytes(layout: StageLayout, precision: Precision, max_memory_bytes: float | None) -> int:
+    """Return the bytes for local updates, offsets, an aggregator's inputs and an audit's downloads."""
+    usable_bytes = min(MEMORY_SHARE * read_memory().total_bytes, max_memory_bytes or math.inf)
+    return max(0, int(usable_bytes - estimate_memory_bytes(layout, precision)))

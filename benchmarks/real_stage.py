@@ -1,7 +1,6 @@
 """Run one production replica of a full-size stage through whole steps, and report time, memory and disk writes.
 
-    systemd-run --user --scope -p MemoryMax=12000000000 -p MemorySwapMax=0 \
-        python -m benchmarks.real_stage --stage middle --directory /var/tmp/stage
+    python -m benchmarks.real_stage --stage middle --memory-gb 11.94 --step-count 8 --directory /var/tmp
 
 The replica holds the tensors of a busy desktop: --hop-count hops a step, and --open-hop-count that await gradients.
 Those hops skip the matrix products. In the last step one hop is computed, and the replica then screens and audits
@@ -13,6 +12,7 @@ import asyncio
 import contextlib
 import itertools
 import json
+import math
 import os
 import tempfile
 import time
@@ -23,12 +23,12 @@ from pathlib import Path
 import numpy as np
 import psutil
 
-from benchmarks.stage_peers import Peers
+from benchmarks.stage_peers import SEED, Peers
 from benchmarks.stage_rate import STAGE_INDICES, count_flops
 from swarmpipe.compression.segments import get_positions
 from swarmpipe.config.run import create_config
 from swarmpipe.model.hardware import INSTRUCTION_SETS
-from swarmpipe.model.layout import create_layout, list_screened_tiles
+from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import StageExecutor, configure_process
 from swarmpipe.protocol.audit_messages import RetainEvidence, ScreenTask, UpdateTask
 from swarmpipe.protocol.session_messages import Sources
@@ -36,7 +36,9 @@ from swarmpipe.replication.catch_up import StageFollower
 from swarmpipe.replication.checkpoints import Checkpoints
 from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.testbed.node.process import restrict_kernels
+from swarmpipe.verification.tile_samples import list_audited_tiles
 from swarmpipe.worker.compute import Urgency
+from swarmpipe.worker.memory import get_heap_budget_bytes
 from swarmpipe.worker.pipeline.scheduler import MAX_FORWARD_PASS_COUNT
 from swarmpipe.worker.pipeline.trainer import Trainer
 from swarmpipe.worker.process import SIDE_THREAD_COUNT
@@ -48,9 +50,8 @@ WARMUP_STEP_COUNT = 5
 
 
 def count_written_bytes():
-    """Leave out the pages that were deleted before the kernel wrote them back."""
-    counters = dict(line.split(": ") for line in Path("/proc/self/io").read_text().splitlines())
-    return int(counters["write_bytes"]) - int(counters["cancelled_write_bytes"])
+    """Include the pages that are deleted before their writeback, since real steps outlast its delay."""
+    return psutil.Process().io_counters().write_bytes
 
 
 class SkippingTrainer(Trainer):
@@ -75,6 +76,8 @@ class SkippingTrainer(Trainer):
         if not self.is_skipping:
             return super().finish_pass(hop, stage_pass)
         noise = self.sample_noise()
+        if self.accumulator.dtype == np.uint16:
+            noise = noise.view(np.uint16)[..., 1::2].copy()
         for tile in () if self.hops else self.layout.tiles:
             self.accumulator[tile.start : tile.stop] = np.resize(noise.ravel()[hop.batch_id :][: tile.size], tile.size)
         return [], 1.0
@@ -105,6 +108,8 @@ class Benchmark:
         self.layout = create_layout(self.config, stage_index)
         self.peers = Peers(self.layout, arguments.replica_count, self.config.arithmetic, directory)
         self.context = self.peers.context
+        budget_bytes = get_heap_budget_bytes(self.layout, self.context.precision, arguments.memory_gb * 1e9)
+        self.context.evidence.heap_budget.max_bytes = budget_bytes
         self.replica = self.peers.replica = SkippingReplica(self.context, itertools.count())
         self.trainer = self.replica.trainer
         self.trainer.sample_noise = self.peers.sample_noise
@@ -112,12 +117,14 @@ class Benchmark:
         self.seconds = defaultdict(list)
         self.cpu_seconds = defaultdict(list)
         self.written_bytes = defaultdict(list)
-        self.peak_anonymous_bytes = 0
+        self.peak_bytes = defaultdict(int)  # by the operation that began last
+        self.operation = ""
         self.process = psutil.Process()
 
     @contextlib.contextmanager
     def measure(self, name):
         start_time, start_cpu_s, start_bytes = time.monotonic(), time.process_time(), count_written_bytes()
+        self.operation = name
         yield
         self.cpu_seconds[name].append(time.process_time() - start_cpu_s)
         self.seconds[name].append(time.monotonic() - start_time)
@@ -126,7 +133,7 @@ class Benchmark:
     async def sample_memory(self):
         while True:
             memory = self.process.memory_info()
-            self.peak_anonymous_bytes = max(self.peak_anonymous_bytes, memory.rss - memory.shared)
+            self.peak_bytes[self.operation] = max(self.peak_bytes[self.operation], memory.rss - memory.shared)
             await asyncio.sleep(MEMORY_SAMPLE_INTERVAL_S)
 
     async def compute(self, name, function, *arguments):
@@ -145,14 +152,18 @@ class Benchmark:
         await self.compute(name, self.trainer.run_whole_backward, hop)
 
     async def skip_hops(self):
-        for _ in range(self.arguments.hop_count // self.config.local_steps):
+        for _ in range(math.ceil(self.arguments.hop_count / self.config.local_steps)):
             self.open_hops.append(await self.open_hop("skipped_pass"))
             await self.finish_hop("skipped_pass", self.open_hops.popleft())
 
-    async def close_update(self):
+    async def close_update(self, is_sampled=False):
         update, hops = await self.compute("close_update", self.trainer.close_update)
         self.context.evidence.retain_update(update, hops)
-        self.context.evidence.apply_retention(RetainEvidence([], *[update.header.sequence] * 2))
+        sequence, tiles = update.header.sequence, {update.update_id: list_audited_tiles(self.layout, SEED)}
+        answer = RetainEvidence([*tiles] * is_sampled, sequence, sequence, {}, self.layout.stage_index, tiles)
+        self.context.evidence.apply_retention(answer)
+        with self.measure("sampled_evidence" if is_sampled else "cleared_evidence"):
+            await self.context.evidence.sync_records()
         await self.compute("load_weights", self.trainer.load_local_weights)
         await self.context.evidence.flush()
         return update
@@ -186,15 +197,14 @@ class Benchmark:
             await self.peers.commit_step(result, weights_root)
         await self.compute("rebase", self.trainer.rebase, result.step, self.context.view.resolved_sequence)
         self.context.evidence.advance(result.step, self.context.view.resolved_sequence)
-        checked_tiles = {*list_screened_tiles(self.layout), *self.layout.tiles[:: round(1 / self.config.audit_rate)]}
-        checked_indices = {tile.index for tile in checked_tiles}
-        self.context.evidence.release_unchecked_tiles(self.context.view.resolved_sequence, checked_indices)
+        checked_indices = range(0, len(self.layout.tiles), round(1 / self.config.audit_rate))
+        self.context.evidence.release_unchecked_tiles(self.layout, self.context.view.resolved_sequence, checked_indices)
 
     async def run_real_update(self):
         self.trainer.is_skipping = False
         await self.finish_hop("backward", await self.open_hop("forward"))
         self.trainer.is_skipping = True
-        return await self.close_update()
+        return await self.close_update(is_sampled=True)
 
     def fill_pass_buffers(self):
         """Return as many open passes as the scheduler allows. One has a deferred weight gradient.
@@ -245,15 +255,13 @@ class Benchmark:
                 await self.close_updates(config.local_steps // 2)  # a round takes half a step
                 await self.save_step(result)
         await self.skip_hops()
-        await self.close_update()
+        await self.close_update(is_sampled=True)
         update = await self.run_real_update()
-        await self.skip_hops()
+        await self.close_updates(config.local_steps // 2)
         open_passes = await self.compute("open_passes", self.fill_pass_buffers)
+        open_passes.pop()  # as Trainer.free_pass_buffer does for an audit
         verdicts, _ = await asyncio.gather(self.verify_update(update), self.peers.run_round())
         del open_passes
-        with self.measure("pin"):
-            self.context.evidence.apply_retention(RetainEvidence([update.update_id], update.header.sequence))
-            await self.context.evidence.flush()
         await self.measure_restart()
         with self.measure("snapshot"):
             await asyncio.to_thread(self.replica.saver.checkpoints.put_snapshot, self.replica.saved)
@@ -280,6 +288,8 @@ class Benchmark:
         if len(self.seconds["step"]) < self.config.snapshot_steps:
             step_bytes += self.written_bytes["snapshot"][0] / self.config.snapshot_steps
             core_s += self.cpu_seconds["snapshot"][0] / self.config.snapshot_steps
+        audit_count = self.config.audit_rate * self.config.local_steps  # a step, of this replica and by it
+        audit_bytes = self.written_bytes["sampled_evidence"][0] + self.written_bytes["audit"][0]
         return {
             "stage": self.arguments.stage,
             "precision": self.context.precision,
@@ -287,8 +297,11 @@ class Benchmark:
             "verdicts": verdicts,
             "tokens_per_s": round(tokens_per_s, 1),
             "gflops": round(tokens_per_s * count_flops(self.layout) / 1e9),
-            "peak_anonymous_gb": round(self.peak_anonymous_bytes / 1e9, 2),
+            "peak_anonymous_gb": round(max(self.peak_bytes.values()) / 1e9, 2),
             "written_gb_per_day": round(step_bytes * 86400 / self.arguments.step_s / 1e9),
+            "audit_written_gb_per_day": round(audit_count * audit_bytes * 86400 / self.arguments.step_s / 1e9),
+            "heap_budget_gb": round(self.context.evidence.heap_budget.max_bytes / 1e9, 2),
+            "peak_gb_by_operation": {name: round(value / 1e9, 2) for name, value in self.peak_bytes.items()},
             "paused_s_per_step": round(paused_s, 1),
             "core_s_per_step": round(core_s, 1),
             "median_seconds": {name: round(np.median(values), 2) for name, values in self.seconds.items() if values},
@@ -319,8 +332,9 @@ def main():
     parser.add_argument("--replica-count", type=int, default=150)
     parser.add_argument("--step-count", type=int, default=2, help="at least 2")
     parser.add_argument("--step-s", type=float, default=200, help="converts writes a step into writes a day")
-    parser.add_argument("--hop-count", type=int, default=16, help="16 hops in 200 s are 164 tokens/s")
+    parser.add_argument("--hop-count", type=int, default=16, help="a step, rounded up to whole updates")
     parser.add_argument("--open-hop-count", type=int, default=24, help="24 hops span a round trip of 300 s")
+    parser.add_argument("--memory-gb", type=float, default=11.94, help="the default is the share of 16 GiB")
     parser.add_argument("--thread-count", type=int, default=1)
     arguments = parser.parse_args()
     configure_process(arguments.thread_count)

@@ -31,6 +31,7 @@ from swarmpipe.worker.work_items import Hop
 NODE_ID = FIRST_WORKER_ID
 FIRST_PATH_ID = 10_000
 TIMEOUT_S = 3600.0
+SEED = b"seed"
 
 
 class Peers:
@@ -136,7 +137,7 @@ class Peers:
     def create_task(self, task):
         public_keys = {node_id: signer.public_key for node_id, signer in self.signers.items()}
         return AuditAssignment(
-            b"", self.layout.stage_index, task, b"seed", self.contacts, public_keys, TIMEOUT_S, False, 0
+            b"", self.layout.stage_index, task, SEED, self.contacts, public_keys, TIMEOUT_S, False, 0
         )
 
     async def create_initial_step(self):

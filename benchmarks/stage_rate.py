@@ -18,10 +18,12 @@ import tomllib
 import numpy as np
 
 from swarmpipe.config.run import create_config
+from swarmpipe.model.accumulator import get_sum_type
 from swarmpipe.model.hardware import INSTRUCTION_SETS, configure_process, create_operations
 from swarmpipe.model.layout import create_initial_weights, create_layout, get_block_indices
 from swarmpipe.model.native_operations import NativeOperations
 from swarmpipe.model.stage import StageExecutor
+from swarmpipe.model.stage_pass import StagePass
 
 STAGE_INDICES = {"first": 0, "middle": 1, "last": 2}
 
@@ -45,25 +47,31 @@ def count_flops(layout, keep_activations=False):
     return 8 * weight_count - 2 * config.width * config.feed_forward_width + 9 * attention_product
 
 
-def create_training_step(config, stage_index, precision, keep_activations, operations=None, chunk_count=1):
-    """Return a function that trains the stage on one microbatch, with a deferred weight gradient."""
+def create_training_step(
+    config, stage_index, precision, keep_activations, operations=None, chunk_count=1, is_deferred=True
+):
+    """Return a function that trains the stage on one microbatch. Several chunks need is_deferred."""
     layout = create_layout(config, stage_index)
     executor = StageExecutor(layout, precision, operations=operations)
-    accumulator = create_initial_weights(layout)
-    executor.load_weights(accumulator)
+    weights = create_initial_weights(layout)
+    executor.load_weights(weights)
+    accumulator = np.zeros(layout.parameter_count, get_sum_type(layout, executor.arithmetic))
     generator = np.random.default_rng(0)
     tokens = generator.integers(config.vocabulary_size, size=(config.microbatch_size, config.sequence_length))
     values = generator.standard_normal((*tokens.shape, config.width), np.float32)
     token_chunks, value_chunks = (np.split(array, chunk_count, axis=1) for array in (tokens, values))
     input_chunks = token_chunks if layout.is_first else value_chunks
 
+    def start_pass(keeps_traces):
+        return StagePass(executor._model, config.sequence_length, keeps_traces, accumulator, is_deferred)
+
     def train_microbatch():
         is_kept = keep_activations or layout.is_last
-        stage_pass = executor.start_pass(config.sequence_length, keeps_traces=is_kept)
+        stage_pass = start_pass(is_kept)
         for inputs, targets in zip(input_chunks, token_chunks, strict=True):
             stage_pass.forward_loss(inputs, targets) if layout.is_last else stage_pass.forward(inputs)
         if not is_kept:
-            stage_pass = executor.start_pass(config.sequence_length, keeps_traces=True)
+            stage_pass = start_pass(True)
             for inputs in input_chunks:
                 stage_pass.recompute(inputs)
         for gradient in value_chunks:
@@ -71,7 +79,7 @@ def create_training_step(config, stage_index, precision, keep_activations, opera
         for add_slice in stage_pass.list_gradient_slices(accumulator):
             add_slice()
 
-    train_microbatch.load_weights = lambda: executor.load_weights(accumulator)
+    train_microbatch.load_weights = lambda: executor.load_weights(weights)
     return train_microbatch
 
 
@@ -85,7 +93,13 @@ def measure_stage(arguments, model, stage, kernels, precision, thread_count):
     else:
         operations = create_operations(precision, kernels)
     train_microbatch = create_training_step(
-        config, layout.stage_index, precision, arguments.keep_activations, operations, arguments.chunk_count
+        config,
+        layout.stage_index,
+        precision,
+        arguments.keep_activations,
+        operations,
+        arguments.chunk_count,
+        not arguments.immediate,
     )
     load_s = measure_seconds(train_microbatch.load_weights, 0.1)
     train_microbatch()  # maps the buffers
@@ -110,6 +124,7 @@ def main():
     parser.add_argument("--thread-count", nargs="+", type=int, default=[1])
     parser.add_argument("--keep-activations", action="store_true", help="instead of recomputing them")
     parser.add_argument("--chunk-count", type=int, default=1)
+    parser.add_argument("--immediate", action="store_true", help="do not defer the weight gradient; one chunk only")
     parser.add_argument("--vocabulary-size", type=int, default=256)
     parser.add_argument("--set", nargs="+", default=[], metavar="KEY=VALUE", help="run keys")
     parser.add_argument("--repeats", type=int, default=5)

@@ -76,6 +76,9 @@ class Miniature:
         return trainer
 
     def run_microbatch(self):
+        return self.run_backward(self.run_forward())
+
+    def run_forward(self):
         config, batch_id = self.config, next(self._batch_ids)
         size = config.microbatch_size * (config.sequence_length + 1)
         tokens = encode_tokens(config, TEXT[batch_id * size :][:size])
@@ -88,6 +91,10 @@ class Miniature:
             for index in range(0 if trainer.layout.is_last else config.sequence_chunk_count):
                 trainer.run_forward(hop, index)
             hops.append(hop)
+        return hops
+
+    def run_backward(self, hops):
+        config, batch_id, tokens = self.config, hops[0].batch_id, hops[0].tokens
         grant, successor = self.signers[0].sign(Grant(batch_id, 0, pack_ids(NODE_IDS), hash_bytes(tokens), [])), None
         for trainer, hop in zip(self.trainers[::-1], hops[::-1], strict=True):
             hop.grant, hop.path = grant, pack_ids(NODE_IDS)
@@ -134,8 +141,8 @@ class Miniature:
             lambda: asyncio.sleep(0, latest_pass),
         )
 
-    def verify(self, stage_index, task, timeout_s=None, **options):
-        return asyncio.run(verify_task(task, SEED, self.create_materials(stage_index, **options), timeout_s))
+    def verify(self, stage_index, task, timeout_s=None, seed=SEED, **options):
+        return asyncio.run(verify_task(task, seed, self.create_materials(stage_index, **options), timeout_s))
 
     def verify_update(self, stage_index, update, **options):
         return self.verify(stage_index, UpdateTask(NODE_IDS[stage_index], update.update_id), **options)

@@ -1,5 +1,6 @@
 """The paths that only a large stage takes give the same bits as the resident ones."""
 
+import asyncio
 import itertools
 from types import SimpleNamespace
 
@@ -8,8 +9,10 @@ import pytest
 
 from swarmpipe.compression.tiles import encode_tile
 from swarmpipe.config.run import create_config
-from swarmpipe.model.accumulator import PartialAccumulator
-from swarmpipe.model.layout import create_initial_weights, create_layout
+from swarmpipe.model.accumulator import PartialAccumulator, expand_sums
+from swarmpipe.model.hardware import list_instruction_sets
+from swarmpipe.model.layout import create_initial_weights, create_layout, list_screened_tiles
+from swarmpipe.model.native_operations import NativeOperations
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.optimization.local import encode_local_update
 from swarmpipe.protocol.audit_messages import RetainEvidence
@@ -18,9 +21,10 @@ from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.replication.checkpoints import Checkpoints
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.storage.mapped_chunks import MAX_HEAP_BYTES
+from swarmpipe.worker import memory
 from swarmpipe.worker.audit import evidence
 from swarmpipe.worker.audit.evidence import EvidenceStore
-from swarmpipe.worker.pipeline.trainer import Trainer
+from tests.verification.miniature import Miniature
 
 CONFIG = create_config({"model": "tiny", "stage_count": 3, "tile_rows": 64, "snapshot_steps": 3})
 LAYOUT = create_layout(CONFIG, 1)
@@ -101,28 +105,6 @@ def test_partial_accumulator_matches_each_matrix_of_a_full_one(stage_index, prec
         np.testing.assert_allclose(partial.get_tile(tile).ravel(), expected[tile.start : tile.stop], 1e-5, 1e-7)
 
 
-def test_offset_is_recomputed_with_the_digests_that_it_was_signed_with(tmp_path):
-    context = SimpleNamespace(
-        config=CONFIG,
-        layout=LAYOUT,
-        precision="fp32",
-        device="cpu",
-        view=SimpleNamespace(rate_factor=1.0),
-        evidence=EvidenceStore(tmp_path),
-    )
-    trainer = Trainer(context, create_resident_weights(), itertools.count())
-    header, offsets = SimpleNamespace(batch_ids=[0]), []
-    for seed in range(2):
-        tiles = create_tiles(seed, CONFIG.update_bits)
-        trainer.updates += (SimpleNamespace(update_id=tiles.root, tiles=tiles, header=header),)
-        trainer.load_local_weights(0)
-        offsets.append(trainer.weights.offset)
-    assert offsets[0].root != offsets[1].root
-    for offset in offsets:
-        assert not isinstance(offset.chunks, list)
-        assert hash_chunks(offset.chunks) == offset.digests
-
-
 def test_large_tensors_go_to_disk_only_beyond_their_heap_limit(tmp_path):
     size = MAX_HEAP_BYTES + 1
     store = EvidenceStore(tmp_path)
@@ -135,27 +117,27 @@ def test_large_tensors_go_to_disk_only_beyond_their_heap_limit(tmp_path):
 
 
 def test_only_checked_tiles_of_saved_rounds_are_kept(tmp_path):
-    store, roots, expected = EvidenceStore(tmp_path), [], create_tiles(0, CONFIG.update_bits)
+    swarm = Miniature(tmp_path, tile_rows=64)
+    store, roots = swarm.trainers[1].context.evidence, []
     store.advance(0, -1)
-    for sequence in range(2):
-        tiles = store.register(create_tiles(sequence, CONFIG.update_bits))
-        header, header_blob = SimpleNamespace(sequence=sequence), store.register(Blob([bytes([sequence])]))
-        update = SimpleNamespace(
-            update_id=header_blob.root, header=header, header_blob=header_blob, tiles=tiles, hop_records=header_blob
-        )
-        store.retain_update(update, [])
-        roots.append(tiles.root)
-    for round_step, tile_index in itertools.product((1, 2), (2, 3)):
+    for _ in range(2):
+        swarm.run_microbatch()
+        roots.append(swarm.close_updates()[1].tiles.root)
+    expected = list(store.get(roots[0]).chunks)
+    for round_step, tile_index in itertools.product((1, 2), (0, 3)):
         store.retain_aggregate(round_step, tile_index, [store.register(Blob([bytes([round_step, tile_index])]))])
-    del tiles, update
-    store.apply_retention(RetainEvidence([], first_sequence=2))
-    store.advance(1, 0)
-    store.release_unchecked_tiles(0, {2})
-    saved_chunks, unsaved_chunks = (store.get(root).chunks for root in roots)
-    assert {index: chunk for index, chunk in enumerate(saved_chunks) if chunk} == {2: expected.chunks[2]}
-    assert all(unsaved_chunks)
-    held = [key for key in itertools.product((1, 2), (2, 3)) if store.get(Blob([bytes(key)]).root)]
-    assert held == [(1, 2), (2, 2), (2, 3)]
+    swarm.trainers[1].rebase(0, 1)
+    store.apply_retention(RetainEvidence([], first_sequence=2, resolved_sequence=1))
+    asyncio.run(store.flush())
+    screened_indices = {tile.index for tile in list_screened_tiles(LAYOUT)}
+    for step, indices in ((1, {0, *screened_indices}), (2, {0})):
+        store.advance(step, 0)
+        store.release_unchecked_tiles(LAYOUT, 0, {0})
+        saved_chunks, unsaved_chunks = (store.get(root).chunks for root in roots)
+        assert {i: chunk for i, chunk in enumerate(saved_chunks) if chunk} == {i: expected[i] for i in indices}
+        assert all(unsaved_chunks)
+        held = [key for key in itertools.product((1, 2), (0, 3)) if store.get(Blob([bytes(key)]).root)]
+        assert held == [(1, 0), (2, 0), (2, 3)][: 4 - step]
     store.advance(5, 1)
     assert not any(map(store.get, roots))
 
@@ -173,7 +155,43 @@ def test_updates_and_loads_have_the_same_bits_on_several_threads(monkeypatch, pr
     assert results[0] == results[1]
 
 
-@pytest.mark.parametrize(("total_gb", "cap_gb", "expected_gb"), [(16, 0, 0), (30, 0, 9), (30, 14, 2), (30, 8, 0)])
-def test_heap_budget_follows_the_machine_and_the_volunteers_cap(monkeypatch, total_gb, cap_gb, expected_gb):
-    monkeypatch.setattr(evidence, "read_memory", lambda: SimpleNamespace(total_bytes=total_gb * 1e9))
-    assert evidence.get_heap_budget_bytes(cap_gb * 1e9 or None) == pytest.approx(expected_gb * 1e9)
+@pytest.mark.parametrize(("total_gb", "cap_gb", "usable_gb"), [(16, 0, 11.12), (30, 14, 14), (30, 2, 0)])
+def test_heap_budget_is_what_the_stage_leaves_of_the_machine_and_the_cap(monkeypatch, total_gb, cap_gb, usable_gb):
+    monkeypatch.setattr(memory, "read_memory", lambda: SimpleNamespace(total_bytes=total_gb * 1e9))
+    layout = create_layout(create_config({"model": "20b", "stage_count": 24}), 1)
+    expected = max(0, usable_gb * 1e9 - memory.estimate_memory_bytes(layout, "int8"))
+    assert memory.get_heap_budget_bytes(layout, "int8", cap_gb * 1e9 or None) == pytest.approx(expected)
+
+
+def test_newest_offset_goes_to_disk_before_an_update_does(tmp_path):
+    store, size = EvidenceStore(tmp_path), MAX_HEAP_BYTES + 1
+    store.heap_budget.max_bytes = 3 * size
+    offsets = [store.register_offset([bytes([index]) * size]) for index in range(4)]
+    assert [type(blob.chunks[0]) for blob in offsets] == [bytes, bytes, bytes, memoryview]
+    update = store.register_chunks([b"u" * size])
+    assert [type(blob.chunks[0]) for blob in (update, *offsets)] == [bytes, bytes, bytes, memoryview, memoryview]
+    assert all(hash_chunks(blob.chunks) == blob.digests for blob in offsets)
+
+
+@pytest.mark.parametrize("stage_index", range(3))
+def test_bfloat16_sums_are_the_rounded_float32_sums_on_every_instruction_set(stage_index):
+    config = create_config({"model": "tiny", "stage_count": 3, "norm_gains": True, "feed_forward_width": 400})
+    layout, generator = create_layout(config, stage_index), np.random.default_rng(0)
+    tokens = generator.integers(config.vocabulary_size, size=(8, 128))
+    values = generator.standard_normal((8, 128, config.width), np.float32)
+    initial = (generator.standard_normal(layout.parameter_count, np.float32).view(np.uint32) >> 16).astype(np.uint16)
+
+    def add_gradient(sums, instruction_set, thread_count):
+        executor = StageExecutor(layout, "int8", operations=NativeOperations("int8", instruction_set, thread_count))
+        executor.load_weights(create_initial_weights(layout))
+        if layout.is_last:
+            executor.backward_loss(values, tokens, sums)
+        else:
+            executor.backward(tokens if layout.is_first else values, values, sums)
+        return sums
+
+    bits = add_gradient(expand_sums(initial), "portable", 1).view(np.uint32)
+    expected = (bits + 0x7FFF + (bits >> 16 & 1)) >> 16
+    assert not np.array_equal(expected, initial)
+    for thread_count, instruction_set in enumerate(list_instruction_sets(), 1):
+        assert np.array_equal(add_gradient(initial.copy(), instruction_set, thread_count), expected)

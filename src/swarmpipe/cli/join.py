@@ -1,6 +1,7 @@
 """The `join` and `doctor` commands."""
 
 import argparse
+import contextlib
 import json
 import os
 from pathlib import Path
@@ -149,7 +150,8 @@ def run_join(arguments: argparse.Namespace) -> None:
     runner = VolunteerRunner(settings, limits)
     runner.files.create_directory()
     if not runner.files.is_running():
-        write_atomically(runner.files.settings, [encode_options(arguments)])
+        with contextlib.suppress(OSError):  # on a full disk, `volunteer` commands show the previous options
+            write_atomically(runner.files.settings, [encode_options(arguments)])
     run_until_signal(runner.run)
 
 

@@ -209,7 +209,8 @@ class VerdictService:
         """deadline includes the wait for a slot, since the supervisor attributes a late report to the referee."""
         spill_directory = self._directory / "spill"
         requester = create_requester(self._client.endpoint, assignment.contacts, deadline - time.monotonic())
-        fetcher = ChunkFetcher(requester, spill_directory, is_bulk=not assignment.is_urgent)
+        is_large = self._stages[assignment.stage_index].layout.is_large
+        fetcher = ChunkFetcher(requester, spill_directory, is_bulk=not assignment.is_urgent, is_large=is_large)
         stage = await self._find_stage(assignment, fetcher)
         owners = self._monitor.list_owners(stage_index := stage.layout.stage_index)
         if stage.step < 0 and self._client.endpoint.credentials.peer.node_id not in [item.node_id for item in owners]:

@@ -24,6 +24,10 @@ T = TypeVar("T")
 
 MAX_CONCURRENT_REQUESTS = 8
 MAX_REQUEST_CHUNKS = 64
+# A holder's replies share one queue. With about 2 MB of a large stage's task in it, a spot check waits for seconds
+# behind an audit instead of minutes, and a task that ends early leaves nothing else to send.
+LARGE_STAGE_BULK_REQUESTS = 2
+LARGE_STAGE_REQUEST_CHUNKS = 8
 LATENCY_ALLOWANCE_S = 2.0  # the round trips of one task
 SLOW_HOLDER_RATE = 2.5e5  # bytes a second
 
@@ -78,7 +82,9 @@ class ChunkFetcher:
         spill_directory: Path,
         is_bulk: bool = False,
         budget: HeapBudget | None = None,
+        is_large: bool = False,
     ) -> None:
+        self._request_chunk_count = LARGE_STAGE_REQUEST_CHUNKS if is_large else MAX_REQUEST_CHUNKS
         self._budget = budget
         self.digests: dict[bytes, bytes] = {}
         self.ranges: dict[ChunkKey, Sequence[Chunk]] = {}
@@ -89,7 +95,7 @@ class ChunkFetcher:
         self._open_requests: dict[ChunkKey, int] = {}  # the holder's id
         self._latest_holder_id = self._byte_count = 0
         self._wait_s = self._wait_start_time = 0.0
-        self._slots = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
+        self._slots = asyncio.Semaphore(LARGE_STAGE_BULK_REQUESTS if is_large and is_bulk else MAX_CONCURRENT_REQUESTS)
 
     def fetch_range(
         self, holder_id: int, root: bytes, chunk_count: int, indices: range | None = None
@@ -135,7 +141,7 @@ class ChunkFetcher:
         async with self._slots:
             while (position := start + len(chunks)) < stop:
                 needs_digests = root not in self.digests
-                request_stop = min(stop, position + MAX_REQUEST_CHUNKS)
+                request_stop = min(stop, position + self._request_chunk_count)
                 request = FetchChunks(root, position, request_stop, needs_digests, self._is_bulk)
                 try:
                     reply = await self._request_timed(holder_id, key, request)

@@ -166,11 +166,13 @@ class UpdateAudit:
         The supervisor then checks that the headers on which this relies were submitted.
         """
         context, node_id, generator = self._context, self._node_id, self._context.create_random("offset")
-        weights_id = generator.choice(self._sampled_receipts).weights_id
+        receipt = generator.choice(self._sampled_receipts)
+        weights_id, min_version = receipt.weights_id, receipt.weights_step - context.config.max_staleness
         commitments = await gather_in_order(
             fetch_own_header(context, node_id, "hop", update_id) for update_id in self._commitment_ids
         )
-        is_listed = any(weights_id in item.weights_ids for item in (header, *commitments))
+        recent_commitments = [item for item in commitments if item.version >= min_version]
+        is_listed = any(weights_id in item.weights_ids for item in (header, *recent_commitments))
         weights_ids = [*header.weights_ids, *([] if is_listed else [weights_id])]
         term_ids = sorted({key for keys in await gather_in_order(map(self._check_offset, weights_ids)) for key in keys})
         update_ids = [*self._commitment_ids, *generator.sample(term_ids, len(term_ids))][:MAX_OFFSET_HEADERS]

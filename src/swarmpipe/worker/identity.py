@@ -1,6 +1,7 @@
 """A worker's key, certificate and incarnation number."""
 
 import asyncio
+import contextlib
 import math
 import random
 import secrets
@@ -70,7 +71,7 @@ async def open_identity(
         if identity.authority_fingerprint != invite.authority_fingerprint:
             raise UserError(f"{settings.directory} belongs to another run; use another directory for this invite")
     identity.incarnation, identity.coordinators = identity.incarnation + 1, invite.coordinators
-    route = invite, link, report_error
+    route, was_admitted = (invite, link, report_error), identity.is_admitted
     try:
         if not identity.is_admitted:
             write_durably(path, [msgspec.json.encode(identity)], private=True)
@@ -84,7 +85,9 @@ async def open_identity(
             statement = Signer(credentials.peer.node_id, identity.seed).sign(IncarnationStatement(identity.incarnation))
             grant, _ = await _call_coordinators(*route, RequestIncarnation(statement), IncarnationReply, math.inf)
             identity.incarnation = grant.incarnation
-        write_durably(path, [msgspec.json.encode(identity)], private=True)
+        # On a full disk, a member must still serve its steps and evidence. Its next start gets a new grant anyway.
+        with contextlib.suppress(OSError) if was_admitted else contextlib.nullcontext():
+            write_durably(path, [msgspec.json.encode(identity)], private=True)
     except OSError as error:
         raise UserError(f"cannot write to {settings.directory}: {error.strerror}") from error
     return identity, credentials

@@ -46,6 +46,7 @@ from swarmpipe.worker.pipeline.trainer import Trainer
 T = TypeVar("T")
 
 STEP_WAIT_S = 2.0
+BUFFER_WAIT_S = 0.5
 FLUSH_INTERVAL_S = 2.0
 
 
@@ -80,7 +81,11 @@ class WorkerReplayer:
     async def execute(self, weights: ReplayWeights, precision: Precision, function: Callable[[StageExecutor], T]) -> T:
         layout, trainer = self._context.layout, self._trainer
 
-        def run_job() -> T:
+        def run_job() -> list[T]:
+            """Return nothing while the replay's traces would exceed a large stage's memory."""
+            return [run_replay()] if self._kind == "screen" or not layout.is_large or trainer.free_pass_buffer() else []
+
+        def run_replay() -> T:
             if weights.is_approximate and trainer.weights is not None and trainer.weights.step == weights.key[0]:
                 return function(trainer.executor)
             if layout.is_large and can_replay(trainer.executor, weights, precision):
@@ -88,8 +93,11 @@ class WorkerReplayer:
             cache = ExecutorCache() if layout.is_large else self._cache  # a large stage retains no second executor
             return function(cache.load_executor(layout, weights, precision))
 
-        async with contextlib.nullcontext() if self._kind == "screen" else self._context.use_idle_time():
-            return await self.compute(run_job)
+        while True:
+            async with contextlib.nullcontext() if self._kind == "screen" else self._context.use_idle_time():
+                if results := await self.compute(run_job):
+                    return results[0]
+            await asyncio.sleep(BUFFER_WAIT_S)
 
     def _borrow_executor(self, weights: ReplayWeights, function: Callable[[StageExecutor], T]) -> T:
         trainer = self._trainer
@@ -179,7 +187,13 @@ class Auditor:
         requester = create_requester(context.endpoint, assignment.contacts, assignment.timeout_s)
         materials = Materials(
             context.layout,
-            ChunkFetcher(requester, context.spill_directory, not assignment.is_urgent, context.evidence.heap_budget),
+            ChunkFetcher(
+                requester,
+                context.spill_directory,
+                not assignment.is_urgent,
+                context.evidence.heap_budget,
+                context.layout.is_large,
+            ),
             WorkerReplayer(context, self._trainer, self._cache, isinstance(assignment.task, ScreenTask)),
             assignment.public_keys,
             context.grant_public_key,

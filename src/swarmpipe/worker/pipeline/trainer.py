@@ -186,6 +186,17 @@ class Trainer:
         self._passes.pop(id(hop), None)
         self.kept_passes.remove(hop.batch_id)
 
+    def free_pass_buffer(self) -> bool:
+        """Make room for the traces of one more pass, unless that would lose work that cannot simply be recomputed."""
+        self.add_weight_gradients(self.deferred_job_count)
+        traced = [item for item in self._passes.copy().values() if item.keeps_traces]
+        if len(traced) < self.config.max_open_pass_count:
+            return True
+        early = [item for item in traced if not (item.is_streaming or self.layout.is_last)]
+        if early:
+            self.release_pass(early[-1].hop)
+        return bool(early)
+
     def get_pass(self, hop: Hop) -> OpenPass:
         if (current := self._passes.get(id(hop))) is None:
             raise UnavailableError("pass_interrupted")

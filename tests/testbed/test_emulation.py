@@ -3,8 +3,7 @@ import numpy as np
 import pytest
 
 from swarmpipe.compression.activations import encode_tensor, get_nominal_size
-from swarmpipe.model.layout import create_layout
-from swarmpipe.optimization.local import get_quantized_size
+from swarmpipe.model.layout import create_layout, get_quantized_size
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.peer_messages import Chunks, Publish
 from swarmpipe.runtime.errors import UserError

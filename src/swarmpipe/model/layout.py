@@ -7,6 +7,7 @@ from typing import Literal
 import numpy as np
 from blake3 import blake3
 
+from swarmpipe.compression.tiles import get_tile_size
 from swarmpipe.config.run import RunConfig
 from swarmpipe.runtime.arrays import Floats
 
@@ -113,6 +114,10 @@ def list_screened_tiles(layout: StageLayout) -> list[Tile]:
     """Return the tiles of the first block's value matrix: small, and multiplied directly with the stage's input."""
     matrix = next(matrix for matrix in layout.matrices if matrix.name.endswith("v_proj.weight"))
     return [tile for tile in layout.tiles if layout.matrices[tile.matrix_index] is matrix]
+
+
+def get_quantized_size(layout: StageLayout, bits: int) -> int:
+    return sum(get_tile_size(tile.row_count, tile.column_count, bits) for tile in layout.tiles)
 
 
 def get_key_value_size(layout: StageLayout) -> int:

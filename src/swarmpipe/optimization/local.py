@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator, Sequence
 import numpy as np
 
 from swarmpipe.compression.norms import compute_rms, sum_row_squares
-from swarmpipe.compression.tiles import Term, encode_tile, get_tile_size, sum_tiles
+from swarmpipe.compression.tiles import Term, encode_tile, sum_tiles
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.accumulator import Sums, expand_sums
 from swarmpipe.model.layout import StageLayout, Tile
@@ -21,10 +21,6 @@ MAX_WEIGHTED_HOP_COUNT = 4
 def get_update_weight(hop_count: int) -> float:
     """Return the weight of a unit-RMS update; the sum of hop_count noisy gradients has about this relative norm."""
     return math.sqrt(min(hop_count, MAX_WEIGHTED_HOP_COUNT))
-
-
-def get_quantized_size(layout: StageLayout, bits: int) -> int:
-    return sum(get_tile_size(tile.row_count, tile.column_count, bits) for tile in layout.tiles)
 
 
 def encode_local_update(layout: StageLayout, accumulator: Sums) -> Iterator[bytes]:

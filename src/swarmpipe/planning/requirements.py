@@ -5,8 +5,7 @@ from dataclasses import dataclass
 from swarmpipe.compression.activations import get_nominal_size
 from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Precision
-from swarmpipe.model.layout import StageLayout, create_layout, get_kept_size_limit
-from swarmpipe.optimization.local import get_quantized_size
+from swarmpipe.model.layout import StageLayout, create_layout, get_kept_size_limit, get_quantized_size
 from swarmpipe.runtime.events import MAX_FILE_BYTES
 from swarmpipe.worker.memory import PROCESS_BYTES, estimate_memory_bytes, get_resident_step_size
 

@@ -3,8 +3,13 @@
 import math
 
 from swarmpipe.config.types import Precision
-from swarmpipe.model.layout import StageLayout, get_deferred_size, get_kept_size_limit, get_trace_size
-from swarmpipe.optimization.local import get_quantized_size
+from swarmpipe.model.layout import (
+    StageLayout,
+    get_deferred_size,
+    get_kept_size_limit,
+    get_quantized_size,
+    get_trace_size,
+)
 from swarmpipe.runtime.machine import read_memory
 
 PROCESS_BYTES = 550e6  # the interpreter, torch, the connections, and up to 256 MiB of audit evidence

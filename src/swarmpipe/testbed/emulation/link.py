@@ -7,8 +7,7 @@ import msgspec
 
 from swarmpipe.compression.activations import decode_tensor, get_nominal_size
 from swarmpipe.config.run import RunConfig
-from swarmpipe.model.layout import create_layout
-from swarmpipe.optimization.local import get_quantized_size
+from swarmpipe.model.layout import create_layout, get_quantized_size
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.peer_messages import Chunks, Message
 from swarmpipe.protocol.work import AggregateInput

@@ -174,17 +174,28 @@ def test_random_history_conserves_credit_and_never_finalizes_an_unaudited_sample
 def test_large_update_stays_pending_until_later_credit_matches_it(log):
     log.save_step(log.create_work(100, [10, *[1] * 39]), hop_price=100)
     assert log.get_amounts(100) == (0, 49, 0)
-    log.save_step(log.create_work(100, [1]), hop_price=100)
+    log.save_step(log.create_work(100, [1]), passes=[AuditPass(100, 40, REFEREE_ID, 1)], hop_price=100)
     assert log.get_amounts(100) == (46, 4, 0)
+
+
+def test_update_stays_pending_until_it_or_a_later_one_has_passed_an_audit(log):
+    log.save_step(log.create_work(100, [1] * 10), passes=[AuditPass(100, 1000, REFEREE_ID, 1)], hop_price=100)
+    assert log.get_amounts(100) == (0, 10, 0), "an early pass confirms nothing that is saved with or after it"
+    log.save_step(log.create_work(100, [1] * 10), passes=[AuditPass(100, 8, REFEREE_ID, 1)], hop_price=100)
+    assert log.get_amounts(100) == (8, 12, 0)
 
 
 def test_open_audit_holds_the_escrow_of_its_sample_but_not_what_had_matured(log):
     def create_sample(sequence):
         return AuditSample(100, sequence, b"update %d" % sequence, 1, log.state.step)
 
-    log.save_step(log.create_work(100, [1] * 10), hop_price=100)
-    log.save_step(log.create_work(100, [1] * 10), samples=[create_sample(11)], hop_price=100)
-    log.save_step(log.create_work(100, [1] * 10), samples=[create_sample(21)], hop_price=100)
+    def save_work(passed_sequence, **outcomes):
+        log.save_step(log.create_work(100, [1] * 10), hop_price=100, **outcomes)
+        log.save_step(passes=[AuditPass(100, passed_sequence, REFEREE_ID, 1)], hop_price=100)
+
+    save_work(10)
+    save_work(20, samples=[create_sample(11)])
+    save_work(30, samples=[create_sample(21)])
     assert log.get_amounts(100) == (6, 24, 0)
     log.save_step(passes=[AuditPass(100, 11, REFEREE_ID, 1)], hop_price=100)
     assert log.get_amounts(100) == (16, 14, 0)

@@ -170,6 +170,8 @@ class Ledger(msgspec.Struct, forbid_unknown_fields=True):
             return
         balance.pass_count += 1
         balance.last_pass_step = step
+        earlier_count = sum(lot.sequence <= audit_pass.sequence for lot in balance.pending_lots)
+        balance.confirmed_count = max(balance.confirmed_count, balance.removed_count + earlier_count)
         balance.open_audits.pop(audit_pass.sequence, None)
         if audit_pass.sequence > balance.resolved_sequence:
             balance.early_results[audit_pass.sequence] = EarlyResult(audit_pass.update_id, is_passed=True)

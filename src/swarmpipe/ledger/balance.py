@@ -79,6 +79,7 @@ class Balance(msgspec.Struct, array_like=True):
     flag_step: int = 0  # the latest saved step at the flag
     flag_unix_time: float = 0.0  # of that step
     notices: list[Notice] = []  # the latest
+    confirmed_count: int = 0  # of the lots, counted from its first: those up to the latest update that passed an audit
 
     def add_lot(self, lot: Lot, void_reason: VoidReason | None = None) -> None:
         if reason := void_reason or ("flagged" if self.is_flagged else None):

@@ -26,11 +26,15 @@ def is_holding_over(config: RunConfig, balance: Balance, step: int) -> bool:
 
 
 def release_credit(config: RunConfig, balance: Balance, step: int) -> None:
-    """A lot matures once the credit after it would deter the forgery of an equal lot at audit_rate."""
+    """A lot matures once the credit after it would deter the forgery of an equal lot at audit_rate.
+
+    It also waits for a pass of the same or a later update. With a probability of 1 / e ** DETERRENCE_FACTOR, a node that
+    forges every update would otherwise stay unsampled until its first forgery is final.
+    """
     lots = balance.pending_lots
     if not config.audit_rate or (is_holding_over(config, balance, step) and not balance.open_audits):
         balance.mature_lots(len(lots))
-    while balance.matured_count < len(lots):
+    while balance.matured_count < min(len(lots), balance.confirmed_count - balance.removed_count):
         credit = lots[balance.matured_count].credit
         if (balance.stake - credit) * config.audit_rate < DETERRENCE_FACTOR * credit:
             break

@@ -243,15 +243,17 @@ class CreditRules:
             return "has a sampled audit that has not passed"
         if node.open_steps and work.step >= min(node.open_steps.values()) and self._config.audit_rate:
             return "was released although an audit of its node has been open since it was saved"
-        return "" if self._is_settled else self._find_escrow_fault(work, node)
+        return "" if self._is_settled else self._find_escrow_fault(row.sequence, work, node)
 
-    def _find_escrow_fault(self, work: SavedWork, node: NodeHistory) -> str:
+    def _find_escrow_fault(self, sequence: int, work: SavedWork, node: NodeHistory) -> str:
         rate, later_count = self._config.audit_rate, len(node.updates) - 1 - work.position
         held_steps = (self._step if node.flag_step is None else node.flag_step) - work.step
         later_credit = (
             math.ceil((node.hop_amount + node.audit_amount + node.optional_amount) / PRICE_SCALE) - work.total_credit
         )
         is_replaced = later_credit * rate >= 2 * work.credit or (not work.is_priced and later_count * rate >= 2)
+        if rate and is_replaced and work.is_priced and held_steps < self._config.holding_steps:
+            return "" if sequence <= max(node.passed_sequences, default=-1) else "has no later update that passed"
         if rate and not is_replaced and held_steps < self._config.holding_steps:
             return f"was released after only {later_count} later updates and {held_steps} steps"
         return ""

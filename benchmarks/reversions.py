@@ -34,7 +34,7 @@ from swarmpipe.runlog.optimizer_lineage import OptimizerLineage
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.testbed.simulation.log import ModelLog
 from swarmpipe.testbed.simulation.search import create_pool, try_simulation
-from swarmpipe.testbed.simulation.settings import SimulationSettings, sample_settings
+from swarmpipe.testbed.simulation.settings import SimulationSettings, list_strategies, sample_settings
 from swarmpipe.verification import aggregates
 from swarmpipe.verification.task_context import TaskContext
 from swarmpipe.verification.tolerances import get_severity
@@ -171,10 +171,6 @@ def find_failure(name: str, settings: SimulationSettings) -> str:
             stack.enter_context(mock.patch.object(owner, attribute, patched))
         outcome = try_simulation(settings)
     return outcome if isinstance(outcome, str) and not isinstance(try_simulation(settings), str) else ""
-
-
-def list_strategies(settings: SimulationSettings) -> list[str]:
-    return sorted({group.strategy for group in settings.scenario.cheaters})
 
 
 def main() -> int:

@@ -7,6 +7,7 @@ python benchmarks/simulate.py scenario scenarios/scale/simulated_4000.toml --out
 
 import argparse
 import gc
+import itertools
 import re
 import resource
 import sys
@@ -22,6 +23,7 @@ import numpy as np
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 from swarmpipe.runlog.entries import Entry, StageRecord
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
+from swarmpipe.testbed.cheaters.names import STRATEGIES
 from swarmpipe.testbed.history import iterate_records, read_history
 from swarmpipe.testbed.layout import create_empty_directory
 from swarmpipe.testbed.results.completion import report_run
@@ -29,7 +31,7 @@ from swarmpipe.testbed.scenario import Scenario, read_scenario
 from swarmpipe.testbed.simulation.environment import START_UNIX_TIME
 from swarmpipe.testbed.simulation.run import Simulation, SimulationError, SimulationResult
 from swarmpipe.testbed.simulation.search import create_pool, try_simulation
-from swarmpipe.testbed.simulation.settings import SimulationSettings, sample_settings
+from swarmpipe.testbed.simulation.settings import SimulationSettings, list_strategies, sample_settings
 
 PRINTED_FAILURE_COUNT = 3
 
@@ -54,8 +56,11 @@ def run_seeds(arguments: argparse.Namespace) -> int:
     """Print the first failures of each kind at once, and the seeds of all kinds at the end."""
     results, failures = [], defaultdict(list)
     with create_pool(arguments.processes) as pool:
-        seeds = range(arguments.seed, arguments.seed + arguments.count)
-        for done_count, outcome in enumerate(pool.imap_unordered(try_simulation, map(sample_settings, seeds)), 1):
+        candidates = map(sample_settings, itertools.count(arguments.seed))
+        if arguments.strategy:
+            candidates = (item for item in candidates if arguments.strategy in list_strategies(item))
+        candidates = itertools.islice(candidates, arguments.count)
+        for done_count, outcome in enumerate(pool.imap_unordered(try_simulation, candidates), 1):
             if isinstance(outcome, str):
                 seed, description = re.match(r"seed=(\d+).*? s: (.*)", outcome).groups()
                 kind = re.sub(r"[0-9][0-9a-f.]*", "N", description.partition("; ")[0])[:200]
@@ -132,6 +137,7 @@ def main() -> int:
     parser.add_argument("scenario", type=Path, nargs="?", help="with an [emulation] table, and no events but churn")
     parser.add_argument("--seed", type=int, default=0, help="the seed, or the first of --count")
     parser.add_argument("--count", type=int, default=1000)
+    parser.add_argument("--strategy", choices=STRATEGIES, help="skip the seeds without this cheater")
     parser.add_argument("--processes", type=int, default=2)
     parser.add_argument("--output-directory", type=Path, default=Path("runs/simulation"))
     arguments = parser.parse_args()

@@ -129,15 +129,11 @@ def test_reconnecting_in_every_step_costs_the_wiring_unless_the_whole_stage_does
 
 
 def test_round_is_redone_without_an_update_that_has_a_mismatch(stage):
-    member = stage.members[101]
-    handle_plan = member.handle_plan
-
-    def mark_mismatch(plan):
-        for update in stage.context.members[CHEATER_ID].submitted.values():
-            update.is_mismatched = True
-        handle_plan(plan)
-
-    member.handle_plan = mark_mismatch
+    record = stage.prepare_record()
+    (update,) = stage.context.members[CHEATER_ID].submitted.values()
+    update.is_mismatched, mismatch = True, entries.AuditMismatch(CHEATER_ID, update.header.sequence, update.update_id)
+    stage.apply_entry(entries.AuditsRecorded(1, entries.AuditOutcomes(mismatches=[mismatch]), False))
+    assert "mismatch" in stage.state.find_record_fault(record)
     (work,) = (work for work in stage.save_steps()[0].work if work.node_id == CHEATER_ID)
     assert (work.updates, work.refused_hops) == ([], {"mismatch": 1})
 

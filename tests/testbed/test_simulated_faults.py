@@ -14,8 +14,9 @@ from swarmpipe.runlog.messages import LeaseBatches
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.history import iterate_records
+from swarmpipe.testbed.node.conditions import Fault
 from swarmpipe.testbed.plan import REFEREE_NAME
-from swarmpipe.testbed.scenario import CheaterGroup, Scenario, SwarmTable
+from swarmpipe.testbed.scenario import CheaterGroup, Event, Scenario, SwarmTable
 from swarmpipe.testbed.simulation import log
 from swarmpipe.testbed.simulation.network import Partition
 from swarmpipe.testbed.simulation.nodes import operate_run
@@ -58,6 +59,33 @@ def test_restarted_worker_serves_evidence_before_its_welcome(simulation):
     call = referee.process.create_task(connection.call(FetchChunks(update_id, 0, 1, False), Chunks, 5.0))
     assert len(wait_for_task(simulation, call).chunks) == 1
     assert killed[0].worker.replica is None
+
+
+def test_workers_that_start_on_full_disks_answer_their_audits(simulation):
+    world, state = simulation.world, simulation.oracle.state
+    simulation.oracle.listeners.remove(simulation.boundary.check_entry)  # it expects no penalty without faults
+
+    def apply_conditions():
+        for machine in world.workers:
+            machine.injector.apply_conditions(world.conditions)
+
+    def restart_on_full_disks(coordinator):
+        world.conditions.faults[0] = Fault(Event(action="fill_disk"), {machine.name for machine in world.workers})
+        apply_conditions()
+        for machine in world.workers:
+            world.kill_machine(machine, is_silent=False)
+            world.start_machine(machine)
+
+    def has_passed():
+        events = iterate_records(world.coordinators[0].directory / EVENTS_FILE_NAME)
+        return any({"kind": "audit", "outcome": "passed"}.items() <= event.items() for event in events)
+
+    world.phase_actions["SubmitUpdate"] = restart_on_full_disks
+    simulation.wait_until(has_passed, lambda: "a pass")
+    del world.conditions.faults[0]
+    apply_conditions()
+    simulation.wait_until(lambda: state.step >= 1, lambda: "step 1")
+    assert not any(state.ledger.get_credit(node_id).void for node_id in state.nodes)
 
 
 def test_rollback_to_a_step_that_is_being_saved_is_refused(simulation, monkeypatch):
@@ -103,6 +131,7 @@ def test_repeated_offenses_do_not_prolong_the_settlement(simulation):
 def test_penalties_and_samples_reach_the_log_while_no_step_is_saved(simulation):
     """A supervisor's state is soft, so only what is in the log survives its failure."""
     world, state, offender = simulation.world, simulation.oracle.state, simulation.world.workers[0]
+    simulation.oracle.listeners.remove(simulation.boundary.check_entry)  # it expects no penalty without faults
     world.kill_machine(world.machines[REFEREE_NAME], is_silent=False)
     offender.node = msgspec.structs.replace(offender.node, cheat=CheaterGroup(strategy="mutate_messages"))
     peers = [machine for machine in world.workers if machine.node.stage_index == 0]

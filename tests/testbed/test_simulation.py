@@ -5,12 +5,12 @@ from collections import Counter
 
 import pytest
 
-from benchmarks.reversions import REVERSIONS, find_failure, list_strategies
+from benchmarks.reversions import REVERSIONS, find_failure
 from swarmpipe.testbed.scenario import CheaterGroup, Scenario, SwarmTable
 from swarmpipe.testbed.simulation.faults import PHASES
 from swarmpipe.testbed.simulation.run import Simulation
 from swarmpipe.testbed.simulation.search import create_pool, try_simulation
-from swarmpipe.testbed.simulation.settings import MINIMAL_MODEL, SimulationSettings, sample_settings
+from swarmpipe.testbed.simulation.settings import MINIMAL_MODEL, SimulationSettings, list_strategies, sample_settings
 
 SEED_COUNT = 10
 

@@ -223,7 +223,7 @@ class Ledger(msgspec.Struct, forbid_unknown_fields=True):
             reason: VoidReason | None = None
             if balance.forfeiture and update.sequence <= balance.forfeiture[0]:
                 reason = balance.forfeiture[1]
-            elif (result := balance.find_early_result(update.sequence, update.update_id)) and not result.is_passed:
+            elif balance.has_mismatch(update.sequence, update.update_id):
                 reason = "mismatch"
             elif update.is_sampled:
                 sample = AuditSample(work.node_id, update.sequence, update.update_id, len(update.batch_ids), step)

@@ -143,6 +143,10 @@ class Balance(msgspec.Struct, array_like=True):
         result = self.early_results.get(sequence)
         return result if result and result.update_id in (b"", update_id) else None
 
+    def has_mismatch(self, sequence: int, update_id: bytes) -> bool:
+        """Return whether the audit of an unsaved update found a mismatch."""
+        return (result := self.find_early_result(sequence, update_id)) is not None and not result.is_passed
+
     def sum_void_credit(self, reasons: Iterable[VoidReason] | None = None) -> int:
         return sum(sum_credit(self.void_lots.get(reason, ())) for reason in reasons or self.void_lots)
 

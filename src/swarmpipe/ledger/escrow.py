@@ -28,8 +28,8 @@ def is_holding_over(config: RunConfig, balance: Balance, step: int) -> bool:
 def release_credit(config: RunConfig, balance: Balance, step: int) -> None:
     """A lot matures once the credit after it would deter the forgery of an equal lot at audit_rate.
 
-    It also waits for a pass of the same or a later update. With a probability of 1 / e ** DETERRENCE_FACTOR, a node that
-    forges every update would otherwise stay unsampled until its first forgery is final.
+    It also waits for a pass of the same or a later update. One in seven nodes that forge every update would
+    otherwise stay unsampled until its first forgery is final.
     """
     lots = balance.pending_lots
     if not config.audit_rate or (is_holding_over(config, balance, step) and not balance.open_audits):

@@ -231,9 +231,12 @@ class RunState(msgspec.Struct):
             return f"copies are proven on {host_count} hosts; {MIN_HOLDER_COUNT} are required"
         planned_ids: set[int] = set()
         for work in record.work:
+            balance = self.ledger.get_balance(work.node_id)
             for update in work.updates:
                 if reason := self.find_refusal(record.stage_index, update.version, update.batch_ids, planned_ids):
                     return f"update {update.sequence} of node {work.node_id} is refused: {reason}"
+                if balance.has_mismatch(update.sequence, update.update_id):
+                    return f"update {update.sequence} of node {work.node_id} is refused: mismatch"
                 planned_ids.update(update.batch_ids)
         return ""
 

@@ -117,7 +117,7 @@ class AuditScheduler:
             raise ProtocolError(f"node {update.node_id} submitted two updates with sequence={header.sequence}")
         self._submitted[-1].append(update)
         self._submitted_ids[-1].add(update.update_id)
-        update.is_mismatched = self._is_mismatched(update)
+        update.is_mismatched = self.has_mismatch(update)
         node_state.latest_sequence = max(node_state.latest_sequence, header.sequence)
         if sampled_id is not None:
             return True
@@ -241,6 +241,11 @@ class AuditScheduler:
             for entry in tracker.disputes.values()
         )
 
+    def has_mismatch(self, update: SubmittedUpdate) -> bool:
+        sequence, balance = update.header.sequence, self._stage.state.ledger.get_balance(update.node_id)
+        is_unsaved = isinstance(self._unsaved.results.get((update.node_id, sequence)), AuditMismatch)
+        return is_unsaved or balance.has_mismatch(sequence, update.update_id)
+
     def list_checked_tiles(self) -> list[int] | None:
         """Return the tiles that open checks need. Only a large stage releases the others."""
         if not self._stage.layout.is_large:
@@ -305,12 +310,6 @@ class AuditScheduler:
             return audit.sample.update_id
         known = balance.early_results.get(sequence) or self._unsaved.results.get(key) or self._unsaved.samples.get(key)
         return known.update_id if known else None
-
-    def _is_mismatched(self, update: SubmittedUpdate) -> bool:
-        sequence, balance = update.header.sequence, self._stage.state.ledger.get_balance(update.node_id)
-        if result := balance.find_early_result(sequence, update.update_id):
-            return not result.is_passed
-        return isinstance(self._unsaved.results.get((update.node_id, sequence)), AuditMismatch)
 
     def _describe_update(self, update: SubmittedUpdate) -> AuditSample:
         header, step = update.header, self._stage.state.step

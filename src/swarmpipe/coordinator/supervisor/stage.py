@@ -168,6 +168,8 @@ class Supervisor:
             self._withdraw_record()
         if isinstance(entry, entries.AuditsRecorded) and entry.stage_index == stage.stage_index:
             self.audits.on_outcomes_recorded(entry.audits)
+            if entry.audits.mismatches and self.round and self._has_mismatch(self.round):
+                self._redo_round("the round contains an update with a mismatch")
         if isinstance(entry, entries.RolesAssigned):
             self._record_send_time = 0.0
         is_stop_changed, self._stop_reason = state.stop_reason != self._stop_reason, state.stop_reason
@@ -270,6 +272,9 @@ class Supervisor:
         members = (member for member in stage.members.values() if not member.is_silent)
         return [member for member in members if stage.state.rollback or stage.is_synced(member)]
 
+    def _has_mismatch(self, current: Round) -> bool:
+        return any(self.audits.has_mismatch(update) for updates in current.admitted.values() for update in updates)
+
     def _is_record_empty(self) -> bool:
         state = self.stage.state
         return self._record is not None and not self._record.has_work and state.step >= 0 and not state.rollback
@@ -351,7 +356,7 @@ class Supervisor:
                 return None
             if not current.participant_ids.isdisjoint(self.audits.suspect_ids):
                 return self._redo_round("the round contains a suspect")
-            if any(update.is_mismatched for updates in current.admitted.values() for update in updates):
+            if self._has_mismatch(current):
                 return self._redo_round("the round contains an update with a mismatch")
             self._record, self._record_send_time = current.create_record(self.audits.get_outcomes()), 0.0
             self._timing = current.get_next_timing()

@@ -57,6 +57,10 @@ COMPONENTS: dict[str, tuple[type[Dishonest], ...]] = {
     "partial_weight_gradient": (weight_gradients.PartialWeightGradient,),
     "abandon_audit": (updates.RandomUpdate, sessions.AbandonAudit),
     "late_gradient": (routing.LateGradient,),
+    "duplicate_forward": (routing.DuplicateForward,),
+    "abort_and_reconnect": (duties.BlackHole, sessions.Reconnect),
+    "omit_contribution": (sessions.OmitContribution,),
+    "slow_evidence": (sessions.SlowEvidence,),
     "mutate_messages": (mutating.MutateMessages,),
     "mutate_and_forge": (updates.RandomUpdate, mutating.MutateMessages),
 }

@@ -39,6 +39,10 @@ STRATEGIES = (
     "partial_weight_gradient",
     "abandon_audit",
     "late_gradient",
+    "duplicate_forward",
+    "abort_and_reconnect",
+    "omit_contribution",
+    "slow_evidence",
     "mutate_messages",
     "mutate_and_forge",
 )
@@ -54,8 +58,9 @@ FORWARD_STRATEGIES = (
     "frame_neighbour",
     "never_lodge",
     "vanish_when_audited",
+    "duplicate_forward",
 )
-BACKWARD_STRATEGIES = ("flip_gradient", "black_hole", "unknown_path_node", "late_gradient")
+BACKWARD_STRATEGIES = ("flip_gradient", "black_hole", "unknown_path_node", "late_gradient", "abort_and_reconnect")
 
 
 def get_eligible_stages(strategy: str, stage_count: int) -> range:

@@ -9,7 +9,8 @@ import msgspec
 
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import pack_ids, unpack_ids
-from swarmpipe.protocol.peer_messages import Backward, Forward, Repair
+from swarmpipe.protocol.hop_rules import extend_path, sign_path_link
+from swarmpipe.protocol.peer_messages import Backward, Forward, ForwardAck, Repair
 from swarmpipe.protocol.session_messages import Wiring
 from swarmpipe.protocol.work import Receipt
 from swarmpipe.testbed.cheaters.interception import Interceptor, Message
@@ -68,6 +69,23 @@ class UnknownPathNode(Interceptor):
             return message
         receipt = msgspec.structs.replace(receipt, path=receipt.path + pack_ids([UNKNOWN_NODE_ID]))
         return msgspec.structs.replace(message, receipt=self.context.signer.sign(receipt))
+
+
+class DuplicateForward(Interceptor):
+    """Sends each activation to all of its successors."""
+
+    async def intercept_call(self, contact: Contact, message: Message) -> Message:
+        context, state = self.context, self.pipeline.state
+        open_hop = state.open_hops.get(message.ticket.batch_id) if isinstance(message, Forward) else None
+        result = open_hop.hop.forward if open_hop else None
+        if open_hop and result and result.output and self.try_cheat(step=context.saved_step):
+            for successor in (item.contact for item in state.router.successors.values() if item.contact != contact):
+                path = extend_path(result.receipt.path, successor.node_id)
+                signatures = sign_path_link(context.signer, open_hop.ticket, path, open_hop.hop.path_signatures)
+                chunks = list(map(bytes, result.output.chunks))
+                copy = msgspec.structs.replace(message, chunks=chunks, segment_index=0, path_signatures=signatures)
+                context.tasks.spawn(self.call(successor, copy, ForwardAck, CALL_TIMEOUT_S, Priority.TENSOR))
+        return message
 
 
 class LateGradient(Interceptor):

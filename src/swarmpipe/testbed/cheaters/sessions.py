@@ -12,7 +12,7 @@ from swarmpipe.protocol.audit_messages import RetainEvidence
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import encode_blob
-from swarmpipe.protocol.peer_messages import Chunks, FetchChunks, FetchPublished, Publish
+from swarmpipe.protocol.peer_messages import Chunks, Contribute, FetchChunks, FetchPublished, Forward, Publish
 from swarmpipe.protocol.session_messages import (
     Heartbeat,
     Leases,
@@ -27,12 +27,13 @@ from swarmpipe.testbed.cheaters.base import Dishonest
 from swarmpipe.testbed.cheaters.interception import Interceptor, Message
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.worker.pipeline.trainer import Trainer
-from swarmpipe.worker.work_items import Hop
+from swarmpipe.worker.work_items import Hop, LocalUpdate
 
 PADDED_UPDATE_COUNT = 5
 LEASE_REQUEST_SIZE = 64
 POLL_INTERVAL_S = 0.1
 CRASH_DURATION_S = 2.0
+EVIDENCE_DELAY_S = 6.0  # an audit fetches headers twice: its update's, and those of an offset
 
 
 class FalseHeartbeat(Interceptor):
@@ -130,6 +131,50 @@ class FalseRestart(Interceptor):
         if self.is_down:
             raise UnavailableError("this node is restarting")
         return handler(connection, message)
+
+
+class Reconnect(FalseRestart):
+    """Registers again once in each step."""
+
+    _restart_step = -1
+
+    def intercept_incoming(self, handler: Callable[..., Any], connection: Connection, message: Message) -> Any:
+        step = self.context.saved_step
+        if isinstance(message, Forward) and step > self._restart_step and self.try_cheat(step=step):
+            self._restart_step = step
+            self.restart(0.0)
+        return super().intercept_incoming(handler, connection, message)
+
+
+class OmitContribution(Interceptor):
+    """Withholds its contributions from one aggregator, always the same."""
+
+    _victim_id = 0
+
+    async def intercept_call(self, contact: Contact, message: Message) -> Message | None:
+        if not isinstance(message, Contribute):
+            return message
+        self._victim_id = self._victim_id or contact.node_id
+        return None if contact.node_id == self._victim_id and self.try_cheat(step=self.context.saved_step) else message
+
+
+class SlowEvidence(Interceptor):
+    """Delays the header of each audited update, so that the audit ends shortly before its timeout."""
+
+    _update_ids: frozenset[bytes] = frozenset()
+
+    def intercept_incoming(self, handler: Callable[..., Any], connection: Connection, message: Message) -> Any:
+        async def reply_late() -> Any:
+            await asyncio.sleep(EVIDENCE_DELAY_S)
+            return await handler(connection, message)
+
+        is_header = isinstance(message, FetchChunks) and message.root in self._update_ids
+        is_late = is_header and self.try_cheat(step=self.context.saved_step)
+        return reply_late() if is_late else handler(connection, message)
+
+    def submit_update(self, update: LocalUpdate) -> None:
+        self._update_ids |= {update.update_id}
+        super().submit_update(update)
 
 
 class WithholdTiles(FalseRestart):

@@ -29,7 +29,13 @@ AUDITABLE_STRATEGIES = (
     "partial_weight_gradient",
 )
 # Their victims can prove or observe each operation.
-DAMAGING_STRATEGIES = ("oversized_repair", "unknown_path_node", "withhold_tiles")
+DAMAGING_STRATEGIES = (
+    "oversized_repair",
+    "unknown_path_node",
+    "withhold_tiles",
+    "duplicate_forward",
+    "abort_and_reconnect",
+)
 MAX_UNDETECTED_STEPS = 8
 MAX_UNATTRIBUTED_STEPS = 6
 MAX_DAMAGED_STEPS = 12  # consecutive

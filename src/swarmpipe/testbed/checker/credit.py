@@ -174,6 +174,10 @@ class CreditRules:
             for update in work.updates:
                 if update.sequence in node.updates:
                     self._report(f"step {record.step} saves sequence={update.sequence} of node {work.node_id} again")
+                if update.sequence in node.mismatched_sequences:
+                    self._report(
+                        f"step {record.step} saves update {update.sequence} of node {work.node_id} after its mismatch"
+                    )
                 paid_ids = update.batch_ids if work.delivered_share >= PAID_SHARE else []
                 if undelivered_count := len(update.batch_ids) - len(paid_ids):  # saved, but without a ledger row
                     self._findings.coverage["undelivered hops"] += undelivered_count

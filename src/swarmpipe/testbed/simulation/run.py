@@ -26,6 +26,7 @@ from swarmpipe.testbed.simulation.world import World
 
 WORK_WINDOW_S = 5.0
 POLL_INTERVAL_S = 0.5
+SETTLEMENT_MARGIN_S = 60.0  # for the audits of peers, whose reports of a delay do not count, and the last attempt
 
 
 class SimulationError(Exception):
@@ -133,7 +134,7 @@ class Simulation:
         deadline = self.world.scheduler.now + get_settlement_deadline_s(state.step_interval_s)
         while self.world.scheduler.now < deadline and not counts["RunFinished"]:
             self._advance_time()
-        self.wait_until(lambda: counts["RunFinished"], lambda: "the end of the run")
+        self.wait_until(lambda: counts["RunFinished"], lambda: "the end of the run", SETTLEMENT_MARGIN_S)
 
     def _wait_for_training(self, stop_time: float) -> None:
         """The cheaters continue meanwhile."""
@@ -172,8 +173,10 @@ class Simulation:
         if violations := findings.list_violations():
             raise AssertionError("; ".join(violations))
 
-    def wait_until(self, is_done: Callable[[], object], describe_subject: Callable[[], str]) -> None:
-        timeout_s = self.settings.recovery_timeout_s
+    def wait_until(
+        self, is_done: Callable[[], object], describe_subject: Callable[[], str], timeout_s: float | None = None
+    ) -> None:
+        timeout_s = timeout_s or self.settings.recovery_timeout_s
         deadline = self.world.scheduler.now + timeout_s
         while not is_done():
             if self.world.scheduler.now > deadline:

@@ -100,6 +100,10 @@ def sample_settings(seed: int) -> SimulationSettings:
     )
 
 
+def list_strategies(settings: SimulationSettings) -> list[str]:
+    return sorted({group.strategy for group in settings.scenario.cheaters})
+
+
 def _sample_cheaters(generator: random.Random, stage_count: int) -> list[CheaterGroup]:
     """Return none, a scripted cheater, or mutating ones. Two of those in one stage are a quarter of it."""
     scripted = [name for name in STRATEGIES if name != "collude_adjacent"]

@@ -52,9 +52,12 @@ class NodeMachine(Machine):
         self._world = world
 
     def handle_crash(self, error: BaseException) -> None:
-        """A cheater may break its own process, and a full disk may stop an honest one with a message."""
+        """A cheater may break its own process, and a full disk may stop a lab node or a worker's admission."""
         world = self._world
-        is_disk_error = isinstance(error, UserError) and world.conditions.find_events("fill_disk", self.name)
+        may_stop = self.is_wiped or not self.event_counts["registered"]
+        is_disk_error = (
+            isinstance(error, UserError) and may_stop and world.conditions.find_events("fill_disk", self.name)
+        )
         if not (self.node.cheat or is_disk_error):
             frame = traceback.extract_tb(error.__traceback__)[-1]
             error.__notes__ = [f"in {frame.name} of {self.name}"]

@@ -1,6 +1,7 @@
 """Detection delay with and without scores, at the same audit budget, and the scores' false alarms.
 
-Most cheaters falsify a share of their operations. Without scores, audit_rate is raised to spend their compute.
+The runs are simulated. Every node is audited like one with a full escrow, and without scores, audit_rate is raised to
+spend their compute.
 """
 
 import random
@@ -10,8 +11,10 @@ from collections import defaultdict
 from swarm_runs import Run, assign_stage, create_parser, print_table, run_scenario
 
 STAGE_COUNT = 4
-PROBATION_S = 25
-CHEATS = (("copy_update", 1.0), ("noise_activation", 0.1), ("cached_output", 0.1), ("random_update", 0.3))
+WARMUP_S = 30
+DURATION_S = 130
+CHEATS = (("noise_after_prefix", 1.0), ("noise_activation", 0.1), ("copy_update", 1.0), ("noise_after_prefix", 0.2))
+SETTINGS = {"microbatch_size": 1, "step_interval_s": 4.0, "probation_audit_rate": 0.0}
 POLICIES = {"scores": {}, "no scores": {"probe_rate": 0.0, "audit_rate": 0.03}}
 
 
@@ -21,16 +24,16 @@ def create_scenario(settings: dict, seed: int) -> dict:
         {
             "strategy": strategy,
             "stage": assign_stage(strategy, index + index // len(CHEATS) + seed, STAGE_COUNT),
-            "start_s": round(PROBATION_S + 3 * index + generator.uniform(0, 2), 2),
+            "start_s": round(WARMUP_S + 5 * index + generator.uniform(0, 2), 2),
             "probability": probability,
         }
-        for index, (strategy, probability) in enumerate(CHEATS * 4)
+        for index, (strategy, probability) in enumerate(CHEATS * 2)
     ]
     return {
         "seed": seed,
-        "duration_s": 130,
-        "run": {"model": "tiny", "stage_count": STAGE_COUNT, "rebalance_after_s": 1e6, **settings},
-        "swarm": {"replicas_per_stage": 11, "pin_cores": False},
+        "duration_s": DURATION_S,
+        "run": {"model": "tiny", "stage_count": STAGE_COUNT, "rebalance_after_s": 1e6, **SETTINGS, **settings},
+        "swarm": {"replicas_per_stage": 12},
         "profiles": [{"fraction": 0.7, "upload_mbps": 6}, {"fraction": 0.3, "upload_mbps": 3, "slowdown": 2.0}],
         "cheaters": cheaters,
     }
@@ -52,14 +55,18 @@ def main() -> None:
     for seed in range(arguments.seed, arguments.seed + arguments.run_count):
         for name, settings in POLICIES.items():
             directory = arguments.output_directory / f"{name.replace(' ', '-')}-{seed}"
-            run = run_scenario(directory, create_scenario(settings | {"screening": not arguments.no_screens}, seed))
+            scenario = create_scenario(settings | {"screening": not arguments.no_screens}, seed)
+            run = run_scenario(directory, scenario, is_simulated=True)
             fraction = run.report["audit_compute_fraction"]
             print(f"{name}, {seed=}: {fraction=:.3f}, {describe_false_alarms(run)}, {run.describe_safety()}")
-            for cheater, outcome in zip(run.report["cheaters"], run.list_outcomes(), strict=True):
+            probabilities = [cheater["probability"] for cheater in scenario["cheaters"]]
+            for cheater, outcome, probability in zip(
+                run.report["cheaters"], run.list_outcomes(), probabilities, strict=True
+            ):
                 if outcome.operation_count:
                     end_s = run.report["duration_s"] if cheater["flagged_s"] is None else cheater["flagged_s"]
                     trial = outcome.delay_s is not None, end_s - cheater["first_cheat_s"], outcome.operation_count
-                    groups[outcome.strategy, name].append(trial)
+                    groups[f"{outcome.strategy}, {probability:.0%}", name].append(trial)
                     groups["all", name].append(trial)
     rows = []
     for (strategy, name), trials in sorted(groups.items()):

@@ -13,7 +13,8 @@ from swarmpipe.runlog.entries import NodesFlagged, StepSaved
 from swarmpipe.runlog.replica import iterate_entries, load_state
 from swarmpipe.storage.archive import Archive
 
-COMMAND = [sys.executable, "-c", "import sys; from swarmpipe.cli.main import main; sys.exit(main())"]
+COMMAND = [sys.executable, "-m", "swarmpipe", "local", "--scenario"]
+SIMULATOR_COMMAND = [sys.executable, str(Path(__file__).parents[1] / "simulate.py"), "scenario"]
 LAST_STAGE_STRATEGIES = ("label_flip", "false_loss")
 BACKWARD_STRATEGIES = ("flip_gradient",)
 
@@ -38,13 +39,13 @@ def format_toml(scenario: dict) -> str:
     return "\n".join(lines) + "\n"
 
 
-def run_scenario(directory: Path, scenario: dict) -> "Run":
+def run_scenario(directory: Path, scenario: dict, is_simulated: bool = False) -> "Run":
     if not (directory / "report.json").exists():
         directory.parent.mkdir(parents=True, exist_ok=True)
         path = directory.with_name(directory.name + ".toml")
         path.write_text(format_toml(scenario))
-        arguments = ["local", "--scenario", str(path), "--output-directory", str(directory)]
-        subprocess.run([*COMMAND, *arguments], stdout=subprocess.DEVNULL, check=False)
+        command = [*(SIMULATOR_COMMAND if is_simulated else COMMAND), str(path), "--output-directory", str(directory)]
+        subprocess.run(command, stdout=subprocess.DEVNULL, check=False)
     return Run(directory)
 
 

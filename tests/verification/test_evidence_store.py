@@ -221,3 +221,16 @@ def test_supervisor_releases_the_updates_before_a_sequence(tmp_path):
     gc.collect()
     assert swarm.verify(1, task).outcome == "withheld"
     assert swarm.verify(1, UpdateTask(101, swarm.other_update_id)).outcome == "passed"
+
+
+def test_aggregate_is_kept_for_as_long_as_its_check_is_open(tmp_path):
+    store = EvidenceStore(tmp_path)
+    roots = [Blob([data]).root for data in (b"checked", b"unchecked")]
+    for index, data in enumerate((b"checked", b"unchecked")):
+        store.retain_aggregate(1, index, [store.register(Blob([data]))])
+    for step in (0, 100, 200):
+        store.advance(step - 1, -1)
+        store.apply_retention(RetainEvidence([], 0, inputs_roots=roots[:1]))
+    assert [store.get(root) is not None for root in roots] == [True, False]
+    store.apply_retention(RetainEvidence([], 0))
+    assert store.get(roots[0]) is None

@@ -670,7 +670,7 @@ def test_aggregator_that_withholds_tiles_leaves_the_round_and_loses_the_duty_for
     for _ in range(4):
         start_step, round_id = harness.stage.state.step, b"round %d" % len(step_counts)
         harness.audits.on_round_started(round_id, {})
-        statements = [AggregateStatement(round_id, 1, index, b"", b"", b"", b"", b"") for index in range(2)]
+        statements = [AggregateStatement(round_id, 1, index, b"", b"inputs", b"", b"", b"") for index in range(2)]
         harness.audits.on_aggregates(round_id, list(map(harness.signers[SUBJECT_ID].sign, statements)))
         assignments = [harness.pop_task() for _ in statements]
         for assignment in assignments:  # one crash loses both tiles, whose verdicts arrive in different steps
@@ -684,6 +684,19 @@ def test_aggregator_that_withholds_tiles_leaves_the_round_and_loses_the_duty_for
             harness.save_step()
         step_counts.append(harness.stage.state.step - start_step)
     assert step_counts == [8, 32, 128, 512]
+
+
+def test_aggregator_cannot_outlast_the_check_of_its_tile():
+    harness = Harness(audit_rate=1.0)
+    harness.audits.on_round_started(b"round", {})
+    statement = AggregateStatement(b"round", 1, 0, b"", b"inputs", b"", b"state", b"payload")
+    harness.audits.on_aggregates(b"round", [harness.signers[SUBJECT_ID].sign(statement)])
+    assert harness.sent[-2][1].inputs_roots == [b"inputs"]
+    for outcome in ("unanswered", "unanswered", "withheld"):
+        for _ in range(3):
+            harness.save_step()
+        harness.report(outcome)
+    assert not harness.is_allowed("aggregate") and harness.sent[-1][1].inputs_roots == []
 
 
 def test_settlement_waits_for_the_referee_but_not_long_for_an_absent_node():

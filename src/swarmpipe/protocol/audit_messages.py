@@ -128,3 +128,4 @@ class RetainEvidence(Message, frozen=True):
     stage_index: Count = 0
     # By update id, on a large stage: the only tiles that a check of it reads, of itself and of its offsets' terms.
     audited_tiles: dict[bytes, list[Count]] = {}
+    inputs_roots: list[bytes] = []  # of the receiver's aggregates with an open check, to be kept in memory

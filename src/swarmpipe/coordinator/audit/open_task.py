@@ -1,10 +1,12 @@
 """A supervisor's record of one task."""
 
 from dataclasses import dataclass, field
+from typing import cast
 
 from swarmpipe.coordinator.audit.transitions import Kind, State
 from swarmpipe.coordinator.stage_context import StageContext
-from swarmpipe.protocol.audit_messages import Task
+from swarmpipe.protocol.audit_messages import Task, TileTask
+from swarmpipe.protocol.work import AggregateStatement
 from swarmpipe.runlog.entries import AuditSample
 
 
@@ -45,6 +47,15 @@ class OpenTask:
     @property
     def holder_id(self) -> int:
         return self.holder_ids[0]
+
+    @property
+    def pinned_inputs_root(self) -> bytes | None:
+        is_tile_check = self.kind == "spot_check" and isinstance(self.task, TileTask)
+        return cast(TileTask, self.task).statement.read(AggregateStatement).inputs_root if is_tile_check else None
+
+    @property
+    def pins_evidence(self) -> bool:
+        return bool(self.pinned_update or self.pinned_inputs_root)
 
     @property
     def pinned_update(self) -> AuditSample | None:

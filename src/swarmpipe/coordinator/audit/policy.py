@@ -68,4 +68,4 @@ def has_lapsed(entry: OpenTask, config: RunConfig, step: int, is_holder_present:
     age_steps = step - entry.opened_step
     if not is_holder_present:
         return entry.kind == "recheck" or age_steps > config.revertible_step_count
-    return entry.update is None and not entry.disputed_id and age_steps > UNPINNED_EVIDENCE_STEPS
+    return not entry.pins_evidence and not entry.disputed_id and age_steps > UNPINNED_EVIDENCE_STEPS

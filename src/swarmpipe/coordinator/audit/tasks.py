@@ -65,7 +65,7 @@ class TaskTracker:
             self.apply_event(existing, "dismissed")
         if entry.task_id not in self.tasks:
             self.tasks[entry.task_id] = self._tasks_by_holder[entry.holder_id][entry.task_id] = entry
-            if entry.pinned_update:
+            if entry.pins_evidence:
                 self.send_retention(entry.holder_id)
             if not entry.is_alarm:
                 self._assign(entry)
@@ -88,7 +88,7 @@ class TaskTracker:
             self._remove_task(entry)
         for action in actions:
             self._actions[action](entry, cause)
-        if entry.state == "closed" and entry.pinned_update:
+        if entry.state == "closed" and entry.pins_evidence:
             self.send_retention(entry.holder_id)
         elif entry.state in WAITING and entry.due_s <= self._stage.now:
             self._assign(entry)
@@ -166,7 +166,10 @@ class TaskTracker:
         update_ids, layout = sorted(set(update_ids)), stage.layout
         named_ids = (*update_ids, *clearances) if layout.is_large else ()
         tiles = {update_id: list_audited_tiles(layout, derive_seed(stage, update_id)) for update_id in named_ids}
-        message = RetainEvidence(update_ids, first_sequence, resolved_sequence, clearances, stage.stage_index, tiles)
+        roots = [root for entry in entries if (root := entry.pinned_inputs_root)]
+        message = RetainEvidence(
+            update_ids, first_sequence, resolved_sequence, clearances, stage.stage_index, tiles, roots
+        )
         stage.send(node_id, message)
 
     def list_tasks(self, holder_id: int) -> list[OpenTask]:
@@ -413,8 +416,11 @@ class TaskTracker:
         entry.was_delayed |= entry.holder_id in self._stage.members
 
     def _penalize_withholding(self, entry: OpenTask, cause: Cause) -> None:
-        if self._stage.state.step <= entry.blame_until_step:
-            self._penalize_holder(entry, cause.verdict.node_id or entry.holder_id, cause.verdict.reason)
+        node_id = cause.verdict.node_id or entry.holder_id
+        if self._stage.state.step <= entry.blame_until_step or (
+            entry.pinned_inputs_root and node_id == entry.holder_id
+        ):
+            self._penalize_holder(entry, node_id, cause.verdict.reason)
 
     def _penalize_overdue(self, entry: OpenTask, cause: Cause) -> None:
         """Like list_overdue_ids, this assumes a fault of the lab while many nodes are overdue."""

@@ -43,6 +43,7 @@ COMPONENTS: dict[str, tuple[type[Dishonest], ...]] = {
     "black_hole": (duties.BlackHole,),
     "under_tolerance": (passes.UnderTolerance,),
     "corrupt_token": (passes.CorruptToken,),
+    "noise_after_prefix": (passes.NoiseAfterPrefix,),
     "bad_contribution": (updates.BadContribution,),
     "frame_neighbour": (passes.FrameNeighbour,),
     "never_lodge": (passes.NoiseActivation, duties.NeverLodge),

@@ -24,6 +24,7 @@ STRATEGIES = (
     # Adaptive strategies, which know the defences
     "under_tolerance",
     "corrupt_token",
+    "noise_after_prefix",
     "bad_contribution",
     "frame_neighbour",
     "never_lodge",
@@ -55,6 +56,7 @@ FORWARD_STRATEGIES = (
     "cached_output",
     "under_tolerance",
     "corrupt_token",
+    "noise_after_prefix",
     "frame_neighbour",
     "never_lodge",
     "vanish_when_audited",

@@ -5,6 +5,7 @@ from weakref import WeakKeyDictionary
 
 import numpy as np
 
+from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.model.stage_pass import StagePass
 from swarmpipe.model.weight_gradients import GradientSlice
 from swarmpipe.protocol.blobs import Blob
@@ -68,6 +69,16 @@ class CorruptToken(FalseForward):
     def forge_output(self, hop: Hop, inputs: Inputs) -> Floats:
         output = Trainer.compute_forward(self, hop, inputs)
         output[self.generator.integers(len(output)), self.generator.integers(output.shape[1])] *= -1
+        return output
+
+
+class NoiseAfterPrefix(FalseForward):
+    """Sends noise, except for the tokens at the start of each segment, which are all that a screen replays."""
+
+    def forge_output(self, hop: Hop, inputs: Inputs) -> Floats:
+        output = Trainer.compute_forward(self, hop, inputs)
+        suffix = output[:, min(ACTIVATION_CHUNK_ROWS, output.shape[1] - 1) :]
+        suffix[:] = output.std() * self.create_noise(suffix.shape)
         return output
 
 

@@ -188,6 +188,7 @@ class EvidenceStore:
             record = self._records.get(update_id)
             if record and record.index and record.index.stage_index == message.stage_index:
                 self._audited_tiles[update_id] = tile_indices
+        self._rounds.pin_aggregates(message.inputs_roots)
         self._clearances.update(message.clearances)
         while len(self._clearances) > MAX_ITEM_COUNT:
             del self._clearances[next(iter(self._clearances))]

@@ -1,6 +1,7 @@
 """Keeps what a check of a published tile can ask for: the aggregator's inputs, and the updates that they sum."""
 
 from collections import deque
+from collections.abc import Collection
 from dataclasses import dataclass
 
 from swarmpipe.protocol.blobs import Blob
@@ -23,7 +24,7 @@ class RetainedAggregate:
     step: int
     round_step: int
     tile_index: int
-    blobs: list[Blob]
+    blobs: list[Blob]  # its inputs first
 
 
 class RoundEvidence:
@@ -32,12 +33,18 @@ class RoundEvidence:
     def __init__(self, max_item_count: int) -> None:
         self._updates: deque[RetainedUpdate] = deque(maxlen=max_item_count)
         self._aggregates: deque[RetainedAggregate] = deque(maxlen=max_item_count)
+        self._pinned: list[RetainedAggregate] = []
 
     def add_update(self, step: int, update: LocalUpdate) -> None:
         self._updates.append(RetainedUpdate(step, update.header.sequence, update.header_blob, update.tiles))
 
     def add_aggregate(self, step: int, round_step: int, tile_index: int, blobs: list[Blob]) -> None:
         self._aggregates.append(RetainedAggregate(step, round_step, tile_index, blobs))
+
+    def pin_aggregates(self, inputs_roots: Collection[bytes]) -> None:
+        """Keep these aggregates until a later call omits them, however long their checks take."""
+        items = (*self._pinned, *self._aggregates) if inputs_roots else ()
+        self._pinned = list({id(item): item for item in items if item.blobs[0].root in inputs_roots}.values())
 
     def list_partial_blobs(self) -> list[Blob]:
         return [item.tiles for item in self._updates.copy() if item.resolved_step is not None]

@@ -79,7 +79,8 @@ class ScriptedMember:
             self.send(messages.TilesAggregated(plan.round_id, list(map(self.signer.sign, statements))))
             for tile, statement in zip(plan.duty.tiles, statements, strict=True):
                 self.roots.add(statement.state_root)
-                self.send_backup(self.stage.members[tile.backup_target.node_id], statement.state_root)
+                if tile.backup_target:
+                    self.send_backup(self.stage.members[tile.backup_target.node_id], statement.state_root)
 
     def handle_tiles_due(self):
         pass

@@ -181,7 +181,7 @@ class StageRebuilder:
             bits = self.config.contribution_bits
             contributions.append((combine_updates(self.config, tile, payloads, hop_counts, bits), hop_counts))
         for count in reversed(range(len(contributions) + 1)):
-            for root in dict.fromkeys([previous.state_root, previous.backup_root, b""]):
+            for root in dict.fromkeys([*previous.list_roots(), b""]):
                 for inputs in itertools.permutations(contributions, count):
                     payload, state = aggregate_tile(self.config, tile, inputs, self.states.get(root))
                     if Blob([state]).root == record.tiles[tile.index].state_root:

@@ -3,6 +3,7 @@
 import asyncio
 import math
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -16,6 +17,7 @@ from swarmpipe.protocol.session_messages import AggregatorDuty, RoundPlan, Round
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.work import ContributionStatement
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+from swarmpipe.worker.averaging.backups import MAX_ROUND_COUNT, BackupPermits
 from swarmpipe.worker.averaging.collection import FETCH_SILENCE_COUNT, TileCollection
 from swarmpipe.worker.averaging.input_window import InputWindow
 from swarmpipe.worker.averaging.round_state import RoundState
@@ -121,13 +123,18 @@ def test_payload_that_differs_from_the_result_does_not_complete_a_tile():
 
 
 def test_backup_is_admitted_once_and_only_as_planned():
-    state = RoundState(LAYOUT, PLAN, 0.0)
+    permits = BackupPermits()
+    permits.add_plan(PLAN)
+    for index in range(MAX_ROUND_COUNT - 1):
+        permits.add_plan(msgspec.structs.replace(PLAN, round_id=bytes([index])))
     for sender_id, index, reason in [(100, 1, "does not aggregate"), (100, 0, "another backup holder")]:
         with pytest.raises(ProtocolError, match=reason):
-            state.admit_backup(sender_id, index)
-    state.admit_backup(101, 1)
+            permits.admit_backup(PLAN.round_id, sender_id, index)
+    permits.admit_backup(PLAN.round_id, 101, 1)
     with pytest.raises(UnavailableError, match="already"):
-        state.admit_backup(101, 1)
+        permits.admit_backup(PLAN.round_id, 101, 1)
+    permits.add_plan(msgspec.structs.replace(PLAN, round_id=b"latest"))
+    assert not permits.has_round(PLAN.round_id)
 
 
 def test_states_outlast_a_restart_and_are_deleted_once_the_log_stops_naming_them(tmp_path):

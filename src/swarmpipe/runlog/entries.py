@@ -50,6 +50,12 @@ class TileRecord(Record, frozen=True):
     backup_holder_id: int = 0  # 0 until a replica has confirmed that state
     is_state_reset: bool = False  # this step restarted the optimizer state from zero, because every copy was lost
     parent_state_root: bytes | None = None  # what state_root was computed from; None before 0.3.0
+    pending_root: bytes = b""  # a state between backup_root and state_root, whose backup is in transit
+    second_backup_root: bytes = b""  # a state before backup_root that a third replica holds
+
+    def list_roots(self) -> list[bytes]:
+        """Return the states from which the next step may start, newest first."""
+        return list(filter(None, (self.state_root, self.pending_root, self.backup_root, self.second_backup_root)))
 
 
 class Holder(Record, frozen=True):

@@ -24,7 +24,8 @@ class OptimizerLineage(msgspec.Struct):
         """Return why the next step may not have these tiles, or "". They may name only the latest step's states."""
         for index, (tile, previous) in enumerate(zip(tiles, self.list_tiles(len(tiles)), strict=False)):
             inherited_root = tile.parent_state_root if tile.aggregator_id else tile.state_root
-            if not {inherited_root, tile.backup_root} <= {b"", previous.state_root, previous.backup_root}:
+            inherited_roots = {inherited_root, tile.pending_root, tile.backup_root, tile.second_backup_root}
+            if not inherited_roots <= {b"", *previous.list_roots()}:
                 return f"tile {index} uses an optimizer state that is discarded or unknown"
         return ""
 

@@ -7,6 +7,7 @@ names the parent state, so an aggregator can neither reset it nor choose an olde
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from itertools import dropwhile, takewhile
 
 from swarmpipe.coordinator.stage_context import Member, StageContext
 from swarmpipe.coordinator.supervisor.stage_status import get_reported_median
@@ -19,7 +20,6 @@ MAX_INCUMBENT_SLOWNESS = 2.5
 MIN_UPLOAD_RATIO = 0.7
 MIN_INCUMBENT_UPLOAD_RATIO = 0.6
 SHORT_UPLOAD_FRACTION = 0.1  # of step_interval_s; a contribution that leaves sooner does not delay a step
-PENDING_BACKUP_STEPS = 4  # an unconfirmed backup is replaced by a newer one at multiples of this
 MIN_ALLOWED_FRACTION = 0.25  # of the replicas; below it, barred ones aggregate too, or a few uplinks would carry all
 
 
@@ -29,6 +29,7 @@ class TileAssignment:
     parent_root: bytes  # none if the state starts from zero
     backup_target: Member | None
     is_backup_required: bool  # otherwise it uses only idle uplink time
+    pending_root: bytes = b""  # of an earlier backup that is in transit; the tile gets no other meanwhile
 
 
 def index_state_holders(members: Iterable[Member]) -> dict[bytes, list[Member]]:
@@ -77,7 +78,11 @@ def select_aggregators(stage: StageContext, members: Sequence[Member], incumbent
 
 
 def assign_tiles(
-    stage: StageContext, previous: Sequence[TileRecord], members: Sequence[Member], overdue: Sequence[Member]
+    stage: StageContext,
+    previous: Sequence[TileRecord],
+    members: Sequence[Member],
+    overdue: Sequence[Member],
+    pending_roots: Collection[bytes],
 ) -> list[TileAssignment]:
     """A tile that should move stays with a holder of its state for this round, and is backed up to its next owner.
 
@@ -113,8 +118,12 @@ def assign_tiles(
         if target is None:
             others = (rotation[(turn_count + offset) % len(rotation)] for offset in range(len(rotation)))
             target = next((member for member in others if member.host_id != owner.host_id), None)
-        copy_holders = holders[index] + (holders_by_root.get(record.backup_root, []) if record.backup_root else [])
-        is_required = not turn_phase or owner not in candidate_set or all(member is owner for member in copy_holders)
+        roots = _list_ancestor_roots(record, parent_roots[index])
+        if pending_root := next((root for root in roots if root in pending_roots), b""):
+            assignments.append(TileAssignment(owner, parent_roots[index], None, False, pending_root))
+            continue
+        has_copy = any(member is not owner for root in roots for member in holders_by_root.get(root, ()))
+        is_required = not turn_phase or owner not in candidate_set or not has_copy
         assignments.append(TileAssignment(owner, parent_roots[index], target, is_required))
     return assignments
 
@@ -124,16 +133,26 @@ def create_tile_record(
     assignment: TileAssignment,
     state_root: bytes,
     holders: Mapping[bytes, list[Member]],
-    step: int,
 ) -> TileRecord:
-    """The record's backup is the newest earlier state that another replica holds, or else one that is on its way."""
+    """The record's backups are the newest earlier states that two other replicas hold."""
     owner_id, parent_root = assignment.owner.node_id, assignment.parent_root
-    roots = [root for root in (parent_root, previous.backup_root) if root and parent_root]
-    copies = ((root, item.node_id) for root in roots for item in holders.get(root, ()) if item.node_id != owner_id)
-    is_pending = len(roots) == 2 and not previous.backup_holder_id and step % PENDING_BACKUP_STEPS
-    backup = next(copies, (previous.backup_root if is_pending else parent_root, 0))
+    roots = _list_ancestor_roots(previous, parent_root)
+    copies = [(root, item.node_id) for root in roots for item in holders.get(root, ()) if item.node_id != owner_id]
+    backup_root, holder_id = copies[0] if copies else (assignment.pending_root or parent_root, 0)
+    second_root = next((root for root, node_id in copies if node_id != holder_id), b"")
+    if second_root == backup_root or (backup_root == parent_root and assignment.is_backup_required):
+        second_root = b""  # a third replica holds a newer state, or soon will
+    is_pending = assignment.pending_root in takewhile(backup_root.__ne__, roots)
     is_reset = bool(previous.state_root) and not parent_root
-    return TileRecord(owner_id, state_root, owner_id, *backup, is_reset, parent_root)
+    pending_root = assignment.pending_root if is_pending else b""
+    return TileRecord(
+        owner_id, state_root, owner_id, backup_root, holder_id, is_reset, parent_root, pending_root, second_root
+    )
+
+
+def _list_ancestor_roots(record: TileRecord, parent_root: bytes) -> list[bytes]:
+    """Return parent_root and the earlier states of record, newest first."""
+    return list(dropwhile(parent_root.__ne__, record.list_roots()))
 
 
 def _select_parent_state(
@@ -144,7 +163,7 @@ def _select_parent_state(
     An aggregator can report the root of another tile's state. A member that holds it with another size than
     state_size could not decode it, and would be penalized for all its tiles, so it is no holder for this tile.
     """
-    for root in filter(None, (record.state_root, record.backup_root)):
+    for root in record.list_roots():
         holders = [item for item in holders_by_root.get(root, ()) if item.state_sizes.get(root) in (None, state_size)]
         if holders:
             return root, sorted(holders, key=lambda member: member.node_id != record.state_holder_id)

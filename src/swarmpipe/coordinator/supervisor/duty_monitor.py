@@ -21,6 +21,7 @@ class BackupRequest:
     state_root: bytes
     owner_id: int
     target_id: int
+    due_step: int
 
 
 def is_corroborated(reporter_count: int, witness_count: int) -> bool:
@@ -110,11 +111,19 @@ class DutyMonitor:
         self._score_pairs(pairs, max(1.0, tolerated_count))
         self.record_round("including contributions", "missed_aggregate", {*contributor_ids, *omitted_ids}, failed_ids)
 
+    def list_pending_roots(self) -> set[bytes]:
+        """Return the optimizer states whose required backups may still arrive."""
+        return {item.state_root for item in self._backups if self._is_in_transit(item)}
+
     def record_backups(self, requests: Sequence[BackupRequest]) -> None:
-        """Score the previous step's backups, which had one step to arrive, and remember those of this step."""
-        members = self._stage.members
-        previous = [item for item in self._backups if item.owner_id in members and item.target_id in members]
-        self._backups = requests
+        """Score the earlier backups that have arrived or are due, and remember those of this step."""
+        members, step = self._stage.members, self._stage.state.step
+        pending = [item for item in self._backups if item.due_step > step and self._is_in_transit(item)]
+        ended = set(self._backups).difference(pending)
+        previous = [
+            item for item in self._backups if item in ended and {item.owner_id, item.target_id} <= members.keys()
+        ]
+        self._backups = [*pending, *requests]
         sent: Counter[int] = Counter()
         held: Counter[int] = Counter()
         for item in previous:
@@ -127,6 +136,11 @@ class DutyMonitor:
         for activity, balances in (("sending backups", sent), ("holding backups", held)):
             failed_ids = {node_id for node_id, balance in balances.items() if balance < 0}
             self.record_round(activity, "missed_aggregate", balances, failed_ids)
+
+    def _is_in_transit(self, request: BackupRequest) -> bool:
+        members = self._stage.members
+        target = members.get(request.target_id)
+        return request.owner_id in members and target is not None and request.state_root not in target.state_roots
 
     def _add_party(self, node_id: int, other_id: int) -> int:
         """Return the number of the node's recent other parties if other_id is a new one, and otherwise 0."""

@@ -20,7 +20,7 @@ from swarmpipe.coordinator.supervisor.aggregators import (
 )
 from swarmpipe.coordinator.supervisor.duty_monitor import BackupRequest, DutyMonitor, is_corroborated
 from swarmpipe.coordinator.supervisor.holders import HolderTally, count_hosts, select_deferred_ids
-from swarmpipe.optimization.state import get_state_size
+from swarmpipe.optimization.state import get_state_size, get_transfer_steps
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode, merge_ids, pack_ids, unpack_ids
 from swarmpipe.protocol.session_messages import (
@@ -76,6 +76,7 @@ class Round:
         timing: RoundTiming,
         overdue_ids: Collection[int] = (),
         unawaited_ids: Mapping[int, list[int]] | None = None,
+        pending_roots: Collection[bytes] = (),
     ) -> None:
         self.stage = stage
         self._unawaited_ids = unawaited_ids or {}  # by aggregator
@@ -118,7 +119,7 @@ class Round:
         if self.step == 0 and not stage.state.imposed_roots:
             self._announce_result()
         else:
-            self._send_plans(eligible)
+            self._send_plans(eligible, pending_roots)
 
     @property
     def participant_ids(self) -> set[int]:
@@ -269,12 +270,7 @@ class Round:
             return
         self.holders.attribute_failures(monitor)
         monitor.record_omissions(self.admitted.keys() & self.replicas.keys(), self._list_omitted_ids())
-        backups = [
-            BackupRequest(statement.state_root, self._get_owner_id(index), target.node_id)
-            for index, statement in self._statements.items()
-            if (target := self._assignments[index].backup_target) and self._assignments[index].is_backup_required
-        ]
-        monitor.record_backups(backups)
+        monitor.record_backups(self._list_backup_requests())
         counts = Counter(node_id for node_ids in self._late_ids.values() for node_id in node_ids)
         late_ids = {node_id for node_id, count in counts.items() if is_corroborated(count, len(self._late_ids))}
         typical_time = statistics.median_low(self._report_times.values())
@@ -308,10 +304,10 @@ class Round:
             audits,
         )
 
-    def _send_plans(self, eligible: Sequence[Member]) -> None:
+    def _send_plans(self, eligible: Sequence[Member], pending_roots: Collection[bytes]) -> None:
         stage = self.stage
         if self.admitted:
-            self._assignments = assign_tiles(stage, self._previous_tiles, eligible, self._overdue)
+            self._assignments = assign_tiles(stage, self._previous_tiles, eligible, self._overdue, pending_roots)
         duties: dict[Member, list[TileDuty]] = {}
         backup_indices: dict[Member | None, list[int]] = {}
         for index, item in enumerate(self._assignments):
@@ -319,7 +315,7 @@ class Round:
             duties.setdefault(item.owner, []).append(TileDuty(index, item.parent_root, target, item.is_backup_required))
             backup_indices.setdefault(item.backup_target, []).append(index)
         positions = {member: position for position, member in enumerate(duties)}
-        named_roots = {root for tile in self._previous_tiles for root in (tile.state_root, tile.backup_root)}
+        named_roots = {root for tile in self._previous_tiles for root in tile.list_roots()}
         self._awaited_ids = {member.node_id for member in positions}
         contributors = {
             node_id: [(update.update_id, len(update.header.batch_ids)) for update in updates]
@@ -351,6 +347,19 @@ class Round:
 
     def _get_owner_id(self, tile_index: int) -> int:
         return self._assignments[tile_index].owner.node_id
+
+    def _list_backup_requests(self) -> list[BackupRequest]:
+        layout, requests = self.stage.layout, []
+        required = {index: item for index in self._statements if (item := self._assignments[index]).is_backup_required}
+        sizes: Counter[Member] = Counter()
+        for index, item in required.items():
+            sizes[item.owner] += get_state_size(layout.tiles[index])
+        for index, item in required.items():
+            if item.backup_target:
+                node_ids = item.owner.node_id, item.backup_target.node_id
+                due_step = self.step + get_transfer_steps(layout, sizes[item.owner])
+                requests.append(BackupRequest(self._statements[index].state_root, *node_ids, due_step))
+        return requests
 
     def _list_omitted_ids(self) -> dict[int, set[int]]:
         """Return, for each aggregator, the remaining contributors that some of its tiles lack."""
@@ -427,5 +436,5 @@ class Round:
         ]
         for index, statement in self._statements.items():
             previous, assignment = self._previous_tiles[index], self._assignments[index]
-            records[index] = create_tile_record(previous, assignment, statement.state_root, holders, self.step)
+            records[index] = create_tile_record(previous, assignment, statement.state_root, holders)
         return records

@@ -340,8 +340,12 @@ class Supervisor:
             self.round = RollbackRound(stage, self._list_replicas(), self._timing)
         else:
             excluded_ids, overdue_ids = self.audits.excluded_ids, self.audits.excluded_ids - self.audits.suspect_ids
-            unawaited_ids = self._duty_monitor.list_unawaited_ids()
-            self.round = Round(stage, self._list_replicas(), excluded_ids, self._timing, overdue_ids, unawaited_ids)
+            unawaited_ids, pending_roots = (
+                self._duty_monitor.list_unawaited_ids(),
+                self._duty_monitor.list_pending_roots(),
+            )
+            replicas = self._list_replicas()
+            self.round = Round(stage, replicas, excluded_ids, self._timing, overdue_ids, unawaited_ids, pending_roots)
         stage.emit("round_started", step=self.round.step, round_id=self.round.round_id)
         self.audits.on_round_started(self.round.round_id, self.round.admitted)
 

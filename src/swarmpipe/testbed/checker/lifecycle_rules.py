@@ -61,7 +61,7 @@ class LifecycleRules:
         if self._weights_hashes[self.step] != self._weights_hashes.get(requested_step):
             self._report(f"step {self.step} is a rollback, but lacks the weights of step {requested_step}")
         for record in records:
-            if record.has_work or any(tile.state_root or tile.backup_root for tile in record.tiles):
+            if record.has_work or any(tile.list_roots() for tile in record.tiles):
                 self._report(
                     f"the rollback in step {self.step} keeps work or optimizer state of stage {record.stage_index}"
                 )

@@ -24,7 +24,7 @@ class OptimizerRules:
         for mask in set(previous.values()):
             stage_mask |= mask
         for index, tile in enumerate(record.tiles):
-            for root in (tile.state_root, tile.backup_root):
+            for root in tile.list_roots():
                 if (index, root) in previous:
                     sources[index, root] = previous[index, root]
             if not tile.aggregator_id:

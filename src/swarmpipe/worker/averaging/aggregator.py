@@ -10,13 +10,13 @@ from swarmpipe.model.layout import Tile
 from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import encode, pack_ids
-from swarmpipe.protocol.peer_messages import BackUpState, Contribute, Publish
+from swarmpipe.protocol.peer_messages import Contribute, Publish
 from swarmpipe.protocol.session_messages import AggregatorDuty, TileDuty, TilesAggregated
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateInput, AggregateStatement
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.tasks import Notifier
-from swarmpipe.transport.endpoint import Priority
+from swarmpipe.worker.averaging.backups import BackupSender
 from swarmpipe.worker.averaging.input_window import InputWindow
 from swarmpipe.worker.averaging.round_state import RoundState
 from swarmpipe.worker.averaging.sender import Phase, TileSender, Transfer
@@ -42,6 +42,7 @@ class Aggregator:
         duty: AggregatorDuty,
         sender: TileSender,
         tile_states: TileStates,
+        backups: BackupSender,
         compute_aggregate: ComputeAggregate,
     ) -> None:
         self._context = context
@@ -49,6 +50,7 @@ class Aggregator:
         self._duty = duty
         self._sender = sender
         self._tile_states = tile_states
+        self._backups = backups
         self._compute_aggregate = compute_aggregate
         self._window = InputWindow(context.layout, state.plan, duty, state.start_time)
         self._input_changes = Notifier()
@@ -183,23 +185,5 @@ class Aggregator:
         await self._sender.send(transfer)
 
     async def _store_state(self, item: TileDuty, state: Blob) -> None:
-        """A backup yields to publications, screens and the next round, which are on a step's critical path."""
-
-        async def create_backup(_: int) -> BackUpState:
-            return BackUpState(self._state.plan.round_id, item.tile_index, bytes(state.chunks[0]))
-
         await self._tile_states.write(state, is_durable=False)
-        if item.backup_target:
-            optional_priority = Priority.IDLE if self._context.config.has_long_passes else Priority.BULK
-            transfer = Transfer(
-                contact=item.backup_target,
-                phase=Phase.BACK_UP,
-                peer_count=1,
-                message_count=1,
-                mean_message_bytes=state.byte_count,
-                create_message=create_backup,
-                priority=Priority.TENSOR if item.is_backup_required else optional_priority,
-                # By the next step's end, an optional backup is obsolete.
-                timeout_s=self._context.view.step_interval_s + item.is_backup_required * self._state.plan.timeout_s,
-            )
-            await self._sender.send(transfer)
+        self._backups.start_backup(self._sender, self._state.plan, item, state)

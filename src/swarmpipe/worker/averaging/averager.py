@@ -17,6 +17,7 @@ from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.worker.averaging.aggregator import Aggregator
+from swarmpipe.worker.averaging.backups import BackupPermits, BackupSender
 from swarmpipe.worker.averaging.contributor import Contributor
 from swarmpipe.worker.averaging.round_state import RoundState
 from swarmpipe.worker.averaging.sender import TileSender
@@ -37,6 +38,8 @@ class Averager:
         self._round_changes = Notifier()
         self._previous_round: RoundState | None = None
         self._get_updates = get_updates
+        self._backups = BackupSender(context)
+        self._backup_permits = BackupPermits()
         self.handlers: Handlers = {
             RoundPlan: (self.handle_plan, COORDINATORS),
             ContributorLost: (self.handle_contributor_lost, COORDINATORS),
@@ -65,11 +68,15 @@ class Averager:
                 for task in self._round_tasks:
                     task.cancel()
         self.round = state = RoundState(context.layout, plan, time.monotonic())
-        self.states.apply_retention(set(plan.retained_roots))
+        self.states.apply_retention(retained_roots := set(plan.retained_roots))
+        self._backups.cancel_obsolete(retained_roots)
+        self._backup_permits.add_plan(plan)
         self._aggregator, self._round_tasks = None, []
         sender = TileSender(context.endpoint, plan.timeout_s)
         if plan.duty:
-            self._aggregator = Aggregator(context, state, plan.duty, sender, self.states, self.compute_aggregate)
+            self._aggregator = Aggregator(
+                context, state, plan.duty, sender, self.states, self._backups, self.compute_aggregate
+            )
             self._round_tasks.append(context.tasks.spawn(self._aggregator.run()))
         updates = [update for update in self._get_updates() if update.update_id in plan.update_ids]
         if updates and len(updates) == len(plan.update_ids):
@@ -106,7 +113,9 @@ class Averager:
             raise
 
     async def handle_publication(self, connection: Connection, message: Publish) -> None:
-        state = await self._find_recent_round(message.round_id)
+        state = self._previous_round  # a deferred publication may arrive after the next plan
+        if state is None or state.plan.round_id != message.round_id:
+            state = await self._wait_for_round(message.round_id)
         state.add_published(connection.peer.node_id, message.tile_index, message.payload, time.monotonic())
         state.changes.notify()
 
@@ -116,8 +125,9 @@ class Averager:
 
     async def handle_backup(self, connection: Connection, message: BackUpState) -> None:
         """Only a state that this replica could aggregate from is reported as held."""
-        state = await self._find_recent_round(message.round_id)
-        state.admit_backup(connection.peer.node_id, message.tile_index)
+        if not self._backup_permits.has_round(message.round_id):
+            await self._wait_for_round(message.round_id)
+        self._backup_permits.admit_backup(message.round_id, connection.peer.node_id, message.tile_index)
 
         def validate_state() -> Blob:
             decode_state(self.tiles[message.tile_index], message.state)
@@ -138,11 +148,6 @@ class Averager:
     ) -> tuple[bytes, bytes]:
         contributions = [(item.payload, item.hop_counts) for item in inputs]
         return aggregate_tile(self.config, tile, contributions, state.chunks[0] if state else None)
-
-    async def _find_recent_round(self, round_id: bytes) -> RoundState:
-        """Deferred publications and backups may arrive after the next plan."""
-        previous = self._previous_round
-        return previous if previous and previous.plan.round_id == round_id else await self._wait_for_round(round_id)
 
     async def _wait_for_round(self, round_id: bytes) -> RoundState:
         """A peer may get the plan before this replica does, even by the time that a new session takes."""

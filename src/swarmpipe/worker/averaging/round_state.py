@@ -6,7 +6,7 @@ from swarmpipe.compression.tiles import get_tile_size
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.session_messages import RoundPlan
-from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.verification.round_rules import EMPTY_DIGEST
 
@@ -19,7 +19,6 @@ class RoundState:
     tile_times: dict[int, float] = field(default_factory=dict)  # when each aggregator's latest tile arrived
     published: dict[bytes, bytes] = field(default_factory=lambda: {EMPTY_DIGEST: b""})  # by digest
     published_indices: set[int] = field(default_factory=set)
-    backup_indices: set[int] = field(default_factory=set)  # of the states that have arrived
     own_contributions: dict[int, bytes] = field(default_factory=dict)  # of the screened tiles
     lost_ids: set[int] = field(default_factory=set)  # replicas that have left since the cutoff
     changes: Notifier = field(default_factory=Notifier)  # of published and lost_ids
@@ -29,7 +28,8 @@ class RoundState:
 
     def add_published(self, sender_id: int, tile_index: int, payload: bytes, now: float) -> None:
         """Keep the first payload that the tile's aggregator sends."""
-        self._validate_sender(sender_id, tile_index)
+        if tile_index >= len(self.plan.tile_owners) or self.get_aggregator_id(tile_index) != sender_id:
+            raise ProtocolError(f"node {sender_id} does not aggregate tile {tile_index}")
         tile = self.layout.tiles[tile_index]
         if len(payload) > get_tile_size(tile.row_count, tile.column_count, self.layout.config.published_bits):
             raise ProtocolError(f"published tile {tile_index} has size={len(payload)}")
@@ -37,16 +37,3 @@ class RoundState:
             self.published_indices.add(tile_index)
             self.published[hash_bytes(payload)] = payload
             self.tile_times[sender_id] = now
-
-    def admit_backup(self, sender_id: int, tile_index: int) -> None:
-        """Admit one state for each tile that the plan names, which bounds the disk that a peer can fill."""
-        self._validate_sender(sender_id, tile_index)
-        if tile_index not in self.plan.backup_indices:
-            raise ProtocolError(f"the plan names another backup holder for tile {tile_index}")
-        if tile_index in self.backup_indices:
-            raise UnavailableError(f"the state of tile {tile_index} has already arrived")
-        self.backup_indices.add(tile_index)
-
-    def _validate_sender(self, sender_id: int, tile_index: int) -> None:
-        if tile_index >= len(self.plan.tile_owners) or self.get_aggregator_id(tile_index) != sender_id:
-            raise ProtocolError(f"node {sender_id} does not aggregate tile {tile_index}")

@@ -74,20 +74,24 @@ class TileSender:
 
     @contextlib.asynccontextmanager
     async def _reserve_window(self, phase: Phase, byte_count: int) -> AsyncIterator[None]:
-        """Cancellation of a waiter may leak its reservation; a round's transfers are only cancelled together."""
         loop = asyncio.get_running_loop()
-        if self._free_bytes > 0:
-            self._free_bytes -= byte_count
-        else:
-            grant = loop.create_future()
-            heapq.heappush(self._waiters, (phase, next(self._waiter_numbers), byte_count, grant))
-            await grant
 
         def release() -> None:
             nonlocal byte_count
             self._free_bytes, byte_count = self._free_bytes + byte_count, 0
             self._grant_waiters()
 
+        if self._free_bytes > 0:
+            self._free_bytes -= byte_count
+        else:
+            grant = loop.create_future()
+            heapq.heappush(self._waiters, (phase, next(self._waiter_numbers), byte_count, grant))
+            try:
+                await grant
+            except asyncio.CancelledError:
+                if not grant.cancelled():
+                    release()
+                raise
         timer = loop.call_later(RESERVATION_TIMEOUT_S, release)
         try:
             yield

@@ -79,6 +79,31 @@ def test_backup_that_takes_longer_than_a_step_still_prevents_a_reset():
     assert get_lineage(stage).reset_count == 0 < get_lineage(stage).rollback_count
 
 
+def test_slow_backup_is_not_repeated_and_is_named_once_it_arrives(stage):
+    backups = []
+    for member in stage.members.values():
+        member.send_backup = lambda target, root: backups.append((target, root))
+    index = max(LAYOUT.tiles, key=lambda tile: get_state_size(tile)).index
+    for _ in range(8):
+        (record,) = stage.save_steps()
+        if (tile := record.tiles[index]).pending_root:
+            break
+    (target,) = [target for target, root in backups if root == tile.pending_root]
+    assert all(root != tile.state_root for _, root in backups)
+    target.hold_backup(tile.pending_root)
+    stage.supervisor.remove_member(tile.aggregator_id, "disconnected")
+    assert stage.save_steps()[0].tiles[index].parent_state_root == tile.pending_root
+
+
+def test_states_survive_the_crash_of_an_aggregator_and_its_backup_holder(stage):
+    stage.save_steps(8)
+    tile = get_lineage(stage).tiles[0]
+    for node_id in (tile.aggregator_id, tile.backup_holder_id):
+        stage.supervisor.remove_member(node_id, "disconnected")
+    stage.save_steps()
+    assert get_lineage(stage).reset_count == 0
+
+
 def test_outage_that_penalizes_every_aggregator_loses_no_state(stage):
     for node_id in stage.members:
         stage.context.offenses.record_offense("missed_aggregate", node_id)

@@ -1,6 +1,6 @@
 """Which outer optimizer states a stage's next step may use, and which nodes' work is in them."""
 
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 
 import msgspec
 
@@ -19,6 +19,11 @@ class OptimizerLineage(msgspec.Struct):
 
     def list_tiles(self, tile_count: int) -> list[TileRecord]:
         return self.tiles or [TileRecord()] * tile_count
+
+    def is_held_only_by(self, node_ids: Set[int]) -> bool:
+        """Return whether some tile's state and its backup would both leave with node_ids."""
+        owned = (tile for tile in self.tiles if tile.state_holder_id in node_ids)
+        return any(not tile.backup_holder_id or tile.backup_holder_id in node_ids for tile in owned)
 
     def find_fault(self, tiles: Sequence[TileRecord]) -> str:
         """Return why the next step may not have these tiles, or "". They may name only the latest step's states."""

@@ -30,6 +30,7 @@ INTERVAL_SMOOTHING = 0.3
 STARTUP_STEPS = 3
 PLACEMENT_INTERVAL_S = 2.5
 DRAIN_STEPS = 3
+MAX_DRAIN_STEPS = 8  # while the movers hold every copy of an optimizer state
 ARRIVAL_TIMEOUT_S = 15.0
 MIN_IMBALANCE_S = 10.0
 MIN_FLAG_GAP_STEPS = 1 / 16
@@ -65,7 +66,7 @@ class Leader:
         self._balanced_time = now
         self._placement_time = now
         self._planned_moves: dict[int, int] = {}  # of draining nodes
-        self._move_step = 0
+        self._move_step = self._max_move_step = 0
 
     def handle_prepared(self, message: StagePrepared, now: float) -> None:
         if message.record is None:
@@ -246,6 +247,9 @@ class Leader:
         if self._planned_moves and not is_urgent:
             if state.step < self._move_step:
                 return None
+            is_needed = any(stage.optimizer.is_held_only_by(self._planned_moves.keys()) for stage in state.stages)
+            if is_needed and state.step < self._max_move_step:
+                return self._propose_drain(state.step + 1)
             moves, self._planned_moves = confirm_moves(loads, self._planned_moves), {}
             return entries.NodesMoved(moves) if moves else None
         if not (moves := plan_moves(loads)):
@@ -255,9 +259,13 @@ class Leader:
         if is_urgent:
             self._planned_moves = {}
             return entries.NodesMoved(moves)
-        self._planned_moves, self._move_step = moves, state.step + DRAIN_STEPS
-        until_step = self._move_step + 1 + math.ceil(PLACEMENT_INTERVAL_S / state.step_interval_s)
-        return entries.NodesDraining(list(moves), until_step)
+        self._planned_moves, self._max_move_step = moves, state.step + MAX_DRAIN_STEPS
+        return self._propose_drain(state.step + DRAIN_STEPS)
+
+    def _propose_drain(self, move_step: int) -> entries.NodesDraining:
+        self._move_step = move_step
+        until_step = move_step + 1 + math.ceil(PLACEMENT_INTERVAL_S / self.state.step_interval_s)
+        return entries.NodesDraining(list(self._planned_moves), until_step)
 
     def _measure_stages(self, now: float) -> list[StageLoad]:
         self._arrivals = {n: arrival for n, arrival in self._arrivals.items() if now < arrival[1] + ARRIVAL_TIMEOUT_S}

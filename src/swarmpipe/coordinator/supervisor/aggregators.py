@@ -122,7 +122,8 @@ def assign_tiles(
         if pending_root := next((root for root in roots if root in pending_roots), b""):
             assignments.append(TileAssignment(owner, parent_roots[index], None, False, pending_root))
             continue
-        has_copy = any(member is not owner for root in roots for member in holders_by_root.get(root, ()))
+        copy_holders = (member for root in roots for member in holders_by_root.get(root, ()) if member is not owner)
+        has_copy = not candidate_set.isdisjoint(copy_holders)
         is_required = not turn_phase or owner not in candidate_set or not has_copy
         assignments.append(TileAssignment(owner, parent_roots[index], target, is_required))
     return assignments
@@ -140,7 +141,8 @@ def create_tile_record(
     copies = [(root, item.node_id) for root in roots for item in holders.get(root, ()) if item.node_id != owner_id]
     backup_root, holder_id = copies[0] if copies else (assignment.pending_root or parent_root, 0)
     second_root = next((root for root, node_id in copies if node_id != holder_id), b"")
-    if second_root == backup_root or (backup_root == parent_root and assignment.is_backup_required):
+    target = assignment.backup_target if assignment.is_backup_required else None
+    if second_root == backup_root or (backup_root == parent_root and target and target.node_id != holder_id):
         second_root = b""  # a third replica holds a newer state, or soon will
     is_pending = assignment.pending_root in takewhile(backup_root.__ne__, roots)
     is_reset = bool(previous.state_root) and not parent_root

@@ -80,6 +80,7 @@ class Round:
     ) -> None:
         self.stage = stage
         self._unawaited_ids = unawaited_ids or {}  # by aggregator
+        self._pending_roots = pending_roots  # the optimizer states whose backups are in transit
         self.step = stage.state.next_step
         self.replicas = {member.node_id: member for member in replicas}
         self.failure = ""
@@ -119,7 +120,7 @@ class Round:
         if self.step == 0 and not stage.state.imposed_roots:
             self._announce_result()
         else:
-            self._send_plans(eligible, pending_roots)
+            self._send_plans(eligible)
 
     @property
     def participant_ids(self) -> set[int]:
@@ -304,10 +305,10 @@ class Round:
             audits,
         )
 
-    def _send_plans(self, eligible: Sequence[Member], pending_roots: Collection[bytes]) -> None:
+    def _send_plans(self, eligible: Sequence[Member]) -> None:
         stage = self.stage
         if self.admitted:
-            self._assignments = assign_tiles(stage, self._previous_tiles, eligible, self._overdue, pending_roots)
+            self._assignments = assign_tiles(stage, self._previous_tiles, eligible, self._overdue, self._pending_roots)
         duties: dict[Member, list[TileDuty]] = {}
         backup_indices: dict[Member | None, list[int]] = {}
         for index, item in enumerate(self._assignments):

@@ -131,7 +131,8 @@ class FaultInjector:
                 append_history(world.directory, "leaving", name=machine.name)
                 machine.process.call_soon(machine.worker.leave, True)
             else:
-                world.kill_machine(machine, is_silent=True)
+                # As in the testbed, if the clock is scaled: heartbeat_timeout_s is not, and would last a whole step.
+                world.kill_machine(machine, is_silent=world.settings.scenario.time_scale == 1)
 
     def _schedule_fault(self) -> None:
         if self._is_active and (interval_s := self._world.settings.fault_interval_s):

@@ -89,3 +89,8 @@ def test_stage_whose_last_replica_is_draining_gets_replicas():
     loads = create_loads([7, 1])
     loads[1].replicas[0] = msgspec.structs.replace(loads[1].replicas[0], condition="idle")
     assert list(plan_moves(loads).values())[:2] == [1, 1]
+
+
+def test_large_stage_that_loses_a_third_is_refilled_by_one_plan():
+    moves = plan_moves(create_loads([417] * 23 + [278]))
+    assert set(moves.values()) == {23} and 278 + len(moves) >= 417 / 1.07

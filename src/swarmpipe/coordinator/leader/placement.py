@@ -8,7 +8,8 @@ from swarmpipe.protocol.hosts import count_independent
 from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
 
 IMBALANCE_TOLERANCE = 1.06
-MAX_MOVE_COUNT = 64
+MAX_MOVE_COUNT = 64  # in one plan, unless MAX_MOVE_FRACTION allows more
+MAX_MOVE_FRACTION = 0.02  # of all replicas; a third of one stage in 24 is then replaced in one drain
 SAFE_REPLICA_COUNT = MIN_HOLDER_COUNT + 2  # a stage with fewer is two departures from pausing the run
 
 
@@ -86,7 +87,8 @@ def place_joiner(loads: list[StageLoad]) -> int:
 def plan_moves(loads: list[StageLoad]) -> dict[int, int]:
     """Return {node id: new stage}. A donor keeps enough copies, and stays as fast as the receiver becomes."""
     moves: dict[int, int] = {}
-    while len(moves) < MAX_MOVE_COUNT:
+    max_count = max(MAX_MOVE_COUNT, MAX_MOVE_FRACTION * sum(len(load.replicas) for load in loads))
+    while len(moves) < max_count:
         receiver = min(loads, key=lambda load: load.rank)
         conditions = ("working", "idle") if receiver.host_count < MIN_HOLDER_COUNT else ("working",)
         if not any(replica.condition in conditions for replica in receiver.replicas):

@@ -105,3 +105,15 @@ def test_newer_directory_replaces_a_running_host_with_its_index():
     for _ in range(MAX_SILENT_POLL_COUNT + 1):
         table.record_poll()
     assert table.list_contacts() == [] and not table.find_rejection(HOSTS[0].node_id, generation=1)
+
+
+def test_coordinator_that_restarts_within_a_step_keeps_its_cutoff(tmp_path):
+    run = {**MINIMAL_MODEL, "stage_count": 2, "step_interval_s": 12.0, "max_window_size": 1}
+    scenario = Scenario(duration_s=100, run=run, swarm=SwarmTable(replicas_per_stage=3))
+    simulation = Simulation(SimulationSettings(scenario=scenario), tmp_path)
+    with simulation.enter_environment():
+        simulation.start_swarm()
+        simulation.world.kill_machine(coordinator := simulation.world.coordinators[0], is_silent=False)
+        simulation.world.start_machine(coordinator)
+        wait_for_steps(simulation, 1)
+    assert simulation.oracle.save_times[1] - simulation.oracle.save_times[0] >= 12.0

@@ -69,6 +69,8 @@ class SupervisorService:
         self._is_serving = False
         self._status_times: dict[int, float] = {}  # by the values of supervisor_indices
         self._cutoff_time = self._quota_time = 0.0
+        if saved := state.last_saved:  # a process that starts within a step must not cut its stages early
+            self._cutoff_time = time.monotonic() + saved.cutoff_delay_s - max(0.0, time.time() - saved.unix_time)
         self._pool = LeasePool(state.config.max_unsaved_updates * MAX_UPDATE_HOPS)
         self._pool_changes = Notifier()
         self._incarnations = IncarnationRegistry(state, endpoint, lambda index: index in self.supervisors)

@@ -46,7 +46,7 @@ class Exchange:
         self._router.set_successors(message.successors)
         self._permit = message.permit
 
-    def request_loads(self) -> None:
+    def request_loads(self, open_hop: OpenHop) -> None:
         """When passes are long, a successor's last acknowledgement is too old to route by."""
         state = self._state
 
@@ -57,8 +57,9 @@ class Exchange:
             else:
                 self._router.record_load(successor, reply, state.now)
 
-        for successor in self._router.successors.values():
-            if not successor.is_queried and state.now >= successor.avoid_until:
+        open_hop.candidates = self._router.sample_successors(state.now, state.replica.flagged_ids)
+        for successor in open_hop.candidates:
+            if not successor.is_queried:
                 successor.is_queried, on_result = True, partial(handle_reply, successor)
                 state.effects.append(Call(successor.contact, GetLoad(), ForwardAck, MIN_TIMEOUT_S, on_result))
 
@@ -66,7 +67,7 @@ class Exchange:
         """Send the latest output segment. If no successor takes the first, the whole activation is routed later."""
         state, hop, outputs = self._state, open_hop.hop, open_hop.forward.outputs
         can_route = len(outputs) == 1 and not open_hop.stream_permit and not state.replica.has_session_expired
-        if can_route and (successor := self._router.choose_successor(state.now, state.replica.flagged_ids)):
+        if can_route and (successor := self._choose_successor(open_hop, state.replica.flagged_ids)):
             self._assign_successor(open_hop, successor)
             open_hop.stream_permit = self._permit
         if open_hop.stream_permit:
@@ -121,7 +122,7 @@ class Exchange:
                 if open_hop.is_repaired:
                     excluded_ids = excluded_ids.union(item.contact.node_id for item in open_hop.successors)
                 is_wired = not state.replica.has_session_expired
-                if not is_wired or not (successor := self._router.choose_successor(state.now, excluded_ids)):
+                if not is_wired or not (successor := self._choose_successor(open_hop, excluded_ids)):
                     state.request_tick(state.now + ROUTING_POLL_S)
                     continue
                 open_hop.queue_s += state.now - routing_time
@@ -166,6 +167,10 @@ class Exchange:
 
         timeout_s = max(MIN_TIMEOUT_S, 5 * self._return_latency.value) + state.replica.get_upload_backlog_s()
         state.effects.append(Call(*attempts[0], type(None), timeout_s, handle_reply))
+
+    def _choose_successor(self, open_hop: OpenHop, excluded_ids: frozenset[int]) -> Successor | None:
+        candidates, open_hop.candidates = open_hop.candidates, []
+        return self._router.choose_successor(self._state.now, excluded_ids, candidates)
 
     def _extend_deadline(self, open_hop: OpenHop) -> None:
         """Giving up on a gradient that could still be fresh would turn a burst of queueing into lost work."""

@@ -21,7 +21,7 @@ MIN_BUFFER_STEPS = 0.15  # bounds the supervisor's requests a step from each rep
 LEASE_TIMEOUT_S = 5.0
 RETRY_DELAY_S = 0.3
 RETURN_QUANTILE = 0.95  # the cutoff waits for this share of the last microbatches of a version; journal/step-timing.md
-PACING_GAIN = 1.25  # of the rate at which the window turns over
+PACING_GAIN = 1.1  # of the rate at which the window turns over
 # Until it has its share of the window, a replica feeds this share of what it and a successor sustain. Unpaced,
 # a window enters at 4 to 8 times the capacity, while new nodes' audits lower that; journal/operating-point.md.
 STARTUP_UTILIZATION = 0.5

@@ -127,11 +127,11 @@ class HopLifeCycle:
         if not self._admit_hop(open_hop):
             return
         self._scheduler.add_hop(open_hop)
-        self._scheduler.reserve_uplink()
+        self._scheduler.reserve_hop()
         if not state.layout.is_last:
             state.set_phase(open_hop, Phase.FORWARD)
             if state.config.has_long_passes:
-                self._exchange.request_loads()
+                self._exchange.request_loads(open_hop)
         elif open_hop.is_partial:
             state.set_phase(open_hop, Phase.RECEIVING)
         else:

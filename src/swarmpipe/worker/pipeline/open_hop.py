@@ -81,6 +81,7 @@ class OpenHop:
     cpu_s: float = 0.0  # of this replica's passes
     send_time: float = 0.0  # of the latest attempt
     failure_count: int = 0
+    candidates: list[Successor] = field(default_factory=list)  # those asked for their load, until one is chosen
     successors: list[Successor] = field(default_factory=list)  # those that may hold it, the latest last
     orphan: Backward | None = None  # a gradient from two stages on, whose own predecessor failed
     is_repaired: bool = False  # the orphan goes or went to a substitute

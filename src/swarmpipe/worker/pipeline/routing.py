@@ -18,7 +18,7 @@ MAX_AVOID_S = 60.0
 # Other predecessors act on the same report, so each unacknowledged microbatch stands for several (journal/routing.md).
 UNREPORTED_WEIGHT = 6
 OWN_WEIGHT = 1.0
-OPEN_WEIGHT = 4.0
+OPEN_WEIGHT = 2.0
 MAX_SHARE_RATIO = 2.0  # of the mean, for a successor whose observed round trip does not confirm its reports
 MIN_SUCCESS_RATE = 0.05
 RECOVERED_SUCCESS_RATE = 0.99
@@ -91,18 +91,16 @@ class Router:
                 successor = Successor(contact, MovingAverage(self._initial_latency_s, 0.2), success_rate=success_rate)
             self.successors[contact.node_id] = successor
 
-    def choose_successor(self, now: float, excluded_ids: Collection[int]) -> Successor | None:
-        candidates = [
-            successor
-            for node_id, successor in self.successors.items()
-            if successor.is_available(now) and node_id not in excluded_ids
-        ]
-        if not candidates:
+    def sample_successors(self, now: float, excluded_ids: Collection[int]) -> list[Successor]:
+        candidates = self._list_candidates(now, excluded_ids)
+        return self._random.sample(candidates, min(CHOICE_COUNT, len(candidates)))
+
+    def choose_successor(
+        self, now: float, excluded_ids: Collection[int], queried: Collection[Successor] = ()
+    ) -> Successor | None:
+        """queried is the result of sample_successors, if those were asked for their load."""
+        if not (candidates := self._list_candidates(now, excluded_ids)):
             return None
-        open_count = sum(successor.own_open_count for successor in self.successors.values())
-        max_open_count = 1 + MAX_SHARE_RATIO * open_count / len(self.successors)
-        confirmed = [item for item in candidates if item.own_open_count <= max_open_count or item.delay.value < 0]
-        candidates = confirmed or candidates
         reported = [successor.service_s for successor in self.successors.values() if successor.service_s]
         typical_service_s = statistics.median(reported) if reported else 1.0
 
@@ -118,7 +116,7 @@ class Router:
             return delay_s * self._get_penalty(successor)
 
         if self._is_load_queried:
-            return min(candidates, key=estimate_delay)
+            return min([item for item in candidates if item in queried] or candidates, key=estimate_delay)
 
         def estimate_load(successor: Successor) -> float:
             service_s = max(successor.service_s or typical_service_s, typical_service_s / 4)
@@ -126,7 +124,7 @@ class Router:
             count = max(reported_count, successor.own_open_count) + UNREPORTED_WEIGHT * len(successor.send_times) + 1
             return count * service_s * self._get_penalty(successor)
 
-        return min(self._random.sample(candidates, min(CHOICE_COUNT, len(candidates))), key=estimate_load)
+        return min(self.sample_successors(now, excluded_ids), key=estimate_load)
 
     def record_assignment(self, successor: Successor) -> None:
         successor.own_open_count += 1
@@ -203,6 +201,12 @@ class Router:
             if successor.success_rate < SUSPECT_SUCCESS_RATIO * success_rate
             or (successor.delay.sample_count >= MIN_DELAY_SAMPLE_COUNT and successor.delay.value > max_delay_s)
         ]
+
+    def _list_candidates(self, now: float, excluded_ids: Collection[int]) -> list[Successor]:
+        successors = self.successors.values()
+        available = [item for item in successors if item.is_available(now) and item.contact.node_id not in excluded_ids]
+        max_count = 1 + MAX_SHARE_RATIO * sum(item.own_open_count for item in successors) / max(1, len(successors))
+        return [item for item in available if item.own_open_count <= max_count or item.delay.value < 0] or available
 
     def _get_penalty(self, successor: Successor) -> float:
         return ((1 + max(0.0, successor.delay.value) / self.round_trip.value) / successor.success_rate) ** 2

@@ -37,7 +37,7 @@ class Scheduler:
         self._max_job_count = 1 if config.has_long_passes else MAX_SHORT_JOB_COUNT
         self._deferred_job_count = 0  # of weight gradients
         self._is_accumulating = False
-        self._uplink_time = 0.0
+        self._compute_time = self._uplink_time = 0.0  # when the admitted hops would end, if served without a gap
 
     @property
     def has_critical_work(self) -> bool:
@@ -46,9 +46,15 @@ class Scheduler:
     def add_hop(self, open_hop: OpenHop) -> None:
         self._hops[open_hop] = None
 
-    def reserve_uplink(self) -> None:
-        """A long pass's tensors overtake averaging, so hops beyond MAX_UPLINK_SHARE lengthen the reported wait."""
-        self._uplink_time = max(self._uplink_time, self._state.now) + self._state.upload_s / MAX_UPLINK_SHARE
+    def reserve_hop(self) -> None:
+        """Hops that arrive faster than this replica serves them lengthen its reported wait, even while it is idle.
+
+        Their gradients return as closely as they came. A long pass's tensors overtake averaging, so hops count against
+        MAX_UPLINK_SHARE of the uplink.
+        """
+        state, compute_s = self._state, self._state.statistics.compute_s
+        self._compute_time = max(self._compute_time, state.now - compute_s) + compute_s
+        self._uplink_time = max(self._uplink_time, state.now) + state.upload_s / MAX_UPLINK_SHARE
 
     def remove_hop(self, open_hop: OpenHop) -> None:
         self._hops.pop(open_hop, None)
@@ -74,7 +80,8 @@ class Scheduler:
                 pass_count += 2 - (recomputed_count + len(open_hop.backward.outputs)) / count
         pass_count += 0.5 * self._deferred_job_count / max(1, self._config.weight_gradient_slice_count)
         uplink_s = self._uplink_time - self._state.now - self._state.upload_s / MAX_UPLINK_SHARE
-        return pass_count * self._state.statistics.compute_s / 4 + max(0.0, uplink_s)
+        reserved_s = max(0.0, self._compute_time - self._state.now) + max(0.0, uplink_s)
+        return pass_count * self._state.statistics.compute_s / 4 + reserved_s
 
     def start_jobs(self) -> None:
         while self._job_count < self._max_job_count and self._start_next_job():
@@ -106,7 +113,8 @@ class Scheduler:
             return None
         if open_hop.phase is Phase.FORWARD:
             is_ready = len(forward.outputs) < forward.input_count
-            return Candidate(CRITICAL, forward.ready_time, "forward", open_hop) if is_ready else None
+            ready_time = forward.ready_time - self._state.service_s  # shorter than a backward pass, so it goes first
+            return Candidate(CRITICAL, ready_time, "forward", open_hop) if is_ready else None
         if open_hop.is_probe:
             return Candidate(CRITICAL, backward.ready_time, "probe", open_hop)
         # A backward job of a single segment includes the recomputation.

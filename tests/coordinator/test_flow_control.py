@@ -20,8 +20,10 @@ class QueueingSwarm:
         self.replicas = [
             ReplicaStatus(Contact(i, "", 0), "", 0, 1 / service_s, "working") for i in range(replica_count)
         ]
-        config = create_config({"model": "tiny", "stage_count": stage_count, **settings})
-        self.stage = SimpleNamespace(config=config, now=0.0, emit=lambda *_, **__: None)
+        config = create_config({"model": "tiny", "stage_count": stage_count, "step_interval_s": 0.1, **settings})
+        self.stage = SimpleNamespace(
+            config=config, now=0.0, state=SimpleNamespace(step_interval_s=1.0), emit=lambda *_, **__: None
+        )
         self.controller = FlowController(self.stage)
 
     def get_queue_s(self, utilization):
@@ -57,9 +59,13 @@ class QueueingSwarm:
 
 @pytest.mark.parametrize(("service_s", "link_s"), [(14.0, 2.0), (0.03, 0.1)])
 @pytest.mark.parametrize(("stage_count", "replica_count"), [(4, 3), (24, 200)])
-def test_window_settles_near_the_best_trade_of_goodput_and_delay(stage_count, replica_count, service_s, link_s):
-    swarm = QueueingSwarm(stage_count, replica_count, service_s, link_s)
-    scores = [value**2.5 / swarm.get_round_trip_s(value) for value in (swarm.settle(), *(i / 100 for i in range(100)))]
+@pytest.mark.parametrize(("batch_tokens", "exponent"), [(1, 1), (10**9, 5)])
+def test_window_settles_near_the_best_trade_of_goodput_and_delay(
+    stage_count, replica_count, service_s, link_s, batch_tokens, exponent
+):
+    swarm = QueueingSwarm(stage_count, replica_count, service_s, link_s, critical_batch_tokens=batch_tokens)
+    utilizations = (swarm.settle(), *(i / 100 for i in range(100)))
+    scores = [value**exponent / swarm.get_round_trip_s(value) for value in utilizations]
     assert scores[0] > 0.97 * max(scores)
 
 

@@ -180,8 +180,8 @@ class Network:
 
     def __init__(self, directory, replica_counts, batch_count, **settings):
         self.directory, self.now = directory, 0.0
-        values = {**MINIMAL_MODEL, "stage_count": len(replica_counts), "probe_rate": 0.0, **settings}
-        self.config = create_config(values)
+        values = {**MINIMAL_MODEL, "stage_count": len(replica_counts), "probe_rate": 0.0, "kept_activation_mib": 0}
+        self.config = create_config(values | settings)
         self.events, self.message_counts, self.jobs = defaultdict(list), Counter(), []
         self._queue, self._numbers, self._batch_ids = [], itertools.count(), list(range(batch_count))
         self.stages = [

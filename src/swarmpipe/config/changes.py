@@ -11,6 +11,7 @@ from swarmpipe.runtime.errors import UserError
 # Only coordinators act on these, so they apply at once.
 IMMEDIATE_KEYS = (
     "queue_factor",
+    "critical_batch_tokens",
     "probation_audit_rate",
     "learning_rate",
     "total_steps",

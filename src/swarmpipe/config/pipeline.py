@@ -28,6 +28,8 @@ class PipelineConfig(ModelConfig, frozen=True, kw_only=True):
     # A fixed ratio of a microbatch's queueing time to its service time, in place of the one that the swarm chooses.
     # 4 gives the highest goodput and takes up to three times as long to a loss; journal/operating-point.md.
     queue_factor: Positive | None = None
+    # The tokens a step beyond which shorter steps gain more than goodput does. None derives it from the model's size.
+    critical_batch_tokens: Count | None = None
     # Microbatches in flight for each first-stage replica. A low limit trades goodput for smaller steps, which use
     # tokens better. Lower it when tokens are scarcer than time; journal/token-efficiency.md.
     max_window_size: Count = 512

@@ -11,9 +11,9 @@ PRESETS: dict[str, dict[str, Any]] = {
         "sequence_length": 128,
         "tile_rows": 256,
         "microbatch_size": 8,
-        # 256 gives 9% more goodput but triples a worker's memory, and thousands of these share machines. Set it when
-        # workers are few and compute-bound; journal/kept-activations.md.
-        "kept_activation_mib": 0,
+        # 256 keeps every pass of 8 sequences, for 9% more goodput, but triples a worker's memory, and thousands of
+        # these share machines. Set it when workers are few and compute-bound; journal/kept-activations.md.
+        "kept_activation_mib": 16,
         "step_interval_s": 1.0,
     },
     "small": {

@@ -9,7 +9,9 @@ MAX_UTILIZATION = 0.97
 BISECTION_COUNT = 30
 
 
-def find_operating_point(config: RunConfig, path_s: float, service_s: float, save_s: float) -> tuple[float, float]:
+def find_operating_point(
+    config: RunConfig, path_s: float, service_s: float, save_s: float, step_tokens: float
+) -> tuple[float, float]:
     """Return the utilization and a round trip's queueing time. path_s and service_s are sums over the stages."""
 
     job_s = service_s / config.sequence_chunk_count / (2 if config.weight_gradient_slice_count else 1)
@@ -20,8 +22,8 @@ def find_operating_point(config: RunConfig, path_s: float, service_s: float, sav
     def get_target_s(utilization: float) -> float:
         if config.queue_factor is not None:
             return config.queue_factor * service_s
-        share = get_queue_share(utilization)
-        return max((path_s + save_s) * share / (1 - share), MIN_QUEUE_FACTOR * service_s)
+        share = get_queue_share(config, utilization, step_tokens)
+        return max((path_s + max(save_s, config.step_interval_s)) * share / (1 - share), MIN_QUEUE_FACTOR * service_s)
 
     low, high = 0.0, MAX_UTILIZATION
     for _ in range(BISECTION_COUNT):

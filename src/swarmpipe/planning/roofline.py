@@ -43,6 +43,7 @@ WIRE_EFFICIENCY = 0.95  # TCP/IP and TLS headers
 ENTROPY_CODED_FRACTION = 0.88  # of the nominal size; the middle of the range that get_nominal_size states
 RECEIPT_BYTES = 1000  # of one message, besides its tensors
 SAVE_ROUND_TRIP_COUNT = 4
+OPERATING_POINT_ITERATION_COUNT = 8  # it depends on the tokens a step, which depend on it
 JOIN_UPLINK_COUNT = 3  # a joiner downloads at the rate of about this many uplinks
 
 
@@ -244,12 +245,15 @@ def estimate_run(config: RunConfig, swarm: Swarm) -> Estimate:
     times = [stage.get_path_times() for stage in stages]
     path_s = sum(item.stage_s for item in times) + max(item.trailing_s for item in times)
     save_s = max(stage.get_save_s() for stage in stages)
-    utilization, queue_s = find_operating_point(config, path_s, sum(item.service_s for item in times), save_s)
-    round_trip_s = path_s + queue_s
-    interval_s = max(
-        config.step_interval_s, (RETURN_ROUND_TRIPS * round_trip_s + save_s) / config.max_staleness, save_s
-    )
-    bottleneck, resource, capacity = _find_bottleneck(stages, swarm, interval_s)
+    service_s, step_tokens = sum(item.service_s for item in times), 0.0
+    for _ in range(OPERATING_POINT_ITERATION_COUNT):
+        utilization, queue_s = find_operating_point(config, path_s, service_s, save_s, step_tokens)
+        round_trip_s = path_s + queue_s
+        interval_s = max(
+            config.step_interval_s, (RETURN_ROUND_TRIPS * round_trip_s + save_s) / config.max_staleness, save_s
+        )
+        bottleneck, resource, capacity = _find_bottleneck(stages, swarm, interval_s)
+        step_tokens += (utilization * capacity * config.microbatch_tokens * interval_s - step_tokens) / 2
     if swarm.core_share < 1:  # the time that one worker leaves idle goes to the others
         utilization = SHARED_CORE_UTILIZATION
     else:

@@ -10,15 +10,17 @@ from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.protocol.session_messages import FlowControl
 from swarmpipe.runlog.messages import StageStatus
 
-GAIN = 0.3  # of the window's relative error, for each round trip
+GAIN = 0.5  # of the window's relative error, for each round trip
 MIN_REACTION_S = 3.0  # heartbeats and statuses delay a measurement by about this long
 MIN_WINDOW_USAGE = 0.7  # a window that is not in use does not grow
 MAX_FAST_GROWTH = 1.5
+FAST_GROWTH_UTILIZATION = 0.7  # of the reported capacities, which omit updates, averaging and audits
 SAVE_SAMPLE_COUNT = 7
 
 
 class FlowController:
-    """Maximizes goodput ** exponent / delay, which is a round trip and a save; journal/operating-point.md.
+    """Maximizes goodput ** exponent / delay, which is a round trip and a save or, if longer, step_interval_s;
+    see journal/operating-point.md.
 
     If queueing time grows like utilization / (1 - utilization), that maximum is where its share of the delay is
     exponent * (1 - utilization). Link delay is therefore hidden at any depth, and long queues are never worth it.
@@ -51,13 +53,21 @@ class FlowController:
         queue_s, utilization = sum(item.traffic.queue_s for item in statuses.values()), max(self._utilizations.values())
         service_s = sum(status.traffic.service_s for status in statuses.values())
         if config.queue_factor is None:
-            delay_s = first.round_trip_s + statistics.median_low(self._save_durations or [first.round_trip_s / 2])
-            target_s = max(get_queue_share(utilization) * delay_s, MIN_QUEUE_FACTOR * service_s)
+            delay_s = first.round_trip_s + max(
+                config.step_interval_s, statistics.median_low(self._save_durations or [0])
+            )
+            step_tokens = config.microbatch_tokens * window_size * stage.state.step_interval_s / first.round_trip_s
+            target_s = max(get_queue_share(config, utilization, step_tokens) * delay_s, MIN_QUEUE_FACTOR * service_s)
         else:
             target_s = config.queue_factor * service_s
         error = min(1.0, max(-1.0, (target_s - queue_s) / first.round_trip_s))
         if error < 0 or first.window_usage >= MIN_WINDOW_USAGE:
-            expected_size = 0.8 * min(sum(item.values()) for item in capacities) * first.round_trip_s * (1 + error)
+            expected_size = (
+                FAST_GROWTH_UTILIZATION
+                * min(sum(item.values()) for item in capacities)
+                * first.round_trip_s
+                * (1 + error)
+            )
             if queue_s < target_s / 3 and window_size < expected_size:
                 window_size = min(expected_size, window_size * min(MAX_FAST_GROWTH, 1 + elapsed_s / first.round_trip_s))
             else:

@@ -4,13 +4,13 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from swarmpipe.config.flow import get_critical_batch_tokens
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout, create_layout
-from swarmpipe.planning.requirements import count_hop_operations
+from swarmpipe.planning.requirements import count_hop_operations, count_hop_passes
 from swarmpipe.planning.roofline import estimate_step_overhead_s
 from swarmpipe.testbed.scenario import EMULATED_KEYS, EmulationTable, Scenario
 
-PASSES_PER_HOP = 4  # forward, its recomputation, the input gradient and the weight gradient
 # Seconds of a 20b middle stage on 8 threads, from benchmarks/real_stage.py; journal/step-costs.md.
 REFERENCE_HOP_S = 87.5 / 8  # of a desktop whose products are no faster than fp32 ones on the measured machine
 ENCODE_SHARE = 1.0 / REFERENCE_HOP_S  # of a local update that is written to disk
@@ -23,7 +23,7 @@ class StageCosts:
     """Seconds on the scaled clock, at slowdown 1."""
 
     layout: StageLayout  # of the emulated model
-    pass_s: float  # one of PASSES_PER_HOP, for a whole microbatch
+    pass_s: float  # one of count_hop_passes, for a whole microbatch
     encode_s: float
     load_s: float
     step_s: float
@@ -33,11 +33,10 @@ def compute_stage_costs(emulation: EmulationTable, stage_count: int, stage_index
     middle = create_layout(emulation.create_config(max(3, stage_count)), 1)
     layout = create_layout(emulation.create_config(stage_count), stage_index)
     hop_s = emulation.hop_s / emulation.time_scale
-    pass_count = PASSES_PER_HOP - layout.is_last  # the last stage recomputes nothing
     parameter_s = hop_s * layout.parameter_count / middle.parameter_count
     return StageCosts(
         layout=layout,
-        pass_s=hop_s * count_hop_operations(layout) / count_hop_operations(middle) / pass_count,
+        pass_s=hop_s * count_hop_operations(layout) / count_hop_operations(middle) / count_hop_passes(layout),
         encode_s=ENCODE_SHARE * parameter_s,
         load_s=LOAD_SHARE * parameter_s,
         step_s=STEP_SHARE * parameter_s,
@@ -48,10 +47,12 @@ def describe_emulated_machine(scenario: Scenario) -> tuple[RunConfig, float, flo
     """Return the run that scenario stands for, and the operation_rate and overhead_factor of its planning.Machine."""
     emulation, run = scenario.emulation, scenario.create_run_config()
     assert emulation is not None
+    emulated = emulation.create_config(run.stage_count)
     settings = {key: getattr(run, key) for key in (*EMULATED_KEYS, "queue_factor", "max_staleness")}
-    config = replace(
-        emulation.create_config(run.stage_count), step_interval_s=run.step_interval_s * emulation.time_scale, **settings
+    settings["critical_batch_tokens"] = round(
+        get_critical_batch_tokens(run) * emulated.microbatch_tokens / run.microbatch_tokens
     )
+    config = replace(emulated, step_interval_s=run.step_interval_s * emulation.time_scale, **settings)
     costs = compute_stage_costs(emulation, max(3, run.stage_count), 1)
     step_s = (config.local_steps * (costs.encode_s + costs.load_s) + costs.step_s) * emulation.time_scale
     return config, count_hop_operations(costs.layout) / emulation.hop_s, step_s / estimate_step_overhead_s(costs.layout)

@@ -13,7 +13,7 @@ PRESETS: dict[str, dict[str, Any]] = {
         "microbatch_size": 8,
         # 256 keeps every pass of 8 sequences, for 9% more goodput, but triples a worker's memory, and thousands of
         # these share machines. Set it when workers are few and compute-bound; journal/kept-activations.md.
-        "kept_activation_mib": 16,
+        "kept_activation_mib": 8,
         "step_interval_s": 1.0,
     },
     "small": {

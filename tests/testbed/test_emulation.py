@@ -7,7 +7,7 @@ from swarmpipe.model.layout import create_layout, get_quantized_size
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.peer_messages import Chunks, Publish
 from swarmpipe.runtime.errors import UserError
-from swarmpipe.testbed.emulation.costs import PASSES_PER_HOP, compute_stage_costs
+from swarmpipe.testbed.emulation.costs import compute_stage_costs
 from swarmpipe.testbed.emulation.link import EmulatedLink
 from swarmpipe.testbed.node.shaper import LinkSettings
 from swarmpipe.testbed.scenario import read_scenario
@@ -42,7 +42,7 @@ def get_charged_size(scenario, kind, name, message):
 def test_time_scale_divides_durations_and_multiplies_rates(scenario):
     link = EmulatedLink(LinkSettings("worker", 40, 200, 120), scenario)
     assert (link.upload_rate, link.settings.rtt_ms) == (60 * 5e6, 2)
-    assert PASSES_PER_HOP * compute_stage_costs(scenario.emulation, 24, 5).pass_s == pytest.approx(12 / 60)
+    assert 4 * compute_stage_costs(scenario.emulation, 24, 5).pass_s == pytest.approx(12 / 60)
     assert scenario.create_run_config().step_interval_s == scenario.emulation.create_config(24).step_interval_s / 60
 
 

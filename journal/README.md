@@ -79,6 +79,7 @@ was when they were written, some in earlier terms. [The manual](../README.md#doc
 
 - [transport](transport.md): the choice of library, priorities and handshakes
 - [nat-traversal](nat-traversal.md): hole punching, relays and pacing
+- [relay-traffic](relay-traffic.md): UPnP, IPv6 and volunteers as forwarders, which take the circuits off the lab
 
 ## Volunteers and operators
 

@@ -115,7 +115,7 @@ backward pass within another 1.4 s.
 
 ## Not covered
 
-Consumer routers, IPv6, punching with link delay, and two workers behind one router, which have no LAN shortcut.
+[Later work](relay-traffic.md) adds UPnP, IPv6 and forwarders. Consumer routers, punching with link delay, and two workers behind one router, which have no LAN shortcut.
 Swarms behind NAT have not run with three coordinators, with several relays or at 40 Mbps.
 
 ## Results of 0.2.0

@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from swarmpipe.config.run import create_config
-from swarmpipe.coordinator.leader.election import propose_roles
+from swarmpipe.coordinator.leader.election import is_rebalance_due, propose_roles
 from swarmpipe.coordinator.leader.host_table import MAX_SILENT_POLL_COUNT, HostTable
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Contact, get_supervisor_host_id
 from swarmpipe.runlog import entries
@@ -17,6 +17,7 @@ from swarmpipe.testbed.simulation.network import Partition
 from swarmpipe.testbed.simulation.run import Simulation
 from swarmpipe.testbed.simulation.settings import MINIMAL_MODEL, SimulationSettings
 
+CONFIG = create_config({"model": "tiny", "stage_count": 24})
 HOSTS = [Contact(get_supervisor_host_id(index), "lab", 7470 + index) for index in range(8)]
 HOST_INDICES = [host.node_id - FIRST_COORDINATOR_ID for host in HOSTS]
 
@@ -84,8 +85,7 @@ def test_leader_crash_moves_no_stage(simulation):
 
 
 def test_added_hosts_take_stages_one_at_a_time_until_the_load_is_even():
-    config = create_config({"model": "tiny", "stage_count": 24})
-    state = RunState.create(entries.RunCreated(entries.LOG_FORMAT_VERSION, config, 1, b""))
+    state = RunState.create(entries.RunCreated(entries.LOG_FORMAT_VERSION, CONFIG, 1, b""))
     state.apply_entry(propose_roles(state, 0, [0], may_rebalance=False))
     state.apply_entry(entries.RunStarted())
     while entry := propose_roles(state, 0, [0], may_rebalance=True, hosts=HOSTS):
@@ -94,6 +94,15 @@ def test_added_hosts_take_stages_one_at_a_time_until_the_load_is_even():
         assert state.entry_count < 30
     stage_counts = Counter(state.supervisor_indices)
     assert stage_counts[0] == 1 and all(2 <= stage_counts[index] <= 3 for index in HOST_INDICES)
+
+
+def test_stage_moves_only_after_a_commit_or_during_a_stall():
+    state = RunState.create(entries.RunCreated(entries.LOG_FORMAT_VERSION, CONFIG, 1, b""))
+    state.last_saved = entries.StepSaved(
+        1, [], 0.0, step_interval_s=200.0, cutoff_delay_s=100.0, next_learning_rate=0.01
+    )
+    assert [is_rebalance_due(state, 60.0, save_age_s) for save_age_s in (10.0, 150.0, 700.0)] == [True, False, True]
+    assert not is_rebalance_due(state, role_age_s=10.0, save_age_s=10.0)
 
 
 def test_newer_directory_replaces_a_running_host_with_its_index():

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from swarmpipe.coordinator.leader.decisions import Proposal, is_step_empty
-from swarmpipe.coordinator.leader.election import propose_roles
+from swarmpipe.coordinator.leader.election import is_rebalance_due, propose_roles
 from swarmpipe.coordinator.leader.host_table import HostTable
 from swarmpipe.coordinator.leader.service import LeaderService
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
@@ -41,7 +41,6 @@ ANNOUNCE_INTERVAL_S = 0.4
 QUORUM_TIMEOUT_S = 6.0  # longer than an election in etcd
 MAX_CURRENT_LOG_AGE_S = 2.0
 FIRST_ELECTION_WAIT_S = 5.0
-ROLE_REBALANCE_INTERVAL_S = 30.0
 MAX_CONNECTIONS = 50_000
 # The default of 700 promotes every decoded roster and stage record, and the resulting full collections stall the loop.
 YOUNG_COLLECTION_THRESHOLD = 200_000
@@ -198,6 +197,7 @@ class Coordinator:
 
     def _record_entry(self, entry: entries.Entry, records: Sequence[entries.StageRecord]) -> None:
         if isinstance(entry, entries.StepSaved):
+            self._save_time = time.monotonic()
             self.events.emit("step_saved", step=entry.step, token_count=self.state.token_count)
             if entry.step and entry.step == self.state.settings_step:
                 self.events.emit("settings_changed", skipped_batch_count=self.state.batches.skipped_count)
@@ -228,14 +228,16 @@ class Coordinator:
     async def _announce_presence(self, tasks: TaskSet, supervisors: SupervisorService) -> None:
         """A coordinator that cannot follow the log, as with a full disk, stays silent and so loses its roles."""
         start_time = time.monotonic()
-        self._role_change_time = start_time
+        self._role_change_time = self._save_time = start_time
         election: asyncio.Task[None] | None = None
         while True:
             with contextlib.suppress(UnavailableError):
                 if not self.log_error:
                     archived_counts = await self.log.log.announce(self.index, self.replica.entry_count)
                     # A busy coordinator can miss announcements. Moving its stages would overload the next one.
-                    self.live_indices = sorted(archived_counts.keys() | supervisors.list_reporting_indices())
+                    live_indices = sorted(archived_counts.keys() | supervisors.list_reporting_indices())
+                    if live_indices != self.live_indices:  # after a partition, workers need time to reach it again
+                        self.live_indices, self._role_change_time = live_indices, time.monotonic()
                     self._hosts.record_poll()
                     is_complete = len(archived_counts) == len(self.lab.description.coordinators)
                     may_elect = (
@@ -249,7 +251,8 @@ class Coordinator:
 
     async def _maintain_roles(self, archived_counts: list[int]) -> None:
         def propose() -> Proposal | None:
-            may_rebalance = time.monotonic() > self._role_change_time + ROLE_REBALANCE_INTERVAL_S
+            now = time.monotonic()
+            may_rebalance = is_rebalance_due(self.state, now - self._role_change_time, now - self._save_time)
             entry = propose_roles(self.state, self.index, self.live_indices, may_rebalance, self._hosts.list_contacts())
             return (entry, []) if entry else None
 

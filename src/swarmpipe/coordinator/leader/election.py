@@ -11,6 +11,16 @@ FIRST_STAGE_WEIGHT = 2.5
 LAST_STAGE_WEIGHT = 1.5
 LEADER_WEIGHT = 0.5
 LEADER_WEIGHT_WITH_HOSTS = 4.0  # in a swarm that needs hosts, joins and commits should not queue behind heartbeats
+REBALANCE_INTERVAL_S = 30.0
+MIN_REBALANCE_WINDOW_S = 1.0  # longer than the interval at which the leader considers the roles
+STALL_INTERVAL_COUNT = 3
+
+
+def is_rebalance_due(state: RunState, role_age_s: float, save_age_s: float) -> bool:
+    """A move ends its stage's round, so it closely follows a commit, unless saving has stalled."""
+    window_s = max(MIN_REBALANCE_WINDOW_S, state.last_saved.cutoff_delay_s / 2 if state.last_saved else 0.0)
+    is_in_round = window_s < save_age_s < STALL_INTERVAL_COUNT * state.step_interval_s
+    return role_age_s > REBALANCE_INTERVAL_S and not is_in_round
 
 
 def propose_roles(

@@ -17,6 +17,7 @@ from swarmpipe.compression.activations import normalize_gradient
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.model.layout import StageLayout, Tile, create_initial_weights, create_layout
 from swarmpipe.model.stage import StageExecutor, select_precision
+from swarmpipe.optimization.contributions import encode_contribution
 from swarmpipe.optimization.local import combine_updates, compute_local_tile, encode_local_update
 from swarmpipe.optimization.outer import aggregate_tile
 from swarmpipe.optimization.published import apply_published_tile, validate_published_tile
@@ -41,15 +42,20 @@ class Replica:
             self.accumulator.fill(0)
             self.hop_count, self.is_loaded = 0, False
 
-    def combine_tile(self, tile: Tile, bits: int, step: int | None = None) -> tuple[bytes | None, list[int]]:
-        """Combine the updates bound for `step`, or all unsaved updates."""
+    def combine_tile(self, tile: Tile, step: int | None = None) -> tuple[bytes | None, list[int]]:
+        """Return the contribution to `step`, or the offset of all unsaved updates."""
         updates = [update for update in self.updates if step in (None, update[0])]
         payloads, hop_counts = [update[2][tile.index] for update in updates], [update[1] for update in updates]
-        return combine_updates(self.layout.config, tile, payloads, hop_counts, bits) if updates else None, hop_counts
+        config = self.layout.config
+        if not updates:
+            return None, []
+        if step is None:
+            return combine_updates(config, tile, payloads, hop_counts, config.offset_bits), hop_counts
+        return encode_contribution(config, tile, payloads, hop_counts), hop_counts
 
     def compute_tile(self, tile: Tile, saved_step: int) -> Floats:
         config = self.layout.config
-        offset, _ = self.combine_tile(tile, config.offset_bits)
+        offset, _ = self.combine_tile(tile)
         rate_factor = get_rate_factor(config, saved_step + 1)
         return compute_local_tile(config, tile, self.saved[tile.start : tile.stop], offset, rate_factor)
 
@@ -177,7 +183,7 @@ class SwarmEmulator:
     def _send_contributions(self, step: int) -> None:
         for (stage_index, replica_index), replica in self._replicas.items():
             for tile in replica.layout.tiles:
-                contribution = replica.combine_tile(tile, self._config.contribution_bits, step)
+                contribution = replica.combine_tile(tile, step)
                 key = ("contribution", step, stage_index, tile.index, replica_index)
                 self._mailbox.send_message(self._get_rank(stage_index, tile.index), key, contribution)
         if self._mailbox.rank == 0:

@@ -5,8 +5,9 @@ from blake3 import blake3
 from swarmpipe.compression.tiles import Term, add_tile, decode_tile, encode_tile, get_tile_size, sum_tiles
 from swarmpipe.runtime.errors import ProtocolError
 
-pytestmark = pytest.mark.parametrize("bits", [1, 2, 4, 8])
-MAX_GAUSSIAN_ERRORS = {1: 0.77, 2: 0.38, 4: 0.115, 8: 0.008}
+pytestmark = pytest.mark.parametrize("bits", [0.5, 1, 2, 4, 8])
+MAX_GAUSSIAN_ERRORS = {0.5: 1.26, 1: 0.77, 2: 0.38, 4: 0.115, 8: 0.008}
+DIGESTS = {0.5: "7658facb245a5403", 1: "ec76da89fbd52660", 2: "617d5eb7826ea807", 4: "968b6d2ab37962ba", 8: "cf50d332077410e0"}
 
 
 def create_values(seed):
@@ -18,9 +19,12 @@ def create_values(seed):
 
 def decode_reference(payload, row_count, column_count, bits):
     packed = np.frombuffer(payload, np.uint8, offset=4 * row_count).reshape(row_count, 1, -1)
-    codes = (packed >> np.arange(0, 8, bits)[:, None]) & (2**bits - 1)
-    levels = (codes.reshape(row_count, column_count) - (2**bits - 1) / 2).astype(np.float32)
-    return levels * np.frombuffer(payload, "<f4", row_count)[:, None]
+    if bits == 0.5:
+        codes = np.repeat(np.concatenate([packed & 15, packed >> 4], 1), 8, 1)
+        levels = np.where(codes & 8, 1, -1) * (codes & 7 == np.arange(16)[:, None] % 8)
+    else:
+        levels = ((packed >> np.arange(0, 8, bits)[:, None]) & (2**bits - 1)) - (2**bits - 1) / 2
+    return levels.reshape(row_count, column_count).astype(np.float32) * np.frombuffer(payload, "<f4", row_count)[:, None]
 
 
 def test_encoding_preserves_each_row_projection(bits):
@@ -51,8 +55,7 @@ def test_decoding_and_addition_equal_exactly_rounded_arithmetic(bits):
 
 def test_encoding_is_identical_on_every_machine(bits):
     values = np.frombuffer(blake3(b"tile").digest(2 * 8 * 176), "<i2").reshape(8, 176) / np.float32(777)
-    expected = {1: "ec76da89fbd52660", 2: "617d5eb7826ea807", 4: "968b6d2ab37962ba", 8: "cf50d332077410e0"}[bits]
-    assert blake3(encode_tile(values, bits)).hexdigest(8) == expected
+    assert blake3(encode_tile(values, bits)).hexdigest(8) == DIGESTS[bits]
 
 
 @pytest.mark.parametrize("value", [0, 1e-42])
@@ -69,7 +72,7 @@ def test_unrepresentable_value_is_rejected(bits, value):
 
 
 def test_arbitrary_bytes_are_rejected_without_effect_or_decode_to_finite_values(bits):
-    generator, accepted_count = np.random.default_rng(bits), 0
+    generator, accepted_count = np.random.default_rng(int(bits)), 0
     for _ in range(500):
         payload = generator.bytes(get_tile_size(2, 48, bits))
         target = np.zeros((2, 48), np.float32)

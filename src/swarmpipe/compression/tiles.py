@@ -1,7 +1,7 @@
 """Quantizer for weight-update tiles: uniform mid-rise levels with one scale a row.
 
-bits is 1, 2, 4 or 8, and column_count is a multiple of 16. Every result is bit-identical on every CPU.
-native/tile_codec.h defines the byte layout.
+bits is 1, 2, 4 or 8, or 0.5, which keeps only the sign of the largest of every 8 values. column_count is a multiple of
+16. Every result is bit-identical on every CPU. native/tile_codec.h defines the byte layout.
 """
 
 from collections.abc import Sequence
@@ -23,30 +23,30 @@ class Term(NamedTuple):
     decay: float = 1.0
 
 
-def get_tile_size(row_count: int, column_count: int, bits: int) -> int:
-    return row_count * (4 + column_count * bits // 8)
+def get_tile_size(row_count: int, column_count: int, bits: float) -> int:
+    return row_count * (4 + int(column_count * bits) // 8)
 
 
-def encode_tile(values: Floats, bits: int) -> bytes:
+def encode_tile(values: Floats, bits: float) -> bytes:
     """Quantize each row x to q with <x, q> = <x, x>. Raises FloatingPointError if a value is non-finite or huge."""
     payload = bytearray(get_tile_size(values.shape[0], values.shape[1], bits))
     quantizers.encode_tile(np.ascontiguousarray(values, np.float32), payload, bits)
     return bytes(payload)
 
 
-def decode_tile(payload: Payload, row_count: int, column_count: int, bits: int) -> Floats:
+def decode_tile(payload: Payload, row_count: int, column_count: int, bits: float) -> Floats:
     """Raises ProtocolError if payload has the wrong size, or a scale that is non-finite or above 2**60."""
     values = np.empty((row_count, column_count), np.float32)
     _decode_into(values, payload, bits, 1.0, accumulate=False)
     return values
 
 
-def add_tile(target: Floats, payload: Payload, bits: int, factor: float) -> None:
+def add_tile(target: Floats, payload: Payload, bits: float, factor: float) -> None:
     """Compute target += float32(factor) * decode_tile(payload). A ProtocolError leaves target unchanged."""
     _decode_into(target, payload, bits, factor, accumulate=True)
 
 
-def sum_tiles(shape: tuple[int, int], base: Floats | None, terms: Sequence[Term], bits: int) -> Floats:
+def sum_tiles(shape: tuple[int, int], base: Floats | None, terms: Sequence[Term], bits: float) -> Floats:
     """Return a new array: base, or zero, after add_tile and a multiplication by the decay for each term in turn.
 
     It has the bits of those operations, in one pass over memory. Raises ProtocolError like decode_tile.
@@ -65,21 +65,21 @@ def sum_tiles(shape: tuple[int, int], base: Floats | None, terms: Sequence[Term]
     return values
 
 
-def decode_magnitudes(payload: Payload, row_count: int, column_count: int, bits: int) -> Floats:
-    """Return values whose magnitudes have the tile's distribution. With one bit, a row has a single magnitude."""
-    if bits == 1:
+def decode_magnitudes(payload: Payload, row_count: int, column_count: int, bits: float) -> Floats:
+    """Return values whose magnitudes have the tile's distribution. With 1 bit or less, 16 columns of a row do."""
+    if bits <= 1:
         _validate_size(payload, row_count, column_count, bits)
         column_count = MIN_COLUMN_COUNT
         payload = payload[: get_tile_size(row_count, column_count, bits)]
     return decode_tile(payload, row_count, column_count, bits)
 
 
-def _validate_size(payload: Payload, row_count: int, column_count: int, bits: int) -> None:
+def _validate_size(payload: Payload, row_count: int, column_count: int, bits: float) -> None:
     if len(payload) != (expected_size := get_tile_size(row_count, column_count, bits)):
         raise ProtocolError(f"tile payload has size={len(payload)}; expected {expected_size}")
 
 
-def _decode_into(target: Floats, payload: Payload, bits: int, factor: float, *, accumulate: bool) -> None:
+def _decode_into(target: Floats, payload: Payload, bits: float, factor: float, *, accumulate: bool) -> None:
     _validate_size(payload, target.shape[0], target.shape[1], bits)
     try:
         quantizers.decode_tile(target, payload, bits, factor, accumulate)

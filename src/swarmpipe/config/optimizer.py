@@ -37,10 +37,15 @@ class OptimizerConfig(PipelineConfig, frozen=True, kw_only=True):
     update_bits: TileBits = 4
     offset_bits: TileBits = 1
     contribution_bits: TileBits = 2
-    published_bits: TileBits = 2
+    # Gives 1-bit contributions nearly the loss of 2-bit ones. It costs a replica one orthogonalization of each tile, so
+    # turn it on only where a step is bound by upload; journal/averaging-bits.md.
+    whiten_contributions: bool = False
+    published_bits: int | float = 2  # an integer keeps its encoding in the log
 
     def __post_init__(self) -> None:
         super().__post_init__()
+        if self.published_bits not in (0.5, 1, 2, 4, 8):
+            raise ValueError(f"published_bits={self.published_bits} must be 0.5, 1, 2, 4 or 8")
         if self.decay_start_step and self.decay_start_step >= self.total_steps:
             raise ValueError(f"decay_start_step={self.decay_start_step} must be below total_steps={self.total_steps}")
 

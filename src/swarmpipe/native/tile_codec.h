@@ -1,54 +1,37 @@
 /* Tile payload: one little-endian float32 scale a row, then each row's codes. Byte j of a row of n bytes holds the
-   codes of columns j, j + n, j + 2n, ... from the low bits up. A value is (code - (2^bits - 1) / 2) * scale. */
+   codes of columns j, j + n, j + 2n, ... from the low bits up. A value is (code - (2^bits - 1) / 2) * scale.
+
+   With half a bit, the low half of byte j covers the first 8 of those columns, and the high half the other 8. Its low
+   3 bits select the one column that is not zero. That value is -scale if the fourth bit is 0, and otherwise scale. */
 #pragma once
 #include "reductions.h"
 
 #define MAX_TILE_SCALE 0x1p60f
+#define HALF_BIT 0 /* `bits` as an integer */
+#define GROUP_SIZE 8
 
 /* Expands `call` once for each value of BITS, so that shifts and trip counts are constants. */
 #define SPECIALIZE_BITS(bits, call)            \
     switch (bits) {                            \
+    case HALF_BIT: { enum { BITS = HALF_BIT }; call; } break; \
     case 1: { enum { BITS = 1 }; call; } break; \
     case 2: { enum { BITS = 2 }; call; } break; \
     case 4: { enum { BITS = 4 }; call; } break; \
     default: { enum { BITS = 8 }; call; }       \
     }
 
-INLINE bool is_tile(Array values, Array payload, int bits) {
-    return (bits == 1 || bits == 2 || bits == 4 || bits == 8) && values.column_count % 16 == 0 &&
-           has_shape(payload, 1, values.row_count * (4 + values.column_count * bits / 8));
-}
+INLINE int count_byte_columns(int bits) { return bits == HALF_BIT ? 2 * GROUP_SIZE : 8 / bits; }
 
-/* Writes the codes and returns the scale. scratch holds 3 * count floats. */
-INLINE float encode_tile_row(const float *values, Size count, int bits, uint8_t *restrict codes, float *scratch) {
-    float *restrict unit = scratch, *restrict levels = scratch + count, magnitude = find_magnitude(values, count);
-    Size byte_count = count * bits / 8;
-    if (!(magnitude >= MIN_MAGNITUDE && magnitude < INFINITY)) {
-        for (Size index = 0; index < byte_count; index++) codes[index] = 0;
-        return magnitude < MIN_MAGNITUDE ? 0 : NAN;
-    }
-    float inverse = 1 / magnitude, half = 1 << (bits - 1);
-    for (Size index = 0; index < count; index++) unit[index] = values[index] * inverse;
-    float square_sum = sum_products(unit, unit, count);
-    /* Below 8 bits the step is the one that minimizes the error of a Gaussian, and outliers saturate. */
-    float step_per_rms = bits == 1 ? 1.596f : bits == 2 ? 0.9957f : 0.3352f;
-    float gain = bits == 8 ? half : 1 / (step_per_rms * sqrtf(square_sum / count));
-    uint8_t *restrict unpacked = (uint8_t *)(scratch + 2 * count);
-    for (Size index = 0; index < count; index++) {
-        int32_t code = clamp_integer((int32_t)(unit[index] * gain + half), 0, (1 << bits) - 1);
-        levels[index] = code - (half - 0.5f);
-        unpacked[index] = code;
-    }
-    for (Size index = 0; index < byte_count; index++) {
-        uint8_t packed = 0;
-#pragma GCC unroll 8
-        for (int field = 0; field < 8 / bits; field++) packed |= unpacked[field * byte_count + index] << (field * bits);
-        codes[index] = packed;
-    }
-    return square_sum / sum_products(unit, levels, count) * magnitude;
+INLINE bool is_tile(Array values, Array payload, double bits) {
+    return (bits == 0.5 || bits == 1 || bits == 2 || bits == 4 || bits == 8) && values.column_count % 16 == 0 &&
+           has_shape(payload, 1, values.row_count * (4 + values.column_count / count_byte_columns(bits)));
 }
 
 INLINE float decode_field(int32_t packed, int field, int bits, float scale) {
+    if (bits == HALF_BIT) {
+        int32_t code = packed >> (field / GROUP_SIZE * 4);
+        return (code & 7) != field % GROUP_SIZE ? 0 : code & 8 ? scale : -scale;
+    }
     return (((packed >> (field * bits)) & ((1 << bits) - 1)) - ((1 << bits) - 1) / 2.0f) * scale;
 }
 
@@ -63,14 +46,14 @@ INLINE bool has_valid_scales(const uint8_t *payload, Size row_count) {
 
 INLINE void decode_tile_row(const uint8_t *restrict codes, Size count, int bits, float scale, float factor,
                             bool accumulate, float *restrict target) {
-    Size byte_count = count * bits / 8;
+    Size byte_count = count / count_byte_columns(bits);
 #ifndef __clang__
 #pragma GCC ivdep
 #endif
     for (Size index = 0; index < byte_count; index++) {
         int32_t packed = codes[index];
-#pragma GCC unroll 8
-        for (int field = 0; field < 8 / bits; field++) {
+#pragma GCC unroll 16
+        for (int field = 0; field < count_byte_columns(bits); field++) {
             float value = decode_field(packed, field, bits, scale);
             float *element = target + field * byte_count + index;
             *element = accumulate ? *element + value * factor : value;
@@ -78,9 +61,57 @@ INLINE void decode_tile_row(const uint8_t *restrict codes, Size count, int bits,
     }
 }
 
+/* Selects the largest value of each group, and sets levels to the signs that are kept. */
+INLINE void encode_groups(const float *restrict unit, Size byte_count, uint8_t *restrict codes, float *restrict levels) {
+    for (Size index = 0; index < byte_count; index++) {
+        int32_t keys[2] = {0, 0}; /* a magnitude, with its code in the low bits */
+#pragma GCC unroll 16
+        for (int field = 0; field < 2 * GROUP_SIZE; field++) {
+            uint32_t value = get_float_bits(unit[field * byte_count + index]);
+            int32_t key = (value & 0x7ffffff0) | (~value >> 31 << 3) | field % GROUP_SIZE;
+            keys[field / GROUP_SIZE] = key > keys[field / GROUP_SIZE] ? key : keys[field / GROUP_SIZE];
+        }
+        codes[index] = (keys[0] & 15) | (keys[1] & 15) << 4;
+    }
+    decode_tile_row(codes, 2 * GROUP_SIZE * byte_count, HALF_BIT, 1, 1, false, levels);
+}
+
+/* Writes the codes and returns the scale. scratch holds 3 * count floats. */
+INLINE float encode_tile_row(const float *values, Size count, int bits, uint8_t *restrict codes, float *scratch) {
+    float *restrict unit = scratch, *restrict levels = scratch + count, magnitude = find_magnitude(values, count);
+    Size byte_count = count / count_byte_columns(bits);
+    if (!(magnitude >= MIN_MAGNITUDE && magnitude < INFINITY)) {
+        for (Size index = 0; index < byte_count; index++) codes[index] = 0;
+        return magnitude < MIN_MAGNITUDE ? 0 : NAN;
+    }
+    float inverse = 1 / magnitude, half = (1 << bits) / 2;
+    for (Size index = 0; index < count; index++) unit[index] = values[index] * inverse;
+    float square_sum = sum_products(unit, unit, count);
+    if (bits == HALF_BIT) {
+        encode_groups(unit, byte_count, codes, levels);
+        return square_sum / sum_products(unit, levels, count) * magnitude;
+    }
+    /* Below 8 bits the step is the one that minimizes the error of a Gaussian, and outliers saturate. */
+    float step_per_rms = bits == 1 ? 1.596f : bits == 2 ? 0.9957f : 0.3352f;
+    float gain = bits == 8 ? half : 1 / (step_per_rms * sqrtf(square_sum / count));
+    uint8_t *restrict unpacked = (uint8_t *)(scratch + 2 * count);
+    for (Size index = 0; index < count; index++) {
+        int32_t code = clamp_integer((int32_t)(unit[index] * gain + half), 0, (1 << bits) - 1);
+        levels[index] = code - (half - 0.5f);
+        unpacked[index] = code;
+    }
+    for (Size index = 0; index < byte_count; index++) {
+        uint8_t packed = 0;
+#pragma GCC unroll 16
+        for (int field = 0; field < count_byte_columns(bits); field++) packed |= unpacked[field * byte_count + index] << (field * bits);
+        codes[index] = packed;
+    }
+    return square_sum / sum_products(unit, levels, count) * magnitude;
+}
+
 DISPATCHED bool encode_tile_rows(Array values, uint8_t *payload, int bits, float *scratch) {
     for (Size row = 0; row < values.row_count; row++) {
-        uint8_t *codes = payload + 4 * values.row_count + row * values.column_count * bits / 8;
+        uint8_t *codes = payload + 4 * values.row_count + row * values.column_count / count_byte_columns(bits);
         float scale;
         SPECIALIZE_BITS(bits, scale = encode_tile_row(get_row(values, row), values.column_count, BITS, codes, scratch))
         if (!(scale <= MAX_TILE_SCALE)) return false;
@@ -93,7 +124,7 @@ DISPATCHED bool decode_tile_rows(const uint8_t *payload, Array target, int bits,
     float scale;
     if (!has_valid_scales(payload, target.row_count)) return false;
     for (Size row = 0; row < target.row_count; row++) {
-        const uint8_t *codes = payload + 4 * target.row_count + row * target.column_count * bits / 8;
+        const uint8_t *codes = payload + 4 * target.row_count + row * target.column_count / count_byte_columns(bits);
         float *values = get_row(target, row);
         memcpy(&scale, payload + 4 * row, 4);
         if (accumulate)
@@ -110,15 +141,15 @@ typedef int32_t IntegerOctet __attribute__((vector_size(32)));
 typedef struct {
     const uint8_t *codes;
     float scale, factor, decay;
-    int32_t zero_code_bits; /* of the change for the 1-bit code 0. The code 1 only flips its sign. */
+    int32_t zero_code_bits; /* of the change for the code 0. With 1 bit or less, other codes only flip its sign. */
 } RowTerm;
 
 /* Applies all terms to the columns of 8 bytes of codes, which stay in registers meanwhile. */
 INLINE void sum_octets(float *target, const float *base, const RowTerm *terms, Size term_count, Size index,
                        Size code_size, int bits) {
-    Octet sums[8];
-#pragma GCC unroll 8
-    for (int field = 0; field < 8 / bits; field++)
+    Octet sums[16];
+#pragma GCC unroll 16
+    for (int field = 0; field < count_byte_columns(bits); field++)
         sums[field] = base ? OCTET_AT(base + field * code_size + index) : (Octet){0};
     for (const RowTerm *term = terms; term < terms + term_count; term++) {
         /* GCC widens or shuffles narrower vectors through the stack, so each lane shifts a broadcast word instead. */
@@ -126,24 +157,28 @@ INLINE void sum_octets(float *target, const float *base, const RowTerm *terms, S
         memcpy(&low, term->codes + index, 4), memcpy(&high, term->codes + index + 4, 4);
         IntegerOctet words = low ^ ((low ^ high) & (IntegerOctet){0, 0, 0, 0, -1, -1, -1, -1});
         IntegerOctet packed = words >> (IntegerOctet){0, 8, 16, 24, 0, 8, 16, 24};
-#pragma GCC unroll 8
-        for (int field = 0; field < 8 / bits; field++) {
+#pragma GCC unroll 16
+        for (int field = 0; field < count_byte_columns(bits); field++) {
             IntegerOctet codes = (packed >> (field * bits)) & ((1 << bits) - 1);
             Octet levels = __builtin_convertvector(codes, Octet) - ((1 << bits) - 1) / 2.0f;
             Octet change = levels * term->scale * term->factor;
             if (bits == 1) change = (Octet)((packed << (31 - field) & INT32_MIN) ^ term->zero_code_bits);
+            if (bits == HALF_BIT) {
+                IntegerOctet group = packed >> (field / GROUP_SIZE * 4);
+                change = (Octet)(((group << 28 & INT32_MIN) ^ term->zero_code_bits) & ((group & 7) == field % GROUP_SIZE));
+            }
             sums[field] = (sums[field] + change) * term->decay;
         }
     }
-#pragma GCC unroll 8
-    for (int field = 0; field < 8 / bits; field++) OCTET_AT(target + field * code_size + index) = sums[field];
+#pragma GCC unroll 16
+    for (int field = 0; field < count_byte_columns(bits); field++) OCTET_AT(target + field * code_size + index) = sums[field];
 }
 
 INLINE void sum_row(float *target, const float *base, const RowTerm *terms, Size term_count, Size count, int bits) {
-    Size code_size = count * bits / 8, index = 0;
+    Size code_size = count / count_byte_columns(bits), index = 0;
     for (; index + 8 <= code_size; index += 8) sum_octets(target, base, terms, term_count, index, code_size, bits);
     for (; index < code_size; index++)
-        for (int field = 0; field < 8 / bits; field++) {
+        for (int field = 0; field < count_byte_columns(bits); field++) {
             float sum = base ? base[field * code_size + index] : 0;
             for (const RowTerm *term = terms; term < terms + term_count; term++)
                 sum = (sum + decode_field(term->codes[index], field, bits, term->scale) * term->factor) * term->decay;
@@ -153,7 +188,7 @@ INLINE void sum_row(float *target, const float *base, const RowTerm *terms, Size
 
 DISPATCHED bool sum_tile_rows(Array target, Array base, const uint8_t *payloads, Array factors, int bits,
                               RowTerm *terms) {
-    Size code_size = target.column_count * bits / 8, payload_size = target.row_count * (4 + code_size);
+    Size code_size = target.column_count / count_byte_columns(bits), payload_size = target.row_count * (4 + code_size);
     for (Size index = 0; index < factors.row_count; index++)
         if (!has_valid_scales(payloads + index * payload_size, target.row_count)) return false;
     for (Size row = 0; row < target.row_count; row++) {
@@ -163,7 +198,7 @@ DISPATCHED bool sum_tile_rows(Array target, Array base, const uint8_t *payloads,
             memcpy(&term->scale, payload + 4 * row, 4);
             term->codes = payload + 4 * target.row_count + row * code_size;
             term->factor = get_row(factors, index)[0], term->decay = get_row(factors, index)[1];
-            term->zero_code_bits = get_float_bits(decode_field(0, 0, 1, term->scale) * term->factor);
+            term->zero_code_bits = get_float_bits(decode_field(0, 0, bits, term->scale) * term->factor);
         }
         float *values = get_row(target, row), *base_values = base.row_count ? get_row(base, row) : NULL;
         SPECIALIZE_BITS(bits, sum_row(values, base_values, terms, factors.row_count, target.column_count, BITS))

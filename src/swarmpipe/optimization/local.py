@@ -56,12 +56,17 @@ def _get_scale(square_sums: Sequence[float], column_count: int) -> np.float32:
     return np.float32(1 / rms if rms else 0)
 
 
+def sum_updates(config: RunConfig, tile: Tile, payloads: Sequence[Payload], hop_counts: Sequence[int]) -> Floats:
+    """Return the weighted sum of one tile of several local updates."""
+    terms = [Term(payload, get_update_weight(count)) for payload, count in zip(payloads, hop_counts, strict=True)]
+    return sum_tiles((tile.row_count, tile.column_count), None, terms, config.update_bits)
+
+
 def combine_updates(
     config: RunConfig, tile: Tile, payloads: Sequence[Payload], hop_counts: Sequence[int], bits: int
 ) -> bytes:
-    """Quantize the weighted sum of one tile of several local updates, giving an offset or a contribution."""
-    terms = [Term(payload, get_update_weight(count)) for payload, count in zip(payloads, hop_counts, strict=True)]
-    return encode_tile(sum_tiles((tile.row_count, tile.column_count), None, terms, config.update_bits), bits)
+    """Quantize the weighted sum of one tile of several local updates, giving an offset."""
+    return encode_tile(sum_updates(config, tile, payloads, hop_counts), bits)
 
 
 def compute_local_tile(

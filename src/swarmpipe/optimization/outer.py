@@ -14,6 +14,7 @@ from swarmpipe.compression.tiles import decode_tile, encode_tile
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.hardware import create_operations
 from swarmpipe.model.layout import Tile
+from swarmpipe.optimization.contributions import decode_contribution
 from swarmpipe.optimization.local import get_update_weight
 from swarmpipe.optimization.published import MAX_PUBLISHED_RMS, measure_published_rms
 from swarmpipe.optimization.schedule import get_local_rate, get_outer_rate_ratio
@@ -30,7 +31,7 @@ NESTEROV_RATE = 0.7
 # An honest contribution exceeds the sum of its update weights only by quantization noise and uneven rows.
 CONTRIBUTION_RMS_MARGIN = 1.5
 # encode_tile preserves the projection onto its input. Error feedback needs the least-squares scale, which is smaller.
-LEAST_SQUARES_SCALES = {1: 0.637, 2: 0.883, 4: 0.99, 8: 1.0}
+LEAST_SQUARES_SCALES = {0.5: 0.396, 1: 0.637, 2: 0.883, 4: 0.99, 8: 1.0}
 MAX_TARGET_RMS = 0.8 * MAX_PUBLISHED_RMS
 # Of an inherited moment to the current gradient. The excess of a forged state then decays within about 20 steps.
 MAX_MOMENT_RATIO = 4.0
@@ -67,7 +68,7 @@ def sum_contributions(config: RunConfig, tile: Tile, contributions: Sequence[Con
     contribution_count = 0
     for payload, hop_counts in contributions:
         try:
-            values = decode_tile(payload, tile.row_count, tile.column_count, config.contribution_bits)
+            values = decode_contribution(config, tile, payload)
         except ProtocolError:
             continue
         weight = math.fsum(map(get_update_weight, hop_counts))

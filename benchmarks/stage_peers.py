@@ -9,6 +9,7 @@ import numpy as np
 
 from swarmpipe.compression.activations import encode_tensor
 from swarmpipe.compression.tiles import encode_tile
+from swarmpipe.optimization.contributions import get_contribution_bits
 from swarmpipe.optimization.state import decode_state, encode_state
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.audit_messages import AuditAssignment
@@ -158,7 +159,7 @@ class Peers:
         arguments = update_ids, self._aggregators, self._tile_owners, duty, TIMEOUT_S, TIMEOUT_S, backup_indices
         averager.handle_plan(None, messages.RoundPlan(round_id, step, *arguments))
         for tile in own_tiles:
-            payload = self._encode_noise(tile, config.contribution_bits)
+            payload = self._encode_noise(tile, get_contribution_bits(config, tile))
             for contact in self.contacts[1:]:
                 statement = ContributionStatement(round_id, tile.index, update_ids, hash_bytes(payload))
                 message = Contribute(self.signers[contact.node_id].sign(statement), bytes(bytearray(payload)))

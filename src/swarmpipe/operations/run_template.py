@@ -74,10 +74,11 @@ KEY_DESCRIPTIONS = {
         "pause_on_divergence": "Pause when the held-out loss rises far above its recent best.",
         "total_seconds": "The same by training time, pauses aside; use it when the end date is fixed.",
         "decay_fraction": "The final share of total_steps with a linear decay.",
-        "update_bits": "Bits a parameter of a local update: 1, 2, 4 or 8, like the next three.",
+        "update_bits": "Bits a parameter of a local update: 1, 2, 4 or 8, like the next two.",
         "offset_bits": "Bits a parameter of the local weight offset, which an auditor downloads.",
         "contribution_bits": "Bits a parameter that a replica sends to aggregators.",
-        "published_bits": "Bits a parameter that aggregators send to replicas.",
+        "whiten_contributions": "Equalize their singular values first. Vocabulary tiles take 2 bits or more instead.",
+        "published_bits": "Bits a parameter that aggregators send to replicas: 0.5, 1, 2, 4 or 8.",
     },
     "Storage and membership": {
         "snapshot_steps": "Steps between full snapshots on each replica's disk.",

@@ -8,6 +8,7 @@ import numpy as np
 
 from swarmpipe.compression.tiles import decode_tile
 from swarmpipe.model.layout import Tile
+from swarmpipe.optimization.contributions import decode_contribution
 from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.contact import COORDINATORS, Contact
 from swarmpipe.protocol.session_messages import (
@@ -180,7 +181,7 @@ class Saver:
         for index, contribution in current.own_contributions.copy().items() if current and result.step else ():
             if payload := update.chunks[index]:
                 shape = tiles[index].row_count, tiles[index].column_count
-                own = decode_tile(contribution, *shape, config.contribution_bits).ravel()
+                own = decode_contribution(config, tiles[index], contribution).ravel()
                 published = decode_tile(payload, *shape, config.published_bits).ravel()
                 norms = float(np.linalg.norm(own)) * float(np.linalg.norm(published))
                 if own.any():  # rows of rare tokens may have no gradient here

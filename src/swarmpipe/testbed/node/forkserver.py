@@ -22,6 +22,7 @@ from swarmpipe.compression.activations import decode_tensor, encode_tensor
 from swarmpipe.config.run import RunConfig, create_config
 from swarmpipe.model.layout import create_initial_weights, create_layout
 from swarmpipe.model.stage import StageExecutor, configure_process, select_precision
+from swarmpipe.optimization.contributions import encode_contribution
 from swarmpipe.optimization.local import combine_updates, compute_local_tile, encode_local_update
 from swarmpipe.optimization.outer import aggregate_tile
 from swarmpipe.optimization.published import apply_published_tile
@@ -64,7 +65,7 @@ def warm_libraries(config: RunConfig) -> None:
             values = weights[tile.start : tile.stop]
             offset = combine_updates(config, tile, [update], [1], config.offset_bits)
             executor.load_tile(tile, compute_local_tile(config, tile, values, offset, 1.0))
-            contribution = combine_updates(config, tile, [update], [1], config.contribution_bits)
+            contribution = encode_contribution(config, tile, [update], [1])
             published, _ = aggregate_tile(config, tile, [(contribution, [1])], None)
             apply_published_tile(config, tile, values, published, config.learning_rate)
 

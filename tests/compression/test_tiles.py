@@ -7,7 +7,13 @@ from swarmpipe.runtime.errors import ProtocolError
 
 pytestmark = pytest.mark.parametrize("bits", [0.5, 1, 2, 4, 8])
 MAX_GAUSSIAN_ERRORS = {0.5: 1.26, 1: 0.77, 2: 0.38, 4: 0.115, 8: 0.008}
-DIGESTS = {0.5: "7658facb245a5403", 1: "ec76da89fbd52660", 2: "617d5eb7826ea807", 4: "968b6d2ab37962ba", 8: "cf50d332077410e0"}
+DIGESTS = {
+    0.5: "7658facb245a5403",
+    1: "ec76da89fbd52660",
+    2: "617d5eb7826ea807",
+    4: "968b6d2ab37962ba",
+    8: "cf50d332077410e0",
+}
 
 
 def create_values(seed):
@@ -24,7 +30,9 @@ def decode_reference(payload, row_count, column_count, bits):
         levels = np.where(codes & 8, 1, -1) * (codes & 7 == np.arange(16)[:, None] % 8)
     else:
         levels = ((packed >> np.arange(0, 8, bits)[:, None]) & (2**bits - 1)) - (2**bits - 1) / 2
-    return levels.reshape(row_count, column_count).astype(np.float32) * np.frombuffer(payload, "<f4", row_count)[:, None]
+    return (
+        levels.reshape(row_count, column_count).astype(np.float32) * np.frombuffer(payload, "<f4", row_count)[:, None]
+    )
 
 
 def test_encoding_preserves_each_row_projection(bits):

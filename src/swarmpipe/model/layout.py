@@ -116,7 +116,7 @@ def list_screened_tiles(layout: StageLayout) -> list[Tile]:
     return [tile for tile in layout.tiles if layout.matrices[tile.matrix_index] is matrix]
 
 
-def get_quantized_size(layout: StageLayout, bits: int) -> int:
+def get_quantized_size(layout: StageLayout, bits: float) -> int:
     return sum(get_tile_size(tile.row_count, tile.column_count, bits) for tile in layout.tiles)
 
 

@@ -15,6 +15,7 @@ from typing import NamedTuple
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout, create_layout, get_quantized_size
+from swarmpipe.optimization.contributions import get_contribution_size
 from swarmpipe.optimization.state import get_backup_steps, get_state_size
 from swarmpipe.planning.faults import estimate_lost_fraction
 from swarmpipe.planning.queueing import find_operating_point
@@ -131,10 +132,8 @@ class _Stage:
 
     @cached_property
     def averaging_bytes(self) -> float:
-        config = self.layout.config
-        byte_count = sum(
-            get_quantized_size(self.layout, bits) for bits in (config.contribution_bits, config.published_bits)
-        )
+        layout = self.layout
+        byte_count = get_contribution_size(layout) + get_quantized_size(layout, layout.config.published_bits)
         return byte_count * (1 - 1 / self.replica_count)
 
     @cached_property

@@ -30,6 +30,7 @@ EMULATED_KEYS = (
     "update_bits",
     "offset_bits",
     "contribution_bits",
+    "whiten_contributions",
     "published_bits",
     "local_steps",
     "snapshot_steps",

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 from swarmpipe.compression.tiles import decode_tile
 from swarmpipe.model.layout import Tile
+from swarmpipe.optimization.contributions import encode_contribution
 from swarmpipe.optimization.local import combine_updates
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.signing import Signed
@@ -40,7 +41,10 @@ async def check_tile_sum(
     terms = await gather_in_order(map(fetch_term, update_ids))
 
     payloads, hop_counts = [payload for payload, _ in terms], [hop_count for _, hop_count in terms]
-    expected = await context.replayer.compute(lambda: combine_updates(context.config, tile, payloads, hop_counts, bits))
+    arguments = context.config, tile, payloads, hop_counts
+    expected = await context.replayer.compute(
+        lambda: encode_contribution(*arguments) if kind == "contribution" else combine_updates(*arguments, bits)
+    )
     if claimed != expected:
         error = await context.replayer.compute(lambda: measure_tile_error(tile, claimed, expected, bits))
         context.report_mismatch(node_id, f"tile {tile.index}", {kind: error})

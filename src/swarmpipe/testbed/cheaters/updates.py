@@ -8,6 +8,7 @@ import numpy as np
 
 from swarmpipe.compression.tiles import decode_tile, encode_tile
 from swarmpipe.model.layout import Tile
+from swarmpipe.optimization.contributions import get_contribution_bits
 from swarmpipe.optimization.local import encode_local_update
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.encoding import encode_blob
@@ -69,7 +70,7 @@ class DuplicateClaim(Dishonest, Replica):
             self.context.session.send(SubmitUpdate(signed, list(update.grants)))
 
 
-def negate_tile(tile: Tile, payload: bytes, bits: int) -> bytes:
+def negate_tile(tile: Tile, payload: bytes, bits: float) -> bytes:
     return encode_tile(np.float32(-0.8) * decode_tile(payload, tile.row_count, tile.column_count, bits), bits)
 
 
@@ -89,5 +90,5 @@ class BadContribution(Dishonest, Averager):
     def encode_contribution(self, tile: Tile, updates: Sequence[LocalUpdate]) -> bytes:
         payload = super().encode_contribution(tile, updates)
         if self.try_cheat(step=self.context.saved_step + 1):
-            return negate_tile(tile, payload, self.config.contribution_bits)
+            return negate_tile(tile, payload, get_contribution_bits(self.config, tile))
         return payload

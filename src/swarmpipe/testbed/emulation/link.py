@@ -8,6 +8,7 @@ import msgspec
 from swarmpipe.compression.activations import decode_tensor, get_nominal_size
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import create_layout, get_quantized_size
+from swarmpipe.optimization.contributions import get_contribution_size
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.peer_messages import Chunks, Message
 from swarmpipe.protocol.work import AggregateInput
@@ -96,7 +97,7 @@ def _list_message_types() -> dict[bytes, type[Message]]:
 
 
 def _list_bit_settings() -> list[str]:
-    return [name for name in RunConfig.__struct_fields__ if name.endswith("_bits")]
+    return [name for name in RunConfig.__struct_fields__ if name.endswith(("_bits", "_contributions"))]
 
 
 def _get_hop_size(config: RunConfig) -> int:
@@ -106,4 +107,4 @@ def _get_hop_size(config: RunConfig) -> int:
 def _get_round_size(config: RunConfig, stage_index: int) -> int:
     """Return the bytes that a replica uploads to average one step."""
     layout = create_layout(config, stage_index)
-    return get_quantized_size(layout, config.contribution_bits) + get_quantized_size(layout, config.published_bits)
+    return get_contribution_size(layout) + get_quantized_size(layout, config.published_bits)

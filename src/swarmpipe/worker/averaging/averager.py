@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable, Sequence
 
 from swarmpipe.model.layout import Tile
-from swarmpipe.optimization.local import combine_updates
+from swarmpipe.optimization.contributions import encode_contribution
 from swarmpipe.optimization.outer import aggregate_tile
 from swarmpipe.optimization.state import decode_state
 from swarmpipe.protocol.blobs import Blob
@@ -141,7 +141,7 @@ class Averager:
     def encode_contribution(self, tile: Tile, updates: Sequence[LocalUpdate]) -> bytes:
         payloads = [update.tiles.chunks[tile.index] for update in updates]
         hop_counts = [len(update.header.batch_ids) for update in updates]
-        return combine_updates(self.config, tile, payloads, hop_counts, self.config.contribution_bits)
+        return encode_contribution(self.config, tile, payloads, hop_counts)
 
     def compute_aggregate(
         self, tile: Tile, inputs: Sequence[AggregateInput], state: Blob | None

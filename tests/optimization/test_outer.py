@@ -61,7 +61,7 @@ def test_optimizer_minimizes_a_quadratic(kind, outer_optimizer):
     assert len(state) == get_state_size(tile)
 
 
-@pytest.mark.parametrize("published_bits", [1, 2])
+@pytest.mark.parametrize("published_bits", [0.5, 1, 2])
 @pytest.mark.parametrize("lookahead", [0.0, 1.0])
 def test_sum_of_published_updates_tracks_the_exact_sum(published_bits, lookahead):
     config, tile = create_tile(momentum=0, published_bits=published_bits, lookahead=lookahead)
@@ -110,7 +110,7 @@ def test_malformed_state_is_a_protocol_error(kind):
 
 
 @pytest.mark.parametrize("kind", ["block", "embedding"])
-@pytest.mark.parametrize("published_bits", [1, 2, 4, 8])
+@pytest.mark.parametrize("published_bits", [0.5, 1, 2, 4, 8])
 def test_honest_aggregate_of_sparse_contributions_satisfies_the_public_bound(kind, published_bits):
     config, tile = create_tile(kind, published_bits=published_bits, contribution_bits=8, lookahead=2.0)
     state = None

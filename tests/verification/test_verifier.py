@@ -5,7 +5,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from swarmpipe.optimization.local import combine_updates
+from swarmpipe.optimization.contributions import encode_contribution
 from swarmpipe.optimization.outer import aggregate_tile
 from swarmpipe.protocol.audit_messages import Attestation, ReceiptTask, RecheckTask, TileTask, UpdateTask
 from swarmpipe.protocol.blobs import Blob, hash_bytes
@@ -254,7 +254,7 @@ def test_recheck_convicts_an_auditor_that_did_not_compute(swarm):
 )
 def test_tile_audit_blames_the_aggregator_or_the_contributor(swarm, fault, expected_id):
     update, config, tile = swarm.create_updates()[1], swarm.config, swarm.trainers[1].layout.tiles[2]
-    contribution = combine_updates(config, tile, [update.tiles.chunks[2]], [2], config.contribution_bits)
+    contribution = encode_contribution(config, tile, [update.tiles.chunks[2]], [2])
     if fault == "sum":
         contribution = negate_tile(tile, contribution, config.contribution_bits)
     signed = swarm.signers[101].sign(ContributionStatement(b"round", 2, [update.update_id], hash_bytes(contribution)))

@@ -74,6 +74,6 @@ def whiten_matrix(values: Floats) -> Floats:
         polynomial = multiply(gram, quintic * gram + cubic * identity) + linear * identity
         transform = multiply(transform, polynomial)
         gram = multiply(polynomial, multiply(gram, polynomial))
-    result = multiply(matrix, transform) if is_tall else multiply(transform, matrix)
+    result: Floats = multiply(matrix, transform) if is_tall else multiply(transform, matrix)
     result *= np.float32(rms / measure_rms(result))
     return result

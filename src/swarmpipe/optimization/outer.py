@@ -33,6 +33,8 @@ CONTRIBUTION_RMS_MARGIN = 1.5
 # encode_tile preserves the projection onto its input. Error feedback needs the least-squares scale, which is smaller.
 LEAST_SQUARES_SCALES = {0.5: 0.396, 1: 0.637, 2: 0.883, 4: 0.99, 8: 1.0}
 MAX_TARGET_RMS = 0.8 * MAX_PUBLISHED_RMS
+# Half a bit publishes 0.63 of the RMS of its target, and leaves a larger residual.
+HALF_BIT_LIMIT_RATIO = 1.5
 # Of an inherited moment to the current gradient. The excess of a forged state then decays within about 20 steps.
 MAX_MOMENT_RATIO = 4.0
 
@@ -109,7 +111,7 @@ def _bound_state(
     weights = [get_update_weight(count) for _, hop_counts in contributions for count in hop_counts]
     typical_rms = math.sqrt(math.fsum(weight * weight for weight in weights))
     max_rms = MAX_MOMENT_RATIO * max(measure_rms(total), typical_rms)
-    state.residual = _clip_rms(state.residual, MAX_PUBLISHED_RMS)
+    state.residual = _clip_rms(state.residual, _get_limit_ratio(config) * MAX_PUBLISHED_RMS)
     if config.outer_optimizer != "muon" and tile.kind != "embedding":  # its momentum sums changes of the weights
         max_rms *= _get_change_scale(config, tile) / len(contributions) / (1 - config.momentum)
     elif state.gradient_rms is not None:
@@ -158,16 +160,20 @@ def _encode_direction(config: RunConfig, tile: Tile, direction: Floats, state: T
     The overshoot stays in the residual, so the next step retracts it. Saved weights thus lead the optimizer's
     iterate, and late gradients are evaluated nearer to the point at which they are applied.
     """
-    pending = direction + state.residual
-    target = _clip_rms(pending + np.float32(config.lookahead) * direction, MAX_TARGET_RMS)
+    pending, max_rms = direction + state.residual, _get_limit_ratio(config) * MAX_TARGET_RMS
+    target = _clip_rms(pending + np.float32(config.lookahead) * direction, max_rms)
     target *= np.float32(LEAST_SQUARES_SCALES[config.published_bits])
     payload = encode_tile(target, config.published_bits)
     rms = measure_published_rms(config, tile, payload)
     if rms > MAX_PUBLISHED_RMS:  # sparse rows gain norm under coarse quantization
         payload = encode_tile(target * np.float32(MAX_TARGET_RMS / rms), config.published_bits)
     published = decode_tile(payload, tile.row_count, tile.column_count, config.published_bits)
-    state.residual = _clip_rms(pending - published, MAX_TARGET_RMS)
+    state.residual = _clip_rms(pending - published, max_rms)
     return payload
+
+
+def _get_limit_ratio(config: RunConfig) -> float:
+    return HALF_BIT_LIMIT_RATIO if config.published_bits < 1 else 1.0
 
 
 def _scale_to_rms(values: Floats, rms: float) -> Floats:

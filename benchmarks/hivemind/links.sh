@@ -5,7 +5,7 @@ prefix=hivemind$$- subnet=10.210.0 upload_mbps=${upload_mbps:-40} one_way_delay_
 delay_line_core=$("$install_directory/bin/python" -c 'import os; print(sorted(os.sched_getaffinity(0))[:16][-1])')
 
 delete_namespaces() {
-    jobs -p | xargs -r kill
+    jobs -p | xargs -r kill 2>/dev/null || true
     wait
     for index in $(seq $host_count); do ip netns delete "$prefix$index" || true; done
 }

@@ -71,7 +71,8 @@ def test_sum_of_published_updates_tracks_the_exact_sum(published_bits, lookahead
     for _ in range(30):
         payload, state = aggregate_tile(config, tile, [contribution], state)
         total += decode_published(config, tile, payload)
-    assert measure_rms(total / (30 + lookahead) - direction) < 0.15  # 0.6 at 1 bit without a residual
+    # Without a residual, the error is 0.6 at 1 bit and 0.78 at half a bit, where the residual reaches its bound.
+    assert measure_rms(total / (30 + lookahead) - direction) < (0.15 if published_bits >= 1 else 0.25)
 
 
 def test_lookahead_overshoots_once_and_retracts_the_overshoot():

@@ -252,7 +252,9 @@ def test_recheck_convicts_an_auditor_that_did_not_compute(swarm):
         *((fault, 100) for fault in ("payload", "state", "bit", "weight", "doubled", "unadmitted")),
     ],
 )
-def test_tile_audit_blames_the_aggregator_or_the_contributor(swarm, fault, expected_id):
+@pytest.mark.parametrize("bits", [{}, {"contribution_bits": 1, "whiten_contributions": True, "published_bits": 0.5}])
+def test_tile_audit_blames_the_aggregator_or_the_contributor(tmp_path, bits, fault, expected_id):
+    swarm = Miniature(tmp_path, **bits)
     update, config, tile = swarm.create_updates()[1], swarm.config, swarm.trainers[1].layout.tiles[2]
     contribution = encode_contribution(config, tile, [update.tiles.chunks[2]], [2])
     if fault == "sum":

@@ -57,7 +57,9 @@ PRESETS: dict[str, dict[str, Any]] = {
         "notice_stage_count": 4,
         "step_interval_s": 150.0,
         "heartbeat_timeout_s": 15.0,  # a round lasts minutes, and a session that ends leaves it
-        "published_bits": 1,  # journal/real-size-averaging.md
+        "contribution_bits": 1,  # journal/averaging-bits.md, like the next two
+        "whiten_contributions": True,
+        "published_bits": 0.5,
         "snapshot_steps": 32,
     },
 }

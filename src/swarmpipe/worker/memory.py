@@ -10,6 +10,7 @@ from swarmpipe.model.layout import (
     get_quantized_size,
     get_trace_size,
 )
+from swarmpipe.optimization.contributions import get_contribution_size
 from swarmpipe.runtime.machine import read_memory
 
 PROCESS_BYTES = 550e6  # the interpreter, torch, the connections, and up to 256 MiB of audit evidence
@@ -32,7 +33,7 @@ def estimate_memory_bytes(layout: StageLayout, precision: Precision) -> float:
     if config.holds_passes:  # the other open passes, and the weights that they keep after an update
         trace_bytes += (config.max_open_pass_count - 1) * max(get_trace_size(layout), get_deferred_size(layout))
         trace_bytes += WEIGHT_BYTES[precision] * layout.parameter_count
-    round_bytes = sum(get_quantized_size(layout, bits) for bits in (config.published_bits, config.contribution_bits))
+    round_bytes = get_quantized_size(layout, config.published_bits) + get_contribution_size(layout)
     return PROCESS_BYTES + weight_bytes + trace_bytes + round_bytes + layout.is_large * LARGE_STAGE_BYTES
 
 

@@ -33,7 +33,7 @@ DEPTH_VALUES = {
     "initial_head_scale": (1.0, 1.6),
 }
 # A published update of fewer bits applies less of its direction at once, and the rest in later steps.
-LOOKAHEADS = {0.5: 0.8, 1: 0.5, 2: 0.0, 4: 0.0, 8: 0.0}
+LOOKAHEADS = {0.5: 0.6, 1: 0.5, 2: 0.0, 4: 0.0, 8: 0.0}
 
 STEP_HOP_COUNT = 16  # of one replica, at the window that the swarm chooses
 MIN_REPLICA_COUNT = 3

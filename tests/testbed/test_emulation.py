@@ -3,6 +3,7 @@ import numpy as np
 import pytest
 
 from swarmpipe.compression.activations import encode_tensor, get_nominal_size
+from swarmpipe.compression.tiles import get_tile_size
 from swarmpipe.model.layout import create_layout, get_quantized_size
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.peer_messages import Chunks, Publish
@@ -54,11 +55,16 @@ def test_tensor_is_charged_at_the_emulated_size(scenario):
     assert get_charged_size(scenario, REPLY, b"", message) == pytest.approx(expected_size, rel=0.1)
 
 
-def test_tiles_are_charged_at_the_emulated_size(scenario):
-    configs = scenario.create_run_config(), scenario.emulation.create_config(24)
-    real_size, expected_size = (get_quantized_size(create_layout(config, 1), 2) for config in configs)
-    message = msgspec.convert([b"", 0, b"\x01" * real_size], Publish)
-    assert get_charged_size(scenario, REQUEST, b"Publish", message) == pytest.approx(expected_size, rel=0.1)
+@pytest.mark.parametrize("key", ["update_bits", "offset_bits", "contribution_bits", "published_bits"])
+def test_tiles_are_charged_at_the_emulated_size(scenario, key):
+    real, emulated = scenario.create_run_config(), scenario.emulation.create_config(24)
+    charged_size = 0
+    for tile in create_layout(real, 1).tiles:
+        payload = b"\x01" * get_tile_size(tile.row_count, tile.column_count, getattr(real, key))
+        charged_size += get_charged_size(scenario, REQUEST, b"Publish", msgspec.convert([b"", 0, payload], Publish))
+    assert charged_size == pytest.approx(
+        get_quantized_size(create_layout(emulated, 1), getattr(emulated, key)), rel=0.01
+    )
 
 
 def test_records_keep_their_size(scenario):

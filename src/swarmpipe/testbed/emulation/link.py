@@ -6,9 +6,10 @@ import functools
 import msgspec
 
 from swarmpipe.compression.activations import decode_tensor, get_nominal_size
+from swarmpipe.compression.tiles import get_tile_size
 from swarmpipe.config.run import RunConfig
-from swarmpipe.model.layout import create_layout, get_quantized_size
-from swarmpipe.optimization.contributions import get_contribution_size
+from swarmpipe.model.layout import StageLayout, create_layout
+from swarmpipe.optimization.contributions import get_contribution_bits
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.peer_messages import Chunks, Message
 from swarmpipe.protocol.work import AggregateInput
@@ -39,7 +40,14 @@ class EmulatedLink(ShapedLink):
 
     def set_stage(self, stage_index: int) -> None:
         """An end stage of a large preset trades a block for its vocabulary matrix, and one of a small preset cannot."""
-        self._tile_weight = _get_round_size(self._emulated, stage_index) / _get_round_size(self._config, stage_index)
+        real, emulated = (create_layout(config, stage_index) for config in (self._config, self._emulated))
+        self._parameter_weight = emulated.parameter_count / real.parameter_count
+        # Row scales are a larger share of a narrow tile, so each format has its own weight. A size identifies it.
+        self._tile_weights = {
+            size: sum(emulated_sizes) / sum(sizes)
+            for sizes, emulated_sizes in zip(_list_tile_sizes(real), _list_tile_sizes(emulated), strict=True)
+            for size in sizes
+        }
 
     def set_upload_mbps(self, value: float | None) -> None:
         super().set_upload_mbps(value and self._time_scale * value)
@@ -67,7 +75,7 @@ class EmulatedLink(ShapedLink):
             if name in TENSOR_FIELDS:
                 byte_count += (self.tensor_weight - 1) * sum(map(len, value))
             elif name in PARAMETER_FIELDS:
-                byte_count += (self._tile_weight - 1) * len(value)
+                byte_count += self._count_extra_tile_bytes(value)
             elif isinstance(value, Message):
                 byte_count += self.count_extra_bytes(value)
         return byte_count
@@ -79,7 +87,10 @@ class EmulatedLink(ShapedLink):
         with contextlib.suppress(ProtocolError):
             decode(chunk, list[object])  # any other record
             return 0.0
-        return (self._tile_weight - 1) * len(chunk)
+        return self._count_extra_tile_bytes(chunk)
+
+    def _count_extra_tile_bytes(self, payload: bytes) -> float:
+        return (self._tile_weights.get(len(payload), self._parameter_weight) - 1) * len(payload)
 
 
 @functools.cache
@@ -104,7 +115,19 @@ def _get_hop_size(config: RunConfig) -> int:
     return get_nominal_size(config, is_gradient=False) + get_nominal_size(config, is_gradient=True)
 
 
-def _get_round_size(config: RunConfig, stage_index: int) -> int:
-    """Return the bytes that a replica uploads to average one step."""
-    layout = create_layout(config, stage_index)
-    return get_contribution_size(layout) + get_quantized_size(layout, config.published_bits)
+def _list_tile_sizes(layout: StageLayout) -> list[list[int]]:
+    """Return the size of each tile as an update, an offset, a published update and a contribution."""
+    config = layout.config
+    sizes = [
+        [
+            get_tile_size(tile.row_count, tile.column_count, bits)
+            for bits in (
+                config.update_bits,
+                config.offset_bits,
+                config.published_bits,
+                get_contribution_bits(config, tile),
+            )
+        ]
+        for tile in layout.tiles
+    ]
+    return list(map(list, zip(*sizes, strict=True)))

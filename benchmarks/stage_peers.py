@@ -9,7 +9,7 @@ import numpy as np
 
 from swarmpipe.compression.activations import encode_tensor
 from swarmpipe.compression.tiles import encode_tile
-from swarmpipe.optimization.contributions import get_contribution_bits
+from swarmpipe.model.layout import get_contribution_bits
 from swarmpipe.optimization.state import decode_state, encode_state
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.audit_messages import AuditAssignment

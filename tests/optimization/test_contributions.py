@@ -6,12 +6,11 @@ from blake3 import blake3
 from swarmpipe.compression.norms import measure_rms
 from swarmpipe.compression.tiles import encode_tile, get_tile_size
 from swarmpipe.config.run import RunConfig, create_config
-from swarmpipe.model.layout import create_layout
+from swarmpipe.model.layout import create_layout, get_contribution_size
 from swarmpipe.optimization.contributions import (
     WHITENING_RIDGE,
     decode_contribution,
     encode_contribution,
-    get_contribution_size,
     whiten_matrix,
 )
 from swarmpipe.optimization.local import combine_updates

@@ -13,10 +13,10 @@ from collections.abc import Sequence
 import numpy as np
 
 from swarmpipe.compression.norms import measure_rms
-from swarmpipe.compression.tiles import decode_tile, encode_tile, get_tile_size
+from swarmpipe.compression.tiles import decode_tile, encode_tile
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.hardware import create_operations
-from swarmpipe.model.layout import StageLayout, Tile
+from swarmpipe.model.layout import Tile, get_contribution_bits
 from swarmpipe.optimization.local import sum_updates
 from swarmpipe.runtime.arrays import Floats, Payload
 
@@ -24,22 +24,6 @@ WHITENING_RIDGE = 0.01  # of the mean eigenvalue, so that rounding errors and em
 # The first polynomial raises small singular values fastest, and the second converges to 1.
 WHITENING_COEFFICIENTS = ((3.4445, -4.775, 2.0315),) * 4 + ((1.875, -1.25, 0.375),) * 2
 MIN_WHITENED_RMS = 1e-20
-MIN_UNWHITENED_BITS = 2
-
-
-def get_contribution_bits(config: RunConfig, tile: Tile) -> int:
-    """Adam updates the other kinds of tiles, so they are not whitened, and one bit costs them 0.04 nats."""
-    if config.whiten_contributions and tile.kind != "block":
-        return max(MIN_UNWHITENED_BITS, config.contribution_bits)
-    return config.contribution_bits
-
-
-def get_contribution_size(layout: StageLayout) -> int:
-    """Return the bytes of one replica's contributions to all tiles."""
-    return sum(
-        get_tile_size(tile.row_count, tile.column_count, get_contribution_bits(layout.config, tile))
-        for tile in layout.tiles
-    )
 
 
 def encode_contribution(config: RunConfig, tile: Tile, payloads: Sequence[Payload], hop_counts: Sequence[int]) -> bytes:

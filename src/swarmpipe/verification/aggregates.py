@@ -4,8 +4,7 @@ import math
 
 from swarmpipe.compression.tiles import decode_tile
 from swarmpipe.config.run import RunConfig
-from swarmpipe.model.layout import Tile
-from swarmpipe.optimization.contributions import get_contribution_bits
+from swarmpipe.model.layout import Tile, get_contribution_bits
 from swarmpipe.optimization.outer import aggregate_tile
 from swarmpipe.optimization.state import decode_state
 from swarmpipe.protocol.audit_messages import TileTask

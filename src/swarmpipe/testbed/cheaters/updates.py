@@ -7,8 +7,7 @@ import msgspec
 import numpy as np
 
 from swarmpipe.compression.tiles import decode_tile, encode_tile
-from swarmpipe.model.layout import Tile
-from swarmpipe.optimization.contributions import get_contribution_bits
+from swarmpipe.model.layout import Tile, get_contribution_bits
 from swarmpipe.optimization.local import encode_local_update
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.encoding import encode_blob

@@ -8,8 +8,7 @@ import msgspec
 from swarmpipe.compression.activations import decode_tensor, get_nominal_size
 from swarmpipe.compression.tiles import get_tile_size
 from swarmpipe.config.run import RunConfig
-from swarmpipe.model.layout import StageLayout, create_layout
-from swarmpipe.optimization.contributions import get_contribution_bits
+from swarmpipe.model.layout import StageLayout, create_layout, get_contribution_bits
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.peer_messages import Chunks, Message
 from swarmpipe.protocol.work import AggregateInput

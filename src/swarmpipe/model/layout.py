@@ -28,6 +28,9 @@ class Matrix:
     column_count: int
     kind: MatrixKind
 
+    def __hash__(self) -> int:
+        return self.start
+
 
 @dataclass(frozen=True, slots=True)
 class Tile:

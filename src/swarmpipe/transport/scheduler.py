@@ -291,9 +291,7 @@ class Scheduler:
         while (frame := self._select_frame()) is not None:
             wake_at = now if rate is None else self._free_at
             if rate is not None and self._link is not None and frame.remaining_size > _get_fragment_size(rate):
-                wake_at += min(
-                    SHAPED_BATCH_S, get_wire_size(frame.remaining_size) / rate
-                )  # its last fragment has begun
+                wake_at += min(self._get_batch_s(frame, rate), get_wire_size(frame.remaining_size) / rate)
             if wake_at > now + TIMER_RESOLUTION_S:
                 if self._timer is None or wake_at < self._wake_at:
                     if self._timer is not None:
@@ -302,6 +300,11 @@ class Scheduler:
                     self._timer = asyncio.get_running_loop().call_later(wake_at - now, self._handle_timer)
                 return
             self._advance_clock(now, rate)
+
+    def _get_batch_s(self, frame: Frame, rate: float) -> float:
+        """No frame that can have the uplink next writes a byte before its padding has passed."""
+        heads = [frame, *(self._queues[priority][0] for priority in SHARING_PRIORITIES if self._queues[priority])]
+        return max(SHAPED_BATCH_S, min(SHAPED_CATCH_UP_S / 2, *(head.padding_size / rate for head in heads)))
 
     def _handle_timer(self) -> None:
         self._timer = None

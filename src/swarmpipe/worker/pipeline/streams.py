@@ -95,7 +95,9 @@ class Streams:
             self._scheduler.restart_pass(open_hop)
         else:
             open_hop.gradient_time = self._state.now
-            self.send_notice(open_hop, 1)
+            # Notices from every stage would cost notice_stage_count messages a hop. These cost two.
+            if self._state.layout.stage_index % max(1, self._state.config.notice_stage_count // 2) == 0:
+                self.send_notice(open_hop, 1)
         open_hop.backward = PassProgress(self._state.now)
         self._scheduler.add_hop(open_hop)
 

@@ -69,6 +69,13 @@ def test_window_settles_near_the_best_trade_of_goodput_and_delay(
     assert scores[0] > 0.97 * max(scores)
 
 
+def test_window_does_not_outgrow_the_capacity_while_measurements_lag():
+    swarm = QueueingSwarm(24, 167, 14.0, 2.0, critical_batch_tokens=10**9)
+    swarm.get_queue_s = lambda _: 0.0
+    swarm.settle()
+    assert swarm.controller.window_size == pytest.approx(swarm.capacity * swarm.base_s)
+
+
 def test_queue_factor_fixes_the_queueing_time():
     swarm = QueueingSwarm(4, 3, 1.0, 0.1, queue_factor=4.0)
     assert swarm.get_queue_s(swarm.settle()) == pytest.approx(4.0 * 4 * 1.0, rel=0.02)

@@ -13,7 +13,7 @@ from swarmpipe.runlog.messages import StageStatus
 GAIN = 0.5  # of the window's relative error, for each round trip
 MIN_REACTION_S = 3.0  # heartbeats and statuses delay a measurement by about this long
 MIN_WINDOW_USAGE = 0.7  # a window that is not in use does not grow
-MAX_FAST_GROWTH = 1.5
+FAST_GROWTH = 1.5  # for each status, while queues are short
 FAST_GROWTH_UTILIZATION = 0.7  # of the reported capacities, which omit updates, averaging and audits
 SAVE_SAMPLE_COUNT = 7
 
@@ -61,17 +61,13 @@ class FlowController:
         else:
             target_s = config.queue_factor * service_s
         error = min(1.0, max(-1.0, (target_s - queue_s) / first.round_trip_s))
+        # Measurements lag by two round trips, so growth stops at the window that feeds the slowest stage's capacity.
+        full_size = min(sum(item.values()) for item in capacities) * first.round_trip_s
+        next_size = window_size * math.exp(GAIN * error * weight)
+        if queue_s < target_s / 3:
+            next_size = max(next_size, min(FAST_GROWTH_UTILIZATION * full_size, FAST_GROWTH * window_size))
         if error < 0 or first.window_usage >= MIN_WINDOW_USAGE:
-            expected_size = (
-                FAST_GROWTH_UTILIZATION
-                * min(sum(item.values()) for item in capacities)
-                * first.round_trip_s
-                * (1 + error)
-            )
-            if queue_s < target_s / 3 and window_size < expected_size:
-                window_size = min(expected_size, window_size * min(MAX_FAST_GROWTH, 1 + elapsed_s / first.round_trip_s))
-            else:
-                window_size *= math.exp(GAIN * error * weight)
+            window_size = min(next_size, max(window_size, full_size))
         self.window_size = min(max(1.0, window_size), config.max_window_size * len(self._shares))
         stage.emit(
             "flow_controlled",

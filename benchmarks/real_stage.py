@@ -197,7 +197,7 @@ class Benchmark:
             await self.peers.commit_step(result, weights_root)
         await self.compute("rebase", self.trainer.rebase, result.step, self.context.view.resolved_sequence)
         self.context.evidence.advance(result.step, self.context.view.resolved_sequence)
-        checked_indices = range(0, len(self.layout.tiles), round(1 / self.config.audit_rate))
+        checked_indices = range(result.step, len(self.layout.tiles), round(1 / self.config.audit_rate))
         self.context.evidence.release_unchecked_tiles(self.layout, self.context.view.resolved_sequence, checked_indices)
 
     async def run_real_update(self):

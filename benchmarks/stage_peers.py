@@ -127,8 +127,8 @@ class Peers:
         return self.noise
 
     def _sign_tensor(self, hop, stage_index, path_ids, input_root):
-        chunks = encode_tensor(self.config, self.sample_noise(), is_gradient=False)
         is_backward = stage_index > self.layout.stage_index
+        chunks = encode_tensor(self.config, self.sample_noise(), is_gradient=is_backward)
         identity = hop.batch_id, stage_index, is_backward, hop.version, pack_ids(path_ids), hop.token_digest
         receipt = Receipt(*identity, hop.version, b"", input_root, b"", Blob(chunks).root)
         return self.signers[self.path_ids[stage_index]].sign(receipt), chunks

@@ -1,8 +1,10 @@
 """The paths that only a large stage takes give the same bits as the resident ones."""
 
 import asyncio
+import errno
 import itertools
 from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -105,15 +107,34 @@ def test_partial_accumulator_matches_each_matrix_of_a_full_one(stage_index, prec
         np.testing.assert_allclose(partial.get_tile(tile).ravel(), expected[tile.start : tile.stop], 1e-5, 1e-7)
 
 
-def test_large_tensors_go_to_disk_only_beyond_their_heap_limit(tmp_path):
-    size = MAX_HEAP_BYTES + 1
-    store = EvidenceStore(tmp_path)
-    store.heap_budget.max_bytes = 2 * size
-    blobs = [store.register_chunks([bytes([index]) * size]) for index in range(3)]
-    assert [type(blob.chunks[0]) for blob in blobs] == [bytes, bytes, memoryview]
-    assert not evidence.list_spillable(blobs)
-    del blobs[0]
-    assert type(store.register_chunks([bytes(size)]).chunks[0]) is bytes
+def test_only_the_excess_goes_to_disk_from_the_newest_long_lived_blob_on(tmp_path):
+    store, size = EvidenceStore(tmp_path), MAX_HEAP_BYTES
+    budget, values = store.heap_budget, itertools.count()
+    budget.max_bytes = 6 * size
+
+    def create_chunks():
+        return [bytes([next(values)]) * size for _ in range(2)]
+
+    def count_heap_chunks():
+        assert all(hash_chunks(blob.chunks) == blob.digests for blob in blobs)
+        return [sum(type(chunk) is bytes for chunk in blob.chunks) for blob in blobs]
+
+    blobs = [budget.create_blob(create_chunks(), is_long_lived) for is_long_lived in (True, True, False)]
+    budget.spill_excess(needed_bytes=size)
+    assert count_heap_chunks() == [2, 1, 2]
+    blobs.append(store.register_chunks(create_chunks()))
+    assert count_heap_chunks() == [2, 0, 2, 2] and not evidence.list_spillable(blobs)
+    budget.reserve_bytes(owner := Blob([]), 3 * size)
+    assert count_heap_chunks() == [0, 0, 2, 1]
+    del owner, blobs[2]
+    blobs += [store.register_chunks(create_chunks()) for _ in range(2)]
+    assert count_heap_chunks() == [0, 0, 1, 2, 2]
+
+
+def test_blob_beyond_the_budget_stays_on_the_heap_while_the_disk_is_full(tmp_path, monkeypatch):
+    store, chunks = EvidenceStore(tmp_path), [bytes(MAX_HEAP_BYTES + 1)]
+    monkeypatch.setattr("tempfile.TemporaryFile", mock.Mock(side_effect=OSError(errno.ENOSPC, "No space left")))
+    assert store.register_chunks(chunks).chunks == chunks
 
 
 def test_only_checked_tiles_of_saved_rounds_are_kept(tmp_path):
@@ -161,16 +182,6 @@ def test_heap_budget_is_what_the_stage_leaves_of_the_machine_and_the_cap(monkeyp
     layout = create_layout(create_config({"model": "20b", "stage_count": 24}), 1)
     expected = max(0, usable_gb * 1e9 - memory.estimate_memory_bytes(layout, "int8"))
     assert memory.get_heap_budget_bytes(layout, "int8", cap_gb * 1e9 or None) == pytest.approx(expected)
-
-
-def test_newest_offset_goes_to_disk_before_an_update_does(tmp_path):
-    store, size = EvidenceStore(tmp_path), MAX_HEAP_BYTES + 1
-    store.heap_budget.max_bytes = 3 * size
-    offsets = [store.register_offset([bytes([index]) * size]) for index in range(4)]
-    assert [type(blob.chunks[0]) for blob in offsets] == [bytes, bytes, bytes, memoryview]
-    update = store.register_chunks([b"u" * size])
-    assert [type(blob.chunks[0]) for blob in (update, *offsets)] == [bytes, bytes, bytes, memoryview, memoryview]
-    assert all(hash_chunks(blob.chunks) == blob.digests for blob in offsets)
 
 
 @pytest.mark.parametrize("stage_index", range(3))

@@ -38,10 +38,13 @@ class MappedChunks(list[memoryview]):
     def __iter__(self) -> Iterator[memoryview]:
         return map(self._record_access, super().__iter__())
 
+    def release_pages(self) -> None:
+        if sys.platform != "win32":  # Windows has no madvise, and trims working sets by itself.
+            self._mapping.madvise(mmap.MADV_DONTNEED)
+
     def _record_access(self, chunk: memoryview) -> memoryview:
         self._accessed_byte_count += len(chunk)
         if self._accessed_byte_count > MAX_RESIDENT_BYTES:
-            if sys.platform != "win32":  # Windows has no madvise, and trims working sets by itself.
-                self._mapping.madvise(mmap.MADV_DONTNEED)
+            self.release_pages()
             self._accessed_byte_count = len(chunk)
         return chunk

@@ -1,85 +1,100 @@
-"""Builds blobs of any size in bounded memory."""
+"""Keeps large blobs within a memory budget, by moving chunks to unlinked files."""
 
 import contextlib
+import itertools
 import tempfile
 import threading
 import weakref
 from collections.abc import Iterable
-from itertools import chain
 from pathlib import Path
 
-from swarmpipe.protocol.blobs import Blob, Chunk, hash_bytes
+from swarmpipe.protocol.blobs import Blob, Chunk
 from swarmpipe.storage.mapped_chunks import MAX_HEAP_BYTES, MappedChunks
 
 
-class BudgetedChunks(list[bytes]):
-    """Chunks on the heap that count against a HeapBudget until they are freed."""
+class BudgetedChunks(list[Chunk]):
+    """The first heap_count chunks are on the heap, and the others in the files of parts."""
 
-    byte_count = 0
+    def __init__(self, chunks: Iterable[Chunk], is_long_lived: bool) -> None:
+        super().__init__(chunks)
+        self.is_long_lived = is_long_lived
+        self.heap_count, self.heap_bytes = len(self), sum(map(len, self))
+        self.parts: list[MappedChunks] = []
+
+    def spill_tail(self, min_bytes: int, directory: Path) -> None:
+        """Move min_bytes, or all that remain, off the heap. Other threads may read meanwhile. Raises OSError."""
+        start, byte_count = self.heap_count, 0
+        while start and byte_count < min_bytes:
+            start -= 1
+            byte_count += len(self[start])
+        self.parts.append(part := _write_chunks(self[start : self.heap_count], directory))
+        self[start : self.heap_count] = list(part)
+        self.heap_count, self.heap_bytes = start, self.heap_bytes - byte_count
 
 
 class HeapBudget:
     """Lets large blobs stay on the heap, up to max_bytes in all, which spares the disk. Thread-safe."""
 
-    def __init__(self, max_bytes: int) -> None:
+    def __init__(self, max_bytes: int, spill_directory: Path) -> None:
         self.max_bytes = max_bytes
+        self._directory = spill_directory
         self._lock = threading.Lock()
+        self._indices = itertools.count()
         self._holders: weakref.WeakValueDictionary[int, BudgetedChunks] = weakref.WeakValueDictionary()
-        self._evictable: list[weakref.ref[Blob]] = []  # oldest first
+        self._reservations: weakref.WeakKeyDictionary[object, int] = weakref.WeakKeyDictionary()
 
-    def mark_evictable(self, blob: Blob) -> None:
-        """Let a blob that stays for long yield to others: writing it frees the most memory for each written byte."""
+    def create_blob(self, chunks: Iterable[Chunk], is_long_lived: bool = False) -> Blob:
+        """Return a copy of chunks on the heap. It may exceed the budget until the next spill_excess."""
+        blob = Blob([bytes(chunk) for chunk in chunks])
+        if blob.byte_count > MAX_HEAP_BYTES:
+            with self._lock:
+                blob.chunks = self._holders[next(self._indices)] = BudgetedChunks(blob.chunks, is_long_lived)
+        return blob
+
+    def reserve_bytes(self, owner: object, byte_count: int) -> None:
+        """Count other memory against the budget until owner is freed. Blocking."""
         with self._lock:
-            self._evictable = [item for item in self._evictable if item()] + [weakref.ref(blob)]
+            self._reservations[owner] = byte_count
+        self.spill_excess()
 
-    def evict_blob(self, spill_directory: Path) -> bool:
-        """Move the newest evictable blob to an unlinked file. Return False if there is none, or the disk is full."""
-        with self._lock:
-            blobs = [blob for item in self._evictable if (blob := item()) and isinstance(blob.chunks, BudgetedChunks)]
-        if blobs:
-            with contextlib.suppress(OSError):
-                blobs[-1].chunks = _spill_chunks(blobs[-1].chunks, spill_directory).chunks
-                return True
-        return False
+    def spill_excess(self, needed_bytes: int = 0) -> None:
+        """Leave needed_bytes of the budget free, unless the disk is full. Blocking.
 
-    def reserve(self, chunks: BudgetedChunks, byte_count: int) -> bool:
-        """Return whether chunks may grow to byte_count bytes."""
-        with self._lock:
-            used_bytes = sum(holder.byte_count for holder in self._holders.values())
-            if used_bytes - chunks.byte_count + byte_count > self.max_bytes:
-                return False
-            chunks.byte_count, self._holders[id(chunks)] = byte_count, chunks
-            return True
+        The blobs that will stay longest go first, since that frees the most memory for each written byte.
+        """
+        with self._lock, contextlib.suppress(OSError):
+            holders = sorted(self._holders.values(), key=lambda holder: holder.is_long_lived)[::-1]
+            excess_bytes = needed_bytes + sum(self._reservations.values()) - self.max_bytes
+            excess_bytes += sum(holder.heap_bytes for holder in holders)
+            for holder in holders:
+                if excess_bytes > 0 and (heap_bytes := holder.heap_bytes):
+                    holder.spill_tail(max(excess_bytes, MAX_HEAP_BYTES), self._directory)
+                    excess_bytes -= heap_bytes - holder.heap_bytes
+                for part in holder.parts:
+                    part.release_pages()
 
 
-def collect_blob(
-    chunks: Iterable[Chunk], spill_directory: Path, budget: HeapBudget | None = None, is_evictable: bool = False
-) -> Blob:
-    """Return a Blob with a copy of chunks. Above MAX_HEAP_BYTES and budget, it maps an unlinked file.
+def collect_blob(chunks: Iterable[Chunk], spill_directory: Path, budget: HeapBudget | None = None) -> Blob:
+    """Return a Blob with a copy of chunks. Above MAX_HEAP_BYTES and without budget, it maps an unlinked file.
 
-    Raises OSError if spill_directory's disk is full.
+    That raises OSError if spill_directory's disk is full.
     """
+    if budget:
+        if isinstance((blob := budget.create_blob(chunks)).chunks, BudgetedChunks):
+            budget.spill_excess()
+        return blob
     remaining_chunks = iter(chunks)
-    buffered_chunks, digests, byte_count = BudgetedChunks(), [], 0
+    buffered_chunks, byte_count = list[bytes](), 0
     for chunk in remaining_chunks:
         buffered_chunks.append(bytes(chunk))
-        byte_count += len(chunk)
-        while byte_count > MAX_HEAP_BYTES and not (budget and budget.reserve(buffered_chunks, byte_count)):
-            if is_evictable or not (budget and budget.evict_blob(spill_directory)):
-                return _spill_chunks(chain(buffered_chunks, remaining_chunks), spill_directory)
-        digests.append(hash_bytes(chunk))
-    blob = Blob(buffered_chunks if buffered_chunks.byte_count else list(buffered_chunks), b"".join(digests))
-    if is_evictable and budget and buffered_chunks.byte_count:
-        budget.mark_evictable(blob)
-    return blob
+        if (byte_count := byte_count + len(chunk)) > MAX_HEAP_BYTES:
+            return Blob(_write_chunks(itertools.chain(buffered_chunks, remaining_chunks), spill_directory))
+    return Blob(buffered_chunks)
 
 
-def _spill_chunks(chunks: Iterable[Chunk], spill_directory: Path) -> Blob:
+def _write_chunks(chunks: Iterable[Chunk], spill_directory: Path) -> MappedChunks:
     spill_directory.mkdir(parents=True, exist_ok=True)
-    chunk_sizes, digests = [], []
     with tempfile.TemporaryFile(dir=spill_directory) as file:
-        for chunk in chunks:
-            chunk_sizes.append(file.write(chunk))
-            digests.append(hash_bytes(chunk))
+        chunk_sizes = list(map(file.write, chunks))
         file.flush()
-        return Blob(MappedChunks(file.fileno(), 0, chunk_sizes), b"".join(digests))
+        return MappedChunks(file.fileno(), 0, chunk_sizes)

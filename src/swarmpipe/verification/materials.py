@@ -119,6 +119,11 @@ class ChunkFetcher:
         """Return how much longer requests were open than a slow link needs for the downloaded bytes."""
         return max(0.0, self._wait_s - LATENCY_ALLOWANCE_S - self._byte_count / SLOW_HOLDER_RATE)
 
+    def reserve_memory(self, owner: object, byte_count: int) -> None:
+        """Count other memory of the task against the budget of its downloads, until owner is freed. Blocking."""
+        if self._budget:
+            self._budget.reserve_bytes(owner, byte_count)
+
     def cancel_downloads(self) -> None:
         for task in self._downloads.values():
             if not task.cancel() and not task.cancelled():

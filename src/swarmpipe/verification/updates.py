@@ -61,6 +61,9 @@ class UpdateAudit:
                 for index in self._tile_indices
             }
             accumulator = self._create_accumulator(header.arithmetic)
+            if context.layout.is_large:
+                byte_count = sum(sums.nbytes for sums in accumulator.gradients.values())
+                await context.replayer.compute(lambda: context.fetcher.reserve_memory(accumulator, byte_count))
             for replay in self._passes:
                 await replay.check(accumulator)
             self._claimed_tiles = {index: (await download)[0] for index, download in tile_downloads.items()}

@@ -55,7 +55,7 @@ class Pin:
 
 
 class EvidenceStore:
-    """The register methods, get and write_update are thread-safe; the other methods belong to the event loop.
+    """register, register_chunks, get and write_update are thread-safe; the other methods belong to the event loop.
 
     The index is weak, so a blob is served for as long as anything holds it. An update's record is kept until the
     supervisor clears it, and is synced at once if it is sampled; is_durable syncs every record before its submission.
@@ -68,7 +68,7 @@ class EvidenceStore:
         self._files_lock = asyncio.Lock()
         self._lock = threading.Lock()
         self._index: weakref.WeakValueDictionary[bytes, Blob] = weakref.WeakValueDictionary()
-        self.heap_budget = HeapBudget(0)  # each replica sets it for its stage
+        self.heap_budget = HeapBudget(0, directory)  # each replica sets it for its stage
         self._partial_blobs: weakref.WeakSet[Blob] = weakref.WeakSet()  # of trimmed records
         self._audited_tiles: dict[bytes, list[int]] = {}  # by update id, until its record is trimmed
         self._step = -1
@@ -100,15 +100,8 @@ class EvidenceStore:
             return indexed
 
     def register_chunks(self, chunks: Iterable[Chunk]) -> Blob:
-        """Index a copy of chunks. A large one is written to disk only beyond heap_budget, and may raise OSError."""
+        """Index a copy of chunks. A large one is written to disk only beyond heap_budget."""
         return self.register(collect_blob(chunks, self._directory, self.heap_budget))
-
-    def register_offset(self, chunks: list[bytes]) -> Blob:
-        """Offsets outlive local updates, so they are the first to go to disk. On a full one they stay in memory."""
-        try:
-            return self.register(collect_blob(chunks, self._directory, self.heap_budget, is_evictable=True))
-        except OSError:
-            return self.register(Blob(chunks))
 
     def get(self, root: bytes) -> Blob | None:
         with self._lock:

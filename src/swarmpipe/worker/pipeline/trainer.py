@@ -13,10 +13,11 @@ from swarmpipe.compression.activations import decode_tensor, encode_tensor
 from swarmpipe.compression.noise_gradient import add_noise_gradient
 from swarmpipe.compression.segments import GradientScaler, get_positions, get_segment, join_segments
 from swarmpipe.model.accumulator import Sums, get_sum_type
-from swarmpipe.model.layout import Tile
+from swarmpipe.model.hardware import release_free_memory
+from swarmpipe.model.layout import Tile, get_quantized_size
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.model.stage_pass import StagePass
-from swarmpipe.model.tile_threads import map_tiles, visit_tiles
+from swarmpipe.model.tile_threads import map_tiles
 from swarmpipe.model.weight_gradients import GradientSlice
 from swarmpipe.optimization.local import combine_updates, compute_local_tile, encode_local_update
 from swarmpipe.protocol.blobs import Blob
@@ -237,8 +238,11 @@ class Trainer:
             return None
         self.add_weight_gradients(self.deferred_job_count)
         register = self.context.evidence.register
+        budget = self.context.evidence.heap_budget
+        if self._list_old_passes():  # otherwise the update takes the memory of their weights until the next load
+            budget.spill_excess(get_quantized_size(self.layout, self.config.update_bits))
         try:
-            tiles = self.context.evidence.register_chunks(self.encode_update())
+            tiles = register(budget.create_blob(self.encode_update()))
         except FloatingPointError:
             self._drop_accumulator("not_finite")
             return None
@@ -315,14 +319,16 @@ class Trainer:
         ):
             return
         self.weights = None  # a failure below leaves the executor between two versions
-        register = self.context.evidence.register
+        register, budget = self.context.evidence.register, self.context.evidence.heap_budget
         tiles, offset, rate_factor = self.layout.tiles, None, self.context.view.rate_factor
         if updates:
-            offset = self.context.evidence.register_offset(
-                list(map_tiles(lambda tile: self.encode_offset_tile(tile, updates), tiles))
-            )
+            chunks = map_tiles(lambda tile: self.encode_offset_tile(tile, updates), tiles)
+            offset = register(budget.create_blob(chunks, is_long_lived=True))
         self._replace_used_executor()
         self.load_executor(step, offset, rate_factor)
+        budget.spill_excess()  # by now, the supervisor's answer has usually released the terms of earlier offsets
+        if self.layout.is_large:
+            release_free_memory()
         update_ids, offset_root = [update.update_id for update in updates], offset.root if offset else b""
         manifest = WeightsManifest(step, update_ids, offset_root, rate_factor, self.executor.arithmetic)
         self.weights = LocalWeights(step, register(encode_blob(manifest)), offset, rate_factor, updates)
@@ -367,7 +373,10 @@ class Trainer:
             self.executor = self._create_executor()
 
     def _clear_accumulator(self) -> None:
-        visit_tiles(lambda tile: self.accumulator[tile.start : tile.stop].fill(0), self.layout.tiles)
+        if self.layout.is_large:  # it then occupies no memory until the next weight gradient
+            self.accumulator = np.zeros(len(self.accumulator), self.accumulator.dtype)
+        else:
+            self.accumulator.fill(0)
 
     def _register_input(self, blob: Blob | None) -> Blob | None:
         return blob and self.context.evidence.register_chunks(cast(list[bytes], blob.chunks))

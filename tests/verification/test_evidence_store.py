@@ -223,6 +223,28 @@ def test_supervisor_releases_the_updates_before_a_sequence(tmp_path):
     assert swarm.verify(1, UpdateTask(101, swarm.other_update_id)).outcome == "passed"
 
 
+@pytest.mark.parametrize("is_large", [False, True])
+def test_open_check_keeps_the_terms_of_the_aggregators_own_contribution(request, tmp_path, is_large):
+    swarm = request.getfixturevalue("large_swarm") if is_large else Miniature(tmp_path)
+    trainer, store = swarm.trainers[1], swarm.trainers[1].context.evidence
+    store.advance(0, -1)
+    swarm.run_microbatch()
+    update = swarm.close_updates()[1]
+    update_id, root, expected = update.update_id, update.tiles.root, bytes(update.tiles.chunks[0])
+    del update
+    store.retain_aggregate(1, 0, [inputs := store.register(Blob([b"inputs"]))])
+    store.apply_retention(RetainEvidence([], 1, 0, inputs_roots=[inputs.root]))
+    trainer.rebase(0, 0)
+    for step in (1, 100):
+        store.advance(step, 0)
+        if is_large:
+            store.release_unchecked_tiles(trainer.layout, 0, [0])
+    asyncio.run(store.flush())
+    assert store.get(update_id) and store.get(root).chunks[0] == expected
+    apply_retention(swarm, [], 1)
+    assert store.get(root) is None
+
+
 def test_aggregate_is_kept_for_as_long_as_its_check_is_open(tmp_path):
     store = EvidenceStore(tmp_path)
     roots = [Blob([data]).root for data in (b"checked", b"unchecked")]

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from swarmpipe.config.types import Precision
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.model.stage import StageExecutor
-from swarmpipe.protocol.audit_messages import AuditAssignment, ScreenTask, UpdateTask, Verdict
+from swarmpipe.protocol.audit_messages import AuditAssignment, ScreenTask, TileTask, UpdateTask, Verdict
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.referee_messages import EvidencePart, FetchEvidence
@@ -165,6 +165,7 @@ class VerdictService:
         self._caches = [ExecutorCache(device)] * len(stages) if is_large else [ExecutorCache(device) for _ in stages]
         self._urgent_slots = asyncio.Semaphore(LARGE_STAGE_SLOT_COUNT if is_large else URGENT_SLOT_COUNT)
         self._routine_slots = asyncio.Semaphore(LARGE_STAGE_SLOT_COUNT if is_large else ROUTINE_SLOT_COUNT)
+        self._tile_slots = asyncio.Semaphore(URGENT_SLOT_COUNT) if is_large else None
         self._waiting_counts = {True: 0, False: 0}  # by is_urgent, so that routine tasks never displace disputes
         self._flag_lock = asyncio.Lock()
         self._flags: dict[int, Flag] = {}  # whose evidence is written but which may not be in the log yet
@@ -183,7 +184,7 @@ class VerdictService:
                 async with asyncio.timeout(MAX_QUEUE_SHARE * assignment.timeout_s):
                     # A signer that the supervisor knows must not be unknown here.
                     await self.changes.wait_until(lambda: self.state.entry_count >= assignment.entry_count)
-                    await stack.enter_async_context(self._urgent_slots if assignment.is_urgent else self._routine_slots)
+                    await stack.enter_async_context(self._select_slots(assignment))
             except TimeoutError:
                 return Verdict("deferred", reason="the referee is busy, or its log is behind")
             finally:
@@ -204,6 +205,12 @@ class VerdictService:
                 return EvidencePart(file.read(EVIDENCE_PART_BYTES), path.stat().st_size)
         except OSError as error:
             raise UnavailableError(f"the referee has no evidence against node {request.node_id}") from error
+
+    def _select_slots(self, assignment: AuditAssignment) -> asyncio.Semaphore:
+        """A check of a tile opens no step, so it need not wait for the minutes that a large stage's audit takes."""
+        if self._tile_slots and isinstance(assignment.task, TileTask):
+            return self._tile_slots
+        return self._urgent_slots if assignment.is_urgent else self._routine_slots
 
     async def _replay_task(self, assignment: AuditAssignment, deadline: float) -> tuple[Verdict, Flag | None]:
         """deadline includes the wait for a slot, since the supervisor attributes a late report to the referee."""

@@ -199,7 +199,7 @@ class EvidenceStore:
             for update_id, bundle in self._bundles.items()
             if bundle.step + (UPDATE_STEPS if bundle.sequence <= resolved_sequence else UNRESOLVED_STEPS) > step
         }
-        self._rounds.advance(step)
+        self._rounds.advance(step, resolved_sequence)
         for update_id, pin in list(self._pins.items()):
             if pin.unpinned_step == -1:  # it was unpinned after a restart, before this process knew the step
                 pin.unpinned_step = step

@@ -25,6 +25,7 @@ class RetainedAggregate:
     round_step: int
     tile_index: int
     blobs: list[Blob]  # its inputs first
+    updates: list[RetainedUpdate]  # they include those of this node's own contribution
 
 
 class RoundEvidence:
@@ -34,12 +35,14 @@ class RoundEvidence:
         self._updates: deque[RetainedUpdate] = deque(maxlen=max_item_count)
         self._aggregates: deque[RetainedAggregate] = deque(maxlen=max_item_count)
         self._pinned: list[RetainedAggregate] = []
+        self._resolved_sequence = -1
 
     def add_update(self, step: int, update: LocalUpdate) -> None:
         self._updates.append(RetainedUpdate(step, update.header.sequence, update.header_blob, update.tiles))
 
     def add_aggregate(self, step: int, round_step: int, tile_index: int, blobs: list[Blob]) -> None:
-        self._aggregates.append(RetainedAggregate(step, round_step, tile_index, blobs))
+        updates = [item for item in self._updates if item.sequence > self._resolved_sequence]
+        self._aggregates.append(RetainedAggregate(step, round_step, tile_index, blobs, updates))
 
     def pin_aggregates(self, inputs_roots: Collection[bytes]) -> None:
         """Keep these aggregates until a later call omits them, however long their checks take."""
@@ -47,14 +50,16 @@ class RoundEvidence:
         self._pinned = list({id(item): item for item in items if item.blobs[0].root in inputs_roots}.values())
 
     def list_partial_blobs(self) -> list[Blob]:
-        return [item.tiles for item in self._updates.copy() if item.resolved_step is not None]
+        updates = (*self._updates.copy(), *(update for item in self._pinned for update in item.updates))
+        return [item.tiles for item in updates if item.resolved_step is not None]
 
     def list_blobs(self) -> set[Blob]:
         """Return the complete blobs."""
         blobs = {blob for item in self._aggregates for blob in item.blobs}
         return blobs | {item.tiles for item in self._updates if item.resolved_step is None}
 
-    def advance(self, step: int) -> None:
+    def advance(self, step: int, resolved_sequence: int) -> None:
+        self._resolved_sequence = resolved_sequence
         for items in (self._updates, self._aggregates):
             while items and items[0].step + RETAINED_STEPS <= step:
                 items.popleft()

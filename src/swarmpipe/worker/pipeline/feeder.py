@@ -67,7 +67,7 @@ class Feeder:
         if not state.is_accepting:
             return
         if state.config.has_long_passes:  # a new lease then takes far less time than an old one adds to a step
-            self._leases = deque(item for item in self._leases if item[0].lease_step >= state.replica.saved_step)
+            self._leases = self._list_current_leases()
         while self._can_start():
             ticket, tokens = self._leases.popleft()
             if ticket.lease_step >= state.replica.saved_step - 1 and state.replica.will_be_fresh(ticket.lease_step):
@@ -109,11 +109,23 @@ class Feeder:
         rate = self.window_size / self._state.router.round_trip.value
         buffer_s = max(3 * replica.supervisor_round_trip_s, MIN_BUFFER_STEPS * replica.view.step_interval_s)
         target = min(64, 1 + math.ceil(rate * buffer_s))
-        return target - len(self._leases) if len(self._leases) <= 0.6 * target else 0
+        lease_count = len(self._list_current_leases())
+        return target - lease_count if lease_count <= 0.6 * target else 0
+
+    def _list_current_leases(self) -> deque[tuple[Ticket, bytes]]:
+        """A lease of an earlier step delays a cutoff or makes its gradient stale, so it serves only until its renewal.
+
+        Where a request takes much of a step, too many leases would be discarded.
+        """
+        replica = self._state.replica
+        is_slow = 3 * replica.supervisor_round_trip_s > MIN_BUFFER_STEPS * replica.view.step_interval_s
+        if is_slow and not self._state.config.has_long_passes:
+            return self._leases
+        return deque(item for item in self._leases if item[0].lease_step >= replica.saved_step)
 
     def _handle_leases(self, reply: Leases | UnavailableError) -> None:
         self._request_time = self._state.now
         if isinstance(reply, UnavailableError):
             self._request_time += RETRY_DELAY_S
-        else:
-            self._leases.extend(reply.batches)
+        elif reply.batches:
+            self._leases = self._list_current_leases() + deque(reply.batches)

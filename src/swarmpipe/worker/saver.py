@@ -9,6 +9,7 @@ import numpy as np
 from swarmpipe.compression.tiles import decode_tile
 from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.contributions import decode_contribution
+from swarmpipe.model.tile_threads import map_tiles
 from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.contact import COORDINATORS, Contact
 from swarmpipe.protocol.session_messages import (
@@ -176,7 +177,8 @@ class Saver:
     ) -> tuple[bytes, dict[int, float]]:
         """Return the candidate's tile roots, and the cosine of sampled tiles with this replica's contribution."""
         config, tiles = self.context.config, self.context.layout.tiles
-        tile_roots = b"".join(hash_weight_tile(view_bytes(self._compute_tile(result, update, tile))) for tile in tiles)
+        digests = map_tiles(lambda tile: hash_weight_tile(view_bytes(self._compute_tile(result, update, tile))), tiles)
+        tile_roots = b"".join(digests)
         agreements = {}
         for index, contribution in current.own_contributions.copy().items() if current and result.step else ():
             if payload := update.chunks[index]:

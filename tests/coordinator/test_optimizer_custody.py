@@ -3,6 +3,8 @@ from collections import Counter
 import msgspec
 import pytest
 
+from swarmpipe.coordinator.leader import decisions
+from swarmpipe.coordinator.leader.decisions import DRAIN_STEPS, MAX_DRAIN_STEPS
 from swarmpipe.optimization.state import get_state_size
 from swarmpipe.protocol.session_messages import StatesHeld
 from swarmpipe.runlog import entries
@@ -55,6 +57,24 @@ def test_tiles_move_to_a_joiner_and_away_from_a_draining_replica_with_their_stat
 def test_replica_that_is_about_to_move_hands_its_tiles_over(stage):
     stage.apply_entry(entries.NodesDraining([100], stage.state.step + 3))
     assert all(tile.aggregator_id != 100 for tile in save_continuous_step(stage).tiles)
+
+
+@pytest.mark.parametrize(("has_backups", "expected_step_count"), [(True, DRAIN_STEPS), (False, MAX_DRAIN_STEPS)])
+def test_move_waits_for_a_backup_but_not_forever(monkeypatch, has_backups, expected_step_count):
+    stage = ScriptedStage()
+    for member in () if has_backups else stage.members.values():
+        member.send_backup = lambda *_: None
+    stage.save_steps(2)
+    monkeypatch.setattr(decisions, "plan_moves", lambda loads: {100: 0})
+    monkeypatch.setattr(decisions, "confirm_moves", lambda loads, moves: moves)
+    leader = decisions.Leader(stage.state, dict.fromkeys([0, 1], stage.statuses[1]), 0.0)
+    start_step = stage.state.step
+    while not isinstance(entry := leader._propose_moves(stage.context.now, 1e9), entries.NodesMoved):
+        if entry:
+            stage.apply_entry(entry)
+        stage.save_steps()
+        assert stage.state.step - start_step <= MAX_DRAIN_STEPS
+    assert stage.state.step - start_step == expected_step_count
 
 
 def test_loss_of_the_latest_state_is_counted_as_a_rollback_and_of_all_copies_as_a_reset(stage):

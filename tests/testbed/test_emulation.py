@@ -67,6 +67,17 @@ def test_tiles_are_charged_at_the_emulated_size(scenario, key):
     )
 
 
+def test_end_stage_is_charged_at_the_size_of_the_emulated_end_stage(scenario):
+    real, emulated = scenario.create_run_config(), scenario.emulation.create_config(24)
+    link = EmulatedLink(LinkSettings("worker", 40, 200, 120), scenario)
+    link.set_stage(23)
+    sizes = [
+        get_tile_size(tile.row_count, tile.column_count, real.published_bits) for tile in create_layout(real, 23).tiles
+    ]
+    charged_size = sum(size + link.count_extra_bytes(Publish(b"", 0, b"\x01" * size)) for size in sizes)
+    assert charged_size == pytest.approx(get_quantized_size(create_layout(emulated, 23), real.published_bits), rel=0.01)
+
+
 def test_records_keep_their_size(scenario):
     message = Chunks([encode([b"tokens" * 100, None])])
     assert get_charged_size(scenario, REPLY, b"", message) == len(encode(message))

@@ -1,11 +1,15 @@
 """The scheduler against a simulated clock, then through real sockets."""
 
 import asyncio
+import random
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
 
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.testbed.simulation.scheduler import Scheduler as SimulationScheduler
+from swarmpipe.testbed.simulation.uplink import SharedUplink
 from swarmpipe.transport import scheduler as scheduler_module
 from swarmpipe.transport.frames import MESSAGE, FrameDecoder, Priority, encode_frame_header
 from swarmpipe.transport.scheduler import Outbox, Scheduler
@@ -101,6 +105,12 @@ def test_priorities_are_strict_but_fetches_and_bulk_get_a_share(monkeypatch, exp
     simulation.run_until(10)
     frame_s = 1_000_000 * 1.037 / RATE
     assert {name: at / frame_s for name, at in simulation.completions.items()} == pytest.approx(expected, abs=0.06)
+    clock, departures = SimulationScheduler(random.Random(0), 1.0), {}
+    uplink = SharedUplink(clock)
+    for name in list(expected)[1:]:  # the simulator's model does not charge CONTROL frames to the others
+        uplink.submit_frame(Priority[name], 1.0, partial(departures.__setitem__, name), None)
+    clock.run_until(10)
+    assert departures == pytest.approx({name: expected[name] - 1 for name in list(expected)[1:]}, abs=0.06)
 
 
 def test_stalled_stream_is_skipped_and_resumes_in_order(monkeypatch):

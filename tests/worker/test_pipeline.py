@@ -72,6 +72,18 @@ def test_first_stage_drops_a_lease_with_tokens_of_other_settings(tmp_path):
     assert ["tokens have size" in fields["reason"] for _, fields in network.events["hop_dropped"]] == [True]
 
 
+@pytest.mark.parametrize(("step_interval_s", "expected_is_renewed"), [(4.0, True), (1.0, False)])
+def test_leases_are_renewed_after_a_commit_unless_a_request_takes_long(tmp_path, step_interval_s, expected_is_renewed):
+    network = Network(tmp_path, [1, 1], 200, max_window_size=2)
+    first = network.nodes[100]
+    first.view = replace(first.view, step_interval_s=step_interval_s)
+    network.run_until(lambda: len(network.events["routed"]) >= 3)
+    first.saved_step = 1
+    network.run_until(timeout_s=5.0)
+    batch_ids = [fields["batch_id"] for node_id, fields in network.events["routed"] if node_id == 100]
+    assert len(batch_ids) > 10 and (batch_ids != list(range(len(batch_ids)))) == expected_is_renewed
+
+
 def test_window_bounds_the_open_microbatches(tmp_path):
     network, counts = Network(tmp_path, [1, 1], 20, max_window_size=3), set()
     network.run_until(lambda: counts.add(len(list_phases(network.nodes[100]))))

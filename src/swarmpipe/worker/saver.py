@@ -8,8 +8,8 @@ import numpy as np
 
 from swarmpipe.compression.tiles import decode_tile
 from swarmpipe.model.layout import Tile
-from swarmpipe.optimization.contributions import decode_contribution
 from swarmpipe.model.tile_threads import map_tiles
+from swarmpipe.optimization.contributions import decode_contribution
 from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.contact import COORDINATORS, Contact
 from swarmpipe.protocol.session_messages import (

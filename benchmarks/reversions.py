@@ -3,17 +3,22 @@
 python -m benchmarks.reversions --processes 4 [NAME ...]
 
 A seed counts only if it passes with the fix. --without-scripts skips the seeds with a scripted cheater, so that only
-faults and mutation can find it.
+faults and mutation can find it. With --scripts-only, a fault that is named after a strategy gets only its seeds.
 """
 
 import argparse
 import contextlib
 import dataclasses
 import functools
+import itertools
+import math
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from types import SimpleNamespace
 from unittest import mock
+
+import pytest
+from msgspec.structs import replace
 
 from swarmpipe.coordinator.audit.offenses import OffenseTracker
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
@@ -21,7 +26,9 @@ from swarmpipe.coordinator.audit.tasks import TaskTracker
 from swarmpipe.coordinator.leader.decisions import Leader
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
 from swarmpipe.coordinator.supervisor import aggregators, grants, holders
+from swarmpipe.coordinator.supervisor.duty_monitor import DutyMonitor
 from swarmpipe.coordinator.supervisor.grants import GrantTable
+from swarmpipe.coordinator.supervisor.path_monitor import PathMonitor
 from swarmpipe.coordinator.supervisor.round import Round
 from swarmpipe.ledger import accounting, escrow
 from swarmpipe.protocol import hop_rules, hosts
@@ -32,15 +39,19 @@ from swarmpipe.runlog import state
 from swarmpipe.runlog.batches import BatchTable
 from swarmpipe.runlog.optimizer_lineage import OptimizerLineage
 from swarmpipe.runtime.errors import ProtocolError
+from swarmpipe.testbed.cheaters.names import STRATEGIES
 from swarmpipe.testbed.simulation.log import ModelLog
 from swarmpipe.testbed.simulation.search import create_pool, try_simulation
 from swarmpipe.testbed.simulation.settings import SimulationSettings, list_strategies, sample_settings
 from swarmpipe.verification import aggregates
+from swarmpipe.verification.materials import ChunkFetcher
 from swarmpipe.verification.task_context import TaskContext
 from swarmpipe.verification.tolerances import get_severity
 from swarmpipe.worker import context
 from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.pipeline import hop_inputs, trainer
+from swarmpipe.worker.pipeline.rejections import Rejections
+from swarmpipe.worker.process import Worker
 
 # The owner, its attribute, and a replacement whose first argument is the original.
 Patch = tuple[object, str, Callable[..., object]]
@@ -116,6 +127,22 @@ async def store_blobs_locally(original, log, blobs):
     log.replica.archive.put_blobs(blobs)
 
 
+def expire_during_outage(original, tracker, entry, *arguments):
+    """The deadline then counts the time for which the referee delays an audit."""
+    return "deadline" if entry.was_delayed else original(tracker, entry, *arguments)
+
+
+def restart_sequences(original, worker, welcome):
+    if worker.replica is None:
+        worker._sequences = itertools.count()
+    original(worker, welcome)
+
+
+def branch_on_reason(original, tracker, entry, cause):
+    errors = {"screen_update": float("screen_update" in cause.verdict.reason)}
+    original(tracker, entry, cause._replace(verdict=replace(cause.verdict, errors=errors)))
+
+
 TILE_OFFENSES = ("withheld_tiles", "missed_aggregate", "missed_storage", "wasted_work")
 REVERSIONS: dict[str, list[Patch]] = {
     # The faults of 0.2.0
@@ -147,6 +174,19 @@ REVERSIONS: dict[str, list[Patch]] = {
     ],
     "power_cut_voids_credit": [(EvidenceStore, "_sync_records", do_nothing)],
     "no_state_backup": [(aggregators, "TileAssignment", assign_no_backup)],
+    "audit_expires_early": [(TaskTracker, "_advance_deadline", expire_during_outage)],
+    "restarted_worker_is_idle": [(Worker, "_start_replica", restart_sequences)],
+    "unanswered_screen": [(TaskTracker, "_check_screened_update", do_nothing)],
+    "branch_on_reason": [(TaskTracker, "_raise_alarm", branch_on_reason)],
+    # Damage and framing that the search found
+    "duplicate_forward": [(PathMonitor, "_attribute_forks", do_nothing)],
+    "oversized_repair": [
+        (Rejections, "take_false_receipts", lambda *arguments: []),
+        (Rejections, "list_refused_ids", lambda *arguments: []),
+    ],
+    "abort_and_reconnect": [(DutyMonitor, "record_session", do_nothing)],
+    "omit_contribution": [(DutyMonitor, "_add_party", lambda *arguments: math.inf)],
+    "slow_evidence": [(ChunkFetcher, "measure_delay_s", lambda *arguments: 0.0)],
     # The mechanisms of the five promises
     "storage_proof": [(holders, "is_proof_valid", lambda *arguments: True)],
     "record_majority": [(ReplicatedLog, "_replicate_blobs", store_blobs_locally)],
@@ -157,34 +197,72 @@ REVERSIONS: dict[str, list[Patch]] = {
     "flags_are_committed": [(Leader, "_propose_flags", do_nothing)],
     "fencing": [(ModelLog, "append_entry", append_without_fencing)],
 }
+# In a seed, the audits of new keys catch these two cheats first. Their reversions must fail a test instead.
+REVERSION_TESTS = {
+    "unanswered_screen": "tests/verification/test_scheduler.py::"
+    "test_unanswered_screen_checks_the_screened_update_and_a_reconnect_does_not_end_that",
+    "branch_on_reason": "tests/verification/test_scheduler.py::test_reason_text_does_not_select_what_an_alarm_disputes",
+}
+# The faults of 0.2.0 that are outside the simulated protocol.
+REGRESSION_TESTS = {
+    "swallowed_exception": "tests/transport/test_calls.py::test_internal_error_of_a_handler_ends_its_process",
+    "learning_rate": "tests/coordinator/test_lifecycle.py::test_implausible_learning_rate_needs_a_confirmation",
+    "hop_prices": "tests/ledger/test_accounting.py::test_price_follows_the_arithmetic_of_a_stage",
+    "restore": "tests/ledger/test_export.py::test_restore_changes_no_closed_period_and_never_pays_twice",
+    "traffic_cap": "tests/cli/test_volunteer_journey.py::"
+    "test_volunteer_over_its_traffic_cap_still_answers_its_open_audits",
+}
 
 
 def bind_original(replacement: Callable[..., object], original: object) -> Callable[..., object]:
     return lambda *arguments: replacement(original, *arguments)
 
 
-def find_failure(name: str, settings: SimulationSettings) -> str:
-    """Return the failure that the reversion causes with settings, or ""."""
+@contextlib.contextmanager
+def revert_fix(name: str) -> Iterator[None]:
     with contextlib.ExitStack() as stack:
         for owner, attribute, replacement in REVERSIONS[name]:
             patched = bind_original(replacement, getattr(owner, attribute))
             stack.enter_context(mock.patch.object(owner, attribute, patched))
+        yield
+
+
+def is_found_by_test(name: str) -> bool:
+    with revert_fix(name):
+        return pytest.main(["-p", "no:terminal", REVERSION_TESTS[name]]) == pytest.ExitCode.TESTS_FAILED
+
+
+def find_failure(name: str, settings: SimulationSettings) -> str:
+    """Return the failure that the reversion causes with settings, or ""."""
+    with revert_fix(name):
         outcome = try_simulation(settings)
     return outcome if isinstance(outcome, str) and not isinstance(try_simulation(settings), str) else ""
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("names", nargs="*", default=list(REVERSIONS))
+    parser.add_argument("names", nargs="*", default=[*REVERSIONS, *REGRESSION_TESTS])
     parser.add_argument("--count", type=int, default=2000, help="the most seeds for one fault")
     parser.add_argument("--processes", type=int, default=2)
     parser.add_argument("--without-scripts", action="store_true")
+    parser.add_argument("--scripts-only", action="store_true")
     arguments = parser.parse_args()
-    candidates = list(map(sample_settings, range(arguments.count)))
+    all_candidates = list(map(sample_settings, range(arguments.count)))
     if arguments.without_scripts:
-        candidates = [item for item in candidates if all(name.startswith("mutate_") for name in list_strategies(item))]
+        all_candidates = [
+            item for item in all_candidates if all(name.startswith("mutate_") for name in list_strategies(item))
+        ]
     missed_count = 0
     for name in arguments.names:
+        if name in REGRESSION_TESTS:
+            print(f"{name}: not simulated; see {REGRESSION_TESTS[name]}")
+            continue
+        if name in REVERSION_TESTS:
+            missed_count += not (is_found := is_found_by_test(name))
+            print(f"{name}: {'found' if is_found else 'not found'} by {REVERSION_TESTS[name]}", flush=True)
+            continue
+        is_scripted = name in STRATEGIES and arguments.scripts_only
+        candidates = [item for item in all_candidates if not is_scripted or name in list_strategies(item)]
         with create_pool(arguments.processes) as pool:
             failures = enumerate(pool.imap(functools.partial(find_failure, name), candidates))
             index, failure = next((item for item in failures if item[1]), (-1, ""))

@@ -8,7 +8,11 @@ import random
 import statistics
 from collections import defaultdict
 
+import msgspec
 from swarm_runs import Run, assign_stage, create_parser, print_table, run_scenario
+
+from swarmpipe.testbed.plan import create_plan
+from swarmpipe.testbed.scenario import Scenario
 
 STAGE_COUNT = 4
 WARMUP_S = 30
@@ -39,6 +43,12 @@ def create_scenario(settings: dict, seed: int) -> dict:
     }
 
 
+def describe_budget(run: Run) -> str:
+    verdicts = [event for event in run.lab_events["audit_verdict"] if event["task"] == "UpdateTask"]
+    saved_count = sum(len(update.batch_ids) for _, _, update, _ in run.saved_updates)
+    return f"{sum(event['hop_count'] for event in verdicts) / saved_count:.1%} of the hops replayed"
+
+
 def describe_false_alarms(run: Run) -> str:
     events = run.lab_events["scores"]
     scored = [int(key) for event in events for key in event["paths"] if int(key) not in run.cheater_ids]
@@ -57,17 +67,15 @@ def main() -> None:
             directory = arguments.output_directory / f"{name.replace(' ', '-')}-{seed}"
             scenario = create_scenario(settings | {"screening": not arguments.no_screens}, seed)
             run = run_scenario(directory, scenario, is_simulated=True)
-            fraction = run.report["audit_compute_fraction"]
-            print(f"{name}, {seed=}: {fraction=:.3f}, {describe_false_alarms(run)}, {run.describe_safety()}")
-            probabilities = [cheater["probability"] for cheater in scenario["cheaters"]]
-            for cheater, outcome, probability in zip(
-                run.report["cheaters"], run.list_outcomes(), probabilities, strict=True
-            ):
-                if outcome.operation_count:
+            print(f"{name}, {seed=}: {describe_budget(run)}, {describe_false_alarms(run)}, {run.describe_safety()}")
+            nodes, first_ids = create_plan(msgspec.convert(scenario, Scenario)).nodes, {}
+            for cheater in sorted(run.report["cheaters"], key=lambda cheater: cheater["node_id"]):
+                first_ids.setdefault(cheater["name"], cheater["node_id"])  # a flagged one may return under a new key
+            for cheater, outcome in zip(run.report["cheaters"], run.list_outcomes(), strict=True):
+                if outcome.operation_count and first_ids[cheater["name"]] == cheater["node_id"]:
                     end_s = run.report["duration_s"] if cheater["flagged_s"] is None else cheater["flagged_s"]
                     trial = outcome.delay_s is not None, end_s - cheater["first_cheat_s"], outcome.operation_count
-                    groups[f"{outcome.strategy}, {probability:.0%}", name].append(trial)
-                    groups["all", name].append(trial)
+                    groups[f"{outcome.strategy}, {nodes[cheater['name']].cheat.probability:.0%}", name].append(trial)
     rows = []
     for (strategy, name), trials in sorted(groups.items()):
         flags, delays, counts = zip(*trials, strict=True)

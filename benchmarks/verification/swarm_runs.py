@@ -104,7 +104,8 @@ class Run:
 
     def _summarize_cheater(self, cheater: dict) -> CheaterOutcome:
         events, node_id = self.read_worker_events(cheater["name"]), cheater["node_id"]
-        cheats, own_stage = events["cheated"], self.state.nodes[node_id].stage_index
+        cheats = [cheat for cheat in events["cheated"] if cheat["node_id"] == node_id]
+        own_stage = self.state.nodes[node_id].stage_index
         batch_ids = {cheat["batch_id"] for cheat in cheats if "batch_id" in cheat}
         sequences = {cheat["sequence"] for cheat in cheats if "sequence" in cheat}
         saved = set()

@@ -2,17 +2,19 @@
 
 import re
 from collections import Counter
+from pathlib import Path
 
 import pytest
 
-from benchmarks.reversions import REVERSIONS, find_failure
+from benchmarks.reversions import REGRESSION_TESTS, REVERSION_TESTS, REVERSIONS, find_failure
 from swarmpipe.testbed.scenario import CheaterGroup, Scenario, SwarmTable
 from swarmpipe.testbed.simulation.faults import PHASES
 from swarmpipe.testbed.simulation.run import Simulation
 from swarmpipe.testbed.simulation.search import create_pool, try_simulation
 from swarmpipe.testbed.simulation.settings import MINIMAL_MODEL, SimulationSettings, list_strategies, sample_settings
 
-SEED_COUNT = 10
+SEED_COUNT = 120
+SEEDS_PER_TEST = 20
 
 
 def create_settings(seed, duration_s=10.0, cheaters=(), **options):
@@ -30,12 +32,11 @@ def pool():
         yield pool
 
 
-@pytest.fixture(scope="module")
-def outcomes(pool):
-    return pool.map(try_simulation, map(sample_settings, range(SEED_COUNT)), chunksize=1)
-
-
-def test_promises_and_rules_hold_and_training_recovers(outcomes):
+@pytest.mark.parametrize("first_seed", range(0, SEED_COUNT, SEEDS_PER_TEST))
+def test_promises_and_rules_hold_and_training_recovers(pool, first_seed):
+    outcomes = pool.map(
+        try_simulation, map(sample_settings, range(first_seed, first_seed + SEEDS_PER_TEST)), chunksize=1
+    )
     assert [outcome for outcome in outcomes if isinstance(outcome, str)] == []
     assert all(outcome.counts["checked"]["saved hops"] for outcome in outcomes)
     assert any(outcome.counts["faults"] for outcome in outcomes)
@@ -43,19 +44,19 @@ def test_promises_and_rules_hold_and_training_recovers(outcomes):
 
 
 def test_promises_hold_under_every_fault_action_and_at_most_phases(pool, tmp_path):
-    candidates = [create_settings(seed, 100.0, fault_interval_s=2.0) for seed in range(6)]
+    candidates = [create_settings(seed, 100.0, fault_interval_s=2.0) for seed in range(8)]
     outcomes = pool.map(try_simulation, candidates, chunksize=1)
     assert [outcome for outcome in outcomes if isinstance(outcome, str)] == []
     faults = sum((Counter(outcome.counts["faults"]) for outcome in outcomes), Counter())
     assert Simulation(candidates[0], tmp_path).faults.actions.keys() <= faults.keys()
-    assert len(faults.keys() & PHASES) >= len(PHASES) - 4  # two phases need a flag, and two are rare
+    assert len(faults.keys() & PHASES) >= len(PHASES) - 2  # those of a flag
 
 
-def test_seed_determines_the_log_in_another_process(outcomes):
-    with create_pool(1) as pool:
-        repeated = pool.apply(try_simulation, (sample_settings(SEED_COUNT - 1),))
-    assert repeated.log_digest == outcomes[-1].log_digest
-    assert len({outcome.log_digest for outcome in outcomes}) == SEED_COUNT
+def test_seed_determines_the_log_in_another_process(pool):
+    outcomes = pool.map(try_simulation, map(sample_settings, (8, 9)))
+    with create_pool(1) as other_pool:
+        repeated = other_pool.apply(try_simulation, (sample_settings(9),))
+    assert repeated.log_digest == outcomes[1].log_digest != outcomes[0].log_digest
 
 
 @pytest.mark.parametrize(
@@ -94,3 +95,6 @@ def test_simulation_finds_a_planted_bug(pool, name):
 
 def test_every_reversion_names_code_that_exists():
     assert all(hasattr(owner, attribute) for patches in REVERSIONS.values() for owner, attribute, _ in patches)
+    for test_id in (REVERSION_TESTS | REGRESSION_TESTS).values():
+        path, _, name = test_id.partition("::")
+        assert f"def {name}(" in (Path(__file__).parents[2] / path).read_text()

@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 from typing import cast
 
 from swarmpipe.coordinator.audit.transitions import Kind, State
-from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
 from swarmpipe.protocol.audit_messages import Task, TileTask
 from swarmpipe.protocol.work import AggregateStatement
 from swarmpipe.runlog.entries import AuditSample
@@ -65,6 +65,13 @@ class OpenTask:
 def derive_seed(stage: StageContext, identity: bytes) -> bytes:
     """Every task of an update has its id as identity, so that its holder may release the tiles that none reads."""
     return stage.secret.derive("seed", identity)
+
+
+def describe_update(stage: StageContext, update: SubmittedUpdate) -> AuditSample:
+    header, step = update.header, stage.state.step
+    return AuditSample(
+        update.node_id, header.sequence, update.update_id, len(header.batch_ids), step, header.dependencies
+    )
 
 
 def create_task(

@@ -7,11 +7,12 @@ from collections import defaultdict, deque
 from collections.abc import Collection
 
 from swarmpipe.coordinator.audit import policy
-from swarmpipe.coordinator.audit.open_task import OpenTask, create_task
+from swarmpipe.coordinator.audit.open_task import OpenTask, create_task, describe_update
 from swarmpipe.coordinator.audit.outcomes import UnsavedOutcomes
 from swarmpipe.coordinator.audit.reputation import NodeStates
 from swarmpipe.coordinator.audit.sampling import Sampler
 from swarmpipe.coordinator.audit.tasks import TaskTracker
+from swarmpipe.coordinator.audit.unsubmitted import SubmissionHistory
 from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
 from swarmpipe.ledger.balance import OpenAudit
 from swarmpipe.protocol.audit_messages import (
@@ -25,7 +26,7 @@ from swarmpipe.protocol.audit_messages import (
 )
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import REFEREE_ID, Role
-from swarmpipe.protocol.encoding import encode_blob, unpack_ids
+from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.peer_messages import Message
 from swarmpipe.protocol.referee_messages import (
     PathLoss,
@@ -36,7 +37,7 @@ from swarmpipe.protocol.referee_messages import (
     ScoreUpdates,
 )
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.protocol.work import AggregateStatement, Receipt, Ticket, UpdateHeader
+from swarmpipe.protocol.work import AggregateStatement, Receipt, Ticket
 from swarmpipe.runlog.entries import AuditMismatch, AuditOutcomes, AuditSample, StageRecord
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 
@@ -53,10 +54,8 @@ RELEASE_VALUE_COUNT = 1 << 19  # activation values submitted by a node between t
 MIN_AGREEMENT = 0.0
 MAX_TILE_ALARMS_PER_STEP = 2
 RECEIPT_SAMPLES_PER_STEP = 4
-MAX_WAITING_RECEIPTS = 64
 SCORED_UPDATE_COUNT = 32  # offered each step; the referee takes only the latest offer when it scores
 MAX_LOSS_SAMPLES = 8192
-SUBMISSION_HISTORY_STEPS = 64
 
 
 class AuditScheduler:
@@ -70,7 +69,6 @@ class AuditScheduler:
         self._unsaved = UnsavedOutcomes()
         self.sampler = Sampler(stage, self._node_states, self._unsaved)
         self._tracker = TaskTracker(stage, self._node_states, self._unsaved)
-        self._start_step = stage.state.step
         self._admitted: dict[int, list[SubmittedUpdate]] = {}
         self._round_id = b""
         self._aggregates: dict[int, Signed] = {}
@@ -82,9 +80,7 @@ class AuditScheduler:
         self._hold_count = 0
         self._tile_alarm_count = 0
         self._receipt_sample_count = 0
-        self._waiting_receipts: deque[tuple[int, ReceiptTask]] = deque(maxlen=MAX_WAITING_RECEIPTS)  # (due step, task)
-        self._submitted: deque[list[SubmittedUpdate]] = deque([[]], maxlen=stage.config.max_staleness + 3)  # by step
-        self._submitted_ids: deque[set[bytes]] = deque([set()], maxlen=SUBMISSION_HISTORY_STEPS)
+        self._submissions = SubmissionHistory(stage)
         self._screen_interval: float = stage.config.screen_interval_hops
         self._losses: deque[PathLoss] = deque(maxlen=MAX_LOSS_SAMPLES)
         self._follow_ledger()
@@ -94,7 +90,7 @@ class AuditScheduler:
             case AuditReport():
                 self._handle_report(sender_id, message)
             case SampledReceipt():
-                self._waiting_receipts.append((self._stage.state.step + 1, message.task))
+                self._submissions.add_receipt(message.task)
             case RiskScores():
                 self._node_states.alarmed_ids = set(message.scores)
 
@@ -115,8 +111,7 @@ class AuditScheduler:
         sampled_id = self._find_sampled_id(update.node_id, header.sequence)
         if sampled_id not in (None, b"", update.update_id):  # it would inherit the pass
             raise ProtocolError(f"node {update.node_id} submitted two updates with sequence={header.sequence}")
-        self._submitted[-1].append(update)
-        self._submitted_ids[-1].add(update.update_id)
+        self._submissions.add_update(update)
         update.is_mismatched = self.has_mismatch(update)
         node_state.latest_sequence = max(node_state.latest_sequence, header.sequence)
         if sampled_id is not None:
@@ -128,7 +123,7 @@ class AuditScheduler:
         if is_void or self.sampler.is_cleared(update.update_id, clearance):
             return False
         if self.sampler.sample_update(update):
-            self._unsaved.samples[update.node_id, header.sequence] = sample = self._describe_update(update)
+            self._unsaved.samples[update.node_id, header.sequence] = sample = describe_update(stage, update)
             self._tracker.open_task(self._create_audit(sample))
             return True
         node_state.clearances[update.update_id] = self.sampler.create_clearance(update.update_id)
@@ -190,11 +185,10 @@ class AuditScheduler:
         if stage.layout.is_large:  # its replicas now release the tiles that a late alarm would check
             self._aggregates.clear()
         self._hold_count = self._tile_alarm_count = self._receipt_sample_count = 0
-        self._check_unsubmitted_receipts()
-        hop_rate = sum(len(update.header.batch_ids) for update in self._submitted[-1]) / stage.state.step_interval_s
+        for entry in self._submissions.iterate_receipt_checks():
+            self._open_if_capacity(entry)
+        hop_rate = self._submissions.end_step() / stage.state.step_interval_s
         self._screen_interval = max(stage.config.screen_interval_hops, hop_rate / MAX_RANDOM_SCREENS_PER_S)
-        self._submitted.append([])
-        self._submitted_ids.append(set())
         stage.send(REFEREE_ID, RetainSteps(stage.stage_index, self._tracker.list_audited_steps()))
         self._send_scoring_samples()
 
@@ -278,7 +272,8 @@ class AuditScheduler:
             self._update_exclusions()
         if verdict.outcome == "passed":
             self._sample_neighbours(verdict.neighbour_tasks)
-            self._check_unsubmitted_updates(entry.holder_id, verdict.offset_headers)
+            if check := self._submissions.create_offset_check(entry.holder_id, verdict.offset_headers):
+                self._open_if_capacity(check)
 
     def _validate_report(self, entry: OpenTask, sender_id: int, report: AuditReport) -> None:
         verdict, nodes = report.verdict, self._stage.state.nodes
@@ -310,11 +305,6 @@ class AuditScheduler:
             return audit.sample.update_id
         known = balance.early_results.get(sequence) or self._unsaved.results.get(key) or self._unsaved.samples.get(key)
         return known.update_id if known else None
-
-    def _describe_update(self, update: SubmittedUpdate) -> AuditSample:
-        header, step = update.header, self._stage.state.step
-        hop_count = len(header.batch_ids)
-        return AuditSample(update.node_id, header.sequence, update.update_id, hop_count, step, header.dependencies)
 
     def _create_audit(self, sample: AuditSample) -> OpenTask:
         task = UpdateTask(sample.node_id, sample.update_id)
@@ -354,7 +344,7 @@ class AuditScheduler:
         tiles_root, step = header.tiles_root if is_at_cutoff else b"", max(0, stage.state.step)
         task = ScreenTask(update.node_id, update.update_id, header.hops_root, hop_count, hop_index, tiles_root, step)
         identity = update.update_id + tiles_root
-        entry = create_task(stage, "screen", task, identity, [update.node_id], self._describe_update(update))
+        entry = create_task(stage, "screen", task, identity, [update.node_id], describe_update(stage, update))
         entry.first_sequence = header.sequence
         if is_at_cutoff:
             self._screen_ids.add(entry.task_id)
@@ -380,41 +370,6 @@ class AuditScheduler:
                 with contextlib.suppress(ProtocolError):  # a screener copies it from its subject, and lacks the key
                     task.receipt.verify(Receipt, node.public_key)
                     self._stage.send(REFEREE_ID, SampledReceipt(node.stage_index, task))
-
-    def _check_unsubmitted_receipts(self) -> None:
-        """Check sampled passes that their signer has put in no update, since no sample would ever cover them."""
-        stage, waiting = self._stage, self._waiting_receipts
-        while waiting and waiting[0][0] <= stage.state.step:
-            _, task = waiting.popleft()
-            receipt, oldest_step = task.receipt.read(Receipt), stage.state.step - stage.config.max_staleness - 1
-            updates = (update for updates in self._submitted for update in updates if update.node_id == task.node_id)
-            is_retained = receipt.weights_step >= max(self._start_step + 1, oldest_step)
-            if is_retained and not any(receipt.batch_id in update.header.batch_ids for update in updates):
-                entry = create_task(stage, "spot_check", task, task.receipt.signature, [task.node_id])
-                entry.blame_until_step = entry.opened_step + 1
-                self._open_if_capacity(entry)
-
-    def _check_unsubmitted_updates(self, node_id: int, signed_headers: list[Signed]) -> None:
-        """Replay an update of an audited offset that was not submitted here, since no sample could have covered it."""
-        stage = self._stage
-        first_step = max(self._start_step + 1, stage.state.step + 2 - SUBMISSION_HISTORY_STEPS)
-        for signed in signed_headers:
-            update_id = encode_blob(signed).root
-            if any(update_id in update_ids for update_ids in reversed(self._submitted_ids)):
-                continue
-            with contextlib.suppress(ProtocolError):
-                header = signed.verify(UpdateHeader, stage.state.nodes[node_id].public_key)
-                if header.version >= first_step and (signed.signer_id, header.stage_index) == (
-                    node_id,
-                    stage.stage_index,
-                ):
-                    self._submitted_ids[-1].add(update_id)
-                    sample = self._describe_update(SubmittedUpdate(node_id, update_id, header))
-                    entry = create_task(
-                        stage, "spot_check", UpdateTask(node_id, update_id), update_id, [node_id], sample
-                    )
-                    entry.is_unsubmitted = True
-                    return self._open_if_capacity(entry)
 
     def _send_scoring_samples(self) -> None:
         stage = self._stage

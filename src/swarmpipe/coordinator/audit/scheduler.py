@@ -3,7 +3,7 @@
 import contextlib
 import math
 import statistics
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Collection
 
 from swarmpipe.coordinator.audit import policy
@@ -78,7 +78,7 @@ class AuditScheduler:
         self._hold_deadline_s = 0.0
         self._settlement_deadline_s = math.inf  # of the checks that hold no credit
         self._hold_count = 0
-        self._tile_alarm_count = 0
+        self._tile_alarm_counts: Counter[bool] = Counter()  # by whether the tile is a block's
         self._receipt_sample_count = 0
         self._submissions = SubmissionHistory(stage)
         self._screen_interval: float = stage.config.screen_interval_hops
@@ -168,11 +168,14 @@ class AuditScheduler:
             cosines.append(agreements[tile_index])
             is_decidable = len(cosines) == min(3, len(self._admitted))
             is_suspect = is_decidable and statistics.median(cosines) <= MIN_AGREEMENT
-            if is_suspect and self._tile_alarm_count < MAX_TILE_ALARMS_PER_STEP:
-                self._tile_alarm_count += 1
-                self._tracker.open_alarm(
-                    self._create_tile_check(self._aggregates[tile_index]), reporter_id=0, is_refutable=False
-                )
+            is_block = self._stage.layout.tiles[tile_index].kind == "block"
+            if is_suspect and self._tile_alarm_counts[is_block] < MAX_TILE_ALARMS_PER_STEP:
+                self._tile_alarm_counts[is_block] += 1
+                check = self._create_tile_check(self._aggregates[tile_index])
+                if is_block:
+                    self._tracker.open_alarm(check, reporter_id=0, is_refutable=False)
+                else:  # Adam's honest steps also disagree at times, so this check does not hold the save
+                    self._open_if_capacity(check)
 
     def on_loss(self, ticket: Ticket, path: bytes, loss: float, probe_index: int | None) -> None:
         self._losses.append(PathLoss(ticket.lease_step, path, loss, probe_index))
@@ -184,7 +187,8 @@ class AuditScheduler:
         self._screen_ids.clear()
         if stage.layout.is_large:  # its replicas now release the tiles that a late alarm would check
             self._aggregates.clear()
-        self._hold_count = self._tile_alarm_count = self._receipt_sample_count = 0
+        self._hold_count = self._receipt_sample_count = 0
+        self._tile_alarm_counts.clear()
         for entry in self._submissions.iterate_receipt_checks():
             self._open_if_capacity(entry)
         hop_rate = self._submissions.end_step() / stage.state.step_interval_s

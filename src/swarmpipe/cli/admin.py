@@ -86,19 +86,16 @@ def add_commands(subparsers: Subparsers) -> None:
     parser.add_argument("--output-directory", metavar="DIR", type=Path, required=True)
     parser.set_defaults(run=run_replace_coordinator)
 
-    parser = add_command(commands, "add-supervisor", "create the directory of a process that supervises some stages")
-    parser.add_argument("coordinator", metavar="COORDINATOR", type=Path, help="the directory of any coordinator")
-    parser.add_argument("--index", metavar="N", type=parse_index, required=True, help="a used one replaces that host")
-    parser.add_argument("--address", metavar="HOST:PORT", required=True, help="at which volunteers reach it")
-    parser.add_argument("--output-directory", metavar="DIR", type=Path, required=True)
-    parser.set_defaults(run=run_add_supervisor)
-
-    parser = add_command(commands, "add-referee", "create the directory for a further referee, or replace a lost one")
-    parser.add_argument("coordinator", metavar="COORDINATOR", type=Path, help="the directory of any coordinator")
-    parser.add_argument("--index", metavar="N", type=parse_index, required=True, help="an unused one, or the lost one")
-    parser.add_argument("--address", metavar="HOST:PORT", required=True, help="as volunteers reach it")
-    parser.add_argument("--output-directory", metavar="DIR", type=Path, required=True)
-    parser.set_defaults(run=run_add_referee)
+    for name, summary, run in [
+        ("add-supervisor", "create the directory of a process that supervises some stages", run_add_supervisor),
+        ("add-referee", "create the directory of a further referee", run_add_referee),
+    ]:
+        parser = add_command(commands, name, summary)
+        parser.add_argument("coordinator", metavar="COORDINATOR", type=Path, help="the directory of any coordinator")
+        parser.add_argument("--index", metavar="N", type=parse_index, required=True, help="a used one replaces it")
+        parser.add_argument("--address", metavar="HOST:PORT", required=True, help="at which volunteers reach it")
+        parser.add_argument("--output-directory", metavar="DIR", type=Path, required=True)
+        parser.set_defaults(run=run)
 
 
 def run_pause(arguments: argparse.Namespace) -> None:

@@ -55,8 +55,7 @@ class Pipeline:
         self._timer_time = math.inf
         self._is_stopped = False
         self._idle_lock, self._changes = asyncio.Lock(), Notifier()
-        if context.config.has_long_passes:
-            context.use_idle_time = self.use_idle_time
+        context.use_idle_time = lambda: self.use_idle_time() if self.state.has_long_passes else contextlib.nullcontext()
 
     def handle_message(self, connection: Connection, message: Message, request: object = None) -> None:
         peer = connection.peer
@@ -153,6 +152,7 @@ class Pipeline:
         self.apply_effects(self.machine.complete(call, result, time.monotonic()))
 
     def _submit_job(self, job: RunJob) -> None:
+        self.trainer.slice_count = self.state.slice_count
         hop = job.open_hop.hop if job.open_hop else None
         run = partial(self.trainer.run_job, job.kind, hop, job.segment_index, job.chunks)
         kind = "backward" if job.kind in ("recompute", "accumulate") else job.kind
@@ -162,7 +162,7 @@ class Pipeline:
 
     def _has_partial_gradient(self) -> bool:
         """The scheduler needs a result only when a hop's last slice has freed its buffer."""
-        return bool(self.trainer.deferred_job_count % max(1, self.context.config.weight_gradient_slice_count))
+        return bool(self.trainer.deferred_job_count % max(1, self.state.slice_count))
 
     def _complete_job(self, job: RunJob, output: JobOutput | Exception, times: JobTimes) -> None:
         result: JobResult | Exception

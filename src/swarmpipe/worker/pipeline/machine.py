@@ -78,6 +78,7 @@ class PipelineMachine:
         state.now = now
         state.router.recover_successors(now, state.replica.view.step_interval_s)
         state.statistics.sample_utilization(now, state.upload_s)
+        state.classify_passes()
         self.hops.forget_stale_batches()
         refused_ids = self._rejections.list_refused_ids(state.replica.saved_step)
         permits = list(filter(None, map(self.hops.predecessor_permits.get, refused_ids)))

@@ -61,17 +61,10 @@ class Router:
     Those two are the successor's own word. Observed losses and round trips bound what a false report can attract.
     """
 
-    def __init__(
-        self,
-        generator: random.Random,
-        initial_latency_s: float,
-        initial_round_trip_s: float,
-        is_load_queried: bool = False,
-    ) -> None:
+    def __init__(self, generator: random.Random, initial_latency_s: float, initial_round_trip_s: float) -> None:
         self.successors: dict[int, Successor] = {}
         self.round_trip = MovingAverage(initial_round_trip_s)  # from sending an activation to its gradient
         self._random = generator
-        self._is_load_queried = is_load_queried
         self._initial_latency_s = initial_latency_s
         self._recovery_time: float | None = None
         self._former_success_rates: dict[int, float] = {}  # by node id, until they have recovered
@@ -115,7 +108,7 @@ class Router:
             delay_s = successor.wait_s + pass_count * pass_s + successor.is_queried * typical_service_s
             return delay_s * self._get_penalty(successor)
 
-        if self._is_load_queried:
+        if queried:
             return min([item for item in candidates if item in queried] or candidates, key=estimate_delay)
 
         def estimate_load(successor: Successor) -> float:

@@ -31,10 +31,9 @@ class Scheduler:
         self.on_result: JobListener = lambda *_: None
         self.has_other_job = False  # such as an audit's replay, which runs or waits for idle time
         self._state = state
-        self._config = config = state.config
+        self._config = state.config
         self._hops: dict[OpenHop, None] = {}  # those with a pass to run or to continue
         self._job_count = 0  # of passes, which interrupt an accumulation after its current slice
-        self._max_job_count = 1 if config.has_long_passes else MAX_SHORT_JOB_COUNT
         self._deferred_job_count = 0  # of weight gradients
         self._is_accumulating = False
         self._compute_time = self._uplink_time = 0.0  # when the admitted hops would end, if served without a gap
@@ -78,19 +77,21 @@ class Scheduler:
             else:
                 recomputed_count = count if open_hop.is_kept else open_hop.recomputed_count
                 pass_count += 2 - (recomputed_count + len(open_hop.backward.outputs)) / count
-        pass_count += 0.5 * self._deferred_job_count / max(1, self._config.weight_gradient_slice_count)
+        pass_count += 0.5 * self._deferred_job_count / max(1, self._state.slice_count)
         uplink_s = self._uplink_time - self._state.now - self._state.upload_s / MAX_UPLINK_SHARE
         reserved_s = max(0.0, self._compute_time - self._state.now) + max(0.0, uplink_s)
         return pass_count * self._state.statistics.compute_s / 4 + reserved_s
 
     def start_jobs(self) -> None:
-        while self._job_count < self._max_job_count and self._start_next_job():
+        max_job_count = 1 if self._state.has_long_passes else MAX_SHORT_JOB_COUNT
+        while self._job_count < max_job_count and self._start_next_job():
             pass
         self._state.statistics.set_busy(
             self._state.now, self.has_other_job or self._is_accumulating or self._job_count > 0
         )
 
     def _start_next_job(self) -> bool:
+        holds_passes = self._config.holds_passes or self._state.has_long_passes
         candidates = filter(None, map(self._find_candidate, self._hops))
         for candidate in sorted(candidates, key=lambda candidate: candidate[:2]):
             open_hop = candidate.open_hop
@@ -98,7 +99,7 @@ class Scheduler:
                 if candidate.kind == "forward":
                     if self._count_forward_passes() >= MAX_FORWARD_PASS_COUNT:
                         continue
-                elif self._count_buffers() >= self._config.max_open_pass_count and self._config.holds_passes:
+                elif self._count_buffers() >= self._config.max_open_pass_count and holds_passes:
                     if self._deferred_job_count:
                         return self._start_accumulation()
                     if candidate.urgency != CRITICAL or not self._evict_early_pass():
@@ -137,7 +138,7 @@ class Scheduler:
         return sum(item.phase is Phase.FORWARD and bool(item.forward.outputs) for item in self._hops)
 
     def _count_buffers(self) -> int:
-        deferred_count = math.ceil(self._deferred_job_count / max(1, self._config.weight_gradient_slice_count))
+        deferred_count = math.ceil(self._deferred_job_count / max(1, self._state.slice_count))
         return deferred_count + sum(item.phase is not Phase.FORWARD and self._has_begun(item) for item in self._hops)
 
     def _evict_early_pass(self) -> bool:
@@ -178,4 +179,4 @@ class Scheduler:
     def _finish_accumulation(self, result: JobResult | Exception) -> None:
         assert isinstance(result, JobResult), f"a weight gradient failed: {result!r}"
         self._is_accumulating, self._deferred_job_count = False, result.deferred_job_count
-        self._state.statistics.accumulate_time.add(result.run_s * self._config.weight_gradient_slice_count)
+        self._state.statistics.accumulate_time.add(result.run_s * self._state.slice_count)

@@ -16,6 +16,13 @@ from swarmpipe.worker.pipeline.routing import Router
 from swarmpipe.worker.pipeline.statistics import HopStatistics
 
 
+# A hop is long if its compute time exceeds all three. A successor's load then arrives before the forward pass ends, and
+# the extra jobs and messages are small against it; journal/round-trip.md.
+MIN_LONG_HOP_S, MIN_LONG_HOP_ROUND_TRIPS, MIN_LONG_HOP_UPLOADS = 0.025, 4.0, 2.0
+LONG_HOP_HYSTERESIS = 2.0
+LONG_HOP_SLICE_COUNT = 2
+
+
 class ReplicaView(Protocol):
     """The facts about its replica that the pipeline reads and never changes."""
 
@@ -53,13 +60,14 @@ class PipelineState:
         self.open_hops: dict[int, OpenHop] = {}  # by batch id
         self.queued_hops: set[OpenHop] = set()
         self.is_accepting = False
+        self.has_long_passes = config.has_long_passes  # or as measured
         self.statistics = HopStatistics(self.layout, now)
         self.initial_latency_s = max(0.6, config.step_interval_s / 20)
         remaining_stage_count = config.stage_count - 1 - self.layout.stage_index
         initial_round_trip_s = max(
             (3 if config.has_long_passes else 1) * config.step_interval_s, 0.4 * remaining_stage_count
         )
-        self.router = Router(generator, self.initial_latency_s, initial_round_trip_s, config.has_long_passes)
+        self.router = Router(generator, self.initial_latency_s, initial_round_trip_s)
         self.on_close: list[Callable[[OpenHop, bool], None]] = []  # with whether a node's failure lost the hop
         self.estimate_wait_s: Callable[[], float] = float
 
@@ -82,6 +90,21 @@ class PipelineState:
     def segment_timeout_s(self) -> float:
         return max(self.service_s, 0.1 * self.replica.view.step_interval_s)
 
+    @property
+    def slice_count(self) -> int:
+        """The jobs in which idle time adds a weight gradient, or 0. No result depends on it."""
+        is_measured = self.has_long_passes and not self.config.has_long_passes
+        return LONG_HOP_SLICE_COUNT if is_measured else self.config.weight_gradient_slice_count
+
+    def classify_passes(self) -> None:
+        """A large stage has no memory for deferred gradients, unless the run's settings reserve it."""
+        link_s = max(
+            MIN_LONG_HOP_ROUND_TRIPS * self.replica.supervisor_round_trip_s, MIN_LONG_HOP_UPLOADS * self.upload_s
+        )
+        threshold_s = max(MIN_LONG_HOP_S, link_s) / (LONG_HOP_HYSTERESIS if self.has_long_passes else 1.0)
+        is_long = self.statistics.cpu_time.value > threshold_s and not self.layout.is_large
+        self.has_long_passes = self.config.has_long_passes or is_long
+
     def emit(self, event: str, is_verbose: bool = False, **fields: object) -> None:
         self.effects.append(Emit(event, fields, is_verbose))
 
@@ -96,7 +119,7 @@ class PipelineState:
             self.queued_hops.discard(open_hop)
 
     def create_ack(self, is_accepted: bool) -> ForwardAck:
-        wait_s = self.estimate_wait_s() + self.replica.get_upload_backlog_s() if self.config.has_long_passes else 0.0
+        wait_s = self.estimate_wait_s() + self.replica.get_upload_backlog_s()
         return ForwardAck(is_accepted, len(self.open_hops), self.expected_service_s, min(wait_s, 1e6))
 
     def answer_request(self, open_hop: OpenHop) -> None:

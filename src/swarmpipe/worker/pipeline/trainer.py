@@ -76,6 +76,7 @@ class Trainer:
         self.weights: LocalWeights | None = None
         self._update_hops: dict[int, list[Hop]] = {}  # of updates, by sequence, without their backward passes
         self._uncommitted: list[weakref.ref[LocalWeights]] = []  # of a large stage; their terms occupy memory
+        self.slice_count = self.config.weight_gradient_slice_count  # the pipeline may change it between jobs
         self._sequences = sequences
         self._passes: dict[int, OpenPass] = {}  # by id(hop)
         self._deferred_jobs: deque[list[GradientSlice]] = deque()
@@ -399,10 +400,10 @@ class Trainer:
         hop.backward = self._sign_pass(hop, current.weights, current.outputs, is_backward=True, loss=loss)
         self.release_pass(hop)
         self.hops.append(hop)
-        count = max(1, self.config.weight_gradient_slice_count)
+        count = max(1, slice_count := self.slice_count)
         self._deferred_jobs += (slices[i * len(slices) // count : (i + 1) * len(slices) // count] for i in range(count))
-        if not self.config.weight_gradient_slice_count:
-            self.add_weight_gradients(1)
+        if not slice_count:
+            self.add_weight_gradients(self.deferred_job_count)
 
     def _get_weights(self) -> LocalWeights:
         if self.weights is None:

@@ -15,7 +15,6 @@ from swarmpipe.worker.pipeline.open_hop import OpenHop, Phase
 from swarmpipe.worker.pipeline.routing import Router
 from swarmpipe.worker.pipeline.statistics import HopStatistics
 
-
 # A hop is long if its compute time exceeds all three. A successor's load then arrives before the forward pass ends, and
 # the extra jobs and messages are small against it; journal/round-trip.md.
 MIN_LONG_HOP_S, MIN_LONG_HOP_ROUND_TRIPS, MIN_LONG_HOP_UPLOADS = 0.025, 4.0, 2.0

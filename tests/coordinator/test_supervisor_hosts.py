@@ -76,6 +76,15 @@ def test_host_that_reaches_only_a_minority_loses_its_workers(simulation):
     assert HOST_INDICES[0] not in state.supervisor_indices
 
 
+@pytest.mark.parametrize("names", [["supervisor-0"], ["supervisor-0", "supervisor-1"]])
+def test_host_that_no_worker_reaches_loses_its_stages(simulation, names):
+    world, state = simulation.world, simulation.oracle.state
+    hosts = [world.machines[name] for name in names]
+    world.network.partitions += [Partition(hosts, world.workers), Partition(world.workers, hosts)]
+    wait_for_steps(simulation, 2)
+    assert len(state.supervisor_hosts) == 2 and set(state.supervisor_indices).isdisjoint(HOST_INDICES[: len(names)])
+
+
 def test_leader_crash_moves_no_stage(simulation):
     world, state = simulation.world, simulation.oracle.state
     world.kill_machine(world.coordinators[state.leader_index], is_silent=True)

@@ -12,6 +12,7 @@ from typing import Any
 from swarmpipe.coordinator.leader.decisions import Proposal, is_step_empty
 from swarmpipe.coordinator.leader.election import is_rebalance_due, propose_roles
 from swarmpipe.coordinator.leader.host_table import HostTable
+from swarmpipe.coordinator.leader.reachability import ReachabilityMonitor
 from swarmpipe.coordinator.leader.service import LeaderService
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
 from swarmpipe.coordinator.supervisor.service import SupervisorService
@@ -164,7 +165,7 @@ class Coordinator:
             self.lab, self.state, self.endpoint, self.mixture, statuses, leader, self.events
         )
         self.replica.listeners += [self._record_entry, leader.handle_entry, supervisors.handle_entry]
-        self._hosts = HostTable(state.supervisor_hosts)
+        self._hosts, self._reachability = HostTable(state.supervisor_hosts), ReachabilityMonitor(state, statuses)
         self.endpoint.register(ReadCurrentLog, self._handle_host_read, COORDINATORS)
         self.endpoint.register(
             AnnounceHost, lambda c, m: self._hosts.record_announcement(m.contact, c.peer.generation), COORDINATORS
@@ -246,14 +247,16 @@ class Coordinator:
                         or time.monotonic() > start_time + FIRST_ELECTION_WAIT_S
                     )
                     if may_elect and (election is None or election.done()):
-                        election = tasks.spawn(self._maintain_roles(list(archived_counts.values())))
+                        election = tasks.spawn(self._maintain_roles(supervisors, list(archived_counts.values())))
             await asyncio.sleep(ANNOUNCE_INTERVAL_S)
 
-    async def _maintain_roles(self, archived_counts: list[int]) -> None:
+    async def _maintain_roles(self, supervisors: SupervisorService, archived_counts: list[int]) -> None:
         def propose() -> Proposal | None:
             now = time.monotonic()
             may_rebalance = is_rebalance_due(self.state, now - self._role_change_time, now - self._save_time)
-            entry = propose_roles(self.state, self.index, self.live_indices, may_rebalance, self._hosts.list_contacts())
+            hosts = self._hosts.list_contacts()
+            unreachable_indices = self._reachability.find_unreachable(now, supervisors.redirect_time)
+            entry = propose_roles(self.state, self.index, self.live_indices, may_rebalance, hosts, unreachable_indices)
             return (entry, []) if entry else None
 
         if propose() and await self.log.append(propose):

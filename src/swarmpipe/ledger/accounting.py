@@ -40,6 +40,7 @@ class Ledger(msgspec.Struct, forbid_unknown_fields=True):
     holding_ids: dict[int, None] = {}  # nodes within their holding period, by increasing last_work_step
     audited_ids: set[int] = set()  # nodes with an open audit
     changed_ids: set[int] = set()  # since the latest step
+    entry_ids: set[int] = set()  # changed by the latest entry; RunState clears it
     last_step_ids: set[int] = set()  # the changed_ids that the latest step ended
     is_settled: bool = False
 
@@ -148,6 +149,7 @@ class Ledger(msgspec.Struct, forbid_unknown_fields=True):
         if node_id not in self.balances:
             self.balances[node_id] = Balance()
         self.changed_ids.add(node_id)
+        self.entry_ids.add(node_id)
         return self.balances[node_id]
 
     def _restart_holding(self, step: int, node_id: int) -> Balance:

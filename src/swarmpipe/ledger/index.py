@@ -74,7 +74,7 @@ def create_frame(state: RunState, entry: entries.Entry) -> Frame | None:
     if not isinstance(entry, CreditEntry):
         return None
     ledger, unix_time = state.ledger, entry.unix_time if isinstance(entry, entries.StepSaved) else None
-    node_ids = ledger.changed_ids if unix_time is None else ledger.last_step_ids
+    node_ids = ledger.entry_ids if unix_time is None else ledger.last_step_ids
     if isinstance(entry, entries.NodesAdmitted):
         node_ids = {node.node_id for node in entry.nodes}
     totals = {node_id: compute_totals(ledger.get_balance(node_id)) for node_id in node_ids}

@@ -242,6 +242,7 @@ class RunState(msgspec.Struct):
 
     def apply_entry(self, entry: entries.Entry, records: Sequence[StageRecord] = ()) -> None:
         """Apply the entry at index entry_count. records are those that a StepSaved names."""
+        self.ledger.entry_ids.clear()
         match entry:
             case entries.RolesAssigned():
                 self.leader_index, self.supervisor_indices = entry.leader_index, entry.supervisor_indices

@@ -24,9 +24,14 @@ def is_rebalance_due(state: RunState, role_age_s: float, save_age_s: float) -> b
 
 
 def propose_roles(
-    state: RunState, own_index: int, live_indices: Collection[int], may_rebalance: bool, hosts: Sequence[Contact] = ()
+    state: RunState,
+    own_index: int,
+    live_indices: Collection[int],
+    may_rebalance: bool,
+    hosts: Sequence[Contact] = (),
+    unreachable_indices: Collection[int] = (),
 ) -> RolesAssigned | None:
-    """The leader replaces dead supervisors, and the first live coordinator replaces a dead leader. hosts are live.
+    """The leader replaces dead and unreachable supervisors, and the first live coordinator replaces a dead leader.
 
     With may_rebalance, the leader also moves one stage to a process that has returned; its workers then reconnect.
     """
@@ -41,6 +46,7 @@ def propose_roles(
     weights = [FIRST_STAGE_WEIGHT, *[1.0] * (stage_count - 2), LAST_STAGE_WEIGHT]
     loads = dict.fromkeys([*(host.node_id - FIRST_COORDINATOR_ID for host in hosts), *sorted(live_indices)], 0.0)
     loads[leader_index] = LEADER_WEIGHT_WITH_HOSTS if hosts else LEADER_WEIGHT
+    loads = {index: load for index, load in loads.items() if index not in unreachable_indices} or loads
     for weight, coordinator_index in zip(weights, supervisors, strict=True):
         if coordinator_index in loads:
             loads[coordinator_index] += weight

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import math
 import random
 import time
 from collections.abc import Collection, Sequence
@@ -57,6 +58,7 @@ class SupervisorService:
         events: EventLog,
     ) -> None:
         self.supervisors: dict[int, Supervisor] = {}
+        self.redirect_time = -math.inf  # of the latest worker that was sent to another process
         self._description = lab.description
         self._node_id = lab.credentials.peer.node_id
         self._secret = lab.load_secret()
@@ -220,6 +222,7 @@ class SupervisorService:
         if rejection := state.get_rejection(node.node_id):
             return messages.RegisterReply(rejection=rejection)
         if node.stage_index not in self.supervisors:
+            self.redirect_time = time.monotonic()
             return messages.RegisterReply(
                 redirect=state.find_supervisor(node.stage_index, self._description.coordinators)
             )

@@ -31,6 +31,7 @@ from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 STATUS_INTERVAL_S = 1.0
 MIN_STATUS_INTERVAL_S = 0.1
 STATUS_INTERVAL_PER_MEMBER_S = 0.005
+AUDIT_INTERVAL_PER_MEMBER_S = 0.001
 RESEND_INTERVAL_S = 1.0
 REDO_DELAY_S = 0.2
 SALVAGE_STEPS = 0.6  # for replicas to repeat the backward passes of one step in their idle time
@@ -74,7 +75,7 @@ class Supervisor:
         self._record: StageRecord | None = None
         self._record_send_time = 0.0
         self._cutoff_time = max(cutoff_time, stage.now)
-        self._status_time = self._liveness_time = self._commit_time = 0.0
+        self._status_time = self._liveness_time = self._audit_time = self._commit_time = 0.0
         self._is_roster_changed = False
         self._wiring = StageWiring(stage)
         self._failure = ""
@@ -180,7 +181,9 @@ class Supervisor:
 
     def tick(self) -> None:
         stage = self.stage
-        self.audits.tick()
+        if stage.now >= self._audit_time:  # it reads every open task
+            self._audit_time = stage.now + AUDIT_INTERVAL_PER_MEMBER_S * len(stage.members)
+            self.audits.tick()
         if stage.now < self._settle_time:
             if sum(map(stage.is_synced, stage.members.values())) < self._expected_count:
                 return

@@ -109,10 +109,11 @@ def test_silence_covers_the_upload_of_the_largest_tile_to_every_replica():
     assert collection.silence_s == pytest.approx(10.0 * largest_share * len(CONTACTS))
 
 
-def test_tile_of_a_lost_aggregator_is_fetched_at_once():
+def test_tile_of_a_lost_aggregator_is_fetched_at_once_and_reported_sooner():
     state, collection, index = start_collection()
     state.lost_ids.add(NODE_IDS[index])
     assert collection.advance(2.0).fetch_indices == [index]
+    assert collection.advance(3.0).missing_indices == [index]
 
 
 def test_payload_that_differs_from_the_result_does_not_complete_a_tile():

@@ -15,6 +15,7 @@ BUSY_UPLINK_RATE = 2.5e6  # bytes a second; with long passes, a hop's tensors ov
 AGGREGATOR_SILENCE_COUNT = 2  # one aggregator may be silent for this many timeouts while others deliver
 # A tile with few copies spreads from replica to replica, so it is reported only after this many silence timeouts.
 FETCH_SILENCE_COUNT = 3
+LOST_SILENCE_COUNT = 1  # if its aggregator has left, a report frames nobody, and a zero update costs less than waiting
 # An aggregator is reported if it is later than the typical one by more than a late contributor can make it.
 LATE_SILENCE_COUNT = 1.25
 LATE_FRACTION = 0.5  # of the typical aggregator's time
@@ -61,7 +62,8 @@ class TileCollection:
                 due_time = min(common_due_time, heard_time + AGGREGATOR_SILENCE_COUNT * self.silence_s)
                 if due_time <= now or aggregator_id in state.lost_ids:
                     fetch_indices.append(index)
-                    due_time = self._report_times[index] = now + FETCH_SILENCE_COUNT * self.silence_s
+                    silence_count = LOST_SILENCE_COUNT if aggregator_id in state.lost_ids else FETCH_SILENCE_COUNT
+                    due_time = self._report_times[index] = now + silence_count * self.silence_s
             elif due_time <= now:
                 missing_indices.append(index)
                 due_time = self._report_times[index] = math.inf

@@ -71,7 +71,8 @@ class Collector:
                     state.changes.notify()
             if digest in state.published:
                 return
-            await asyncio.sleep(RETRY_DELAY_FRACTION * state.plan.grace_s)
+            is_lost = state.get_aggregator_id(index) in state.lost_ids  # then no other copy is on its way
+            await asyncio.sleep(RETRY_DELAY_FRACTION * state.plan.grace_s / (len(sources) if is_lost else 1))
 
     async def _validate_tiles(self, indices: list[int]) -> None:
         if invalid_indices := await self._context.compute.run_beside("saving", self._find_invalid_tiles, indices):

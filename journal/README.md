@@ -57,6 +57,7 @@ was when they were written, some in earlier terms. [The manual](../README.md#doc
 - [coordination](coordination.md): fencing, soft supervisors, and what travels with a microbatch
 - [log](log.md): the ordered log on SQLite and etcd
 - [failure-detection](failure-detection.md): timeouts and recovery times
+- [save-time](save-time.md): where the time from a cutoff to its commit goes
 - [cheap-faults](cheap-faults.md): what a flag or a departure costs
 - [run-lifecycle](run-lifecycle.md): divergence, rollback, restore and the end of a run
 - [run-updates](run-updates.md): changing a live run's settings, data, release and keys

@@ -36,6 +36,23 @@ The first three runs used nine worker machines of two cores, whose workers waite
 a pair of flags took 24% of a step, and this short run has a flag every 30 s. With 8 replicas, the weakest of 24 stages
 also limits the goodput after each departure.
 
+## Unpaid hops by cause
+
+A hop counts once its forward pass has run, so one gradient that is dropped near the last stage wastes a hop in every
+stage before it. Simulated: the shape of `scale_model_churn.toml` in 8 stages, without cheaters, 50 s, one seed.
+
+| Cause | Before | Leases renewed at each commit |
+|---|---|---|
+| The gradient missed its last cutoff | 6.5% | 1.5% |
+| The hop's own replica was killed | 0.5% | 0.3% |
+| A later replica was killed | 0.2% | 0.1% |
+| All | 7.3% | 2.0% |
+| Tokens a second | 3,177 | 3,471 |
+
+I had expected faults to be the largest cause. It was the first stage's buffer of leases: microbatches started up to 1.4
+steps after their lease's step had been replaced, and so had a third of their time left. Only runs with long passes renewed them.
+The old leases now serve until the new ones arrive, so the pipeline never waits. The log reissues the discarded batches.
+
 ## Restarted workers that never worked again
 
 At 4,000 workers, 19 restarted workers of 0.2.0 never returned. That run was not reproduced, but three faults have this

@@ -43,6 +43,20 @@ With 22 restarts among 36 workers in 30 s, no state was reset and one tile went 
 published updates drifts from the exact sum (error 0.26, limit 0.15). At 4 bits a momentum never decays, because a change
 of a tenth rounds to nothing: a forged value was still half of the update after 40 steps.
 
+## Why states were still lost
+
+`emulated_20b.toml` lost 2 to 8 states in 480 s. The log of a simulation with 4 stages and three times its churn showed why.
+
+| Cause | Fix |
+|---|---|
+| The embedding's and the head's state takes two or more steps to send. Each step queued another backup behind it, and the receiver refused any that was two rounds old. Those tiles never had a copy | A tile has one backup in transit, which the log names (`pending_root`). It gets as many steps as its size needs, and a replica cancels it once the log drops it |
+| The leader moved an aggregator and its backup holder together | A move waits up to five more steps for a copy elsewhere, and a copy on a departing replica does not count |
+| The backup holder and then the aggregator leave within two steps: 0.7 times a run (arithmetic) | The log also names the previous backup, which a third replica still has. It costs no transfer |
+| The aggregator fails before the first backup after a start or a discard | None. The commit would have to wait for that backup, to protect one step of one tile |
+
+Simulated, one seed: 2 resets in the first 25 steps before, and none in 79 steps after, with 28 departures and moves and
+6 tiles that continued from an earlier state.
+
 ## Bounds
 
 A fixed bound cannot work, because the honest magnitude grows with the swarm. The inherited momentum and second moment

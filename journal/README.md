@@ -73,6 +73,7 @@ was when they were written, some in earlier terms. [The manual](../README.md#doc
 - [pathway-scoring](pathway-scoring.md): calibrating path and update scores
 - [hop-validity](hop-validity.md): one set of rules for receivers and the verifier
 - [round-offenses](round-offenses.md): making damage to a round cost the node that does it
+- [attribution](attribution.md): false paths, forks, omissions and restarts, which only one peer sees
 - [ledger](ledger.md): credit as a function of the log
 - [credit-loss](credit-loss.md): honest credit under crashes and failures of the lab
 

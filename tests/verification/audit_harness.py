@@ -99,7 +99,7 @@ class Harness:
     def count_tasks(self):
         return sum(isinstance(message, AuditAssignment) for _, message in self.sent)
 
-    def report(self, outcome, assignment=None, reason="", is_small_mismatch=False, **errors):
+    def report(self, outcome, assignment=None, reason="", is_small_mismatch=False, delay_s=0.0, **errors):
         """Answer the oldest assignment, and return its verifier and task."""
         verifier_id, assignment = assignment or self.pop_task()
         attestation = None
@@ -113,6 +113,7 @@ class Harness:
             reason,
             errors,
             is_small_mismatch=is_small_mismatch,
+            delay_s=delay_s,
         )
         self.audits.handle(verifier_id, AuditReport(assignment.task_id, 1, verdict, attestation))
         return verifier_id, assignment.task

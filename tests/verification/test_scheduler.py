@@ -621,7 +621,7 @@ def test_update_that_is_in_an_offset_but_was_never_submitted_is_replayed(outcome
 
 @pytest.mark.parametrize(("delay_s", "expected_ids"), [(0.0, []), (12.0, [SUBJECT_ID])])
 def test_slow_replies_within_the_timeout_count_towards_the_settlement_deadline(delay_s, expected_ids):
-    """Each task takes 14 s. Without delay_s, the referee is the slow one, and the run waits for it."""
+    """Each task takes 14 s. Without delay_s, the verifiers are the slow ones, and the run waits for them."""
     harness = Harness(audit_rate=1.0)
     for _ in range(40):
         harness.submit()
@@ -631,13 +631,8 @@ def test_slow_replies_within_the_timeout_count_towards_the_settlement_deadline(d
     for _ in range(8):
         assignments = [harness.pop_task() for _ in range(harness.count_tasks())]
         harness.advance(14)
-        for verifier_id, assignment in assignments:
-            if verifier_id == REFEREE_ID:
-                harness.audits.handle(
-                    verifier_id, AuditReport(assignment.task_id, 1, Verdict("passed", delay_s=delay_s))
-                )
-            else:
-                harness.report("passed", (verifier_id, assignment))
+        for assignment in assignments:
+            harness.report("passed", assignment, delay_s=delay_s)
         harness.advance(0.3)
     harness.advance(14)
     assert harness.audits.get_outcomes().unverified_ids == expected_ids

@@ -30,7 +30,6 @@ UNPINNED_EVIDENCE_STEPS = 3  # for how long a worker certainly keeps evidence th
 PROGRESS_SHARE = 1 / 16  # of audit_deadline_s: the most that a failover adds to a deadline
 SETTLEMENT_STEPS = 20
 MIN_SETTLEMENT_S = 60.0
-PEER_SETTLEMENT_SHARE = 0.25  # of the settlement's deadline; afterwards only the referee audits
 MAX_OVERDUE_SHARE = 0.34  # if more nodes seem unreachable, the referee is; their credit stays frozen, but they work
 
 # Saves

@@ -209,9 +209,7 @@ class AuditScheduler:
     def on_training_ended(self) -> None:
         """Every update in escrow was sampled at a rate that deters cheating before an exit, so none is added."""
         stage = self._stage
-        duration_s = policy.get_settlement_deadline_s(stage.state.step_interval_s)
-        self._settlement_deadline_s = stage.now + duration_s
-        self._tracker.peer_deadline_s = stage.now + policy.PEER_SETTLEMENT_SHARE * duration_s
+        self._settlement_deadline_s = stage.now + policy.get_settlement_deadline_s(stage.state.step_interval_s)
         self._follow_ledger()
 
     def is_settled(self) -> bool:

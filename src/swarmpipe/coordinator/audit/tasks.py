@@ -1,6 +1,5 @@
 """The open tasks of one stage: turns reports and time into events, and executes the transitions that they select."""
 
-import math
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator
 from typing import NamedTuple, get_args
@@ -48,7 +47,7 @@ class TaskTracker:
         self.disputes: dict[bytes, OpenTask] = {}  # the tasks with a disputed node
         self.overdue: dict[bytes, OpenTask] = {}
         self.withholding_times: dict[int, float] = {}  # by node, if it withheld evidence since the latest save
-        self.peer_deadline_s = math.inf  # in the settlement; only the referee's word on a holder's delay counts
+        self._slow_ids: set[int] = set()  # in the settlement; only the referee's report of their delay counts
         self.rechecks = RecheckQueue(stage, node_states)
         self._tasks_by_holder: defaultdict[int, dict[bytes, OpenTask]] = defaultdict(dict)
         self._stage = stage
@@ -106,9 +105,8 @@ class TaskTracker:
             hop_count=verdict.hop_count,
             duration_s=round(self._stage.now - entry.opened_s, 3),
         )
-        if self._stage.state.has_training_ended and entry.kind == "audit" and entry.verifier_id == REFEREE_ID:
-            is_overdue = verdict.outcome == "unanswered"
-            self._count_settlement_delay(entry, self._stage.now - entry.assigned_s if is_overdue else verdict.delay_s)
+        if self._stage.state.has_training_ended and entry.kind == "audit":
+            self._count_settlement_delay(entry, verdict)
         entry.overdue_id = 0
         self.overdue.pop(entry.task_id, None)
         is_mismatch = verdict.outcome == "failed" and verdict.is_small_mismatch
@@ -230,8 +228,8 @@ class TaskTracker:
         stage, step = self._stage, entry.update.step if entry.update else entry.opened_step
         is_too_old = stage.state.step - step > stage.config.revertible_step_count
         attempt_count = 1 if stage.state.has_training_ended else policy.PEER_ATTEMPT_COUNT
-        is_late = stage.now > self.peer_deadline_s
-        if entry.state == "escalated" or is_too_old or is_late or len(entry.tried_ids) >= attempt_count:
+        is_slow = entry.holder_id in self._slow_ids
+        if entry.state == "escalated" or is_too_old or is_slow or len(entry.tried_ids) >= attempt_count:
             return REFEREE_ID
         disputed_ids = {other.disputed_id for other in self.disputes.values()}
         return self._node_states.select_auditor(
@@ -272,10 +270,13 @@ class TaskTracker:
         settlement_s = policy.get_settlement_deadline_s(stage.state.step_interval_s)
         return "deadline_excused" if stage.state.has_training_ended and entry.unanswered_s > settlement_s else None
 
-    def _count_settlement_delay(self, entry: OpenTask, delay_s: float) -> None:
+    def _count_settlement_delay(self, entry: OpenTask, verdict: Verdict) -> None:
         """The run waits, so the time that a holder costs one audit counts for all of them."""
         now = self._stage.now
-        for other in self.list_tasks(entry.holder_id) if delay_s else ():
+        if not (delay_s := now - entry.assigned_s if verdict.outcome == "unanswered" else verdict.delay_s):
+            return
+        self._slow_ids.add(entry.holder_id)
+        for other in self.list_tasks(entry.holder_id) if entry.verifier_id == REFEREE_ID else ():
             other.unanswered_s += min(delay_s, now - other.counted_until_s)
             other.counted_until_s = now
 

@@ -1,0 +1,83 @@
+# Attributing the damage that only one peer sees
+
+## Problem
+
+The [seeded search](mutation-search.md) and the [independent check](independent-check.md) left about a dozen faults
+against rules 1 and 3. Most have one shape: two nodes disagree, one of them lies, and the supervisor saw nothing. The
+old answers were a vote, which a cheater avoids by choosing few victims, or a penalty for both, which frames the victim.
+
+Three answers cover them, in this order of preference:
+
+1. **Make it provable** with a signature, and penalize on one report.
+2. **Count distinct parties.** A liar meets many honest nodes, and an honest node meets few liars.
+3. **Separate the pair**, which needs no verdict and stops the damage.
+
+## False paths and forks
+
+A receiver checked only the first and the last two ids of a path. Nobody could tell who had changed another one.
+
+| Option | Cost for each hop | Why not |
+|---|---|---|
+| Show the predecessor's receipt too | One verification | Two adjacent colluders still forge any path, and could then invent forks that frame a third node |
+| A keyed hash for each node, checked by the supervisor | About nothing | A false tag names two suspects: its author and the next node |
+| Carry all earlier receipts, bound by a hash | No signature, about 300 bytes a stage | It changes the stored receipt, and is 3.6 KB on average in 24 stages, beside a `tiny` activation |
+| **Sign the path, the successor and the earlier signatures** | One signature, one verification, 64 bytes a stage | |
+
+Each node verifies its sender's signature and then signs it, so the last false one proves that the next node skipped the
+check, whoever colludes. The supervisor verifies one claim in eight, and every duplicate or impossible one. An unknown id
+is judged two steps later, because the supervisor may lag the log.
+
+The same signatures show where two claims of one lease part. That node is not always guilty: a successor that refuses
+a microbatch and still forwards it makes an honest sender try another. A sender is therefore penalized only if no half
+of its successors explains its forks, and a successor only if most of its predecessors fork through it. Copies that meet at a
+later node never reach the last stage; enough others do.
+
+## Invalid messages
+
+A longer lifetime of votes had not fixed the invalid `Repair`s, because they reached two of four successors. Now a
+signed receipt that no correct node can produce is proof. For unsigned faults the receiver refuses the sender for 4
+steps, doubling, and repeats its vote meanwhile. That made false rejections expensive, so the one known source had to go:
+a tensor of other settings is now refused without blame, and the simulator's excuse for it is deleted.
+
+## Omissions, restarts and crashes
+
+- An isolated omission counts only against a node that has more other parties than 10% of the contributors, and only for
+  each new party. A pair that keeps failing is no longer awaited, since the grace period was the real damage. No node is
+  in more than 10% of such pairs; otherwise an overloaded stage would stop waiting for everyone.
+- Registering again is something that the supervisor sees itself. Three restarts, less a quarter for each step, cost
+  aggregating, holding and wiring for two steps. That also ends the repeated rounds of an aggregator that is one of three hosts.
+- Detecting a crash is useless, because a cheater can fake one. The first lost tile now costs 8 steps instead of 256, each
+  repetition four times as many, and a quarter of the node's tiles are checked meanwhile. The level no longer adds up over an
+  account, whose machines share their power cuts.
+- An aggregator could stall a tile check for three steps and then withhold without blame. Its evidence is now pinned.
+  The first version forgot the terms of the aggregator's own contribution, and penalized seven honest nodes in a real swarm.
+
+## Outcomes between steps
+
+`AuditsRecorded` now also carries penalties, samples and mismatches during training. Passes stay in the stage record: they
+pay, so they must count once, and the settlement's guard (the sender has seen every entry) would starve behind leases. The
+other three are idempotent within a step. Samples wait `max(1 s, step / 32)` to share an entry, and most pass before that.
+
+## Slow evidence
+
+Counting all time of an audit in the settlement would void honest credit when the referee is the slow one. The verifier
+reports how long it waited for downloads beyond 2 s and 2 Mbps, and only the referee's figure counts. A peer's only moves
+that holder's audits to the referee. Moving all audits there after a quarter of the deadline made an honest backlog wait for one machine.
+
+## Why 0.68% of one run's final credit was forged
+
+An update left escrow after `2 / audit_rate` later ones. A node that forges everything stays unsampled that long with a
+probability of 1 / e² = 14% at 2%, and 11% at 20%. Short runs at the default rate never get that far, so only the stress run,
+with an escrow of ten updates, showed it. An update now also waits for a pass of itself or a later update, which such a
+node never gets. A node that forges a fifth of its hops still gets some paid before its flag; it loses its escrow for that.
+
+## What the simulator finds without each fix
+
+`python -m benchmarks.reversions --scripts-only`, simulated:
+
+| Reversion | Seeds to detection |
+|---|---|
+| `duplicate_forward`, `oversized_repair`, `abort_and_reconnect`, `omit_contribution` | 1 each, among those of its strategy |
+| `restarted_worker_is_idle` | 2 |
+| `audit_expires_early` | 25 |
+| Equal hop prices | Not found in about 100: the stages of the minimal model cost the same. A ledger test covers it |

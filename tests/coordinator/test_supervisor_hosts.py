@@ -93,6 +93,19 @@ def test_leader_crash_moves_no_stage(simulation):
     assert all(len(list_events(worker, "registered")) == 1 for worker in world.workers if not worker.node.cheat)
 
 
+def test_new_leader_keeps_the_schedule_of_cutoffs(tmp_path):
+    run = {**MINIMAL_MODEL, "stage_count": 2, "step_interval_s": 12.0, "max_window_size": 1}
+    swarm = SwarmTable(replicas_per_stage=3, coordinator_count=3, supervisor_count=2)
+    simulation = Simulation(SimulationSettings(scenario=Scenario(duration_s=100, run=run, swarm=swarm)), tmp_path)
+    world, save_times = simulation.world, simulation.oracle.save_times
+    with simulation.enter_environment():
+        simulation.start_swarm()
+        wait_for_steps(simulation, 1)
+        world.kill_machine(world.coordinators[simulation.oracle.state.leader_index], is_silent=False)
+        wait_for_steps(simulation, 2)
+    assert save_times[3] - save_times[1] == pytest.approx(24.0, abs=2.0)
+
+
 def test_added_hosts_take_stages_one_at_a_time_until_the_load_is_even():
     state = RunState.create(entries.RunCreated(entries.LOG_FORMAT_VERSION, CONFIG, 1, b""))
     state.apply_entry(propose_roles(state, 0, [0], may_rebalance=False))

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import secrets
 import time
+from collections import deque
 from collections.abc import Callable, Sequence
 
 from swarmpipe.coordinator.leader.decisions import Leader, Proposal
@@ -64,6 +65,7 @@ class LeaderService:
         self._statuses = statuses
         self._events = events
         self._pending_joins: dict[bytes, JoinRequest] = {}
+        self._recent_saves: deque[tuple[entries.StepSaved, float]] = deque(maxlen=state.config.max_staleness)
         self._wakeup = asyncio.Event()
         self._changes = Notifier()
         endpoint.register(StagePrepared, lambda _, message: self.handle_prepared(message), ["coordinator"])
@@ -87,6 +89,8 @@ class LeaderService:
                     pass
 
     def handle_entry(self, entry: entries.Entry, records: Sequence[entries.StageRecord]) -> None:
+        if isinstance(entry, entries.StepSaved):
+            self._recent_saves.append((entry, time.monotonic()))
         if self.leader:
             self.leader.handle_entry(entry, time.monotonic())
         self._refresh_role()
@@ -120,6 +124,8 @@ class LeaderService:
             self.leader = None
         elif self.leader is None:
             self.leader = Leader(self._state, self._statuses, time.monotonic())
+            for entry, save_time in self._recent_saves:  # without them, its first cutoff would wait for K steps
+                self.leader.handle_entry(entry, save_time)
             self._events.emit("leader_elected")
 
     def _get_leader(self) -> Leader:

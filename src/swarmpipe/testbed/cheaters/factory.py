@@ -7,9 +7,12 @@ from swarmpipe.testbed.cheaters import (
     duties,
     mutating,
     passes,
+    reports,
+    rounds,
     routing,
     sessions,
     updates,
+    waste,
     weight_gradients,
 )
 from swarmpipe.testbed.cheaters.base import CheatPlan, Dishonest
@@ -64,6 +67,19 @@ COMPONENTS: dict[str, tuple[type[Dishonest], ...]] = {
     "slow_evidence": (sessions.SlowEvidence,),
     "mutate_messages": (mutating.MutateMessages,),
     "mutate_and_forge": (updates.RandomUpdate, mutating.MutateMessages),
+    "hoard_window": (reports.HoardWindow,),
+    "false_load": (reports.FalseLoad,),
+    "toggle_draining": (reports.ToggleDraining,),
+    "blame_peers": (reports.BlamePeers,),
+    "refuse_duties": (reports.RefuseDuties,),
+    "withhold_gradient": (waste.WithholdGradient,),
+    "abort_victim_paths": (waste.AbortVictimPaths,),
+    "duplicate_segments": (waste.DuplicateSegments,),
+    "false_notice": (waste.FalseNotice,),
+    "rotate_omissions": (rounds.RotateOmissions,),
+    "late_report": (rounds.LateReport,),
+    "flood_fetches": (rounds.FloodFetches,),
+    "flood_downloads": (rounds.FloodDownloads,),
 }
 
 

@@ -1,5 +1,21 @@
 """The names of the strategies that a scenario can select, and the stages that each one needs."""
 
+# Their effect shows only beside a calm twin, so benchmarks/strategies.py runs them, and seeds do not.
+TWIN_STRATEGIES = (
+    "hoard_window",
+    "false_load",
+    "toggle_draining",
+    "blame_peers",
+    "refuse_duties",
+    "withhold_gradient",
+    "abort_victim_paths",
+    "duplicate_segments",
+    "false_notice",
+    "rotate_omissions",
+    "late_report",
+    "flood_fetches",
+    "flood_downloads",
+)
 STRATEGIES = (
     "zero_activation",
     "noise_activation",
@@ -46,6 +62,7 @@ STRATEGIES = (
     "slow_evidence",
     "mutate_messages",
     "mutate_and_forge",
+    *TWIN_STRATEGIES,
 )
 
 # These falsify the forward pass, which the last stage does not have.
@@ -61,16 +78,27 @@ FORWARD_STRATEGIES = (
     "never_lodge",
     "vanish_when_audited",
     "duplicate_forward",
+    "duplicate_segments",
 )
-BACKWARD_STRATEGIES = ("flip_gradient", "black_hole", "unknown_path_node", "late_gradient", "abort_and_reconnect")
+BACKWARD_STRATEGIES = (
+    "flip_gradient",
+    "black_hole",
+    "unknown_path_node",
+    "late_gradient",
+    "abort_and_reconnect",
+    "withhold_gradient",
+    "false_notice",
+)
 
 
 def get_eligible_stages(strategy: str, stage_count: int) -> range:
     """Return the stages that perform the operation which strategy falsifies."""
     if strategy in ("label_flip", "false_loss", "duplicate_claim"):
         return range(stage_count - 1, stage_count)
-    if strategy == "padded_update":
+    if strategy in ("padded_update", "hoard_window"):
         return range(1)
+    if strategy == "abort_victim_paths":  # its victim is in stage 1
+        return range(2, stage_count)
     if strategy == "oversized_repair":  # the last stage has no substitutes
         return range(max(stage_count - 2, 1))
     if strategy in FORWARD_STRATEGIES:

@@ -1,0 +1,118 @@
+"""Simulates a scenario with each strategy, and prints one JSON line a run. "calm" is the twin without a cheater.
+
+    TMPDIR=/dev/shm python -m benchmarks.strategies calm flood_fetches withhold_gradient --probability 0.3
+    python -m benchmarks.strategies --run-directory RUN  # the same figures for a run of `swarmpipe local`
+
+pay_ratio is the cheaters' credit for each second of compute, over that of the honest replicas of their stages.
+"""
+
+import argparse
+import contextlib
+import json
+import statistics
+import sys
+import tempfile
+from collections import Counter
+from pathlib import Path
+
+import msgspec
+
+from benchmarks.simulate import simulate_scenario
+from swarmpipe.ledger.statements import require_state
+from swarmpipe.runtime.events import EVENTS_FILE_NAME
+from swarmpipe.testbed.cheaters.names import STRATEGIES, TWIN_STRATEGIES, get_eligible_stages
+from swarmpipe.testbed.history import iterate_records
+from swarmpipe.testbed.layout import REPORT_FILE_NAME, get_node_directory
+from swarmpipe.testbed.report.saved_work import open_longest_archive
+from swarmpipe.testbed.results.completion import report_run
+from swarmpipe.testbed.scenario import CheaterGroup, Scenario, read_scenario
+from swarmpipe.testbed.simulation.search import create_pool
+
+
+def summarize_run(directory: Path) -> dict[str, object]:
+    report = json.loads((directory / REPORT_FILE_NAME).read_text())
+    with open_longest_archive(directory) as archive:
+        state = require_state(archive)
+    cheater_ids = {cheater["node_id"] for cheater in report["cheaters"]}
+    honest_ids = state.nodes.keys() - cheater_ids
+    stage_indices = {state.nodes[node_id].stage_index for node_id in cheater_ids}
+    peer_ids = {node_id for node_id in honest_ids if state.nodes[node_id].stage_index in stage_indices}
+    credits = {node_id: state.ledger.get_credit(node_id) for node_id in state.nodes}
+
+    def sum_credit(node_ids: set[int]) -> int:
+        return sum(credits[node_id].final + credits[node_id].pending for node_id in node_ids)
+
+    def measure_pay_rate(node_ids: set[int]) -> float:
+        compute_s = 0.0
+        for node_id in node_ids:
+            records = iterate_records(get_node_directory(directory, state.nodes[node_id].account) / EVENTS_FILE_NAME)
+            compute_s += sum([item for item in records if item["event"] == "usage"][-1]["compute_s"].values())
+        return sum_credit(node_ids) / compute_s
+
+    def count_penalties(node_ids: set[int]) -> Counter[str]:
+        counts: Counter[str] = Counter()
+        for node_id in node_ids & state.penalties.nodes.keys():
+            counts.update({kind: item.level + 1 for kind, item in state.penalties.nodes[node_id].latest.items()})
+        return counts
+
+    return {
+        "step_count": report["saved_step_count"],
+        "goodput": round(report["goodput_tokens_per_s"]),
+        "loss": round(report["heldout_loss"][-1]["loss"], 3) if report["heldout_loss"] else None,
+        "save_s": report["save_s"] and round(report["save_s"]["p50"], 2),
+        "cheat_count": sum(cheater["dishonest_operation_count"] for cheater in report["cheaters"]),
+        "pay_ratio": round(measure_pay_rate(cheater_ids) / measure_pay_rate(peer_ids), 2) if cheater_ids else None,
+        "cheater_credit": sum_credit(cheater_ids) // max(1, len(cheater_ids)),
+        "median_honest_credit": statistics.median_low(sum_credit({node_id}) for node_id in honest_ids),
+        "min_honest_credit": min(sum_credit({node_id}) for node_id in honest_ids),
+        "honest_unpaid_fraction": round(report["honest_unpaid_fraction"], 3),
+        "honest_flagged_count": report["honest_flagged_count"],
+        "cheater_penalties": count_penalties(cheater_ids),
+        "honest_penalties": count_penalties(honest_ids),
+        "state_reset_count": report["optimizer_state_reset_count"],
+        "violations": report["promise_violations"],
+    }
+
+
+def simulate_quietly(scenario: Scenario, directory: Path) -> None:
+    with contextlib.redirect_stdout(sys.stderr):
+        simulate_scenario(scenario, directory)
+
+
+def simulate_strategy(arguments: argparse.Namespace, strategy: str) -> str:
+    scenario, cheaters = read_scenario(arguments.scenario), []
+    if strategy != "calm":
+        eligible = get_eligible_stages(strategy, len(scenario.get_replica_counts()))
+        cheaters = [
+            CheaterGroup(strategy=strategy, stage=index, start_s=arguments.start_s, probability=arguments.probability)
+            for index in arguments.stages or [eligible[len(eligible) // 2]]
+        ]
+    scenario = msgspec.structs.replace(scenario, cheaters=cheaters, seed=scenario.seed + arguments.seed_offset)
+    with tempfile.TemporaryDirectory() as name, contextlib.redirect_stdout(sys.stderr):
+        with create_pool(1) as pool:  # a simulation freezes its heap, so each needs a new process
+            pool.apply(simulate_quietly, (scenario, Path(name)))
+        report_run(Path(name))
+        return json.dumps({"strategy": strategy, **summarize_run(Path(name))})
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("strategies", nargs="*", default=["calm", *TWIN_STRATEGIES])
+    parser.add_argument("--scenario", type=Path, default=Path("scenarios/strategies.toml"))
+    parser.add_argument("--stages", type=int, nargs="+", help="one cheater in each; default: the middle eligible stage")
+    parser.add_argument("--probability", type=float, default=1.0)
+    parser.add_argument("--start-s", type=float, default=5.0)
+    parser.add_argument("--seed-offset", type=int, default=0)
+    parser.add_argument("--run-directory", type=Path)
+    arguments = parser.parse_args()
+    if unknown := set(arguments.strategies) - {"calm", *STRATEGIES}:
+        parser.error(f"unknown strategies: {', '.join(sorted(unknown))}")
+    if arguments.run_directory:
+        return print(json.dumps(summarize_run(arguments.run_directory)))
+    for strategy in arguments.strategies:
+        print(simulate_strategy(arguments, strategy), flush=True)
+    return None
+
+
+if __name__ == "__main__":
+    main()

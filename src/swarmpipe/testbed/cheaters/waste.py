@@ -1,0 +1,63 @@
+"""Cheats that compute and submit correct hops, and waste the work of other stages."""
+
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.encoding import unpack_ids
+from swarmpipe.protocol.peer_messages import Abort, Backward, ExpectGradient, Forward, ForwardSegment
+from swarmpipe.protocol.work import Receipt
+from swarmpipe.testbed.cheaters.interception import Interceptor, Message
+from swarmpipe.transport.endpoint import Connection
+
+VICTIM_STAGE_INDEX = 1  # the first whose replicas have predecessors to report them
+
+
+class WithholdGradient(Interceptor):
+    """Accumulates its weight gradient, which is paid, and does not send the input gradient."""
+
+    async def intercept_call(self, contact: Contact, message: Message) -> Message | None:
+        is_withheld = isinstance(message, Backward) and self.try_cheat(step=self.context.saved_step)
+        return None if is_withheld else message
+
+
+class AbortVictimPaths(Interceptor):
+    """Aborts, after its own backward pass, only the microbatches that crossed one honest replica.
+
+    A coalition agrees on the victim without a message: the lowest id that its paths have in VICTIM_STAGE_INDEX.
+    """
+
+    _victim_id: int | None = None
+
+    async def intercept_call(self, contact: Contact, message: Message) -> Message | None:
+        if not isinstance(message, Backward):
+            return message
+        receipt = message.receipt.read(Receipt)
+        node_id = unpack_ids(receipt.path)[VICTIM_STAGE_INDEX]
+        self._victim_id = min(node_id, self._victim_id or node_id)
+        if node_id != self._victim_id or not self.try_cheat(step=self.context.saved_step):
+            return message
+        self.send(contact, Abort(receipt.batch_id, True))
+        return None
+
+
+class DuplicateSegments(Interceptor):
+    """Sends the unsigned segments of each activation to all successors, and the signed last one to only one."""
+
+    def intercept_send(self, contact: Contact, message: Message) -> Iterator[Message]:
+        yield message
+        if isinstance(message, ForwardSegment) and self.try_cheat(step=self.context.saved_step):
+            for successor in self.pipeline.state.router.successors.values():
+                if successor.contact != contact:
+                    self.send(successor.contact, message, self.context.tensor_priority)
+
+
+class FalseNotice(Interceptor):
+    """Announces each gradient as soon as the activation has arrived."""
+
+    def intercept_incoming(self, handler: Callable[..., Any], connection: Connection, message: Message) -> Any:
+        reply = handler(connection, message)
+        open_hop = self.pipeline.state.open_hops.get(message.ticket.batch_id) if isinstance(message, Forward) else None
+        if open_hop and self.try_cheat(step=self.context.saved_step):
+            self.send(open_hop.return_contacts[0], ExpectGradient(open_hop.batch_id, 1))
+        return reply

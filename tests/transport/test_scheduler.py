@@ -203,3 +203,14 @@ def test_idle_frames_leave_room_in_the_queue(network):
         assert server.notes == [Note(-1)]
 
     network.run(run_case)
+
+
+@pytest.mark.parametrize("priority", [Priority.URGENT_FETCH, Priority.BULK])
+def test_reply_waits_for_one_frame_of_a_peer_that_requested_many(monkeypatch, priority):
+    simulation = Simulation(monkeypatch)
+    flooded, other = simulation.create_outbox(), simulation.create_outbox()
+    for index in range(20):
+        simulation.submit_frame(flooded, str(index), priority, 100_000)
+    simulation.submit_frame(other, "evidence", priority, 100_000)
+    simulation.run_until(10)
+    assert list(simulation.completions) == ["0", "evidence", *map(str, range(1, 20))]

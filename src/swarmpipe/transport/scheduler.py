@@ -217,6 +217,12 @@ class Scheduler:
         if not outbox.deferred_frames:
             self.stalled_outboxes.discard(outbox)
 
+    def _rotate_queue(self, sent: Frame) -> None:
+        """Peers choose how many replies of SHARING_PRIORITIES they request, so their connections take turns."""
+        if sent.priority in SHARING_PRIORITIES and sent.outbox.frames:
+            queue = self._queues[sent.priority]
+            self._queues[sent.priority] = deque(sorted(queue, key=lambda frame: frame.outbox is sent.outbox))
+
     def _defer_frames(self, outbox: Outbox) -> None:
         if outbox.frames and not outbox.deferred_frames:
             outbox.deferred_frames.extend(outbox.frames)
@@ -267,6 +273,7 @@ class Scheduler:
                 frame.header, frame.offset = b"", stop
                 if stop == len(body):
                     self._remove_frame(frame)
+                    self._rotate_queue(frame)
                     break
                 is_write_full = stop - start + fragment_bytes > write_bytes
                 if is_write_full or self._free_at > deadline or self._select_frame() is not frame:

@@ -43,7 +43,7 @@ CONTACT_LIFETIME_S = 10.0
 SIDE_THREAD_COUNT = 3
 REPLY_PRIORITIES: dict[type, Priority | Callable[[Any], Priority]] = {
     FetchChunks: lambda request: Priority.BULK if request.is_bulk else Priority.URGENT_FETCH,  # screens delay saves
-    FetchPublished: Priority.AVERAGING,
+    FetchPublished: Priority.URGENT_FETCH,  # any peer can request these without limit, so they get only a share
 }
 
 

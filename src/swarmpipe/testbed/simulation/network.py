@@ -169,7 +169,7 @@ class SimulatedConnection:
             delay_s = departure_time + self.delay_s - scheduler.now
             scheduler.environment.call_later(delay_s, self._deliver_frame, receive, arguments)
 
-        self.local.interface.uplink.submit_frame(priority, duration_s, depart, call)
+        self.local.interface.uplink.submit_frame(priority, duration_s, depart, call, self)
 
     def _deliver_frame(self, receive: Callable[..., None], arguments: tuple[Any, ...]) -> None:
         if self._unacknowledged or not self._try_delivery(receive, arguments):

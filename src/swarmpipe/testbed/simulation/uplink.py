@@ -24,7 +24,9 @@ class Uplink:
     def get_backlog_s(self, priority: int) -> float:
         return max(0.0, self._idle_times[priority] - self._scheduler.now)
 
-    def submit_frame(self, priority: int, duration_s: float, depart: Callable[[float], None], call: Call) -> None:
+    def submit_frame(
+        self, priority: int, duration_s: float, depart: Callable[[float], None], call: Call, connection: object = None
+    ) -> None:
         now, times = self._scheduler.now, self._idle_times
         for index in range(priority, PRIORITY_COUNT):
             times[index] = max(times[index], now) + duration_s
@@ -36,6 +38,7 @@ class QueuedFrame:
     remaining_s: float
     depart: Callable[[float], None]
     call: Call
+    connection: object
 
 
 class SharedUplink(Uplink):
@@ -55,10 +58,12 @@ class SharedUplink(Uplink):
         self._advance_frames()
         return sum(frame.remaining_s for queue in self._queues[: priority + 1] for frame in queue)
 
-    def submit_frame(self, priority: int, duration_s: float, depart: Callable[[float], None], call: Call) -> None:
+    def submit_frame(
+        self, priority: int, duration_s: float, depart: Callable[[float], None], call: Call, connection: object = None
+    ) -> None:
         if priority == Priority.CONTROL:
             return super().submit_frame(priority, duration_s, depart, call)
-        self._queues[priority].append(QueuedFrame(duration_s, depart, call))
+        self._queues[priority].append(QueuedFrame(duration_s, depart, call, connection))
         return self._update_rates() if len(self._queues[priority]) == 1 else None
 
     def _advance_frames(self) -> None:
@@ -74,6 +79,9 @@ class SharedUplink(Uplink):
             while queue and (queue[0].remaining_s <= MIN_REMAINING_S or (queue[0].call and queue[0].call.done())):
                 if (frame := queue.popleft()).remaining_s <= MIN_REMAINING_S:
                     frame.depart(now)
+                    if priority in SHARING_PRIORITIES:  # connections take turns
+                        ordered = sorted(queue, key=lambda other: other.connection is frame.connection)
+                        queue = self._queues[priority] = deque(ordered)
             if queue and not weights:
                 weights[priority] = 1.0
             elif queue and priority in SHARING_PRIORITIES:

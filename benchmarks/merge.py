@@ -20,7 +20,7 @@ from swarmpipe.runlog import entries
 from swarmpipe.storage.archive import Archive
 from swarmpipe.testbed.layout import Manifest
 from swarmpipe.testbed.plan import create_plan
-from swarmpipe.testbed.report.activity import Activity
+from swarmpipe.testbed.results.activity import Activity
 from swarmpipe.testbed.results.bundle import ACTIVITY_FILE_NAME, BUNDLE_SUFFIX, is_sampled
 from swarmpipe.testbed.scenario import Scenario
 

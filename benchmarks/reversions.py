@@ -20,23 +20,23 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from swarmpipe.coordinator.audit.offenses import OffenseTracker
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.coordinator.audit.tasks import TaskTracker
 from swarmpipe.coordinator.leader.decisions import Leader
+from swarmpipe.coordinator.offenses import OffenseTracker
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
 from swarmpipe.coordinator.supervisor import aggregators, grants, holders
 from swarmpipe.coordinator.supervisor.duty_monitor import DutyMonitor
 from swarmpipe.coordinator.supervisor.grants import GrantTable
 from swarmpipe.coordinator.supervisor.path_monitor import PathMonitor
 from swarmpipe.coordinator.supervisor.round import Round
-from swarmpipe.ledger import accounting, escrow
 from swarmpipe.protocol import hop_rules, hosts
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.work import Receipt
 from swarmpipe.runlog import state
 from swarmpipe.runlog.batches import BatchTable
+from swarmpipe.runlog.credit import accounting, escrow
 from swarmpipe.runlog.optimizer_lineage import OptimizerLineage
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.testbed.cheaters.names import STRATEGIES

@@ -18,7 +18,7 @@ from pathlib import Path
 
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runtime.event_loop import run_event_loop
-from swarmpipe.testbed.node.shaper import LinkSettings, ShapedLink
+from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
 from swarmpipe.transport.certificates import CertificateAuthority
 from swarmpipe.transport.endpoint import Priority
 from tests.transport.network import Echo, Network, Note, call_until_success

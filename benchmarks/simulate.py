@@ -24,9 +24,9 @@ from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 from swarmpipe.runlog.entries import Entry, StageRecord
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.cheaters.names import STRATEGIES
+from swarmpipe.testbed.completion import report_run
 from swarmpipe.testbed.history import iterate_records, read_history
 from swarmpipe.testbed.layout import create_empty_directory
-from swarmpipe.testbed.results.completion import report_run
 from swarmpipe.testbed.scenario import Scenario, read_scenario
 from swarmpipe.testbed.simulation.environment import START_UNIX_TIME
 from swarmpipe.testbed.simulation.run import Simulation, SimulationError, SimulationResult

@@ -19,6 +19,7 @@ from swarmpipe.protocol.encoding import encode, pack_ids
 from swarmpipe.protocol.peer_messages import BackUpState, Contribute, FetchChunks, Publish
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.work import AggregateStatement, ContributionStatement, Grant, Receipt, encode_tokens
+from swarmpipe.runtime.averages import MovingAverage
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.transport.certificates import Peer
@@ -26,7 +27,6 @@ from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.compute import ComputeThread
 from swarmpipe.worker.context import ReplicaContext
 from swarmpipe.worker.pipeline.hop_inputs import attach_gradient
-from swarmpipe.worker.pipeline.statistics import MovingAverage
 from swarmpipe.worker.work_items import Hop
 
 NODE_ID = FIRST_WORKER_ID

@@ -21,10 +21,10 @@ from benchmarks.simulate import simulate_scenario
 from swarmpipe.ledger.statements import require_state
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.cheaters.names import STRATEGIES, TWIN_STRATEGIES, get_eligible_stages
+from swarmpipe.testbed.completion import report_run
 from swarmpipe.testbed.history import iterate_records
 from swarmpipe.testbed.layout import REPORT_FILE_NAME, get_node_directory
 from swarmpipe.testbed.report.saved_work import open_longest_archive
-from swarmpipe.testbed.results.completion import report_run
 from swarmpipe.testbed.scenario import CheaterGroup, Scenario, read_scenario
 from swarmpipe.testbed.simulation.search import create_pool
 

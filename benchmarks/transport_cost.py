@@ -19,7 +19,7 @@ import psutil
 
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runtime.event_loop import run_event_loop
-from swarmpipe.testbed.node.shaper import LinkSettings, ShapedLink
+from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
 from swarmpipe.transport.certificates import CertificateAuthority
 from swarmpipe.transport.endpoint import Endpoint
 from tests.transport.network import Note, issue_credentials

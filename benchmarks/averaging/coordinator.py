@@ -32,7 +32,7 @@ from swarmpipe.protocol.session_messages import PipelineReport, StatesHeld, Tile
 from swarmpipe.protocol.work import AggregateStatement, UpdateHeader
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.state import RunState
-from swarmpipe.testbed.node.shaper import LinkSettings, ShapedLink
+from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
 from swarmpipe.transport.endpoint import Connection, Endpoint
 
 TICK_S = 0.05

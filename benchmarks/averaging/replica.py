@@ -36,7 +36,7 @@ from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.work import UpdateHeader
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.events import EventLog
-from swarmpipe.testbed.node.shaper import LinkSettings, ShapedLink
+from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
 from swarmpipe.transport.endpoint import Endpoint, Priority
 from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.averaging.averager import Averager

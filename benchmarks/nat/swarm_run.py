@@ -20,14 +20,14 @@ from benchmarks.nat.topology import INTERNET_ADDRESS, Home, Topology
 from swarmpipe.ledger.statements import require_state
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed import layout
+from swarmpipe.testbed.completion import report_run
 from swarmpipe.testbed.history import ScenarioClock, append_history, iterate_records, read_history
 from swarmpipe.testbed.launch import preparation
 from swarmpipe.testbed.launch.launcher import Launcher
 from swarmpipe.testbed.node.namespaces import enter_namespace
-from swarmpipe.testbed.node.shaper import LinkSettings, ShapedLink
 from swarmpipe.testbed.report.saved_work import open_longest_archive
-from swarmpipe.testbed.results.completion import report_run
 from swarmpipe.testbed.scenario import Scenario
+from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
 from swarmpipe.transport.certificates import Credentials
 from swarmpipe.transport.relay import Relay
 

@@ -5,13 +5,13 @@ import pytest
 from msgspec.structs import replace
 
 from swarmpipe.config.run import create_config
-from swarmpipe.ledger.accounting import Ledger
 from swarmpipe.ledger.hops import iterate_hops
 from swarmpipe.ledger.prices import compute_hop_price
 from swarmpipe.ledger.statements import WHOLE_RUN, compute_node_rows
 from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import decode, encode
+from swarmpipe.runlog.credit.accounting import Ledger
 from swarmpipe.runlog.entries import AuditPass, AuditSample, AuditWaiver, FlagOverturned
 from swarmpipe.runlog.replica import iterate_entries
 from swarmpipe.testbed.checker.credit import CreditRules

@@ -5,9 +5,9 @@ import json
 import pytest
 
 from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
-from swarmpipe.ledger import index
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.runlog import entries
+from swarmpipe.runlog import ledger_index as index
 from swarmpipe.runlog.entries import AuditPass, CreditCompensated, FlagOverturned
 from swarmpipe.runlog.replica import Replay
 from tests.cli.commands import get_error, run_command

@@ -8,9 +8,9 @@ import pytest
 from msgspec.structs import replace
 
 from swarmpipe.cli.main import main
-from swarmpipe.ledger import accounting
 from swarmpipe.ledger.hops import iterate_hops
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.credit import accounting
 from swarmpipe.testbed.checker import check
 from swarmpipe.testbed.checker.findings import MAX_FINDINGS_PER_PROMISE, Promise
 from swarmpipe.testbed.node.injection import UNSYNCED_MODE_BIT

@@ -1,5 +1,5 @@
 from swarmpipe.testbed.launch.display import PLAIN_INTERVAL_S, Display
-from swarmpipe.testbed.launch.run_view import RunView
+from swarmpipe.testbed.node.run_view import RunView
 
 
 def test_pause_reason_appears_only_when_the_step_does_not_advance(capsys):

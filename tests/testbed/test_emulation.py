@@ -10,8 +10,8 @@ from swarmpipe.protocol.peer_messages import Chunks, Publish
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.testbed.emulation.costs import compute_stage_costs
 from swarmpipe.testbed.emulation.link import EmulatedLink
-from swarmpipe.testbed.node.shaper import LinkSettings
 from swarmpipe.testbed.scenario import read_scenario
+from swarmpipe.testbed.shaper import LinkSettings
 from swarmpipe.transport.frames import REPLY, REQUEST, encode_frame_header
 
 SCENARIO = """

@@ -4,9 +4,9 @@ import msgspec
 import pytest
 
 from swarmpipe.runtime.errors import UserError
-from swarmpipe.testbed.launch.run_view import RunView
 from swarmpipe.testbed.launch.targets import select_targets
 from swarmpipe.testbed.node.conditions import Conditions, Fault
+from swarmpipe.testbed.node.run_view import RunView
 from swarmpipe.testbed.plan import create_plan
 from swarmpipe.testbed.scenario import Event, Scenario
 

@@ -10,9 +10,9 @@ from swarmpipe.storage.archive import Archive
 from swarmpipe.testbed.history import ScenarioClock, read_history
 from swarmpipe.testbed.launch.machine import CoreAllocator
 from swarmpipe.testbed.plan import NodePlan
-from swarmpipe.testbed.report.activity import summarize_machine
 from swarmpipe.testbed.report.builder import ReportBuilder
 from swarmpipe.testbed.report.distributions import describe_values
+from swarmpipe.testbed.results.activity import summarize_machine
 
 ORIGIN_TIME = 1000.0
 CONFIG = create_config({"model": "tiny", "stage_count": 2, "max_staleness": 1, "audit_rate": 0.0})

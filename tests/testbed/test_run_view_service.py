@@ -4,7 +4,7 @@ from types import SimpleNamespace
 from swarmpipe.config.run import create_config
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.state import RunState
-from swarmpipe.testbed.launch.run_view import INVITE_ACCOUNT, GetRunView
+from swarmpipe.testbed.node.run_view import INVITE_ACCOUNT, GetRunView
 from swarmpipe.testbed.node.run_view_service import RunViewService
 
 

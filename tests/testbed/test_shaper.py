@@ -6,7 +6,7 @@ import time
 import pytest
 
 from swarmpipe.runtime.errors import UnavailableError
-from swarmpipe.testbed.node.shaper import LinkSettings, ShapedLink
+from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
 from tests.transport.network import Echo, Network, Note, wait_until
 
 

@@ -6,7 +6,7 @@ import pytest
 
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
 from swarmpipe.runtime.event_loop import run_event_loop
-from swarmpipe.testbed.node.shaper import LinkSettings, ShapedLink
+from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
 from swarmpipe.transport import connection as connection_module
 from swarmpipe.transport import stream
 from swarmpipe.transport.anonymous import call_anonymously

@@ -8,7 +8,7 @@ import msgspec
 import pytest
 
 from swarmpipe.runtime.errors import UnavailableError
-from swarmpipe.testbed.node.shaper import LinkSettings, ShapedLink
+from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
 from swarmpipe.transport import endpoint as endpoint_module
 from swarmpipe.transport import pool
 from swarmpipe.transport.stream import HANDSHAKE_BUDGET_S

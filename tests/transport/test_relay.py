@@ -10,7 +10,7 @@ import pytest
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.event_loop import run_event_loop
-from swarmpipe.testbed.node.shaper import LinkSettings, ShapedLink
+from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
 from swarmpipe.transport import circuits
 from swarmpipe.transport.circuits import CIRCUIT_MAGIC
 from swarmpipe.transport.endpoint import Priority

@@ -6,8 +6,8 @@ import random
 from msgspec.structs import replace
 
 from swarmpipe.config.run import create_config
-from swarmpipe.coordinator.audit.offenses import OffenseTracker
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
+from swarmpipe.coordinator.offenses import OffenseTracker
 from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
 from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol.audit_messages import (

@@ -20,7 +20,7 @@ from swarmpipe.verification.evidence import replay_evidence, write_evidence
 from swarmpipe.verification.materials import MissingWeightsError, create_tile_reader
 from swarmpipe.verification.tolerances import REFUTATION_SEVERITY, get_severity
 from swarmpipe.verification.verifier import verify_task
-from swarmpipe.worker.audit.auditor import WorkerReplayer
+from swarmpipe.worker.auditor import WorkerReplayer
 from tests.verification.miniature import AUDITOR_ID, NODE_IDS, SEED, Miniature
 
 replace = msgspec.structs.replace

@@ -44,9 +44,9 @@ def add_commands(subparsers: Subparsers) -> None:
 def run_local(arguments: argparse.Namespace) -> int:
     import asyncio
 
+    from swarmpipe.testbed import completion
     from swarmpipe.testbed.launch.launcher import Launcher
     from swarmpipe.testbed.layout import load_manifest
-    from swarmpipe.testbed.results import completion
 
     directory = arguments.output_directory.resolve()
     if not arguments.resume:
@@ -88,7 +88,7 @@ def run_prepare_machines(arguments: argparse.Namespace) -> None:
 
 
 def run_merge(arguments: argparse.Namespace) -> int:
-    from swarmpipe.testbed.results.completion import report_bundles
+    from swarmpipe.testbed.completion import report_bundles
 
     return int(bool(report_bundles(arguments.bundles, arguments.output_directory)["promise_violations"]))
 

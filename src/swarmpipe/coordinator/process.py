@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from swarmpipe.coordinator.leader.decisions import Proposal, is_step_empty
+from swarmpipe.coordinator.leader.decisions import is_step_empty
 from swarmpipe.coordinator.leader.election import is_rebalance_due, propose_roles
 from swarmpipe.coordinator.leader.host_table import HostTable
 from swarmpipe.coordinator.leader.reachability import ReachabilityMonitor
@@ -21,6 +21,7 @@ from swarmpipe.data.mixture import Mixture, create_mix
 from swarmpipe.protocol.contact import COORDINATORS, FIRST_COORDINATOR_ID
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.client import CoordinatorClient
+from swarmpipe.runlog.entries import Proposal
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
 from swarmpipe.runlog.messages import AnnounceHost, CurrentEntries, LogAdvanced, ReadCurrentLog, StageStatus
 from swarmpipe.runlog.referees import list_referees

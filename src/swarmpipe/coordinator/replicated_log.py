@@ -4,10 +4,9 @@ import asyncio
 import contextlib
 from collections.abc import Callable, Iterator, Sequence
 
-from swarmpipe.coordinator.leader.decisions import Proposal
 from swarmpipe.protocol.contact import COORDINATORS, Contact, Role
 from swarmpipe.protocol.encoding import encode
-from swarmpipe.runlog.entries import Entry, RunCreated
+from swarmpipe.runlog.entries import Entry, Proposal, RunCreated
 from swarmpipe.runlog.messages import Blobs, CountEntries, GetBlobs, LogAdvanced, PutBlobs, ReadLog
 from swarmpipe.runlog.replica import READ_LIMIT, LogReplica
 from swarmpipe.runtime.errors import UnavailableError, UserError

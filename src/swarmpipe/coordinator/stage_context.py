@@ -8,7 +8,7 @@ from typing import Protocol
 import msgspec
 
 from swarmpipe.config.run import RunConfig
-from swarmpipe.coordinator.audit.offenses import OffenseTracker
+from swarmpipe.coordinator.offenses import OffenseTracker
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.hosts import HostKey

@@ -1,1 +1,1 @@
-"""Credit as a deterministic function of the log."""
+"""Statements, explanations and prices of the credit in the log."""

@@ -3,10 +3,10 @@
 from collections.abc import Iterator
 from datetime import UTC, datetime
 
-from swarmpipe.ledger.balance import sum_credit
-from swarmpipe.ledger.index import Totals
 from swarmpipe.ledger.reasons import VOID_DESCRIPTIONS, describe_refusals
 from swarmpipe.ledger.statements import NO_TOTALS, Period, Statements
+from swarmpipe.runlog.credit.balance import sum_credit
+from swarmpipe.runlog.ledger_index import Totals
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 

@@ -6,9 +6,9 @@ from typing import Literal
 
 import msgspec
 
-from swarmpipe.ledger.accounting import get_record_price, is_delivered
-from swarmpipe.ledger.balance import CreditState
 from swarmpipe.ledger.statements import WHOLE_RUN, Period, Statements, require_period
+from swarmpipe.runlog.credit.accounting import get_record_price, is_delivered
+from swarmpipe.runlog.credit.balance import CreditState
 from swarmpipe.runlog.entries import PRICE_SCALE, AuditsRecorded
 from swarmpipe.runlog.replica import apply_entry, iterate_entries
 from swarmpipe.runlog.state import RunState

@@ -7,7 +7,7 @@ from datetime import UTC, datetime
 
 import msgspec
 
-from swarmpipe.ledger.index import Save, Totals, compute_totals
+from swarmpipe.runlog.ledger_index import Save, Totals, compute_totals
 from swarmpipe.runlog.replica import Replay, apply_entry, iterate_entries, load_state
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from swarmpipe.ledger.balance import UNVERIFIED_REASONS
+from swarmpipe.runlog.credit.balance import UNVERIFIED_REASONS
 from swarmpipe.runlog.state import RunState
 
 

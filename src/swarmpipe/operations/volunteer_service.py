@@ -4,7 +4,6 @@ import asyncio
 import time
 from typing import TypeVar
 
-from swarmpipe.coordinator.leader.decisions import Proposal
 from swarmpipe.coordinator.process import Coordinator
 from swarmpipe.ledger.explanation import describe_node
 from swarmpipe.operations.volunteer_messages import (
@@ -16,7 +15,7 @@ from swarmpipe.operations.volunteer_messages import (
 )
 from swarmpipe.protocol.signing import Signed, Statement
 from swarmpipe.runlog.appeals import Appeal
-from swarmpipe.runlog.entries import AppealFiled
+from swarmpipe.runlog.entries import AppealFiled, Proposal
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport.endpoint import Connection
 

@@ -373,6 +373,7 @@ Entry = (
     | RunFinished
     | OperatorEntry
 )
+Proposal = tuple[Entry, list[bytes]]  # with the blobs that must be durable on a majority first
 
 
 def decode_entry(data: bytes) -> Entry:

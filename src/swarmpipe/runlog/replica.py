@@ -6,7 +6,6 @@ import contextlib
 import itertools
 from collections.abc import Callable, Iterator, Sequence
 
-from swarmpipe.ledger.index import LedgerIndex, create_frame
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode, encode
@@ -14,6 +13,7 @@ from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.protocol.versions import check_wire_version
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import Entry, RollbackRequested, RunCreated, StageRecord, StepSaved, decode_entry
+from swarmpipe.runlog.ledger_index import LedgerIndex, create_frame
 from swarmpipe.runlog.messages import Blobs, GetBlobs, ReadLog
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError

@@ -9,7 +9,6 @@ from swarmpipe.config.changes import PASS_KEYS, apply_changes
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.mix_records import DataPhase, DatasetRecord
-from swarmpipe.ledger.accounting import Ledger
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, Contact
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.hosts import count_independent
@@ -18,6 +17,7 @@ from swarmpipe.protocol.work import is_fresh
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.appeals import OVERTURN_ANSWER, Appeal, answer_appeal
 from swarmpipe.runlog.batches import BatchTable
+from swarmpipe.runlog.credit.accounting import Ledger
 from swarmpipe.runlog.entries import Flag, Holder, InviteRecord, NodeRecord, RefusalReason, StageRecord
 from swarmpipe.runlog.optimizer_lineage import OptimizerLineage
 from swarmpipe.runlog.penalties import PenaltyTable

@@ -13,7 +13,7 @@ from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.transport.endpoint import Connection
-from swarmpipe.worker.audit.auditor import Auditor
+from swarmpipe.worker.auditor import Auditor
 from swarmpipe.worker.averaging.averager import Averager
 from swarmpipe.worker.compute import ComputeThread, Urgency
 from swarmpipe.worker.context import Handlers, ReplicaContext

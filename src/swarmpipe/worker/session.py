@@ -11,11 +11,11 @@ import msgspec
 
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.session_messages import Heartbeat, Register, RegisterReply, Welcome
+from swarmpipe.runtime.averages import MovingAverage
 from swarmpipe.runtime.clock import get_boot_time
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.transport.endpoint import Endpoint
-from swarmpipe.worker.pipeline.statistics import MovingAverage
 
 T = TypeVar("T")
 

@@ -5,8 +5,8 @@ import hmac
 from swarmpipe.coordinator.audit.outcomes import UnsavedOutcomes
 from swarmpipe.coordinator.audit.reputation import NodeStates
 from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
-from swarmpipe.ledger.escrow import get_deterrent_rate, get_stake
 from swarmpipe.ledger.prices import compute_hop_price
+from swarmpipe.runlog.credit.escrow import get_deterrent_rate, get_stake
 from swarmpipe.runlog.entries import PRICE_SCALE, AuditSample
 
 ALARM_RATE = 0.5  # while the referee's scores name the node

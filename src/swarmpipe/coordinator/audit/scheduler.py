@@ -14,7 +14,6 @@ from swarmpipe.coordinator.audit.sampling import Sampler
 from swarmpipe.coordinator.audit.tasks import TaskTracker
 from swarmpipe.coordinator.audit.unsubmitted import SubmissionHistory
 from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
-from swarmpipe.ledger.balance import OpenAudit
 from swarmpipe.protocol.audit_messages import (
     Attestation,
     AuditReport,
@@ -38,6 +37,7 @@ from swarmpipe.protocol.referee_messages import (
 )
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateStatement, Receipt, Ticket
+from swarmpipe.runlog.credit.balance import OpenAudit
 from swarmpipe.runlog.entries import AuditMismatch, AuditOutcomes, AuditSample, StageRecord
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 

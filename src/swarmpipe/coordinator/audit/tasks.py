@@ -6,12 +6,12 @@ from typing import NamedTuple, get_args
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.coordinator.audit import policy
-from swarmpipe.coordinator.audit.offenses import OffenseKind
 from swarmpipe.coordinator.audit.open_task import OpenTask, create_task, derive_seed
 from swarmpipe.coordinator.audit.outcomes import UnsavedOutcomes
 from swarmpipe.coordinator.audit.rechecks import RecheckQueue
 from swarmpipe.coordinator.audit.reputation import NodeStates
 from swarmpipe.coordinator.audit.transitions import TRANSITIONS, WAITING, Action, Event
+from swarmpipe.coordinator.offenses import OffenseKind
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.protocol.audit_messages import (
     AuditAssignment,

@@ -19,10 +19,11 @@ from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.session_messages import JoinRequest
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.entries import Flag, NodeRecord, StageRecord
+from swarmpipe.runlog.entries import Flag, NodeRecord, Proposal, StageRecord
 from swarmpipe.runlog.messages import RecordAudits, StagePrepared, StageStatus
 from swarmpipe.runlog.state import RunState
 
+MAX_POOL_SIZE = 50_000  # batches that a supervisor leases at once
 MAX_RETURN_INTERVALS = 4.0  # with MAX_RETURN_S, bounds the delay that the first stage's reports can cause
 MAX_RETURN_S = 60.0
 MIN_CUTOFF_DELAY = 0.1  # of the interval, so that replicas rebase before the next cutoff
@@ -38,8 +39,6 @@ MAX_FLAG_GAP_STEPS = 3
 LAST_STEP_TIMEOUT_STEPS = 5
 MIN_LAST_STEP_TIMEOUT_S = 20.0
 RECORD_LIFETIME_S = 5.0  # a supervisor repeats its record every second, for as long as its holders are online
-
-Proposal = tuple[entries.Entry, list[bytes]]  # with the blobs that must be durable on a majority first
 
 
 def is_step_empty(state: RunState, statuses: Mapping[int, StageStatus]) -> bool:

@@ -7,14 +7,14 @@ import time
 from collections import deque
 from collections.abc import Callable, Sequence
 
-from swarmpipe.coordinator.leader.decisions import Leader, Proposal
+from swarmpipe.coordinator.leader.decisions import MAX_POOL_SIZE, Leader
 from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
-from swarmpipe.coordinator.supervisor.leases import MAX_POOL_SIZE
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
 from swarmpipe.protocol.session_messages import JoinReply, JoinRequest
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.divergence import find_divergence
+from swarmpipe.runlog.entries import Proposal
 from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runlog.messages import (
     AddReferee,

@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
-from swarmpipe.coordinator.audit.offenses import OFFENSE_RULES, OffenseKind
+from swarmpipe.coordinator.offenses import OFFENSE_RULES, OffenseKind
 from swarmpipe.coordinator.stage_context import StageContext
 
 MAX_FAILURE_SCORE = 3.0  # a failure adds 1

@@ -3,10 +3,10 @@
 import statistics
 from collections import Counter, deque
 
+from swarmpipe.coordinator.leader.decisions import MAX_POOL_SIZE
 from swarmpipe.runlog.messages import BatchLease
 
 MIN_POOL_SIZE = 64
-MAX_POOL_SIZE = 50_000
 MIN_NODE_QUOTA = 64
 MAX_MEDIAN_RATIO = 8
 

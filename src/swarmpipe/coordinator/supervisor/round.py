@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import msgspec
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
-from swarmpipe.coordinator.audit.offenses import OffenseKind
+from swarmpipe.coordinator.offenses import OffenseKind
 from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
 from swarmpipe.coordinator.supervisor.admission import admit_updates
 from swarmpipe.coordinator.supervisor.aggregators import (

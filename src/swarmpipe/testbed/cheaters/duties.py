@@ -10,7 +10,7 @@ from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.testbed.cheaters.base import Dishonest
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.verification.updates import WITNESS_VALUE_COUNT
-from swarmpipe.worker.audit.auditor import Auditor
+from swarmpipe.worker.auditor import Auditor
 from swarmpipe.worker.pipeline.driver import Pipeline
 from swarmpipe.worker.pipeline.effects import Effect, RunJob, Send
 from swarmpipe.worker.replica import Replica

@@ -13,8 +13,8 @@ from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.peer_messages import Chunks, Message
 from swarmpipe.protocol.work import AggregateInput
 from swarmpipe.runtime.errors import ProtocolError
-from swarmpipe.testbed.node.shaper import LinkSettings, ShapedLink
 from swarmpipe.testbed.scenario import Scenario
+from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
 from swarmpipe.transport.frames import FRAME_HEADER
 
 TENSOR_FIELDS = frozenset({"chunks"})

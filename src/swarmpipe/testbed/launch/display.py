@@ -9,7 +9,7 @@ from rich.live import Live
 from rich.table import Table
 from rich.text import Text
 
-from swarmpipe.testbed.launch.run_view import RunView
+from swarmpipe.testbed.node.run_view import RunView
 
 PLAIN_INTERVAL_S = 5.0
 MIN_PAUSE_S = 2.0  # for a moment after a save, stage statuses and heartbeats still describe the previous step

@@ -23,10 +23,10 @@ from swarmpipe.testbed.launch.dashboard_source import RemoteStatusSource
 from swarmpipe.testbed.launch.display import Display
 from swarmpipe.testbed.launch.machine import Machine
 from swarmpipe.testbed.launch.preparation import LOOPBACK, check_port, get_listen_host, read_invite
-from swarmpipe.testbed.launch.processes import open_forkserver
 from swarmpipe.testbed.launch.resources import SAMPLE_INTERVAL_S, ResourceMonitor
-from swarmpipe.testbed.launch.run_view import INVITE_ACCOUNT, RunObserver, RunView
 from swarmpipe.testbed.launch.timeline import MEMBERSHIP_ACTIONS, Timeline
+from swarmpipe.testbed.node.processes import open_forkserver
+from swarmpipe.testbed.node.run_view import INVITE_ACCOUNT, RunObserver, RunView
 from swarmpipe.testbed.plan import create_plan
 from swarmpipe.transport.endpoint import Endpoint
 

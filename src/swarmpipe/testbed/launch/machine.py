@@ -13,10 +13,10 @@ from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.testbed.etcd.cluster import EtcdCluster, MemberAddress
 from swarmpipe.testbed.history import append_history
 from swarmpipe.testbed.launch.preparation import get_listen_host, read_invite
-from swarmpipe.testbed.launch.processes import USER_ERROR_EXIT_CODE, Forkserver, NodeLaunch, NodeProcess, describe_log
 from swarmpipe.testbed.layout import Manifest, get_dataset_location, get_node_directory
 from swarmpipe.testbed.node.conditions import RELOAD_SIGNAL, Conditions, save_conditions
 from swarmpipe.testbed.node.injection import drop_unsynced_writes, wipe_disk
+from swarmpipe.testbed.node.processes import USER_ERROR_EXIT_CODE, Forkserver, NodeLaunch, NodeProcess, describe_log
 from swarmpipe.testbed.plan import NodePlan, Plan
 
 ETCD_REPLACEMENT_TIMEOUT_S = 10.0

@@ -3,7 +3,7 @@
 from collections.abc import Collection, Iterable
 
 from swarmpipe.protocol.blobs import hash_bytes
-from swarmpipe.testbed.launch.run_view import RunView
+from swarmpipe.testbed.node.run_view import RunView
 from swarmpipe.testbed.plan import Plan, PlannedEvent, count_selected, get_coordinator_name
 from swarmpipe.testbed.scenario import Event
 

@@ -10,9 +10,9 @@ from swarmpipe.runlog.messages import Operate, OperateReply
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.testbed.history import append_history
 from swarmpipe.testbed.launch.machine import Machine
-from swarmpipe.testbed.launch.run_view import RunObserver, RunView
 from swarmpipe.testbed.launch.targets import needs_view, select_targets
 from swarmpipe.testbed.node.conditions import Fault
+from swarmpipe.testbed.node.run_view import RunObserver, RunView
 from swarmpipe.testbed.plan import Plan, PlannedEvent, get_coordinator_name
 
 STEP_POLL_INTERVAL_S = 0.1

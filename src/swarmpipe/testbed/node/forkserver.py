@@ -29,11 +29,11 @@ from swarmpipe.optimization.published import apply_published_tile
 from swarmpipe.protocol.encoding import merge_ids
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.event_loop import run_event_loop
-from swarmpipe.testbed.launch.processes import USER_ERROR_EXIT_CODE, NodeLaunch, ProcessChange
 from swarmpipe.testbed.layout import get_log_path, load_manifest
 from swarmpipe.testbed.node.conditions import RELOAD_SIGNAL
 from swarmpipe.testbed.node.namespaces import enter_namespace
 from swarmpipe.testbed.node.process import run_node
+from swarmpipe.testbed.node.processes import USER_ERROR_EXIT_CODE, NodeLaunch, ProcessChange
 from swarmpipe.testbed.plan import Plan, create_plan
 from swarmpipe.testbed.scenario import INEXACT_DEVICES
 

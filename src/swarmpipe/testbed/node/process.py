@@ -18,14 +18,14 @@ from swarmpipe.testbed.cheaters.factory import CheatPlan, create_cheater_class
 from swarmpipe.testbed.emulation.compute import create_emulated_thread_class
 from swarmpipe.testbed.emulation.link import EmulatedLink
 from swarmpipe.testbed.history import get_true_time
-from swarmpipe.testbed.launch.processes import NodeLaunch
 from swarmpipe.testbed.layout import get_node_directory
 from swarmpipe.testbed.node.conditions import RELOAD_SIGNAL, load_conditions
 from swarmpipe.testbed.node.injection import Injector
+from swarmpipe.testbed.node.processes import NodeLaunch
 from swarmpipe.testbed.node.run_view_service import RunViewService
-from swarmpipe.testbed.node.shaper import LinkSettings, ShapedLink
 from swarmpipe.testbed.plan import Plan
 from swarmpipe.testbed.scenario import INEXACT_DEVICES
+from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
 from swarmpipe.worker.compute import ComputeThread
 from swarmpipe.worker.process import Worker
 from swarmpipe.worker.replica import Replica

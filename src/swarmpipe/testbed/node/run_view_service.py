@@ -7,7 +7,7 @@ import msgspec
 from swarmpipe.coordinator.process import Coordinator
 from swarmpipe.runlog.entries import StepSaved, decode_entry
 from swarmpipe.testbed.history import get_true_time
-from swarmpipe.testbed.launch.run_view import INVITE_ACCOUNT, GetRunView, RunView
+from swarmpipe.testbed.node.run_view import INVITE_ACCOUNT, GetRunView, RunView
 
 
 class RunViewService:

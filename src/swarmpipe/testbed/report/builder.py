@@ -13,10 +13,10 @@ from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.history import Record, ScenarioClock, iterate_records
 from swarmpipe.testbed.layout import FORMAT_VERSION, LAB_DIRECTORY_NAME
-from swarmpipe.testbed.report.activity import LATENCY_BUCKET_RATIO, Activity, Cheating, generalize_reason
 from swarmpipe.testbed.report.distributions import compute_fraction, describe_histogram, describe_values
 from swarmpipe.testbed.report.machines import summarize_resources
 from swarmpipe.testbed.report.saved_work import read_saved_work
+from swarmpipe.testbed.results.activity import LATENCY_BUCKET_RATIO, Activity, Cheating, generalize_reason
 
 AUDIT_COMPUTE_KINDS = ("audit", "screen", "probe")
 FAILURE_ACTIONS = ("kill", "pause", "restart", "restart_empty", "power_cut")

@@ -10,8 +10,8 @@ from swarmpipe.storage.files import write_durably
 from swarmpipe.testbed.checker.check import start_examination
 from swarmpipe.testbed.history import Record, read_history
 from swarmpipe.testbed.layout import REPORT_FILE_NAME
-from swarmpipe.testbed.report.activity import Activity
 from swarmpipe.testbed.report.builder import ReportBuilder
+from swarmpipe.testbed.results.activity import Activity
 
 MAX_LEDGER_ROWS = 24
 

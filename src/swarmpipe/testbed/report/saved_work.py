@@ -5,8 +5,8 @@ from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from swarmpipe.ledger.accounting import is_delivered
 from swarmpipe.operations.runs import RunLocation
+from swarmpipe.runlog.credit.accounting import is_delivered
 from swarmpipe.runlog.entries import PRICE_SCALE, NodesFlagged, StageRecord, StepSaved
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME
 from swarmpipe.runlog.replica import apply_entry, iterate_entries
@@ -14,7 +14,7 @@ from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.archive import Archive
 from swarmpipe.testbed.layout import LAB_DIRECTORY_NAME
-from swarmpipe.testbed.report.activity import Cheating
+from swarmpipe.testbed.results.activity import Cheating
 
 
 @dataclass

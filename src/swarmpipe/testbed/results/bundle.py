@@ -20,7 +20,7 @@ from swarmpipe.testbed import layout
 from swarmpipe.testbed.history import Record, iterate_records, read_history
 from swarmpipe.testbed.layout import Manifest
 from swarmpipe.testbed.parallel import map_in_parallel
-from swarmpipe.testbed.report.activity import Activity, merge_activities
+from swarmpipe.testbed.results.activity import Activity, merge_activities
 
 BUNDLE_SUFFIX = ".bundle.tar.xz"
 ACTIVITY_FILE_NAME = "activity.msgpack"

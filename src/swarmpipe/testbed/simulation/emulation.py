@@ -10,9 +10,9 @@ from greenlet import getcurrent
 
 from swarmpipe.testbed.emulation import compute
 from swarmpipe.testbed.emulation.link import EmulatedLink
-from swarmpipe.testbed.node.shaper import LinkSettings
 from swarmpipe.testbed.plan import Plan
 from swarmpipe.testbed.scenario import Scenario
+from swarmpipe.testbed.shaper import LinkSettings
 from swarmpipe.testbed.simulation.network import Interface
 from swarmpipe.testbed.simulation.scheduler import Scheduler
 from swarmpipe.testbed.simulation.uplink import SharedUplink, Uplink

@@ -1,1 +1,1 @@
-"""The audits that a replica performs, and the evidence that it keeps."""
+"""The evidence that a replica keeps for its audits."""

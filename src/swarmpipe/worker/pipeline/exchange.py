@@ -19,12 +19,12 @@ from swarmpipe.protocol.peer_messages import (
 )
 from swarmpipe.protocol.session_messages import Wiring
 from swarmpipe.protocol.signing import Signed
+from swarmpipe.runtime.averages import MovingAverage
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.worker.pipeline.effects import Call, Connect, Send
 from swarmpipe.worker.pipeline.open_hop import EXCHANGE_PHASES, OpenHop, Phase
 from swarmpipe.worker.pipeline.routing import MIN_TIMEOUT_S, Successor
 from swarmpipe.worker.pipeline.state import PipelineState
-from swarmpipe.worker.pipeline.statistics import MovingAverage
 
 MAX_SEND_ATTEMPTS = 6
 MAX_LAG_STEPS = 0.2

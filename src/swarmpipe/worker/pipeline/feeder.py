@@ -8,12 +8,13 @@ from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.protocol.session_messages import FlowControl, Leases, RequestLeases
 from swarmpipe.protocol.work import Ticket
+from swarmpipe.runtime.averages import MovingAverage
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.worker.pipeline.effects import Call
 from swarmpipe.worker.pipeline.hops import HopLifeCycle
 from swarmpipe.worker.pipeline.open_hop import OpenHop
 from swarmpipe.worker.pipeline.state import PipelineState
-from swarmpipe.worker.pipeline.statistics import MovingAverage, RecentQuantile
+from swarmpipe.worker.pipeline.statistics import RecentQuantile
 from swarmpipe.worker.work_items import Hop
 
 MAX_LOCAL_QUEUE = 2  # microbatches, so that a slow first-stage replica does not fill its window with its own queue

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import ForwardAck
-from swarmpipe.worker.pipeline.statistics import MovingAverage
+from swarmpipe.runtime.averages import MovingAverage
 
 MAX_OUTSTANDING_COUNT = 8
 MIN_TIMEOUT_S = 3.0

@@ -4,22 +4,10 @@ from collections import deque
 
 from swarmpipe.compression.activations import get_nominal_size
 from swarmpipe.model.layout import StageLayout
+from swarmpipe.runtime.averages import MovingAverage
 
 MIN_SAMPLE_S = 0.5
 SAMPLE_HOP_COUNT = 3
-
-
-class MovingAverage:
-    """An exponential moving average that starts as the plain mean of its first samples."""
-
-    def __init__(self, initial_value: float, weight: float = 0.1) -> None:
-        self.value = initial_value
-        self.sample_count = 0
-        self._weight = weight
-
-    def add(self, sample: float) -> None:
-        self.sample_count += 1
-        self.value += (sample - self.value) * max(self._weight, 1 / self.sample_count)
 
 
 class RecentQuantile:

@@ -7,7 +7,7 @@ c, so forging it changes the node's expected credit by at most -c, whatever the 
 import math
 
 from swarmpipe.config.run import RunConfig
-from swarmpipe.ledger.balance import Balance
+from swarmpipe.runlog.credit.balance import Balance
 
 DETERRENCE_FACTOR = 2
 

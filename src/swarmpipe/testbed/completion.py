@@ -13,9 +13,9 @@ from swarmpipe.testbed.layout import (
     list_referee_directories,
     load_manifest,
 )
-from swarmpipe.testbed.report.activity import Activity, summarize_machine
 from swarmpipe.testbed.report.output import write_report
 from swarmpipe.testbed.report.saved_work import open_longest_archive
+from swarmpipe.testbed.results.activity import Activity, summarize_machine
 from swarmpipe.testbed.results.bundle import BUNDLE_SUFFIX, find_bundles, merge_bundles, write_bundle
 from swarmpipe.testbed.results.weights import Histories, record_disks, record_final_loss
 

@@ -8,9 +8,9 @@ from collections.abc import Iterable, Iterator
 
 import msgspec
 
-from swarmpipe.ledger.balance import UNVERIFIED_REASONS, Balance, sum_credit
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.credit.balance import UNVERIFIED_REASONS, Balance, sum_credit
 from swarmpipe.runlog.state import RunState
 from swarmpipe.storage.archive import Archive, IndexRow
 

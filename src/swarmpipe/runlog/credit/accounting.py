@@ -6,10 +6,18 @@ from collections.abc import Iterator, Sequence
 import msgspec
 
 from swarmpipe.config.run import RunConfig
-from swarmpipe.ledger.balance import UNVERIFIED_REASONS, Balance, EarlyResult, Lot, OpenAudit, VoidReason, sum_credit
-from swarmpipe.ledger.escrow import is_holding_over, release_credit, release_unpriced_credit
 from swarmpipe.protocol.contact import FIRST_WORKER_ID
 from swarmpipe.protocol.session_messages import Credit
+from swarmpipe.runlog.credit.balance import (
+    UNVERIFIED_REASONS,
+    Balance,
+    EarlyResult,
+    Lot,
+    OpenAudit,
+    VoidReason,
+    sum_credit,
+)
+from swarmpipe.runlog.credit.escrow import is_holding_over, release_credit, release_unpriced_credit
 from swarmpipe.runlog.entries import (
     PRICE_SCALE,
     AuditMismatch,

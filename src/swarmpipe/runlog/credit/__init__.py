@@ -1,0 +1,1 @@
+"""Credit as a deterministic function of the log."""

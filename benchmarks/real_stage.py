@@ -258,6 +258,7 @@ class Benchmark:
         await self.close_update(is_sampled=True)
         update = await self.run_real_update()
         await self.close_updates(config.local_steps // 2)
+        await self.skip_hops()  # an empty accumulator occupies no memory
         open_passes = await self.compute("open_passes", self.fill_pass_buffers)
         open_passes.pop()  # as Trainer.free_pass_buffer does for an audit
         verdicts, _ = await asyncio.gather(self.verify_update(update), self.peers.run_round())

@@ -263,9 +263,11 @@ class Benchmark:
         open_passes.pop()  # as Trainer.free_pass_buffer does for an audit
         verdicts, _ = await asyncio.gather(self.verify_update(update), self.peers.run_round())
         del open_passes
+        peak_bytes = dict(self.peak_bytes)  # a restart has none of this state
         await self.measure_restart()
         with self.measure("snapshot"):
             await asyncio.to_thread(self.replica.saver.checkpoints.put_snapshot, self.replica.saved)
+        self.peak_bytes = defaultdict(int, peak_bytes)
         return verdicts
 
     def get_step_total(self, samples, names):

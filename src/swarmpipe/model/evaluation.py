@@ -8,7 +8,7 @@ import numpy as np
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Precision
-from swarmpipe.model.layout import count_parameters, create_layout
+from swarmpipe.model.layout import Tile, count_parameters, create_layout
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.runtime.arrays import Floats, Tokens
 
@@ -33,7 +33,7 @@ def compute_heldout_loss(
 
 def forward_stages(
     config: RunConfig,
-    get_weights: Callable[[int], Floats],
+    get_weights: Callable[[int], Floats | Callable[[Tile], Floats]],
     tokens: Tokens,
     precision: Precision,
     stage_indices: range,
@@ -48,7 +48,8 @@ def forward_stages(
 
     def load_stage(stage_index: int) -> StageExecutor:
         executor = StageExecutor(create_layout(config, stage_index), precision)
-        executor.load_weights(get_weights(stage_index))
+        weights = get_weights(stage_index)
+        executor.load_tiles(weights) if callable(weights) else executor.load_weights(weights)
         return executor
 
     batches = [slice(start, start + config.microbatch_size) for start in range(0, len(tokens), config.microbatch_size)]

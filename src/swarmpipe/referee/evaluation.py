@@ -20,7 +20,7 @@ from swarmpipe.runlog.referees import POLL_INTERVAL_S, RefereeMonitor
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport.endpoint import Endpoint, Priority
-from swarmpipe.verification.materials import MissingWeightsError
+from swarmpipe.verification.materials import MissingWeightsError, TileReader
 
 PART_BYTES = 4 << 20
 PART_TIMEOUT_S = 60.0
@@ -137,8 +137,8 @@ class Evaluator:
                 stages = self._stages[indices.start : indices.stop]
                 return measure_norms(stages, step, tokens, evaluation.has_parent, activations, gradient)
 
-            def get_weights(index: int) -> Floats:
-                return self._stages[index].read_weights(step)
+            def get_weights(index: int) -> TileReader:
+                return self._stages[index].open_step(step)
 
             return forward_stages(config, get_weights, tokens, evaluation.precision, indices, activations), {}
 

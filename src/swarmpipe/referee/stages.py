@@ -25,7 +25,7 @@ from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.files import delete_directory, delete_file
-from swarmpipe.verification.materials import MissingWeightsError
+from swarmpipe.verification.materials import MissingWeightsError, TileReader
 
 T = TypeVar("T")
 
@@ -121,7 +121,14 @@ class StageCopy:
         try:
             return self.saved.read_weights(step)
         except UnavailableError:
-            return self._restore_weights(step)
+            return self._rebuild_step(step).take_weights()
+
+    def open_step(self, step: int) -> TileReader:
+        """Return a reader of a saved step. That of a large stage occupies no memory. Blocking."""
+        try:
+            return self.saved.open_step(step)
+        except UnavailableError:
+            return self._rebuild_step(step).open_step(step)
 
     async def download_step(self, step: int, holders: Sequence[Contact]) -> None:
         """Store what holders have of a step that was saved while this process was down. The log's roots verify it."""
@@ -166,7 +173,7 @@ class StageCopy:
     def prepare_rollback(self, step: int, next_step: int) -> None:
         """Store the exact weights of step as the snapshot of next_step, where replicas can download them. Blocking."""
         saved = SavedWeights(self.layout)
-        saved.reset(next_step, self._restore_weights(step))
+        saved.reset(next_step, self._rebuild_step(step).take_weights())
         self.checkpoints.put_candidate(next_step, saved.get_snapshot())
 
     def list_held_steps(self, first_step: int, last_step: int) -> set[int]:
@@ -184,9 +191,9 @@ class StageCopy:
         history = read_summaries(self._archive, self.layout.stage_index, steps)
         return history if len(history) == len(steps) else []
 
-    def _restore_weights(self, step: int) -> Floats:
+    def _rebuild_step(self, step: int) -> SavedWeights:
         history = self._read_history(step)
-        weights = self.checkpoints.restore(history) if history else None
-        if weights is None:
+        saved = self.checkpoints.rebuild_step(history) if history else None
+        if saved is None:
             raise MissingWeightsError(f"the referee does not hold step {step} of stage {self.layout.stage_index}")
-        return weights
+        return saved

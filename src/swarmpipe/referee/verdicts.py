@@ -42,7 +42,6 @@ from swarmpipe.verification.materials import (
     UnansweredError,
     UnsavedStepError,
     create_requester,
-    create_tile_reader,
 )
 from swarmpipe.verification.verifier import verify_task
 
@@ -50,7 +49,7 @@ T = TypeVar("T")
 
 URGENT_SLOT_COUNT = 16
 ROUTINE_SLOT_COUNT = 4
-LARGE_STAGE_SLOT_COUNT = 1  # each open task holds up to max_staleness + 1 copies of its stage
+LARGE_STAGE_SLOT_COUNT = 1  # each open task holds its downloads and gradients, and they share one executor
 MAX_WAITING_COUNT = 1024
 MAX_QUEUE_SHARE = 0.5  # of a assignment's timeout; the rest remains for its downloads and its replay
 LOG_WAIT_S = 5.0
@@ -119,11 +118,10 @@ class TaskReplayer:
                     raise UnsavedStepError(f"step={step} is not saved; the latest is {service.state.step}")
                 await service.changes.wait_until(lambda: stage.step >= step)
                 try:
-                    weights = await self.compute(lambda: stage.read_weights(step))
+                    self.steps[step] = await self.compute(lambda: stage.open_step(step))
                 except MissingWeightsError:
                     await stage.download_step(step, self._holders)
-                    weights = await self.compute(lambda: stage.read_weights(step))
-                self.steps[step] = create_tile_reader(weights)
+                    self.steps[step] = await self.compute(lambda: stage.open_step(step))
         return self.steps[step]
 
     def select_layout(self, version: int) -> StageLayout:

@@ -119,6 +119,10 @@ class Checkpoints:
         return False
 
     def restore(self, history: Sequence[StepSummary]) -> Floats | None:
+        saved = self.rebuild_step(history)
+        return saved.take_weights() if saved else None
+
+    def rebuild_step(self, history: Sequence[StepSummary]) -> SavedWeights | None:
         """Rebuild the last step of history, a run of consecutive steps. Return None unless its hash matches."""
         saved = SavedWeights(self.layout)
         if not self.load_snapshot(saved, history):
@@ -126,8 +130,8 @@ class Checkpoints:
         for summary in history[saved.step - history[0].step + 1 :]:
             if (update := self.get_update(summary)) is None:
                 return None
-            saved.advance(summary, update)
-        return saved.take_weights() if saved.root == history[-1].weights_root else None
+            saved.advance(summary, update, b"" if summary is history[-1] else None)
+        return saved if saved.root == history[-1].weights_root else None
 
     def create_initial_step(self, saved: SavedWeights) -> None:
         saved.reset(0, create_initial_weights(self.layout))

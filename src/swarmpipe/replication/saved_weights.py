@@ -1,7 +1,7 @@
 """The recent saved steps of one stage."""
 
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
@@ -69,8 +69,11 @@ class SavedWeights:
             if snapshot and snapshot.root == self.root:
                 self._values, self._bases[self.step] = np.empty(0, np.float32), snapshot
 
-    def advance(self, summary: StepSummary, update: Blob, tile_roots: bytes = b"") -> None:
-        """tile_roots spares hashing the step again, if the caller has computed them from these weights and update."""
+    def advance(self, summary: StepSummary, update: Blob, tile_roots: bytes | None = b"") -> None:
+        """tile_roots spares hashing the step again, if the caller has computed them from these weights and update.
+
+        None leaves the step without a root, for a caller that only passes through it.
+        """
         with self._lock:
             assert summary.step == self.step + 1
             if not self._bases and not self.layout.is_large:
@@ -80,8 +83,8 @@ class SavedWeights:
                 self._apply_update(self._values, summary.step)
             self.step = summary.step
             self._advance_bases()
-            if tile_roots:
-                self._tile_roots = tile_roots
+            if tile_roots != b"":
+                self._tile_roots = tile_roots or b""
             else:
                 self._hash_tiles()
 
@@ -96,12 +99,20 @@ class SavedWeights:
                 raise UnavailableError(f"step={step} is outside the held steps {self.oldest_step} to {self.step}")
             if step == self.step and self._values.size:
                 return self._compute_tile(tile, self._values, updates)
-            base_step = max(base_step for base_step in self._bases if base_step <= step)
-            base = self._bases[base_step]
-            updates = [*(self._updates[later_step] for later_step in range(base_step + 1, step + 1)), *updates]
+            base, earlier_updates = self._find_terms(step)
+            updates = [*earlier_updates, *updates]
             if not isinstance(base, Blob):
                 return self._compute_tile(tile, base, updates)
         return self._compute_tile(tile, base, updates)  # a snapshot is immutable, so threads read it at once
+
+    def open_step(self, step: int) -> Callable[[Tile], Floats]:
+        """Return a reader of flat tiles that outlasts later steps. It holds a copy, unless a snapshot is attached."""
+        with self._lock:
+            if not self._values.size and step >= 0 and self.oldest_step <= step <= self.step:
+                base, updates = self._find_terms(step)
+                return lambda tile: self._compute_tile(tile, base, updates)
+        values = self.read_weights(step)
+        return lambda tile: values[tile.start : tile.stop]
 
     def read_weights(self, step: int) -> Floats:
         values = np.empty(self.layout.parameter_count, np.float32)
@@ -121,6 +132,11 @@ class SavedWeights:
         tiles = self.layout.tiles
         chunks = ComputedChunks(len(tiles), lambda index: view_bytes(self._get_tile(tiles[index])))
         return Blob(chunks, self._tile_roots)
+
+    def _find_terms(self, step: int) -> tuple[Floats | Blob, list[Update]]:
+        """Return the latest base of a held step, and the updates from there to step."""
+        base_step = max(base_step for base_step in self._bases if base_step <= step)
+        return self._bases[base_step], [self._updates[later_step] for later_step in range(base_step + 1, step + 1)]
 
     def _get_tile(self, tile: Tile) -> Floats:
         """Return a view of the resident copy, or else a new array."""

@@ -36,7 +36,6 @@ from swarmpipe.verification.materials import (
     TileReader,
     can_replay,
     create_requester,
-    create_tile_reader,
 )
 from swarmpipe.verification.verifier import verify_task
 from swarmpipe.worker.compute import Urgency
@@ -62,7 +61,7 @@ class WorkerReplayer:
         self._urgency, self._kind = (Urgency.SCREEN, "screen") if is_screen else (Urgency.PASS, "audit")
 
     async def open_step(self, step: int) -> TileReader:
-        """An audit of a small stage copies the step, since its downloads may outlast several steps."""
+        """An audit holds the step, since its downloads may outlast several steps."""
         saved = self._trainer.saved
         async with self._lock:
             if step in self._copies:
@@ -70,9 +69,9 @@ class WorkerReplayer:
             await self._context.changes.wait_until(lambda: saved.step >= step, STEP_WAIT_S)
             if not saved.oldest_step <= step <= saved.step:
                 raise MissingWeightsError(f"step={step} is outside the held steps {saved.oldest_step} to {saved.step}")
-            if self._kind == "screen" or saved.layout.is_large:
+            if self._kind == "screen":
                 return lambda tile: saved.read_tile(tile, step)
-            self._copies[step] = create_tile_reader(await self.compute(lambda: saved.read_weights(step)))
+            self._copies[step] = await self.compute(lambda: saved.open_step(step))
             return self._copies[step]
 
     async def compute(self, function: Callable[[], T]) -> T:

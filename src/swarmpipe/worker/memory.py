@@ -1,7 +1,5 @@
 """The memory of one replica, and how much of the rest may hold blobs that would otherwise be written to disk."""
 
-import math
-
 from swarmpipe.config.types import Precision
 from swarmpipe.model.layout import (
     StageLayout,
@@ -17,6 +15,7 @@ PROCESS_BYTES = 550e6  # the interpreter, torch, the connections, and up to 256 
 LARGE_STAGE_BYTES = 1.6e9  # measured: the tensors of 48 hops, forward passes between their chunks, and temporaries
 WEIGHT_BYTES: dict[Precision, int] = {"fp32": 4, "bf16": 2, "int8": 2}
 MEMORY_SHARE = 0.695  # of the machine, for this process; just under 12 GB of 16 GiB
+MAX_MEMORY_SHARE = 0.85  # if the volunteer's limit allows it; journal/disk-wear.md
 
 
 def get_resident_step_size(layout: StageLayout) -> int:
@@ -39,5 +38,6 @@ def estimate_memory_bytes(layout: StageLayout, precision: Precision) -> float:
 
 def get_heap_budget_bytes(layout: StageLayout, precision: Precision, max_memory_bytes: float | None) -> int:
     """Return the bytes for local updates, offsets, an aggregator's inputs and an audit's downloads."""
-    usable_bytes = min(MEMORY_SHARE * read_memory().total_bytes, max_memory_bytes or math.inf)
+    total_bytes = read_memory().total_bytes
+    usable_bytes = min(max_memory_bytes or MEMORY_SHARE * total_bytes, MAX_MEMORY_SHARE * total_bytes)
     return max(0, int(usable_bytes - estimate_memory_bytes(layout, precision)))

@@ -6,6 +6,7 @@ from swarmpipe.coordinator.audit.open_task import OpenTask
 # Tasks
 MIN_TIMEOUT_S = 15.0
 TIMEOUT_STEPS = 3
+AUDITED_PARAMETERS_PER_S = 1.5e6  # an audit downloads about 3 bits a parameter, at what training leaves of an uplink
 MAX_TIMEOUT_DOUBLINGS = 4
 SCREEN_TIMEOUT_SHARE = 0.3
 REPORT_DELAY_S = 3.0
@@ -41,10 +42,12 @@ MAX_HOLDS_PER_STEP = 3
 MAX_HELD_STEPS = 2  # by one dispute. A hold lengthens the step interval, which lengthens the next hold.
 
 
-def get_timeout_s(entry: OpenTask, step_interval_s: float) -> float:
+def get_timeout_s(entry: OpenTask, step_interval_s: float, parameter_count: int) -> float:
     timeout_s = max(MIN_TIMEOUT_S, TIMEOUT_STEPS * step_interval_s)
     if entry.kind == "screen":
         return SCREEN_TIMEOUT_SHARE * timeout_s
+    if entry.update:
+        timeout_s = max(timeout_s, parameter_count / AUDITED_PARAMETERS_PER_S)
     return timeout_s * (1 << min(len(entry.tried_ids) + entry.referee_attempt_count, MAX_TIMEOUT_DOUBLINGS))
 
 

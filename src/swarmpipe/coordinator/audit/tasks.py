@@ -292,7 +292,7 @@ class TaskTracker:
 
     def _send_assignment(self, entry: OpenTask, cause: Cause) -> None:
         stage, nodes = self._stage, self._stage.state.nodes
-        timeout_s = policy.get_timeout_s(entry, stage.state.step_interval_s)
+        timeout_s = policy.get_timeout_s(entry, stage.state.step_interval_s, stage.layout.parameter_count)
         entry.verifier_id, entry.due_s = cause.node_id, stage.now + timeout_s + policy.REPORT_DELAY_S
         entry.assigned_s = stage.now
         self._node_states[entry.verifier_id].open_task_count += 1

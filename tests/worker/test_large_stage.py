@@ -208,3 +208,19 @@ def test_bfloat16_sums_are_the_rounded_float32_sums_on_every_instruction_set(sta
     assert not np.array_equal(expected, initial)
     for thread_count, instruction_set in enumerate(list_instruction_sets(), 1):
         assert np.array_equal(add_gradient(initial.copy(), instruction_set, thread_count), expected)
+
+
+def test_opened_step_outlasts_later_steps_and_snapshots_without_a_copy(tmp_path):
+    saved, checkpoints = SavedWeights(LAYOUT), Checkpoints(tmp_path, LAYOUT)
+    checkpoints.create_initial_step(saved)
+    for step in range(1, 13):
+        update = create_tiles(step, CONFIG.published_bits)
+        saved.advance(StepSummary(step, 0.01, update.root, b""), update)
+        if checkpoints.is_snapshot_step(step):
+            checkpoints.put_snapshot(saved)
+        if step == 2:
+            expected = saved.read_weights(step)
+            with mock.patch.object(saved, "read_weights", side_effect=AssertionError):
+                read_tile = saved.open_step(step)
+    assert saved.oldest_step > 2
+    assert np.array_equal(np.concatenate(list(map(read_tile, LAYOUT.tiles))), expected)

@@ -34,12 +34,6 @@ def configure_process(thread_count: int = 1) -> None:
         libc.mallopt(_M_ARENA_MAX, 1)  # each thread's arena would retain its own freed tiles
 
 
-def release_free_memory() -> None:
-    """Return the free pages inside glibc's heap to the system."""
-    if platform.libc_ver()[0] == "glibc":
-        ctypes.CDLL(None).malloc_trim(0)
-
-
 def get_thread_count() -> int:
     return _thread_count
 

@@ -1,7 +1,9 @@
 """The CPUs and memory that this process may use: the machine's, less what affinity and cgroups withhold."""
 
 import contextlib
+import ctypes
 import math
+import platform
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
@@ -57,3 +59,9 @@ def _read_words(directory: Path, *names: str, separator: str | None = None) -> l
         with contextlib.suppress(OSError):
             words += (directory / name).read_text().split(separator)
     return words
+
+
+def release_free_memory() -> None:
+    """Return the free pages inside glibc's heap to the system."""
+    if platform.libc_ver()[0] == "glibc":
+        ctypes.CDLL(None).malloc_trim(0)

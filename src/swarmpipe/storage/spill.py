@@ -9,6 +9,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from swarmpipe.protocol.blobs import Blob, Chunk
+from swarmpipe.runtime.machine import release_free_memory
 from swarmpipe.storage.mapped_chunks import MAX_HEAP_BYTES, MappedChunks
 
 
@@ -70,6 +71,7 @@ class HeapBudget:
                 if excess_bytes > 0 and (heap_bytes := holder.heap_bytes):
                     holder.spill_tail(max(excess_bytes, MAX_HEAP_BYTES), self._directory)
                     excess_bytes -= heap_bytes - holder.heap_bytes
+                    release_free_memory()
                 for part in holder.parts:
                     part.release_pages()
 

@@ -13,7 +13,6 @@ from swarmpipe.compression.activations import decode_tensor, encode_tensor
 from swarmpipe.compression.noise_gradient import add_noise_gradient
 from swarmpipe.compression.segments import GradientScaler, get_positions, get_segment, join_segments
 from swarmpipe.model.accumulator import Sums, get_sum_type
-from swarmpipe.model.hardware import release_free_memory
 from swarmpipe.model.layout import Tile, get_quantized_size
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.model.stage_pass import StagePass
@@ -34,6 +33,7 @@ from swarmpipe.protocol.work import (
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runtime.arrays import Floats, Tokens
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.machine import release_free_memory
 from swarmpipe.worker.context import ReplicaContext
 from swarmpipe.worker.pipeline.effects import JobKind
 from swarmpipe.worker.pipeline.kept_passes import KeptPass, KeptPasses

@@ -18,7 +18,7 @@ from swarmpipe.referee import evaluation
 from swarmpipe.referee.metrics import measure_norms
 from swarmpipe.referee.stages import AccountedThread
 from swarmpipe.runlog.referees import assign_stages, get_max_referee_count
-from swarmpipe.verification.materials import MissingWeightsError
+from swarmpipe.verification.materials import MissingWeightsError, create_tile_reader
 from tests.transport.network import Network
 from tests.verification.audit_harness import Harness
 
@@ -100,7 +100,8 @@ def test_loss_and_norms_do_not_depend_on_which_referees_compute_them(tmp_path, m
                 read_counts[referee_index] += 1
                 return weights[index].copy()
 
-            return SimpleNamespace(layout=layouts[index], step=0 if index in indices else -1, read_weights=read_weights)
+            readers = {"read_weights": read_weights, "open_step": lambda step: create_tile_reader(read_weights(step))}
+            return SimpleNamespace(layout=layouts[index], step=0 if index in indices else -1, **readers)
 
         return list(map(create_stage, range(4)))
 

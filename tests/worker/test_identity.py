@@ -1,6 +1,8 @@
 import asyncio
+import errno
 import shutil
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -16,6 +18,7 @@ from swarmpipe.protocol.invite import Invite
 from swarmpipe.protocol.session_messages import JoinReply, JoinRequest
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.storage import files
 from swarmpipe.transport.anonymous import call_anonymously
 from swarmpipe.transport.endpoint import Endpoint
 from swarmpipe.worker.identity import open_identity
@@ -66,6 +69,20 @@ def test_copy_is_refused_without_disturbing_the_running_original(tmp_path):
             await network.open_directory("copy")
         assert await connection.call(Echo(b"a"), Echo, 10) == Echo(b"a")
         assert network.registry.register_incarnation(NODE_ID, network.identity.incarnation) == ""
+
+    network.run(run_case)
+
+
+def test_member_starts_on_a_full_disk_with_a_new_incarnation_each_time(tmp_path, monkeypatch):
+    network = IdentityNetwork(tmp_path)
+
+    async def run_case():
+        await network.start()
+        monkeypatch.setattr(files, "write_file", mock.Mock(side_effect=OSError(errno.ENOSPC, "No space left")))
+        first, second = [(await network.open_directory("original"))[0].incarnation for _ in range(2)]
+        assert network.identity.incarnation < first < second
+        with pytest.raises(UserError, match="No space left"):
+            await network.open_directory("new")
 
     network.run(run_case)
 

@@ -638,6 +638,23 @@ def test_slow_replies_within_the_timeout_count_towards_the_settlement_deadline(d
     assert harness.audits.get_outcomes().unverified_ids == expected_ids
 
 
+@pytest.mark.parametrize(
+    ("hop_count", "saved_count", "expected_steps"),
+    [(1, 20, [0, 3]), (8, 20, [0, 2, 4]), (16, 20, [0, 1, 2, 3, 4]), (1, 0, [0, 1, 2, 3, 4])],
+)
+def test_established_node_with_little_work_skips_some_screens(hop_count, saved_count, expected_steps):
+    harness = Harness(screening=True, screen_interval_hops=10**9, audit_rate=0.0)
+    harness.sample_updates(saved_count)
+    steps = []
+    for step in range(5):
+        harness.submit(hop_count=hop_count)
+        harness.audits.on_round_started(b"round", {})
+        while harness.count_tasks():
+            steps += [step] * isinstance(harness.report("passed")[1], ScreenTask)
+        harness.save_step()
+    assert steps == expected_steps
+
+
 def test_unanswered_screen_checks_the_screened_update_and_a_reconnect_does_not_end_that():
     harness = Harness(screening=True, screen_interval_hops=10**9, audit_rate=1e-9, probation_audit_rate=0.0)
     start_screened_round(harness)

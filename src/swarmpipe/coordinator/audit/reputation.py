@@ -30,6 +30,8 @@ class NodeState:
     evasion_count: int = 0  # consecutive receipts whose evidence it did not serve
     latest_sequence: int = -1  # the highest that it submitted
     screened_id: bytes = b""  # the update of its latest screen at a cutoff
+    screened_step: int | None = None  # the saved step at that screen
+    unscreened_hop_count: int = 0  # submitted since then
     clearances: dict[bytes, bytes] = field(default_factory=dict)  # for the next RetainEvidence
     unreleased_hop_count: int = 0  # submitted since the last RetainEvidence
     # As an auditor

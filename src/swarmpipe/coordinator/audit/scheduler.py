@@ -10,7 +10,7 @@ from swarmpipe.coordinator.audit import policy
 from swarmpipe.coordinator.audit.open_task import OpenTask, create_task, describe_update
 from swarmpipe.coordinator.audit.outcomes import UnsavedOutcomes
 from swarmpipe.coordinator.audit.reputation import NodeStates
-from swarmpipe.coordinator.audit.sampling import Sampler
+from swarmpipe.coordinator.audit.sampling import SUSPECT_RATE, Sampler
 from swarmpipe.coordinator.audit.tasks import TaskTracker
 from swarmpipe.coordinator.audit.unsubmitted import SubmissionHistory
 from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
@@ -50,6 +50,9 @@ MESSAGE_TYPES: dict[type[Message], tuple[Role, ...]] = {
 # These two bound a supervisor's load. They take effect only where a hop takes milliseconds.
 MAX_RANDOM_SCREENS_PER_S = 4
 MAX_CUTOFF_SCREENS_PER_S = 24
+SCREEN_INTERVAL_TOKENS = 1 << 14  # a screen of `tiny` costs as much as 180 tokens of a hop
+MAX_SCREEN_INTERVAL_STEPS = 3
+MIN_ESTABLISHED_UPDATE_COUNT = 20
 RELEASE_VALUE_COUNT = 1 << 19  # activation values submitted by a node between two releases of its evidence
 MIN_AGREEMENT = 0.0
 MAX_TILE_ALARMS_PER_STEP = 2
@@ -113,6 +116,7 @@ class AuditScheduler:
             raise ProtocolError(f"node {update.node_id} submitted two updates with sequence={header.sequence}")
         self._submissions.add_update(update)
         update.is_mismatched = self.has_mismatch(update)
+        node_state.unscreened_hop_count += len(header.batch_ids)
         node_state.latest_sequence = max(node_state.latest_sequence, header.sequence)
         if sampled_id is not None:
             return True
@@ -145,10 +149,12 @@ class AuditScheduler:
             self._hold_deadline_s = self._screen_deadline_s + policy.get_hold_s(interval_s)
         # A node whose own updates are refused still feeds those of its neighbours.
         latest = (member.submitted[max(member.submitted)] for member in stage.members.values() if member.submitted)
-        updates = [update for update in latest if update.update_id != self._node_states[update.node_id].screened_id]
+        updates = [update for update in latest if self._is_screen_due(update)]
         screen_count = min(len(updates), math.ceil(MAX_CUTOFF_SCREENS_PER_S * interval_s))
         for update in stage.random.sample(updates, screen_count):
-            self._node_states[update.node_id].screened_id = update.update_id
+            node_state = self._node_states[update.node_id]
+            node_state.screened_id, node_state.screened_step = update.update_id, stage.state.step
+            node_state.unscreened_hop_count = 0
             self._open_screen(update, is_at_cutoff=True)
 
     def on_aggregates(self, round_id: bytes, statements: list[Signed]) -> None:
@@ -337,6 +343,19 @@ class AuditScheduler:
     def _open_if_capacity(self, entry: OpenTask) -> None:
         if len(self._tracker.tasks) < policy.MAX_TASK_COUNT:
             self._tracker.open_task(entry)
+
+    def _is_screen_due(self, update: SubmittedUpdate) -> bool:
+        """A screen has a fixed cost, so an established node with little work in a step skips some cutoffs."""
+        config, node_state = self._stage.config, self._node_states[update.node_id]
+        return update.update_id != node_state.screened_id and (
+            config.has_long_passes
+            or node_state.screened_step is None
+            or self._stage.state.step >= node_state.screened_step + MAX_SCREEN_INTERVAL_STEPS
+            or node_state.unscreened_hop_count * config.microbatch_tokens >= SCREEN_INTERVAL_TOKENS
+            or node_state.unusual_screen_count > 0
+            or self._stage.state.ledger.get_balance(update.node_id).update_count < MIN_ESTABLISHED_UPDATE_COUNT
+            or self.sampler.get_update_rate(update.node_id, 1) >= SUSPECT_RATE
+        )
 
     def _open_screen(self, update: SubmittedUpdate, is_at_cutoff: bool) -> None:
         stage, header, hop_count = self._stage, update.header, len(update.header.batch_ids)

@@ -66,10 +66,23 @@ norm for about 175 steps.
 
 ## What a flag discards
 
-A gradient depends on all 24 nodes of its path, and a step has thousands of paths. So every stage's momentum depends on
-every node that has worked for one step, and a flag discards all states. The log keeps each stage's dependencies since its
-last discard, and the leader refuses a record that names an older state. A node that is caught before its first save
-discards nothing.
+A flag discards the states of the stages in which its node contributed, aggregated or held a state. The log keeps those
+nodes since each stage's last discard, and the leader refuses a record that names an older state.
+
+The first design discarded the states of **all** stages, because every stage's gradients depend on every node of their paths.
+The promise excludes such gradients only while they are unsaved. Once saved, they have passed the screens of their cutoff,
+they are in the weights, and in the momentum they lose a tenth of their weight a step. Emulated: 12 stages, 3 replicas,
+100 steps, 1 + 0.5 bits, one seed.
+
+| Lost states | Loss |
+|---|---|
+| None | 1.554 |
+| All stages, at 15 flags an hour | 1.711 |
+| **The node's stage** (kept) | 1.575 |
+| A tenth of the tiles in every step restart from zero | 1.586 |
+| The same tiles continue from the state of four steps ago | 1.580 |
+
+The last row shows that an old backup is no worse than none, but hardly better. The rest of this section is about the first design.
 
 At 15 flags an hour and 200 s a step, 56% of the steps start from zero, if every flagged node had saved work.
 All figures are emulated: `tiny`, 8 stages, 2 replicas, 150 steps of 16,384 tokens, 1-bit published tiles as in `20b`,
@@ -92,7 +105,7 @@ All figures are emulated: `tiny`, 8 stages, 2 replicas, 150 steps of 16,384 toke
 Keeping one part of 0.2.0's state, which the promise forbids, shows where the cost is: 1.397 with the blocks' momentum,
 1.423 with the residual, and 1.440 with the vocabulary tiles' state.
 
-So the discard costs about 0.11 nats at the target swarm's rate, and the kept change recovers 0.015 of it. **This is open.** The
+So the discard costs about 0.11 nats at the target swarm's rate, and the kept change recovers 0.015 of it. The
 later [rates](optimizer.md) roughly halve it.
 
 - I expected larger steps to need no momentum. Four times the tokens left the cost at 0.10.

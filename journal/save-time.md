@@ -62,6 +62,10 @@ With the new bits, honest embedding and head tiles pointed away from their contr
 after a zero state (median cosine -0.07; block tiles had at least 0.08). Each alarm held a save for 480 s. Normalizing the
 rows did not help (-0.10). Those tiles now get a check that does not hold the save.
 
+One honest screen in 12,600 found an update tile outside the subspace of its 32 tokens, and the referee's replay of that
+update held the save for 264 s. With 4,000 workers that would happen in every third step. A second hop of the update must now
+confirm such an alarm, which doubles the 3% of random tiles that a screen misses (arithmetic).
+
 ## Not built
 
 - Overlapping two rounds. They share the uplink, which is the limit.

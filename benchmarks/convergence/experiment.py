@@ -29,7 +29,7 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     round_trip_s: float = 0.8  # of a microbatch, from the first stage to the last and back
     averaging_delay_s: float = 0.7  # from a cutoff until replicas hold the new step
     slow_fraction: float = 0.0  # share of replicas that receive a quarter of the traffic of the others
-    flags_per_step: float = 0.0  # each discards all optimizer states; 15 an hour are 0.83 in a step of 200 s
+    flags_per_step: float = 0.0  # each discards one stage's states; 15 an hour are 0.83 in a step of 200 s
     link: Literal["production", "exact", "stochastic", "bottleneck"] = "production"
     bottleneck_width: int = 0
     evaluation_interval_steps: int = 0  # also reports "heldout_losses" at this interval, on fewer tokens; 0 disables it

@@ -190,8 +190,9 @@ class SwarmEmulator:
             self._drifts.append(self._replicas[self._config.stage_count - 1, 0].measure_drift(self._saved_step))
 
     def _publish_tiles(self, step: int) -> None:
-        if self._flag_generator.random() < 1 - np.exp(-self._experiment.flags_per_step):
-            self._states.clear()
+        flag_count = self._flag_generator.poisson(self._experiment.flags_per_step)
+        flagged_indices = set(self._flag_generator.integers(len(self._layouts), size=flag_count).tolist())
+        self._states = {key: state for key, state in self._states.items() if key[0] not in flagged_indices}
         for layout in self._layouts:
             for tile in layout.tiles:
                 key = (layout.stage_index, tile.index)

@@ -171,8 +171,8 @@ def test_replica_that_blocks_backups_alone_is_penalized(stage, method_name):
     assert get_lineage(stage).reset_count == 0
 
 
-@pytest.mark.parametrize("node_id", [100, UPSTREAM_ID])
-def test_flag_discards_every_state_that_depends_on_its_node(stage, node_id):
+def test_flag_discards_every_state_of_its_node_s_stage(stage):
+    node_id = 100
     tainted_roots = {root for member in stage.members.values() for root in member.roots}
     prepared = stage.prepare_record()
     flag_node(stage, node_id)
@@ -182,6 +182,14 @@ def test_flag_discards_every_state_that_depends_on_its_node(stage, node_id):
         roots = {root for tile in record.tiles for root in (tile.parent_state_root, tile.backup_root, tile.state_root)}
         assert roots.isdisjoint(tainted_roots)
     assert (get_lineage(stage).discard_count, get_lineage(stage).reset_count) == (1, 0)
+    save_continuous_step(stage)
+
+
+def test_flag_in_another_stage_refuses_the_unsaved_work_and_keeps_the_states(stage):
+    prepared = stage.prepare_record()
+    flag_node(stage, UPSTREAM_ID)
+    assert "flagged" in stage.state.find_record_fault(prepared)
+    stage.apply_entry(entries.FlagOverturned(UPSTREAM_ID))
     save_continuous_step(stage)
 
 

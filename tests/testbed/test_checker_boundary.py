@@ -219,14 +219,17 @@ def test_aggregator_that_continues_after_withholding_evidence(tmp_path):
     assert_violation(run, Rule.NO_UNCHECKED_STATE, "withheld the evidence")
 
 
+@pytest.mark.parametrize("stage_index", [0, 1])
 @pytest.mark.parametrize("parent", [b"", b"before", b"after", b"unknown"])
-def test_momentum_that_outlives_a_flag(run, parent):
-    """Stage 1 holds the cheater's work only as a dependency of its gradients."""
+def test_momentum_that_outlives_a_flag(run, parent, stage_index):
+    """The cheater contributes to stage 0. Stage 1 has saved only its own gradients, which crossed the cheater."""
 
     def edit_state(*roots, **fields):
         state_root, backup_root, parent_root = roots
-        tile = entries.TileRecord(run.path[1], state_root, backup_root=backup_root, parent_state_root=parent_root)
-        run.edit_record(run.step, 1, tiles=[tile], **fields)
+        tile = entries.TileRecord(
+            run.path[stage_index], state_root, backup_root=backup_root, parent_state_root=parent_root
+        )
+        run.edit_record(run.step, stage_index, tiles=[tile], **fields)
 
     edit_state(b"before", b"", b"")
     run.train_batch(1, [run.cheater_id, run.path[1]])
@@ -234,7 +237,7 @@ def test_momentum_that_outlives_a_flag(run, parent):
     run.flag_node(run.cheater_id)
     run.train_batch(2)
     edit_state(b"next", b"", parent)
-    if parent == b"after":
+    if parent == b"after" and stage_index == 0:
         assert_violation(run, Promise.CREDIT_AND_EXCLUSION, f"work of the flagged node {run.cheater_id}")
     elif parent == b"unknown":
         assert_violation(run, Rule.NO_UNCHECKED_STATE, "uncommitted state")

@@ -18,6 +18,7 @@ from swarmpipe.testbed.cheaters.names import STRATEGIES
 from swarmpipe.testbed.cheaters.updates import negate_tile
 from swarmpipe.verification.evidence import replay_evidence, write_evidence
 from swarmpipe.verification.materials import MissingWeightsError, create_tile_reader
+from swarmpipe.verification.screens import Screen
 from swarmpipe.verification.tolerances import REFUTATION_SEVERITY, get_severity
 from swarmpipe.verification.verifier import verify_task
 from swarmpipe.worker.auditor import WorkerReplayer
@@ -330,3 +331,18 @@ def test_screen_at_a_cutoff_covers_a_forward_pass_that_is_in_no_update_yet(tmp_p
     verdict = swarm.screen_update(0, update, store.get_latest_pass())
     assert verdict.outcome == "failed"
     assert swarm.verify(0, verdict.latest_pass).outcome == "failed"
+
+
+@pytest.mark.parametrize(("errors", "expected"), [((1.0, 0.0), "passed"), ((1.0, 1.0), "failed")])
+def test_alarm_on_an_update_tile_needs_two_hops(swarm, monkeypatch, errors, expected):
+    update, batch_ids = swarm.create_updates()[1], []
+    measure_backward = Screen._measure_backward
+
+    async def replace_error(screen, hop_index):
+        batch_id, _ = await measure_backward(screen, hop_index)
+        batch_ids.append(batch_id)
+        return batch_id, {"screen_update": errors[hop_index]}
+
+    monkeypatch.setattr(Screen, "_measure_backward", replace_error)
+    assert swarm.screen_update(1, update).outcome == expected
+    assert batch_ids == update.header.batch_ids

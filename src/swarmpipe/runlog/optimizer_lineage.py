@@ -4,15 +4,16 @@ from collections.abc import Sequence, Set
 
 import msgspec
 
-from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.runlog.entries import StageRecord, TileRecord
 
 
 class OptimizerLineage(msgspec.Struct):
-    """A gradient depends on every node of its path, so a flag in one stage discards the states of the others too."""
+    """A flag discards the states that contain its node's contributions or aggregates. Saved gradients of others stay."""
 
     tiles: list[TileRecord] = []  # of the latest step; empty once its states are discarded
-    dependency_ids: set[int] = set()  # of every step since the states last started from zero
+    participant_ids: set[int] = (
+        set()
+    )  # the contributors, aggregators and holders since the states last started from zero
     reset_count: int = 0  # tiles that had lost every copy of their state
     rollback_count: int = 0  # tiles that had lost their latest state, and continued from an earlier one
     discard_count: int = 0  # flags that discarded the states of all tiles
@@ -35,7 +36,7 @@ class OptimizerLineage(msgspec.Struct):
         return ""
 
     def apply_flag(self, node_id: int) -> None:
-        if node_id in self.dependency_ids:
+        if node_id in self.participant_ids:
             self.discard_count += 1
             self._discard_states()
 
@@ -44,11 +45,13 @@ class OptimizerLineage(msgspec.Struct):
             self.reset_count += tile.is_state_reset
             self.rollback_count += tile.parent_state_root not in (None, b"", previous.state_root)
         self.tiles = record.tiles
-        self.dependency_ids.update(unpack_ids(record.dependencies))
+        self.participant_ids.update(work.node_id for work in record.work if work.updates)
+        self.participant_ids.update(tile.aggregator_id for tile in record.tiles)
+        self.participant_ids.update(tile.backup_holder_id for tile in record.tiles)
         # Releases before 0.3.0 kept their states after a flag.
         is_tainted = has_flags and any(tile.aggregator_id and tile.parent_state_root is None for tile in record.tiles)
         if is_tainted or not any(tile.state_root for tile in record.tiles):
             self._discard_states()
 
     def _discard_states(self) -> None:
-        self.tiles, self.dependency_ids = [], set()
+        self.tiles, self.participant_ids = [], set()

@@ -32,7 +32,7 @@ from swarmpipe.verification.passes import (
     validate_receipt_shape,
 )
 from swarmpipe.verification.task_context import InvalidTaskError, TaskContext, attribute_errors
-from swarmpipe.verification.tolerances import Errors, get_severity, measure_cosine, measure_norm
+from swarmpipe.verification.tolerances import TOLERANCES, Errors, get_severity, measure_cosine, measure_norm
 
 MAX_GRAM_SIZE = 128
 PLAUSIBLE_DIRECTION_ERROR = 0.7
@@ -53,9 +53,9 @@ class Screen:
         with attribute_errors(self._task.node_id):
             await gather_in_order([self._check_forward(), self._check_backward()])
 
-    async def _fetch_record(self) -> HopRecord:
+    async def _fetch_record(self, hop_index: int) -> HopRecord:
         task = self._task
-        chunk = await self._context.fetcher.fetch_chunk(task.node_id, task.hops_root, task.hop_count, task.hop_index)
+        chunk = await self._context.fetcher.fetch_chunk(task.node_id, task.hops_root, task.hop_count, hop_index)
         return decode(chunk, HopRecord)
 
     async def _fetch_latest_pass(self) -> ReceiptTask | None:
@@ -111,7 +111,7 @@ class Screen:
         context = self._context
         if latest := await self._fetch_latest_pass():
             signed, tokens = latest.receipt, latest.tokens
-        elif (record := await self._fetch_record()).forward is not None:
+        elif (record := await self._fetch_record(self._task.hop_index)).forward is not None:
             signed, tokens = record.forward, record.tokens
         else:
             return
@@ -129,18 +129,29 @@ class Screen:
         context.latest_pass = None
 
     async def _check_backward(self) -> None:
+        """An alarm holds the save, and one honest prefix in 10,000 misses its update's subspace, so two must."""
+        task = self._task
+        batch_id, errors = await self._measure_backward(task.hop_index)
+        if errors.get("screen_update", 0.0) > TOLERANCES["screen_update"] and task.hop_count > 1:
+            with contextlib.suppress(ProtocolError):  # the alarm then stands, and disputes every hop
+                _, other_errors = await self._measure_backward((task.hop_index + 1) % task.hop_count)
+                errors["screen_update"] = other_errors.get("screen_update", 0.0)
+        await self._context.check_errors(task.node_id, f"batch {batch_id}", errors)
+
+    async def _measure_backward(self, hop_index: int) -> tuple[int, Errors]:
+        """Return the hop's batch id and its errors."""
         context, task, tile = self._context, self._task, self._tile
         config, layout = context.config, context.layout
         tile_download = None
         if task.tiles_root:
             indices = range(tile.index, tile.index + 1)
             tile_download = context.fetcher.fetch_range(task.node_id, task.tiles_root, len(layout.tiles), indices)
-        record = await self._fetch_record()
+        record = await self._fetch_record(hop_index)
         receipt = read_backward_receipt(layout, task.node_id, record)
         neighbours = filter(None, (record.upstream, record.downstream))
         context.neighbour_tasks = [ReceiptTask(signed.signer_id, signed, record.tokens) for signed in neighbours]
         if layout.is_first and tile_download is None:
-            return
+            return receipt.batch_id, {}
         inputs, output_chunks = await self._fetch_prefixes(receipt, record.tokens)
         update_tile = (await tile_download)[0] if tile_download else None
 
@@ -168,8 +179,7 @@ class Screen:
                     errors["screen_update"] = measure_subspace_error(claimed_tile, gradient)
             return errors
 
-        errors = await self._measure_errors(receipt, measure_errors)
-        await context.check_errors(task.node_id, f"batch {receipt.batch_id}", errors)
+        return receipt.batch_id, await self._measure_errors(receipt, measure_errors)
 
 
 def read_backward_receipt(layout: StageLayout, node_id: int, record: HopRecord) -> Receipt:

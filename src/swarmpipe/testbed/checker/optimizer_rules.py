@@ -1,8 +1,7 @@
-"""Traces which nodes' work is in each outer optimizer state, from the log alone."""
+"""Traces which nodes' contributions and aggregates are in each outer optimizer state, from the log alone."""
 
 from collections.abc import Collection, Iterable
 
-from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.testbed.checker.findings import Findings, Promise, Rule
 
@@ -17,9 +16,7 @@ class OptimizerRules:
     def check_record(self, record: StageRecord, flagged_ids: Collection[int]) -> None:
         previous, sources = self._sources.get(record.stage_index, {}), {}
         flagged_mask = _create_mask(flagged_ids)
-        step_mask = _create_mask(
-            [*unpack_ids(record.dependencies), *(work.node_id for work in record.work if work.updates)]
-        )
+        step_mask = _create_mask(work.node_id for work in record.work if work.updates)
         stage_mask = 0
         for mask in set(previous.values()):
             stage_mask |= mask

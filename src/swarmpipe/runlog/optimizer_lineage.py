@@ -11,9 +11,7 @@ class OptimizerLineage(msgspec.Struct):
     """A flag discards the states that contain its node's contributions or aggregates, and no other stage's."""
 
     tiles: list[TileRecord] = []  # of the latest step; empty once its states are discarded
-    participant_ids: set[int] = (
-        set()
-    )  # the contributors, aggregators and holders since the last discard
+    participant_ids: set[int] = set()  # the contributors, aggregators and holders since the last discard
     reset_count: int = 0  # tiles that had lost every copy of their state
     rollback_count: int = 0  # tiles that had lost their latest state, and continued from an earlier one
     discard_count: int = 0  # flags that discarded the states of all tiles

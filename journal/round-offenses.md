@@ -52,5 +52,6 @@ Counting networks and accounts separately is not enough: the three must be a mat
 
 ## What is still free
 
-A replica may be late by less than the grace period in every round, and an aggregator may omit up to a tenth of the
+An aggregator that held complete tiles until `TilesDue` lengthened every save from 0.93 to 1.60 s (simulated), so that now
+counts as late. A replica may be late by less than that in every round, and an aggregator may omit up to a tenth of the
 contributions at the price of not aggregating.

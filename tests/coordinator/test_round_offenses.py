@@ -229,6 +229,15 @@ def test_aggregator_without_a_quorum_is_told_to_close_before_its_deadline(stage)
     assert stage.list_offenses() == set()
 
 
+def test_aggregator_that_always_holds_its_complete_tiles_until_they_are_due_loses_its_duty(stage):
+    member, plans = stage.members[CHEATER_ID], []
+    handle_plan = member.handle_plan
+    member.handle_plan = lambda plan: plans.append(plan) if plan.duty else None
+    member.handle_tiles_due = lambda: handle_plan(plans[-1])
+    assert CHEATER_ID not in list_aggregator_ids(stage.save_steps(8)[-1])
+    assert stage.list_offenses() == {(CHEATER_ID, "missed_aggregate")}
+
+
 def test_grace_period_shrinks_to_the_duration_of_rounds(stage):
     stage.save_steps(12)
     stage.members[CHEATER_ID].handle_plan = lambda plan: None

@@ -104,6 +104,7 @@ class Round:
         self._start_time = stage.now
         self._deadline = stage.now + self._timeout_s
         self._due_time = math.inf
+        self._reminded_ids: set[int] = set()  # the aggregators that got TilesDue
         self._lineage = stage.state.stages[stage.stage_index].optimizer
         self._previous_tiles = self._lineage.list_tiles(len(layout.tiles))
         self._assignments: list[TileAssignment] = []
@@ -248,7 +249,7 @@ class Round:
             if self._has_timed_out:
                 self._announce_result()
             elif self.stage.now >= self._due_time:
-                self._due_time = math.inf
+                self._due_time, self._reminded_ids = math.inf, self._awaited_ids.copy()
                 for node_id in sorted(self._awaited_ids):
                     self.stage.send(node_id, TilesDue(self.round_id))
             return
@@ -270,13 +271,16 @@ class Round:
             monitor.record_round("publishing", "missed_aggregate", self._missing_reporters, self._missing_reporters)
             return
         self.holders.attribute_failures(monitor)
-        monitor.record_omissions(self.admitted.keys() & self.replicas.keys(), self._list_omitted_ids())
+        monitor.record_omissions(self.admitted.keys() & self.replicas.keys(), omitted_ids := self._list_omitted_ids())
         monitor.record_backups(self._list_backup_requests())
         counts = Counter(node_id for node_ids in self._late_ids.values() for node_id in node_ids)
         late_ids = {node_id for node_id, count in counts.items() if is_corroborated(count, len(self._late_ids))}
         typical_time = statistics.median_low(self._report_times.values())
         late_time = typical_time + LATE_FRACTION * self._get_aggregator_grace_s(typical_time)
         late_ids |= {node_id for node_id, report_time in self._report_times.items() if report_time > late_time}
+        late_ids |= {
+            node_id for node_id in self._reminded_ids if omitted_ids.get(node_id) == set()
+        }  # it lacked nothing
         monitor.record_round("aggregating in time", "missed_aggregate", self._report_times, late_ids)
 
     def create_record(self, audits: AuditOutcomes) -> StageRecord:

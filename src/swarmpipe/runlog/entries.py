@@ -1,5 +1,6 @@
 """Log entries and the stage records that StepSaved names. This is a stored format: add fields only with defaults."""
 
+from itertools import dropwhile
 from typing import Any, Literal
 
 import msgspec
@@ -53,9 +54,10 @@ class TileRecord(Record, frozen=True):
     pending_root: bytes = b""  # a state between backup_root and state_root, whose backup is in transit
     second_backup_root: bytes = b""  # a state before backup_root that a third replica holds
 
-    def list_roots(self) -> list[bytes]:
-        """Return the states from which the next step may start, newest first."""
-        return list(filter(None, (self.state_root, self.pending_root, self.backup_root, self.second_backup_root)))
+    def list_roots(self, newest_root: bytes | None = None) -> list[bytes]:
+        """Return the states from which the next step may start, newest first, from newest_root on if it is given."""
+        roots = filter(None, (self.state_root, self.pending_root, self.backup_root, self.second_backup_root))
+        return list(dropwhile(lambda root: newest_root not in (None, root), roots))
 
 
 class Holder(Record, frozen=True):

@@ -7,7 +7,6 @@ names the parent state, so an aggregator can neither reset it nor choose an olde
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from itertools import dropwhile, takewhile
 
 from swarmpipe.coordinator.stage_context import Member, StageContext
 from swarmpipe.coordinator.supervisor.stage_status import get_reported_median
@@ -118,7 +117,7 @@ def assign_tiles(
         if target is None:
             others = (rotation[(turn_count + offset) % len(rotation)] for offset in range(len(rotation)))
             target = next((member for member in others if member.host_id != owner.host_id), None)
-        roots = _list_ancestor_roots(record, parent_roots[index])
+        roots = record.list_roots(parent_roots[index])
         if pending_root := next((root for root in roots if root in pending_roots), b""):
             assignments.append(TileAssignment(owner, parent_roots[index], None, False, pending_root))
             continue
@@ -127,34 +126,6 @@ def assign_tiles(
         is_required = not turn_phase or owner not in candidate_set or not has_copy
         assignments.append(TileAssignment(owner, parent_roots[index], target, is_required))
     return assignments
-
-
-def create_tile_record(
-    previous: TileRecord,
-    assignment: TileAssignment,
-    state_root: bytes,
-    holders: Mapping[bytes, list[Member]],
-) -> TileRecord:
-    """The record's backups are the newest earlier states that two other replicas hold."""
-    owner_id, parent_root = assignment.owner.node_id, assignment.parent_root
-    roots = _list_ancestor_roots(previous, parent_root)
-    copies = [(root, item.node_id) for root in roots for item in holders.get(root, ()) if item.node_id != owner_id]
-    backup_root, holder_id = copies[0] if copies else (assignment.pending_root or parent_root, 0)
-    second_root = next((root for root, node_id in copies if node_id != holder_id), b"")
-    target = assignment.backup_target if assignment.is_backup_required else None
-    if second_root == backup_root or (backup_root == parent_root and target and target.node_id != holder_id):
-        second_root = b""  # a third replica holds a newer state, or soon will
-    is_pending = assignment.pending_root in takewhile(backup_root.__ne__, roots)
-    is_reset = bool(previous.state_root) and not parent_root
-    pending_root = assignment.pending_root if is_pending else b""
-    return TileRecord(
-        owner_id, state_root, owner_id, backup_root, holder_id, is_reset, parent_root, pending_root, second_root
-    )
-
-
-def _list_ancestor_roots(record: TileRecord, parent_root: bytes) -> list[bytes]:
-    """Return parent_root and the earlier states of record, newest first."""
-    return list(dropwhile(parent_root.__ne__, record.list_roots()))
 
 
 def _select_parent_state(

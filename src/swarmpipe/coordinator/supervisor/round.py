@@ -6,21 +6,15 @@ from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 
-import msgspec
-
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.coordinator.offenses import OffenseKind
 from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
 from swarmpipe.coordinator.supervisor.admission import admit_updates
-from swarmpipe.coordinator.supervisor.aggregators import (
-    TileAssignment,
-    assign_tiles,
-    create_tile_record,
-    index_state_holders,
-)
-from swarmpipe.coordinator.supervisor.duty_monitor import BackupRequest, DutyMonitor, is_corroborated
+from swarmpipe.coordinator.supervisor.aggregators import TileAssignment, assign_tiles
+from swarmpipe.coordinator.supervisor.duty_monitor import DutyMonitor, is_corroborated
 from swarmpipe.coordinator.supervisor.holders import HolderTally, count_hosts, select_deferred_ids
-from swarmpipe.optimization.state import get_state_size, get_transfer_steps
+from swarmpipe.coordinator.supervisor.state_records import create_tile_records, list_backup_requests
+from swarmpipe.optimization.state import get_state_size
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode, merge_ids, pack_ids, unpack_ids
 from swarmpipe.protocol.session_messages import (
@@ -37,7 +31,7 @@ from swarmpipe.protocol.session_messages import (
 )
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateStatement
-from swarmpipe.runlog.entries import AuditOutcomes, NodeWork, SavedUpdate, StageRecord, TileRecord
+from swarmpipe.runlog.entries import AuditOutcomes, NodeWork, SavedUpdate, StageRecord
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.round_rules import EMPTY_DIGEST, validate_aggregate
 
@@ -272,7 +266,7 @@ class Round:
             return
         self.holders.attribute_failures(monitor)
         monitor.record_omissions(self.admitted.keys() & self.replicas.keys(), omitted_ids := self._list_omitted_ids())
-        monitor.record_backups(self._list_backup_requests())
+        monitor.record_backups(list_backup_requests(self.stage.layout, self.step, self._assignments, self._statements))
         counts = Counter(node_id for node_ids in self._late_ids.values() for node_id in node_ids)
         late_ids = {node_id for node_id, count in counts.items() if is_corroborated(count, len(self._late_ids))}
         typical_time = statistics.median_low(self._report_times.values())
@@ -305,7 +299,7 @@ class Round:
             self.holders.list_holders(),
             work,
             self.list_dependencies(),
-            self._create_tile_records(),
+            create_tile_records(self.stage, self._previous_tiles, self._assignments, self._statements),
             audits,
         )
 
@@ -352,19 +346,6 @@ class Round:
 
     def _get_owner_id(self, tile_index: int) -> int:
         return self._assignments[tile_index].owner.node_id
-
-    def _list_backup_requests(self) -> list[BackupRequest]:
-        layout, requests = self.stage.layout, []
-        required = {index: item for index in self._statements if (item := self._assignments[index]).is_backup_required}
-        sizes: Counter[Member] = Counter()
-        for index, item in required.items():
-            sizes[item.owner] += get_state_size(layout.tiles[index])
-        for index, item in required.items():
-            if item.backup_target:
-                node_ids = item.owner.node_id, item.backup_target.node_id
-                due_step = self.step + get_transfer_steps(layout, sizes[item.owner])
-                requests.append(BackupRequest(self._statements[index].state_root, *node_ids, due_step))
-        return requests
 
     def _list_omitted_ids(self) -> dict[int, set[int]]:
         """Return, for each aggregator, the remaining contributors that some of its tiles lack."""
@@ -432,14 +413,3 @@ class Round:
         for index, statement in self._statements.items():
             sizes.update(dict.fromkeys(unpack_ids(statement.contributor_ids), self.stage.layout.tiles[index].size))
         return {node_id: size / self.stage.layout.parameter_count for node_id, size in sizes.items()}
-
-    def _create_tile_records(self) -> list[TileRecord]:
-        holders = index_state_holders(self.stage.members.values())
-        records = [
-            msgspec.structs.replace(previous, aggregator_id=0, is_state_reset=False, parent_state_root=b"")
-            for previous in self._previous_tiles
-        ]
-        for index, statement in self._statements.items():
-            previous, assignment = self._previous_tiles[index], self._assignments[index]
-            records[index] = create_tile_record(previous, assignment, statement.state_root, holders)
-        return records

@@ -73,7 +73,7 @@ def test_contributions_are_identical_on_every_machine_and_have_the_planned_size(
 
 def test_run_stored_without_the_key_keeps_its_contributions_and_encoding():
     stored = msgspec.to_builtins(create_config({**SETTINGS, "published_bits": 1}))
-    del stored["whiten_contributions"]
+    del stored["whiten_contributions"], stored["min_offset_hop_count"]
     config = msgspec.convert(stored, RunConfig)
     assert msgspec.json.encode(config.published_bits) == b"1"
     for tile in create_layout(config, 1).tiles:

@@ -22,8 +22,17 @@ def test_default_noise_gain_is_lower_with_more_noise(activation_bits, expected_g
     ("model", "expected"), [("small", (5, 4, 0)), ("medium", (5, 4, 256)), ("20b", (5.5, 4.5, 512))]
 )
 def test_wide_models_predict_rows_and_the_widest_get_more_bits(model, expected):
-    config = create_config({"model": model, "stage_count": 24})
+    config = create_config({"model": model, "stage_count": 24, "total_steps": 100})
     assert (config.activation_bits, config.gradient_bits, config.context_rows) == expected
+
+
+@pytest.mark.parametrize(
+    ("length", "expected_bits"),
+    [({"total_steps": 499}, 4), ({"total_steps": 500}, 4.5), ({"total_seconds": 3600}, 4.5), ({}, 4.5)],
+)
+def test_long_run_gets_more_gradient_bits(length, expected_bits):
+    config = create_config({"model": "small", "stage_count": 24, **length})
+    assert (config.activation_bits, config.gradient_bits) == (5, expected_bits)
 
 
 def test_fixed_rate_format_takes_only_whole_bits():
@@ -61,7 +70,7 @@ def test_default_rates_follow_the_shape_and_the_length(values, outer_ratio, loca
     assert config.local_learning_rate / base.local_learning_rate == pytest.approx(local_ratio, rel=0.02)
 
 
-@pytest.mark.parametrize(("vocabulary_size", "expected_ratio"), [(64, 4), (256, 4), (1024, 8), (49152, 8)])
+@pytest.mark.parametrize(("vocabulary_size", "expected_ratio"), [(64, 8), (256, 8), (1024, 24.3), (49152, 24.3)])
 def test_embedding_rate_rises_with_the_vocabulary_within_the_tested_range(vocabulary_size, expected_ratio):
     assert create_tiny_config(vocabulary_size=vocabulary_size).embedding_rate_ratio == expected_ratio
 
@@ -78,8 +87,11 @@ def test_explicit_rates_are_used_unchanged():
 
 def test_run_stored_without_the_new_keys_keeps_its_weights_and_outer_rates():
     values = msgspec.structs.asdict(create_tiny_config(stage_count=24))
-    new_keys = [key for key in values if key.startswith("initial_") or key == "depth_rate_ratio"]
+    new_keys = [
+        key for key in values if key.startswith("initial_") or key in ("depth_rate_ratio", "min_offset_hop_count")
+    ]
     stored = msgspec.convert({key: value for key, value in values.items() if key not in new_keys}, RunConfig)
+    assert stored.min_offset_hop_count == 1
     layout = create_layout(stored, 0)
     weights = create_initial_weights(layout)
     for tile in layout.tiles:

@@ -14,6 +14,8 @@ class OptimizerConfig(PipelineConfig, frozen=True, kw_only=True):
     step_interval_s: Positive  # the minimum; the leader lengthens it to follow the microbatch round trip
     local_steps: Annotated[int, Meta(ge=1, le=64)] = 4
     local_learning_rate: Fraction  # of a step; each local update takes 1 / local_steps of it
+    # An update of fewer hops moves the local weights as far as one of this many; journal/delay-and-compression.md.
+    min_offset_hop_count: Annotated[int, Meta(ge=1, le=4)] = 1
     # nesterov and average save the orthogonalization, but end 0.6 nats or more behind; journal/optimizer.md.
     outer_optimizer: Literal["muon", "nesterov", "average"] = "muon"
     learning_rate: Positive

@@ -20,7 +20,7 @@ MAX_VOCABULARY_SIZE = 1024
 DEPTH_VALUES = {
     "learning_rate": (0.011, 0.0071),
     "local_learning_rate": (1.1e-3, 1.26e-3),
-    "embedding_rate_ratio": (4.0, 7.0),
+    "embedding_rate_ratio": (8.0, 14.0),
     "head_rate_ratio": (2.0, 2.6),
     "query_key_rate_ratio": (1.5, 1.8),
     "residual_rate_ratio": (1.0, 0.36),
@@ -43,30 +43,42 @@ TOKENS_PER_PARAMETER = 20  # for a run without an end
 
 def compute_default_rates(config: MembershipConfig) -> dict[str, float]:
     """Return defaults of run keys from the shape, tiles, bits and length in config. Its own rates are not read."""
-    block_count = config.block_count or config.stage_count * config.blocks_per_stage
-    depth_ratio = _clamp_value(block_count, SHALLOW_BLOCK_COUNT, DEEP_BLOCK_COUNT) / SHALLOW_BLOCK_COUNT
+    depth_ratio = _clamp_value(_count_blocks(config), SHALLOW_BLOCK_COUNT, DEEP_BLOCK_COUNT) / SHALLOW_BLOCK_COUNT
     # A trained model takes far smaller steps (model/pretrained.py), which were tuned with the shallow ratios.
     depth = 0.0 if config.initial_weights else math.log(depth_ratio, DEEP_BLOCK_COUNT / SHALLOW_BLOCK_COUNT)
     rates = {key: shallow * (deep / shallow) ** depth for key, (shallow, deep) in DEPTH_VALUES.items()}
 
-    replica_count = max(MIN_REPLICA_COUNT, config.start_worker_count / config.stage_count)
-    step_token_count = STEP_HOP_COUNT * replica_count * config.microbatch_tokens
-    parameter_count = block_count * config.width * (4 * config.width + 3 * config.feed_forward_width)
-    step_count = (
-        config.total_steps
-        or config.total_seconds / (STEP_INTERVAL_RATIO * config.step_interval_s)
-        or TOKENS_PER_PARAMETER * parameter_count / step_token_count
-    )
     width_ratio = config.width / REFERENCE_WIDTH
-    size_ratio = min(step_token_count, MAX_STEP_TOKEN_COUNT) / REFERENCE_STEP_TOKEN_COUNT
+    size_ratio = min(_estimate_step_tokens(config), MAX_STEP_TOKEN_COUNT) / REFERENCE_STEP_TOKEN_COUNT
     microbatch_ratio = config.microbatch_tokens / REFERENCE_MICROBATCH_TOKEN_COUNT
-    length_ratio = _clamp_value(step_count, REFERENCE_STEP_COUNT, MAX_STEP_COUNT) / REFERENCE_STEP_COUNT
+    length_ratio = (
+        _clamp_value(estimate_step_count(config), REFERENCE_STEP_COUNT, MAX_STEP_COUNT) / REFERENCE_STEP_COUNT
+    )
     tile_fraction = min(1.0, config.tile_rows / config.width)
     rates["learning_rate"] *= width_ratio**-0.8 * tile_fraction**0.16 * size_ratio**0.1 * length_ratio**-0.2
     rates["local_learning_rate"] *= width_ratio**-1 * microbatch_ratio**-0.15 * length_ratio**-0.2
-    rates["embedding_rate_ratio"] *= (_clamp_value(config.vocabulary_size, 256, MAX_VOCABULARY_SIZE) / 256) ** 0.5
+    rates["embedding_rate_ratio"] *= (_clamp_value(config.vocabulary_size, 256, MAX_VOCABULARY_SIZE) / 256) ** 0.8
     rates["lookahead"] = LOOKAHEADS[config.published_bits]
-    return {key: float(f"{value:.3g}") for key, value in rates.items()}
+    defaults = {key: float(f"{value:.3g}") for key, value in rates.items()}
+    return defaults | {"min_offset_hop_count": 1 if config.initial_weights else 4}
+
+
+def estimate_step_count(config: MembershipConfig) -> float:
+    parameter_count = _count_blocks(config) * config.width * (4 * config.width + 3 * config.feed_forward_width)
+    return (
+        config.total_steps
+        or config.total_seconds / (STEP_INTERVAL_RATIO * config.step_interval_s)
+        or TOKENS_PER_PARAMETER * parameter_count / _estimate_step_tokens(config)
+    )
+
+
+def _estimate_step_tokens(config: MembershipConfig) -> float:
+    replica_count = max(MIN_REPLICA_COUNT, config.start_worker_count / config.stage_count)
+    return STEP_HOP_COUNT * replica_count * config.microbatch_tokens
+
+
+def _count_blocks(config: MembershipConfig) -> int:
+    return config.block_count or config.stage_count * config.blocks_per_stage
 
 
 def _clamp_value(value: float, minimum: float, maximum: float) -> float:

@@ -8,13 +8,14 @@ from typing import Any
 import msgspec
 
 from swarmpipe.config.presets import PRESETS
-from swarmpipe.config.rates import compute_default_rates
+from swarmpipe.config.rates import compute_default_rates, estimate_step_count
 from swarmpipe.config.verification import HOLDING_S, VerificationConfig
 from swarmpipe.runtime.errors import UserError
 
 # Of the required keys whose defaults follow from other keys.
 PLACEHOLDER_VALUES = {"activation_bits": 8, "learning_rate": 1, "local_learning_rate": 1}
 LONG_RUN_WIDTH = 2048
+LONG_RUN_STEP_COUNT = 500
 MIN_CONTEXT_WIDTH = 512  # below it, prediction takes more CPU time than it saves at 40 Mbps; journal/row-prediction.md
 
 
@@ -32,9 +33,10 @@ def get_default_bits(config: RunConfig) -> dict[str, float]:
     bits = max(3, 5 + round(math.log2((config.stage_count - 1) / 23)) / 2)
     # Noise costs more in a long run, and most in a model that was trained without it.
     margin = 1.5 if config.initial_weights else 0.5 if config.width >= LONG_RUN_WIDTH else 0
+    gradient_margin = max(margin, 0.5 if estimate_step_count(config) >= LONG_RUN_STEP_COUNT else 0)
     return {
         "activation_bits": min(8, bits + margin),
-        "gradient_bits": max(2.5, bits + margin - 1),
+        "gradient_bits": max(2.5, bits + gradient_margin - 1),
         "max_context_rows": 512 if config.width >= MIN_CONTEXT_WIDTH else 0,
     }
 

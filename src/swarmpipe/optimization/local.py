@@ -66,7 +66,8 @@ def combine_updates(
     config: RunConfig, tile: Tile, payloads: Sequence[Payload], hop_counts: Sequence[int], bits: int
 ) -> bytes:
     """Quantize the weighted sum of one tile of several local updates, giving an offset."""
-    return encode_tile(sum_updates(config, tile, payloads, hop_counts), bits)
+    weighted_counts = [max(count, config.min_offset_hop_count) for count in hop_counts]
+    return encode_tile(sum_updates(config, tile, payloads, weighted_counts), bits)
 
 
 def compute_local_tile(

@@ -89,6 +89,14 @@ def test_window_is_bounded_and_does_not_grow_unused():
     assert actual == pytest.approx([20, 0.2 * 6]), "the first window is the number of microbatches in flight"
 
 
+def test_first_window_does_not_stall_a_large_stage_that_is_momentarily_idle():
+    swarm = QueueingSwarm(2, 417, 2.5, 0.1)
+    swarm.settle(window_usage=0.0)
+    assert swarm.controller.create_message(0) is None
+    swarm.settle(window_usage=0.001)
+    assert swarm.controller.create_message(0).window_size > 0.5
+
+
 @pytest.mark.parametrize("false_report", [PipelineReport(1e6, 1e6, 1.0, 1e6), PipelineReport(1e-9, 1e-9, 0.0, 1e-9)])
 def test_false_report_barely_moves_the_stage_s_traffic(false_report):
     reports = [PipelineReport(1.0, 2.0, 0.8, 50.0)] * 19 + [false_report]

@@ -45,11 +45,14 @@ class FlowController:
         self._shares = {node_id: capacity / total_capacity for node_id, capacity in capacities[0].items()}
         if not (all(capacities) and first.round_trip_s and all(item.traffic.service_s for item in statuses.values())):
             return
+        if self.window_size is None and not first.window_usage:  # the replicas keep the windows that they have
+            return
         weight = min(1.0, elapsed_s / max(first.round_trip_s, MIN_REACTION_S))
         for index, status in statuses.items():
             previous = self._utilizations.get(index, status.traffic.utilization)
             self._utilizations[index] = previous + weight * (status.traffic.utilization - previous)
-        window_size = self.window_size or max(1.0, first.window_size * first.window_usage * len(self._shares))
+        # A replica with a small fraction of a microbatch would stay idle for many round trips, and never report a use.
+        window_size = self.window_size or max(1.0, first.window_size * first.window_usage) * len(self._shares)
         queue_s, utilization = sum(item.traffic.queue_s for item in statuses.values()), max(self._utilizations.values())
         service_s = sum(status.traffic.service_s for status in statuses.values())
         if config.queue_factor is None:

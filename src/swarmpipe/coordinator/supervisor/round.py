@@ -41,6 +41,7 @@ PEER_TIMEOUT_S = 0.02  # an aggregator's time for the handshake and the messages
 # A late contribution or published tile gets a grace period, and an aggregator, which waits for those, twice as long.
 MIN_GRACE_S = 0.15
 MAX_GRACE_S = 0.8  # beyond it, waits grow with the time that the other replicas take
+GRACE_PER_REPLICA_S = 0.005  # raises that limit, since the last of many replicas is later than the last of few
 GRACE_SMOOTHING = 0.2
 DUE_FRACTION = 0.6  # of an aggregator's grace period; it is then told to close its tiles
 LATE_FRACTION = 0.8
@@ -141,7 +142,8 @@ class Round:
         elif self._report_times:
             typical_s = statistics.median_low(self._report_times.values()) - self._start_time
             grace_s += GRACE_SMOOTHING * (2 * typical_s - grace_s)
-        return RoundTiming(max(1.0, scale), min(MAX_GRACE_S, max(MIN_GRACE_S, grace_s)))
+        max_grace_s = max(MAX_GRACE_S, GRACE_PER_REPLICA_S * len(self.replicas))
+        return RoundTiming(max(1.0, scale), min(max_grace_s, max(MIN_GRACE_S, grace_s)))
 
     def list_dependencies(self) -> bytes:
         paths = [update.header.dependencies for updates in self.admitted.values() for update in updates]

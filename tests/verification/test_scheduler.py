@@ -359,6 +359,18 @@ def test_screener_is_not_blamed_for_a_forged_receipt_in_its_subjects_record():
     assert not harness.audits.is_blocking() and not harness.sent
 
 
+def test_alarm_holds_no_save_while_no_referee_is_available():
+    harness = Harness(screening=True, screen_interval_hops=10**9, audit_rate=0.0)
+    start_screened_round(harness)
+    harness.stage.is_referee_available = False
+    harness.report("failed")
+    assert harness.audits.suspect_ids == {SUBJECT_ID} and not harness.audits.is_blocking()
+    assert harness.pop_task()[0] == REFEREE_ID
+    harness.advance(0.1)
+    harness.report("passed")  # the second opinion
+    assert harness.audits.suspect_ids == set()
+
+
 def test_alarms_cannot_hold_one_step_without_end():
     harness = Harness(screening=True, audit_rate=0.0)
     blocking_counts = []

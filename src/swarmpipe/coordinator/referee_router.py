@@ -41,6 +41,11 @@ class RefereeRouter:
         self._routes: dict[bytes, Route] = {}  # of the latest attempt of each undecided task, by task id; oldest first
         self._open_counts: Counter[int] = Counter()  # by referee
 
+    @property
+    def is_connected(self) -> bool:
+        """Each step sends every referee a message, so a running one has a connection."""
+        return any(self._endpoint.get_connection(contact.node_id) for contact in self.monitor.referees)
+
     def send_message(self, message: msgspec.Struct) -> None:
         if isinstance(message, AuditAssignment):
             contacts = [self._route_task(message)]

@@ -72,6 +72,7 @@ class StageContext:
     emit: Emit
     now: float
     members: dict[int, Member] = field(default_factory=dict)
+    is_referee_available: bool = True  # the driver sets it
     offenses: OffenseTracker = field(init=False)
 
     def __post_init__(self) -> None:

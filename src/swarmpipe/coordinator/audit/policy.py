@@ -2,6 +2,7 @@
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.coordinator.audit.open_task import OpenTask
+from swarmpipe.coordinator.stage_context import StageContext
 
 # Tasks
 MIN_TIMEOUT_S = 15.0
@@ -55,8 +56,9 @@ def get_retry_delay_s(entry: OpenTask) -> float:
     return RETRY_DELAY_S * (1 << min(entry.referee_attempt_count, MAX_RETRY_DOUBLINGS))
 
 
-def get_hold_s(step_interval_s: float) -> float:
-    return max(MIN_HOLD_S, HOLD_STEPS * step_interval_s)
+def get_hold_s(stage: StageContext) -> float:
+    """Return how long a dispute may wait for a referee before its subject is excluded and a peer replays it."""
+    return max(MIN_HOLD_S, HOLD_STEPS * stage.state.step_interval_s) if stage.is_referee_available else 0.0
 
 
 def get_settlement_deadline_s(step_interval_s: float) -> float:

@@ -146,7 +146,7 @@ class AuditScheduler:
         self._screen_deadline_s = stage.now + max(policy.MIN_SCREEN_WAIT_S, policy.SCREEN_WAIT_SHARE * interval_s)
         if self._hold_count < policy.MAX_HOLDS_PER_STEP:
             self._hold_count += 1
-            self._hold_deadline_s = self._screen_deadline_s + policy.get_hold_s(interval_s)
+            self._hold_deadline_s = self._screen_deadline_s + policy.get_hold_s(stage)
         # A node whose own updates are refused still feeds those of its neighbours.
         latest = (member.submitted[max(member.submitted)] for member in stage.members.values() if member.submitted)
         updates = [update for update in latest if self._is_screen_due(update)]
@@ -238,7 +238,8 @@ class AuditScheduler:
         if now < self._screen_deadline_s and not tracker.tasks.keys().isdisjoint(self._screen_ids):
             return True
         first_step = self._stage.state.step - policy.MAX_HELD_STEPS + 1
-        return now < self._hold_deadline_s and any(
+        is_holding = self._stage.is_referee_available and now < self._hold_deadline_s
+        return is_holding and any(
             entry.verifier_id and entry.disputed_step >= first_step and not entry.is_suspicion_lifted
             for entry in tracker.disputes.values()
         )
@@ -411,7 +412,7 @@ class AuditScheduler:
         excluded_ids = {node_id for node_id, time_s in tracker.withholding_times.items() if time_s > start_time}
         reporter_ids: set[int] = set()
         for entry in tracker.disputes.values():
-            is_suspect = not entry.is_alarm or self._stage.now - entry.disputed_s >= policy.get_hold_s(interval_s)
+            is_suspect = not entry.is_alarm or self._stage.now - entry.disputed_s >= policy.get_hold_s(self._stage)
             if is_suspect and not entry.is_suspicion_lifted and entry.reporter_id not in reporter_ids:
                 reporter_ids.add(entry.reporter_id)
                 excluded_ids.add(entry.disputed_id)

@@ -134,7 +134,7 @@ class TaskTracker:
                     self._assign(entry)
             elif entry.due_s <= stage.now or (entry.state == "peer" and entry.verifier_id not in stage.members):
                 self.apply_verdict(entry, Verdict("deferred", reason="no report"), "timeout")
-        late_s = stage.now - policy.get_hold_s(stage.state.step_interval_s)
+        late_s = stage.now - policy.get_hold_s(stage)
         for entry in list(self.disputes.values()):
             if entry.disputed_s <= late_s and not entry.has_second_opinion:
                 self.apply_event(entry, "referee_late")

@@ -38,7 +38,7 @@ from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.testbed.node.process import restrict_kernels
 from swarmpipe.verification.tile_samples import list_audited_tiles
 from swarmpipe.worker.compute import Urgency
-from swarmpipe.worker.memory import get_heap_budget_bytes
+from swarmpipe.worker.memory import estimate_memory_bytes
 from swarmpipe.worker.pipeline.scheduler import MAX_FORWARD_PASS_COUNT
 from swarmpipe.worker.pipeline.trainer import Trainer
 from swarmpipe.worker.process import SIDE_THREAD_COUNT
@@ -108,7 +108,7 @@ class Benchmark:
         self.layout = create_layout(self.config, stage_index)
         self.peers = Peers(self.layout, arguments.replica_count, self.config.arithmetic, directory)
         self.context = self.peers.context
-        budget_bytes = get_heap_budget_bytes(self.layout, self.context.precision, arguments.memory_gb * 1e9)
+        budget_bytes = max(0, arguments.memory_gb * 1e9 - estimate_memory_bytes(self.layout, self.context.precision))
         self.context.evidence.heap_budget.max_bytes = budget_bytes
         self.replica = self.peers.replica = SkippingReplica(self.context, itertools.count())
         self.trainer = self.replica.trainer

@@ -177,7 +177,7 @@ def test_updates_and_loads_have_the_same_bits_on_several_threads(monkeypatch, pr
 
 
 @pytest.mark.parametrize(
-    ("total_gb", "cap_gb", "usable_gb"), [(16, 0, 11.12), (16, 20, 13.6), (30, 14, 14), (30, 2, 0)]
+    ("total_gb", "cap_gb", "usable_gb"), [(16, 0, 11.12), (16, 20, 13.6), (30, 14, 13.3), (30, 2, 0)]
 )
 def test_heap_budget_is_what_the_stage_leaves_of_the_machine_and_the_cap(monkeypatch, total_gb, cap_gb, usable_gb):
     monkeypatch.setattr(memory, "read_memory", lambda: SimpleNamespace(total_bytes=total_gb * 1e9))

@@ -6,7 +6,7 @@ from typing import Any
 GetArguments = Callable[[int, int], tuple[Any, ...]]
 
 MIN_TASK_WORK = 2**23  # multiply-adds, about 0.05 ms
-MAX_TASKS_PER_THREAD = 8
+MAX_TASKS_PER_THREAD = 32  # the inverse of the smallest task, for half of which the other threads idle at the end
 
 
 def run_ranges(

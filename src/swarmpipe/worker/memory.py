@@ -16,6 +16,7 @@ LARGE_STAGE_BYTES = 1.7e9  # measured: the tensors of 48 hops, forward passes be
 WEIGHT_BYTES: dict[Precision, int] = {"fp32": 4, "bf16": 2, "int8": 2}
 MEMORY_SHARE = 0.695  # of the machine, for this process; just under 12 GB of 16 GiB
 MAX_MEMORY_SHARE = 0.85  # if the volunteer's limit allows it; journal/disk-wear.md
+LIMIT_SHARE = 0.95  # of that limit, since a worker that exceeds it exits
 
 
 def get_resident_step_size(layout: StageLayout) -> int:
@@ -39,5 +40,7 @@ def estimate_memory_bytes(layout: StageLayout, precision: Precision) -> float:
 def get_heap_budget_bytes(layout: StageLayout, precision: Precision, max_memory_bytes: float | None) -> int:
     """Return the bytes for local updates, offsets, an aggregator's inputs and an audit's downloads."""
     total_bytes = read_memory().total_bytes
-    usable_bytes = min(max_memory_bytes or MEMORY_SHARE * total_bytes, MAX_MEMORY_SHARE * total_bytes)
+    usable_bytes = MEMORY_SHARE * total_bytes
+    if max_memory_bytes:
+        usable_bytes = min(LIMIT_SHARE * max_memory_bytes, MAX_MEMORY_SHARE * total_bytes)
     return max(0, int(usable_bytes - estimate_memory_bytes(layout, precision)))

@@ -51,6 +51,7 @@ class Replica:
         self.base_step = -1  # of the local weights
         self._applied_view: StageView | None = None
         self._rebases = Notifier()
+        self._close_lock = asyncio.Lock()
         self._close_duration_s = 0.0  # the recent maximum
         self._cleanup_step = context.saved_step + 2
         self.handlers: Handlers = {
@@ -165,6 +166,8 @@ class Replica:
                     and self.saved.step >= context.saved_step >= 0
                 )
             )
+            async with self._close_lock:  # the load of a closing update makes more passes old
+                pass
             await self.pipeline.wait_for_old_passes()
             if self.saved.step < context.saved_step:
                 continue
@@ -224,7 +227,9 @@ class Replica:
                 self._close_duration_s = max(duration_s, CLOSE_DURATION_DECAY * self._close_duration_s)
                 loop.call_soon_threadsafe(self.evidence.retain_update, *closed)
                 loop.call_soon_threadsafe(self.submit_update, closed[0])
-                if not self.trainer.has_old_passes:  # otherwise the next update or step loads this one too
+                is_rebase_due = self.saved.step >= self.context.saved_step > self.base_step >= 0
+                if not (is_rebase_due or self.trainer.has_old_passes):  # otherwise a later load includes this update
                     self.trainer.load_local_weights()
 
-        await self.compute.run(Urgency.UPDATE, "update", close_and_load)
+        async with self._close_lock:
+            await self.compute.run(Urgency.UPDATE, "update", close_and_load)

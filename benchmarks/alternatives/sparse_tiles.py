@@ -1,9 +1,11 @@
-"""Run benchmarks.convergence with ternary contributions or published tiles, which keep only their largest values.
+"""Run benchmarks.convergence with other quantizers for the contributions to block tiles, or for published tiles.
 
-    python -m benchmarks.alternatives.sparse_tiles --contribution-density 0.23 PLAN DATA_DIRECTORY
+    python -m benchmarks.alternatives.sparse_tiles --contribution top:0.23 --whiten PLAN DATA_DIRECTORY
 
-Set contribution_bits or published_bits to 8 in the plan, since that format carries the ternary values. A density d
-has an entropy of H(d) + d bits a value. journal/averaging-bits.md has the results.
+A quantizer is bits:B (production), top:DENSITY (the signs of each row's largest values, with an entropy of H(d) + d
+bits), group:N (the sign of the largest of every N values) or ideal:SHARE (Gaussian noise; SHARE of the variance is
+kept). Set contribution_bits or published_bits to 8 in the plan, since that format carries the result.
+journal/averaging-bits.md has the results.
 """
 
 import argparse
@@ -13,48 +15,86 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from benchmarks.convergence import swarm
 from benchmarks.convergence.experiment import Experiment
 from benchmarks.convergence.run import run_experiment
-from benchmarks.convergence.swarm import Replica
 from swarmpipe.compression.tiles import decode_tile, encode_tile
 from swarmpipe.optimization import outer
+from swarmpipe.optimization.contributions import whiten_matrix
+
+GENERATOR = np.random.default_rng(5)
 
 
-def sparsify_rows(values, density, is_unbiased):
-    """Return the scaled signs of each row's largest values. Error feedback needs the least-squares scale."""
-    count = max(1, int(density * values.shape[1]))
-    signs = np.sign(values) * (np.abs(values) >= np.partition(np.abs(values), -count, 1)[:, -count, None])
-    direction = values if is_unbiased else signs
-    return signs * (direction * values).sum(1, keepdims=True) / ((direction * signs).sum(1, keepdims=True) + 1e-30)
+def quantize_rows(values, quantizer, is_unbiased):
+    """Error feedback needs the least-squares scale instead of the unbiased one."""
+    kind, parameter = quantizer.split(":")
+    if kind == "bits":
+        levels = decode_tile(encode_tile(values, int(parameter)), *values.shape, int(parameter))
+    elif kind == "top":
+        count = max(1, round(float(parameter) * values.shape[1]))
+        levels = np.sign(values) * (np.abs(values) >= np.partition(np.abs(values), -count, 1)[:, -count, None])
+    elif kind == "group":
+        groups = values.reshape(len(values), int(parameter), -1)
+        is_largest = np.arange(int(parameter))[:, None] == np.abs(groups).argmax(1)[:, None]
+        levels = (np.sign(groups) * is_largest).reshape(values.shape)
+    else:
+        variances = (1 / float(parameter) - 1) * np.square(values).mean(1, keepdims=True)
+        levels = values + np.sqrt(variances) * GENERATOR.standard_normal(values.shape)
+    direction = values if is_unbiased else levels
+    return levels * (direction * values).sum(1, keepdims=True) / ((direction * levels).sum(1, keepdims=True) + 1e-30)
 
 
-def patch_contributions(density, feedback):
-    combine_tile, residuals = Replica.combine_tile, {}
+def find_leading_vectors(values, fraction):
+    return np.linalg.svd(values, full_matrices=False)[0][:, : int(fraction * min(values.shape))]
 
-    def combine_sparse_tile(replica, tile, bits, step=None):
-        payload, hop_counts = combine_tile(replica, tile, bits, step)
-        if step is None or payload is None or tile.kind != "block":
+
+def patch_contributions(arguments):
+    combine_tile, aggregate_tile, residuals, histories = swarm.Replica.combine_tile, outer.aggregate_tile, {}, {}
+
+    def combine_other_tile(replica, tile, step=None):
+        payload, hop_counts = combine_tile(replica, tile, step)
+        if step is None or payload is None:
             return payload, hop_counts
-        values = decode_tile(payload, tile.row_count, tile.column_count, bits) + residuals.get((replica, tile.index), 0)
-        sparse = sparsify_rows(values, density, is_unbiased=not feedback)
-        residuals[replica, tile.index] = feedback * (values - sparse)
-        return encode_tile(sparse, bits), hop_counts
+        exact = decode_tile(payload, tile.row_count, tile.column_count, 8)
+        if tile.kind != "block":
+            return encode_tile(quantize_rows(exact, "bits:2", is_unbiased=True), 8), hop_counts
+        if GENERATOR.random() < arguments.omitted_fraction:
+            return None, []
+        values = (whiten_matrix(exact) if arguments.whiten else exact) + residuals.get((replica, tile.index), 0)
+        if arguments.subspace:
+            source = histories.get(tile, values) if arguments.subspace == "published" else values
+            basis = find_leading_vectors(source, 0.5)
+            result = basis @ quantize_rows(basis.T @ values, arguments.contribution, is_unbiased=True)
+        else:
+            result = quantize_rows(values, arguments.contribution, is_unbiased=not arguments.feedback)
+        residuals[replica, tile.index] = arguments.feedback * (values - result)
+        return encode_tile(result, 8), hop_counts
 
-    Replica.combine_tile = combine_sparse_tile
+    def aggregate_and_record(config, tile, contributions, state):
+        payload, state = aggregate_tile(config, tile, contributions, state)
+        if payload:
+            published = decode_tile(payload, tile.row_count, tile.column_count, config.published_bits)
+            histories[tile] = published + 0.8 * histories.get(tile, 0)
+        return payload, state
+
+    swarm.Replica.combine_tile, swarm.aggregate_tile = combine_other_tile, aggregate_and_record
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("plan", type=Path)
     parser.add_argument("data_directory", type=Path)
-    parser.add_argument("--contribution-density", type=float)
+    parser.add_argument("--contribution", metavar="QUANTIZER")
+    parser.add_argument("--whiten", action="store_true")
     parser.add_argument("--feedback", type=float, default=0, help="share of a contribution's error that the next has")
-    parser.add_argument("--published-density", type=float)
+    parser.add_argument("--subspace", choices=["published", "own"], help="send the projection on half of the rank")
+    parser.add_argument("--omitted-fraction", type=float, default=0, help="of its tiles, which a replica does not send")
+    parser.add_argument("--published", metavar="QUANTIZER")
     arguments = parser.parse_args()
-    if arguments.contribution_density:
-        patch_contributions(arguments.contribution_density, arguments.feedback)
-    if density := arguments.published_density:
-        outer.encode_tile = lambda values, bits: encode_tile(sparsify_rows(values, density, is_unbiased=False), bits)
+    if arguments.contribution:
+        patch_contributions(arguments)
+    if quantizer := arguments.published:
+        outer.encode_tile = lambda values, bits: encode_tile(quantize_rows(values, quantizer, is_unbiased=False), bits)
     for line in arguments.plan.read_text().splitlines():
         experiment = msgspec.convert(json.loads(line)["experiment"], Experiment)
         print(json.dumps(run_experiment(experiment, arguments.data_directory)), flush=True)

@@ -8,8 +8,9 @@ import msgspec
 import numpy as np
 
 from swarmpipe.compression.activations import encode_tensor
+from swarmpipe.compression.factors import encode_factor
 from swarmpipe.compression.tiles import encode_tile
-from swarmpipe.model.layout import get_contribution_bits
+from swarmpipe.optimization.contribution_format import get_contribution_bits, is_whitened
 from swarmpipe.optimization.state import decode_state, encode_state
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.audit_messages import AuditAssignment
@@ -160,6 +161,8 @@ class Peers:
         averager.handle_plan(None, messages.RoundPlan(round_id, step, *arguments))
         for tile in own_tiles:
             payload = self._encode_noise(tile, get_contribution_bits(config, tile))
+            if is_whitened(config, tile):
+                payload += encode_factor(np.eye(min(tile.row_count, tile.column_count), dtype=np.float32))
             for contact in self.contacts[1:]:
                 statement = ContributionStatement(round_id, tile.index, update_ids, hash_bytes(payload))
                 message = Contribute(self.signers[contact.node_id].sign(statement), bytes(bytearray(payload)))

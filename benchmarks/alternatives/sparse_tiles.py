@@ -20,7 +20,6 @@ from benchmarks.convergence.experiment import Experiment
 from benchmarks.convergence.run import run_experiment
 from swarmpipe.compression.tiles import decode_tile, encode_tile
 from swarmpipe.optimization import outer
-from swarmpipe.optimization.contributions import whiten_matrix
 
 GENERATOR = np.random.default_rng(5)
 
@@ -44,6 +43,14 @@ def quantize_rows(values, quantizer, is_unbiased):
     return levels * (direction * values).sum(1, keepdims=True) / ((direction * levels).sum(1, keepdims=True) + 1e-30)
 
 
+def equalize_singular_values(values):
+    """Whiten as production does, but with a symmetric factor that the aggregator does not apply again."""
+    left, singular_values, right = np.linalg.svd(values, full_matrices=False)
+    squares = np.square(singular_values) + 1e-30
+    result = left * (singular_values / np.sqrt(squares + 0.01 * squares.mean())) @ right
+    return result * np.linalg.norm(values) / (np.linalg.norm(result) + 1e-30)
+
+
 def find_leading_vectors(values, fraction):
     return np.linalg.svd(values, full_matrices=False)[0][:, : int(fraction * min(values.shape))]
 
@@ -60,7 +67,7 @@ def patch_contributions(arguments):
             return encode_tile(quantize_rows(exact, "bits:2", is_unbiased=True), 8), hop_counts
         if GENERATOR.random() < arguments.omitted_fraction:
             return None, []
-        values = (whiten_matrix(exact) if arguments.whiten else exact) + residuals.get((replica, tile.index), 0)
+        values = (equalize_singular_values(exact) if arguments.whiten else exact) + residuals.get((replica, tile.index), 0)
         if arguments.subspace:
             source = histories.get(tile, values) if arguments.subspace == "published" else values
             basis = find_leading_vectors(source, 0.5)

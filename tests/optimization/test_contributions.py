@@ -3,18 +3,21 @@ import numpy as np
 import pytest
 from blake3 import blake3
 
+from swarmpipe.compression.factors import decode_factor, encode_factor
 from swarmpipe.compression.norms import measure_rms
 from swarmpipe.compression.tiles import encode_tile, get_tile_size
 from swarmpipe.config.run import RunConfig, create_config
-from swarmpipe.model.layout import create_layout, get_contribution_size
+from swarmpipe.model.layout import create_layout
+from swarmpipe.optimization.contribution_format import get_code_size, get_contribution_size, parse_contribution
 from swarmpipe.optimization.contributions import (
-    WHITENING_RIDGE,
     decode_contribution,
     encode_contribution,
+    multiply_shorter_side,
     whiten_matrix,
 )
 from swarmpipe.optimization.local import combine_updates
-from swarmpipe.runtime.errors import UserError
+from swarmpipe.optimization.outer import sum_contributions
+from swarmpipe.runtime.errors import ProtocolError, UserError
 
 SETTINGS = {"model": "tiny", "stage_count": 2, "contribution_bits": 1, "whiten_contributions": True}
 
@@ -28,22 +31,40 @@ def create_matrix(row_count, column_count, exponent):
     return (basis @ generator.standard_normal((row_count, column_count))).astype(np.float32)
 
 
-@pytest.mark.parametrize("shape", [(16, 16), (64, 176), (128, 1024)])
+@pytest.mark.parametrize("shape", [(1, 16), (7, 16), (64, 176), (176, 64), (128, 1024)])
 @pytest.mark.parametrize("exponent", [0, 1, 30])
-def test_whitening_equals_the_eigendecomposition(shape, exponent):
+@pytest.mark.parametrize("scale", [0, 1e-30, 1e-14, 1, 1e15, 1e25])
+def test_factor_restores_the_whitened_values(shape, exponent, scale):
     values = create_matrix(*shape, exponent)
-    eigenvalues, basis = np.linalg.eigh(values.astype(np.float64) @ values.T)
-    expected = basis / np.sqrt(eigenvalues / eigenvalues.mean() + WHITENING_RIDGE) @ basis.T @ values
-    expected *= np.linalg.norm(values) / np.linalg.norm(expected)
-    for actual in (whiten_matrix(values), whiten_matrix(values.T.copy()).T):
-        assert np.linalg.norm(actual - expected) < 0.01 * np.linalg.norm(expected)
+    whitened, payload = whiten_matrix(values * np.float32(scale))
+    restored = multiply_shorter_side(whitened, decode_factor(payload, min(shape))).astype(np.float64)
+    assert np.linalg.norm(restored - scale * values.astype(np.float64)) <= 1e-4 * scale * np.linalg.norm(values)
 
 
-@pytest.mark.parametrize("scale", [0, 1e-42, 1e-19, 1e15, 1e25])
-def test_whitening_keeps_the_rms_of_extreme_values(scale):
-    values = create_matrix(16, 32, 1) * np.float32(scale)
-    result = whiten_matrix(values)
-    assert np.isfinite(result).all() and measure_rms(result) == pytest.approx(measure_rms(values), rel=1e-3)
+def test_factor_equals_the_cholesky_decomposition():
+    values = create_matrix(48, 200, 0.5)
+    gram = values @ values.T / 200
+    expected = np.linalg.cholesky(gram.astype(np.float64)).T
+    errors = np.abs(decode_factor(encode_factor(gram), 48) - expected).max(1)
+    assert (errors <= 0.51 / 127 * np.abs(expected).max(1)).all()
+    with pytest.raises(FloatingPointError):
+        encode_factor(np.float32([[1, 2], [2, 1]]))
+
+
+def test_malformed_contribution_is_rejected_and_an_extreme_one_is_clipped():
+    config = create_config(SETTINGS)
+    tile = next(tile for tile in create_layout(config, 1).tiles if tile.kind == "block")
+    payload = encode_contribution(config, tile, [encode_tile(create_matrix(64, 64, 1), config.update_bits)], [1])
+    code_size = get_code_size(config, tile)
+    malformed = [b"", payload[:code_size], payload[:-1], payload + b"0"]
+    malformed += [payload[:code_size] + np.float32(x).tobytes() + payload[code_size + 4 :] for x in (np.nan, -2, 1e30)]
+    for item in malformed:
+        with pytest.raises(ProtocolError):
+            parse_contribution(config, tile, item)
+    for scale in (1e10, 2.0**60):
+        codes = np.full(64, scale, "<f4").tobytes().ljust(code_size, b"\xff")
+        extreme = (codes + np.ones(64, "<f4").tobytes()).ljust(len(payload), b"\x7f")
+        assert measure_rms(sum_contributions(config, tile, [(extreme, [1])])[0]) <= 1.51
 
 
 def test_one_bit_keeps_the_weak_directions_only_after_whitening():
@@ -66,9 +87,11 @@ def test_contributions_are_identical_on_every_machine_and_have_the_planned_size(
         integers = np.frombuffer(blake3(b"update").digest(tile.size), np.int8).reshape(tile.row_count, -1).cumsum(0)
         payload = encode_tile(integers.astype(np.float32), layout.config.update_bits)
         contributions.append(encode_contribution(layout.config, tile, [payload, payload], [1, 3]))
-        assert len(contributions[-1]) == get_tile_size(tile.row_count, tile.column_count, 1 + (tile.kind != "block"))
+        assert get_code_size(layout.config, tile) == get_tile_size(
+            tile.row_count, tile.column_count, 1 + (tile.kind != "block")
+        )
     assert sum(map(len, contributions)) == get_contribution_size(layout)
-    assert blake3(b"".join(contributions)).hexdigest(8) == "2992998450ecb2c6"
+    assert blake3(b"".join(contributions)).hexdigest(8) == "fc42ab12982cd0b5"
 
 
 def test_run_stored_without_the_key_keeps_its_contributions_and_encoding():

@@ -5,6 +5,7 @@ import pytest
 from swarmpipe.compression.activations import encode_tensor, get_nominal_size
 from swarmpipe.compression.tiles import get_tile_size
 from swarmpipe.model.layout import create_layout, get_quantized_size
+from swarmpipe.optimization.contribution_format import get_contribution_size, get_tile_contribution_size
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.peer_messages import Chunks, Publish
 from swarmpipe.runtime.errors import UserError
@@ -55,7 +56,7 @@ def test_tensor_is_charged_at_the_emulated_size(scenario):
     assert get_charged_size(scenario, REPLY, b"", message) == pytest.approx(expected_size, rel=0.1)
 
 
-@pytest.mark.parametrize("key", ["update_bits", "offset_bits", "contribution_bits", "published_bits"])
+@pytest.mark.parametrize("key", ["update_bits", "offset_bits", "published_bits"])
 def test_tiles_are_charged_at_the_emulated_size(scenario, key):
     real, emulated = scenario.create_run_config(), scenario.emulation.create_config(24)
     charged_size = 0
@@ -76,6 +77,16 @@ def test_end_stage_is_charged_at_the_size_of_the_emulated_end_stage(scenario):
     ]
     charged_size = sum(size + link.count_extra_bytes(Publish(b"", 0, b"\x01" * size)) for size in sizes)
     assert charged_size == pytest.approx(get_quantized_size(create_layout(emulated, 23), real.published_bits), rel=0.01)
+
+
+def test_contributions_are_charged_at_the_emulated_size(scenario):
+    real, emulated = scenario.create_run_config(), scenario.emulation.create_config(24)
+    messages = [
+        msgspec.convert([b"", 0, b"\x01" * get_tile_contribution_size(real, tile)], Publish)
+        for tile in create_layout(real, 1).tiles
+    ]
+    charged_size = sum(get_charged_size(scenario, REQUEST, b"Publish", message) for message in messages)
+    assert charged_size == pytest.approx(get_contribution_size(create_layout(emulated, 1)), rel=0.01)
 
 
 def test_records_keep_their_size(scenario):

@@ -15,7 +15,7 @@ from swarmpipe.protocol.work import AggregateInput, AggregateStatement, Contribu
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.testbed.cheaters.factory import COMPONENTS
 from swarmpipe.testbed.cheaters.names import STRATEGIES
-from swarmpipe.testbed.cheaters.updates import negate_tile
+from swarmpipe.testbed.cheaters.updates import negate_contribution, negate_tile
 from swarmpipe.verification.evidence import replay_evidence, write_evidence
 from swarmpipe.verification.materials import MissingWeightsError, create_tile_reader
 from swarmpipe.verification.screens import Screen
@@ -259,7 +259,7 @@ def test_tile_audit_blames_the_aggregator_or_the_contributor(tmp_path, bits, fau
     update, config, tile = swarm.create_updates()[1], swarm.config, swarm.trainers[1].layout.tiles[2]
     contribution = encode_contribution(config, tile, [update.tiles.chunks[2]], [2])
     if fault == "sum":
-        contribution = negate_tile(tile, contribution, config.contribution_bits)
+        contribution = negate_contribution(config, tile, contribution)
     signed = swarm.signers[101].sign(ContributionStatement(b"round", 2, [update.update_id], hash_bytes(contribution)))
     inputs = [AggregateInput(signed, [9 if fault == "weight" else 2], contribution)] * (1 + (fault == "doubled"))
     payload, state = aggregate_tile(config, tile, [(item.payload, item.hop_counts) for item in inputs], None)

@@ -14,7 +14,6 @@ from swarmpipe.runtime.arrays import Floats
 MatrixKind = Literal["block", "embedding", "head", "gain"]  # a gain is one row, stored minus 1
 
 MAX_RESIDENT_PARAMETERS = 1 << 26
-MIN_UNWHITENED_BITS = 2
 
 
 @dataclass(frozen=True, slots=True)
@@ -112,21 +111,6 @@ def get_block_indices(config: RunConfig, stage_index: int) -> range:
         for _ in range(config.block_count - config.stage_count):
             counts[min(range(config.stage_count), key=lambda index: counts[index] + extra_blocks[index])] += 1
     return range(sum(counts[:stage_index]), sum(counts[: stage_index + 1]))
-
-
-def get_contribution_bits(config: RunConfig, tile: Tile) -> int:
-    """Adam updates the other kinds of tiles, so they are not whitened, and one bit costs them 0.04 nats."""
-    if config.whiten_contributions and tile.kind != "block":
-        return max(MIN_UNWHITENED_BITS, config.contribution_bits)
-    return config.contribution_bits
-
-
-def get_contribution_size(layout: StageLayout) -> int:
-    """Return the bytes of one replica's contributions to all tiles."""
-    return sum(
-        get_tile_size(tile.row_count, tile.column_count, get_contribution_bits(layout.config, tile))
-        for tile in layout.tiles
-    )
 
 
 def list_screened_tiles(layout: StageLayout) -> list[Tile]:

@@ -1,6 +1,7 @@
 /* The activation and tile quantizers. They use only exactly rounded operations in a fixed order, and setup.py disables
    fused multiply-add, so their results are bit-identical on every little-endian CPU. */
 #include "activation_codec.h"
+#include "cholesky.h"
 #include "noise_gradient.h"
 #include "predictive_codec.h"
 #include "tile_codec.h"
@@ -16,4 +17,5 @@ KERNEL(sum_row_squares, "fF") {
 
 DEFINE_MODULE(MODULE_NAME, METHOD(encode_tile), METHOD(decode_tile), METHOD(encode_activations),
               METHOD(decode_activations), METHOD(measure_excess), METHOD(encode_variable), METHOD(decode_variable),
-              METHOD(measure_variable_excess), METHOD(add_noise_gradient), METHOD(sum_row_squares), METHOD(sum_tiles))
+              METHOD(measure_variable_excess), METHOD(add_noise_gradient), METHOD(sum_row_squares), METHOD(sum_tiles),
+              METHOD(encode_factor), METHOD(decode_factor), METHOD(invert_factor))

@@ -79,7 +79,7 @@ KEY_DESCRIPTIONS = {
         "update_bits": "Bits a parameter of a local update: 1, 2, 4 or 8, like the next two.",
         "offset_bits": "Bits a parameter of the local weight offset, which an auditor downloads.",
         "contribution_bits": "Bits a parameter that a replica sends to aggregators.",
-        "whiten_contributions": "Equalize their singular values first. Vocabulary tiles take 2 bits or more instead.",
+        "whiten_contributions": "Decorrelate their rows first, for 4 * tile_rows / width more bits.",
         "published_bits": "Bits a parameter that aggregators send to replicas: 0.5, 1, 2, 4 or 8.",
     },
     "Storage and membership": {

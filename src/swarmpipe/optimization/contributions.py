@@ -1,63 +1,68 @@
 """What a replica sends to the aggregator of a tile: the weighted sum of its admitted updates.
 
 A gradient has a few large singular values, which set the level of white quantization noise. The outer optimizer then
-amplifies the small ones, noise included. Whitening before quantization gives every direction the same SNR. It is not
-inverted, since the outer optimizer discards the singular values anyway. journal/averaging-bits.md has the results.
+amplifies the small ones, noise included. A whitened contribution is quantized after division by the Cholesky factor
+of its shorter side, and the aggregator multiplies by that factor. Every direction then has the same SNR.
+journal/averaging-bits.md has the results.
 
-Audits compare bytes, so this uses only native products and exactly rounded elementwise operations.
+Audits compare bytes, so this uses only native kernels and exactly rounded elementwise operations.
 """
 
+import contextlib
 import math
 from collections.abc import Sequence
 
 import numpy as np
 
+from swarmpipe.compression.factors import decode_factor, encode_factor, invert_factor
 from swarmpipe.compression.norms import measure_rms
-from swarmpipe.compression.tiles import decode_tile, encode_tile
+from swarmpipe.compression.tiles import encode_tile
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.hardware import create_operations
-from swarmpipe.model.layout import Tile, get_contribution_bits
+from swarmpipe.model.layout import Tile
+from swarmpipe.optimization.contribution_format import get_contribution_bits, is_whitened, parse_contribution
 from swarmpipe.optimization.local import sum_updates
 from swarmpipe.runtime.arrays import Floats, Payload
 
-WHITENING_RIDGE = 0.01  # of the mean eigenvalue, so that rounding errors and empty directions stay small
-# The first polynomial raises small singular values fastest, and the second converges to 1.
-WHITENING_COEFFICIENTS = ((3.4445, -4.775, 2.0315),) * 4 + ((1.875, -1.25, 0.375),) * 2
-MIN_WHITENED_RMS = 1e-20
+WHITENING_RIDGE = 0.01  # of the mean eigenvalue, so that empty directions are not amplified
+MIN_WHITENED_RMS = 1e-15  # the squares of smaller values are inexact
 
 
 def encode_contribution(config: RunConfig, tile: Tile, payloads: Sequence[Payload], hop_counts: Sequence[int]) -> bytes:
     """payloads are one tile of several local updates. Raises ProtocolError if one is malformed."""
-    values = sum_updates(config, tile, payloads, hop_counts)
-    if config.whiten_contributions and config.outer_optimizer == "muon" and tile.kind == "block":
-        values = whiten_matrix(values)
-    return encode_tile(values, get_contribution_bits(config, tile))
+    values, factor_payload = sum_updates(config, tile, payloads, hop_counts), b""
+    if is_whitened(config, tile):
+        values, factor_payload = whiten_matrix(values)
+    return encode_tile(values, get_contribution_bits(config, tile)) + factor_payload
 
 
 def decode_contribution(config: RunConfig, tile: Tile, payload: Payload) -> Floats:
     """Raises ProtocolError if payload is malformed."""
-    return decode_tile(payload, tile.row_count, tile.column_count, get_contribution_bits(config, tile))
+    values, factor = parse_contribution(config, tile, payload)
+    return values if factor is None else multiply_shorter_side(values, factor)
 
 
-def whiten_matrix(values: Floats) -> Floats:
-    """Multiply the shorter side by (Gram matrix + ridge)^-1/2, and keep the RMS.
+def whiten_matrix(values: Floats) -> tuple[Floats, bytes]:
+    """Return the whitened values and the payload of the factor that restores them.
 
-    Only two products involve the longer side, so a 20b tile costs a fifth of orthogonalize_matrix.
+    They are divided by the factor as it is decoded, so its quantization adds no error.
     """
-    rms = measure_rms(values)
-    if not MIN_WHITENED_RMS < rms < math.inf:
-        return values
+    rms, identity = measure_rms(values), np.eye(min(values.shape), dtype=np.float32)
+    payload = encode_factor(identity.copy())
+    if MIN_WHITENED_RMS < rms < math.inf:
+        unit = values * np.float32(1 / (rms * math.sqrt(max(values.shape))))
+        rows = unit.T if _is_tall(values) else unit
+        gram = create_operations("fp32", "cpu").multiply(rows, rows.T) + np.float32(WHITENING_RIDGE) * identity
+        with contextlib.suppress(FloatingPointError):  # rounding errors exceeded the ridge; any factor is valid
+            payload = encode_factor(gram)
+    return multiply_shorter_side(values, invert_factor(decode_factor(payload, len(identity)))), payload
+
+
+def multiply_shorter_side(values: Floats, factor: Floats) -> Floats:
     multiply = create_operations("fp32", "cpu").multiply
-    is_tall = values.shape[0] > values.shape[1]
-    matrix = values * np.float32(1 / (rms * math.sqrt(values.size * (1 + WHITENING_RIDGE))))
-    identity = np.eye(min(values.shape), dtype=np.float32)
-    gram = multiply(matrix.T, matrix) if is_tall else multiply(matrix, matrix.T)
-    gram += np.float32(WHITENING_RIDGE / len(identity)) * identity
-    transform = identity
-    for linear, cubic, quintic in WHITENING_COEFFICIENTS:
-        polynomial = multiply(gram, quintic * gram + cubic * identity) + linear * identity
-        transform = multiply(transform, polynomial)
-        gram = multiply(polynomial, multiply(gram, polynomial))
-    result: Floats = multiply(matrix, transform) if is_tall else multiply(transform, matrix)
-    result *= np.float32(rms / measure_rms(result))
+    result: Floats = multiply(values, factor) if _is_tall(values) else multiply(factor.T, values)
     return result
+
+
+def _is_tall(values: Floats) -> bool:
+    return bool(values.shape[0] > values.shape[1])

@@ -14,7 +14,8 @@ from typing import NamedTuple
 
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.config.run import RunConfig
-from swarmpipe.model.layout import StageLayout, create_layout, get_contribution_size, get_quantized_size
+from swarmpipe.model.layout import StageLayout, create_layout, get_quantized_size
+from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.optimization.state import get_backup_steps, get_state_size
 from swarmpipe.planning.faults import estimate_lost_fraction
 from swarmpipe.planning.queueing import find_operating_point

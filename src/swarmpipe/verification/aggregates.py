@@ -4,7 +4,7 @@ import math
 
 from swarmpipe.compression.tiles import decode_tile
 from swarmpipe.config.run import RunConfig
-from swarmpipe.model.layout import Tile, get_contribution_bits
+from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.outer import aggregate_tile
 from swarmpipe.optimization.state import decode_state
 from swarmpipe.protocol.audit_messages import TileTask
@@ -33,10 +33,10 @@ async def verify_tile(context: TaskContext, task: TileTask) -> None:
     # The referee repeats the sample of the auditor, whose seed it shares.
     sample_size = min(MAX_SAMPLE_SIZE, math.ceil(len(inputs) / CONTRIBUTORS_PER_SAMPLE))
     for item in context.create_random("contributions").sample(inputs, sample_size):
-        node_id, bits = item.statement.signer_id, get_contribution_bits(context.config, tile)
+        node_id = item.statement.signer_id
         with attribute_errors(node_id):
             update_ids = item.statement.read(ContributionStatement).update_ids
-            await check_tile_sum(context, node_id, "contribution", update_ids, tile, item.payload, bits)
+            await check_tile_sum(context, node_id, "contribution", update_ids, tile, item.payload)
 
 
 async def _check_aggregate(

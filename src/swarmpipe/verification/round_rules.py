@@ -2,9 +2,9 @@
 
 from collections.abc import Collection, Sequence
 
-from swarmpipe.compression.tiles import decode_tile
 from swarmpipe.config.run import RunConfig
-from swarmpipe.model.layout import Tile, get_contribution_bits
+from swarmpipe.model.layout import Tile
+from swarmpipe.optimization.contribution_format import parse_contribution
 from swarmpipe.protocol.blobs import DIGEST_SIZE, hash_bytes
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.work import AggregateInput, AggregateStatement, ContributionStatement
@@ -28,7 +28,7 @@ def validate_contribution(
             f"the contribution of node {item.statement.signer_id} to tile {tile.index} "
             "does not match the admission plan"
         )
-    decode_tile(item.payload, tile.row_count, tile.column_count, get_contribution_bits(config, tile))
+    parse_contribution(config, tile, item.payload)
 
 
 def validate_aggregate(statement: AggregateStatement, admitted_ids: Collection[int]) -> None:

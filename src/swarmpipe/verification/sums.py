@@ -1,10 +1,11 @@
 """Checks that one tile of an offset or a contribution is the quantized sum of the updates that it lists."""
 
 from collections.abc import Sequence
+from typing import Literal
 
 from swarmpipe.compression.tiles import decode_tile
 from swarmpipe.model.layout import Tile
-from swarmpipe.optimization.contributions import encode_contribution
+from swarmpipe.optimization.contributions import decode_contribution, encode_contribution
 from swarmpipe.optimization.local import combine_updates
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.signing import Signed
@@ -31,7 +32,12 @@ async def fetch_own_header(context: TaskContext, node_id: int, kind: str, update
 
 
 async def check_tile_sum(
-    context: TaskContext, node_id: int, kind: str, update_ids: Sequence[bytes], tile: Tile, claimed: Payload, bits: int
+    context: TaskContext,
+    node_id: int,
+    kind: Literal["offset", "contribution"],
+    update_ids: Sequence[bytes],
+    tile: Tile,
+    claimed: Payload,
 ) -> None:
     async def fetch_term(update_id: bytes) -> tuple[Payload, int]:
         header = await fetch_own_header(context, node_id, kind, update_id)
@@ -41,10 +47,16 @@ async def check_tile_sum(
     terms = await gather_in_order(map(fetch_term, update_ids))
 
     payloads, hop_counts = [payload for payload, _ in terms], [hop_count for _, hop_count in terms]
-    arguments = context.config, tile, payloads, hop_counts
-    expected = await context.replayer.compute(
-        lambda: encode_contribution(*arguments) if kind == "contribution" else combine_updates(*arguments, bits)
-    )
-    if claimed != expected:
-        error = await context.replayer.compute(lambda: measure_tile_error(tile, claimed, expected, bits))
+    config = context.config
+
+    def measure_error() -> float | None:
+        """Return None if the bytes are equal."""
+        if kind == "offset":
+            expected = combine_updates(config, tile, payloads, hop_counts, config.offset_bits)
+            return None if claimed == expected else measure_tile_error(tile, claimed, expected, config.offset_bits)
+        if claimed == (expected := encode_contribution(config, tile, payloads, hop_counts)):
+            return None
+        return measure_relative_error(*(decode_contribution(config, tile, item) for item in (claimed, expected)))
+
+    if (error := await context.replayer.compute(measure_error)) is not None:
         context.report_mismatch(node_id, f"tile {tile.index}", {kind: error})

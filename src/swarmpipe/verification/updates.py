@@ -188,8 +188,7 @@ class UpdateAudit:
         if manifest.offset_root:
             tile = tiles[select_offset_tile(context.layout, context.seed)]
             claimed = await context.fetcher.fetch_chunk(node_id, manifest.offset_root, len(tiles), tile.index)
-            bits = context.config.offset_bits
-            await check_tile_sum(context, node_id, "offset", manifest.update_ids, tile, claimed, bits)
+            await check_tile_sum(context, node_id, "offset", manifest.update_ids, tile, claimed)
             version = min(
                 [(await fetch_own_header(context, node_id, "offset", key)).version for key in manifest.update_ids]
             )

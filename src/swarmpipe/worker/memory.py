@@ -3,12 +3,12 @@
 from swarmpipe.config.types import Precision
 from swarmpipe.model.layout import (
     StageLayout,
-    get_contribution_size,
     get_deferred_size,
     get_kept_size_limit,
     get_quantized_size,
     get_trace_size,
 )
+from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.runtime.machine import read_memory
 
 PROCESS_BYTES = 550e6  # the interpreter, torch, the connections, and up to 256 MiB of audit evidence

@@ -7,7 +7,9 @@ import msgspec
 import numpy as np
 
 from swarmpipe.compression.tiles import decode_tile, encode_tile
-from swarmpipe.model.layout import Tile, get_contribution_bits
+from swarmpipe.config.run import RunConfig
+from swarmpipe.model.layout import Tile
+from swarmpipe.optimization.contribution_format import get_code_size, get_contribution_bits
 from swarmpipe.optimization.local import encode_local_update
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.encoding import encode_blob
@@ -73,6 +75,11 @@ def negate_tile(tile: Tile, payload: bytes, bits: float) -> bytes:
     return encode_tile(np.float32(-0.8) * decode_tile(payload, tile.row_count, tile.column_count, bits), bits)
 
 
+def negate_contribution(config: RunConfig, tile: Tile, payload: bytes) -> bytes:
+    code_size = get_code_size(config, tile)
+    return negate_tile(tile, payload[:code_size], get_contribution_bits(config, tile)) + payload[code_size:]
+
+
 class BadAggregate(Dishonest, Averager):
     def compute_aggregate(
         self, tile: Tile, inputs: Sequence[AggregateInput], state: Blob | None
@@ -89,5 +96,5 @@ class BadContribution(Dishonest, Averager):
     def encode_contribution(self, tile: Tile, updates: Sequence[LocalUpdate]) -> bytes:
         payload = super().encode_contribution(tile, updates)
         if self.try_cheat(step=self.context.saved_step + 1):
-            return negate_tile(tile, payload, get_contribution_bits(self.config, tile))
+            return negate_contribution(self.config, tile, payload)
         return payload

@@ -8,7 +8,8 @@ import msgspec
 from swarmpipe.compression.activations import decode_tensor, get_nominal_size
 from swarmpipe.compression.tiles import get_tile_size
 from swarmpipe.config.run import RunConfig
-from swarmpipe.model.layout import StageLayout, create_layout, get_contribution_bits
+from swarmpipe.model.layout import StageLayout, create_layout
+from swarmpipe.optimization.contribution_format import get_tile_contribution_size
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.peer_messages import Chunks, Message
 from swarmpipe.protocol.work import AggregateInput
@@ -118,15 +119,7 @@ def _list_tile_sizes(layout: StageLayout) -> list[list[int]]:
     """Return the size of each tile as an update, an offset, a published update and a contribution."""
     config = layout.config
     sizes = [
-        [
-            get_tile_size(tile.row_count, tile.column_count, bits)
-            for bits in (
-                config.update_bits,
-                config.offset_bits,
-                config.published_bits,
-                get_contribution_bits(config, tile),
-            )
-        ]
-        for tile in layout.tiles
+        [get_tile_size(tile.row_count, tile.column_count, bits) for tile in layout.tiles]
+        for bits in (config.update_bits, config.offset_bits, config.published_bits)
     ]
-    return list(map(list, zip(*sizes, strict=True)))
+    return [*sizes, [get_tile_contribution_size(config, tile) for tile in layout.tiles]]

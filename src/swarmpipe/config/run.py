@@ -16,7 +16,7 @@ from swarmpipe.runtime.errors import UserError
 PLACEHOLDER_VALUES = {"activation_bits": 8, "learning_rate": 1, "local_learning_rate": 1}
 LONG_RUN_WIDTH = 2048
 LONG_RUN_STEP_COUNT = 500
-MIN_CONTEXT_WIDTH = 512  # below it, prediction takes more CPU time than it saves at 40 Mbps; journal/row-prediction.md
+MIN_CONTEXT_WIDTH = 256  # below it, prediction takes more CPU time than it saves at 40 Mbps; journal/row-prediction.md
 
 
 class RunConfig(VerificationConfig, frozen=True, kw_only=True):

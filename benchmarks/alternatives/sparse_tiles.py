@@ -67,7 +67,9 @@ def patch_contributions(arguments):
             return encode_tile(quantize_rows(exact, "bits:2", is_unbiased=True), 8), hop_counts
         if GENERATOR.random() < arguments.omitted_fraction:
             return None, []
-        values = (equalize_singular_values(exact) if arguments.whiten else exact) + residuals.get((replica, tile.index), 0)
+        values = (equalize_singular_values(exact) if arguments.whiten else exact) + residuals.get(
+            (replica, tile.index), 0
+        )
         if arguments.subspace:
             source = histories.get(tile, values) if arguments.subspace == "published" else values
             basis = find_leading_vectors(source, 0.5)

@@ -19,7 +19,8 @@ def test_default_noise_gain_is_lower_with_more_noise(activation_bits, expected_g
 
 
 @pytest.mark.parametrize(
-    ("model", "expected"), [("small", (5, 4, 0)), ("medium", (5, 4, 256)), ("20b", (5.5, 4.5, 512))]
+    ("model", "expected"),
+    [("tiny", (5, 4, 0)), ("small", (5, 4, 256)), ("medium", (5, 4, 256)), ("20b", (5.5, 4.5, 512))],
 )
 def test_wide_models_predict_rows_and_the_widest_get_more_bits(model, expected):
     config = create_config({"model": model, "stage_count": 24, "total_steps": 100})

@@ -15,7 +15,7 @@ from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 from swarmpipe.model.layout import create_initial_weights, create_layout
 from swarmpipe.model.stage import configure_process
-from swarmpipe.optimization.local import combine_updates
+from swarmpipe.optimization.contributions import encode_contribution
 from swarmpipe.optimization.outer import aggregate_tile
 from swarmpipe.optimization.published import apply_published_tile
 from swarmpipe.protocol.blobs import Blob, hash_bytes
@@ -178,8 +178,7 @@ class StageRebuilder:
         for updates in updates_by_node:
             hop_counts = [len(update.header.batch_ids) for update in updates]
             payloads = [update.tiles.chunks[tile.index] for update in updates]
-            bits = self.config.contribution_bits
-            contributions.append((combine_updates(self.config, tile, payloads, hop_counts, bits), hop_counts))
+            contributions.append((encode_contribution(self.config, tile, payloads, hop_counts), hop_counts))
         for count in reversed(range(len(contributions) + 1)):
             for root in dict.fromkeys([*previous.list_roots(), b""]):
                 for inputs in itertools.permutations(contributions, count):

@@ -54,6 +54,7 @@ was when they were written, some in earlier terms. [The manual](../README.md#doc
 
 ## Coordination and faults
 
+- [supervisor-hosts](supervisor-hosts.md): stage supervisors outside the coordinators, and what grew faster than a stage
 - [coordination](coordination.md): fencing, soft supervisors, and what travels with a microbatch
 - [log](log.md): the ordered log on SQLite and etcd
 - [failure-detection](failure-detection.md): timeouts and recovery times

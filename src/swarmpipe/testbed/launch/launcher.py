@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import resource
 import signal
 import time
@@ -34,6 +35,7 @@ DISPLAY_INTERVAL_S = 0.5
 FINAL_COMMIT_DELAY_S = 2.0
 COORDINATOR_LINGER_S = 4.0
 WORKER_EXIT_TIMEOUT_S = 3.0
+WORKER_STARTS_PER_S = 400  # on all machines; each start costs the coordinators two TLS handshakes
 
 
 class Launcher:
@@ -182,6 +184,10 @@ class Launcher:
                     return
                 await asyncio.sleep(0.1 + self._machine_count / 250)
 
+        async def start_worker(index: int, name: str) -> None:
+            await asyncio.sleep(index * self._machine_count / WORKER_STARTS_PER_S)
+            await machine.start_node(name)
+
         try:
             async with asyncio.timeout(self._start_timeout_s):
                 await asyncio.gather(*(machine.start_node(node.name) for node in nodes if node.role != "worker"))
@@ -189,7 +195,7 @@ class Launcher:
                 if self._manifest.machine_index == 0 and not view.has_invite:
                     await self._create_invite(observer)
                 await wait_until(lambda: view.has_invite)
-                await asyncio.gather(*map(machine.start_node, worker_names))
+                await asyncio.gather(*itertools.starmap(start_worker, enumerate(worker_names)))
                 await wait_until(lambda: view.step_zero_age_s is not None)
         except (TimeoutError, UnavailableError) as error:
             reason = "; ".join(view.pause_reasons) if view.entry_count else "no coordinator answers"

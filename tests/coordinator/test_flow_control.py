@@ -32,8 +32,8 @@ class QueueingSwarm:
     def get_round_trip_s(self, utilization):
         return self.base_s + self.get_queue_s(utilization)
 
-    def settle(self, window_usage=1.0):
-        """Return the utilization at which the window stays."""
+    def settle(self, window_usage=1.0, reported_utilization=None):
+        """Return the hops' utilization at which the window stays."""
         for _ in range(150):
             window_size, low, high = self.controller.window_size or 6.0 * len(self.replicas), 0.0, 1.0
             for _ in range(30):  # Little's law
@@ -43,7 +43,7 @@ class QueueingSwarm:
             traffic = StageTraffic(
                 queue_s=self.get_queue_s(low) / self.stage_count,
                 service_s=self.service_s,
-                utilization=low,
+                utilization=reported_utilization or low,
                 round_trip_s=self.get_round_trip_s(low),
                 window_size=6.0,
                 window_usage=window_usage,
@@ -74,6 +74,12 @@ def test_window_does_not_outgrow_the_capacity_while_measurements_lag():
     swarm.get_queue_s = lambda _: 0.0
     swarm.settle()
     assert swarm.controller.window_size == pytest.approx(swarm.capacity * swarm.base_s)
+
+
+def test_window_does_not_collapse_when_other_work_causes_the_queueing():
+    swarm = QueueingSwarm(4, 12, 0.14, 0.1, critical_batch_tokens=1)
+    swarm.get_queue_s = lambda _: 0.4
+    assert swarm.settle(reported_utilization=0.9) > 0.2
 
 
 def test_queue_factor_fixes_the_queueing_time():

@@ -16,10 +16,10 @@ def get_critical_batch_tokens(config: PipelineConfig) -> float:
     return config.critical_batch_tokens or REFERENCE_BATCH_TOKENS * scale
 
 
-def get_queue_share(config: PipelineConfig, utilization: float, step_tokens: float) -> float:
-    """Return the share of the delay, a round trip and a save, that queueing should take.
+def get_queue_share(config: PipelineConfig, headroom: float, step_tokens: float) -> float:
+    """Return the share of the delay, a round trip and a save, that queueing should take. headroom is 1 - utilization.
 
     A loss takes steps in proportion to 1 + critical batch / step_tokens, so goodput outweighs delay by that ratio.
     """
     exponent = min(MAX_EXPONENT, max(MIN_EXPONENT, get_critical_batch_tokens(config) / max(1.0, step_tokens)))
-    return min(MAX_QUEUE_SHARE, max(MIN_QUEUE_SHARE, exponent * (1 - utilization)))
+    return min(MAX_QUEUE_SHARE, max(MIN_QUEUE_SHARE, exponent * headroom))

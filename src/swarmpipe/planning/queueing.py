@@ -22,7 +22,7 @@ def find_operating_point(
     def get_target_s(utilization: float) -> float:
         if config.queue_factor is not None:
             return config.queue_factor * service_s
-        share = get_queue_share(config, utilization, step_tokens)
+        share = get_queue_share(config, 1 - utilization, step_tokens)
         return max((path_s + max(save_s, config.step_interval_s)) * share / (1 - share), MIN_QUEUE_FACTOR * service_s)
 
     low, high = 0.0, MAX_UTILIZATION

@@ -15,6 +15,7 @@ MIN_REACTION_S = 3.0  # heartbeats and statuses delay a measurement by about thi
 MIN_WINDOW_USAGE = 0.7  # a window that is not in use does not grow
 FAST_GROWTH = 1.5  # for each status, while queues are short
 FAST_GROWTH_UTILIZATION = 0.7  # of the reported capacities, which omit updates, averaging and audits
+MIN_HOP_LOAD_SHARE = 0.75  # of the utilization, in a swarm that hops keep busy
 SAVE_SAMPLE_COUNT = 7
 
 
@@ -55,17 +56,20 @@ class FlowController:
         window_size = self.window_size or max(1.0, first.window_size * first.window_usage) * len(self._shares)
         queue_s, utilization = sum(item.traffic.queue_s for item in statuses.values()), max(self._utilizations.values())
         service_s = sum(status.traffic.service_s for status in statuses.values())
+        full_size = min(sum(item.values()) for item in capacities) * first.round_trip_s  # fills the slowest stage
         if config.queue_factor is None:
+            # Queueing behind other work, such as averaging or other processes, does not shrink with the window.
+            other_load_factor = max(1.0, MIN_HOP_LOAD_SHARE * utilization * full_size / window_size)
+            headroom = (1 - utilization) * other_load_factor
             delay_s = first.round_trip_s + max(
                 config.step_interval_s, statistics.median_low(self._save_durations or [0])
             )
             step_tokens = config.microbatch_tokens * window_size * stage.state.step_interval_s / first.round_trip_s
-            target_s = max(get_queue_share(config, utilization, step_tokens) * delay_s, MIN_QUEUE_FACTOR * service_s)
+            target_s = max(get_queue_share(config, headroom, step_tokens) * delay_s, MIN_QUEUE_FACTOR * service_s)
         else:
             target_s = config.queue_factor * service_s
         error = min(1.0, max(-1.0, (target_s - queue_s) / first.round_trip_s))
-        # Measurements lag by two round trips, so growth stops at the window that feeds the slowest stage's capacity.
-        full_size = min(sum(item.values()) for item in capacities) * first.round_trip_s
+        # Measurements lag by two round trips, so growth stops at full_size.
         next_size = window_size * math.exp(GAIN * error * weight)
         if queue_s < target_s / 3:
             next_size = max(next_size, min(FAST_GROWTH_UTILIZATION * full_size, FAST_GROWTH * window_size))

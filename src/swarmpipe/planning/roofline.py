@@ -30,9 +30,9 @@ from swarmpipe.protocol.work import get_token_dtype
 
 # Fitted in journal/planning.md.
 SAVE_UPLOAD_RATIO = 1.4  # averaging's duration over that of its upload
-IMBALANCE_REPLICAS = 4.8  # times the relative spread of the machines' speeds: what the weakest stage lacks
+IMBALANCE_REPLICAS = 3.3  # times the relative spread of the machines' speeds: what the weakest stage lacks
 SHARED_CORE_UTILIZATION = 0.9
-RETURN_ROUND_TRIPS = 1.25  # after a commit, until the gradients of the previous step have returned
+RETURN_ROUND_TRIPS = 1.5  # after a commit, until the gradients of the previous step have returned
 
 # Estimates for one core, which Machine.overhead_factor scales. A hop sends and receives one message a neighbour.
 MESSAGE_S = 0.6e-3  # signatures, TLS and the event loop

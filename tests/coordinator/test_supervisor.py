@@ -1,9 +1,11 @@
 import random
+from collections import Counter
 
 import msgspec
 import pytest
 
 from swarmpipe.config.run import create_config
+from swarmpipe.coordinator.audit.reputation import NodeStates
 from swarmpipe.coordinator.leader.decisions import RECORD_LIFETIME_S, Leader
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.coordinator.supervisor.leases import LeasePool
@@ -117,6 +119,20 @@ def test_leader_commits_only_records_that_a_supervisor_still_repeats(age_s, is_c
     leader.handle_prepared(StagePrepared(0, record), 0.0)
     leader.handle_prepared(StagePrepared(1, msgspec.structs.replace(record, stage_index=1)), age_s)
     assert (leader.propose_entry(age_s, 0.0) is not None) == is_committed
+
+
+def test_slow_member_is_the_last_choice_of_auditor():
+    stage = Stage()
+    stage.commit_first_step()
+    stage.advance_time(0.25)
+    subject_id, slow_id, *fast_ids = NODE_IDS
+    for node_id, member in stage.context.members.items():
+        member.service_s = 1.0 if node_id == slow_id else 0.1
+    stage.supervisor._create_status()
+    states = NodeStates(stage.context)
+    counts = Counter(states.select_auditor(subject_id, set()) for _ in range(300))
+    assert counts[slow_id] < 10 and min(counts[node_id] for node_id in fast_ids) > 100
+    assert states.select_auditor(subject_id, set(fast_ids)) == slow_id
 
 
 def test_silent_member_is_unwired_before_its_session_ends():

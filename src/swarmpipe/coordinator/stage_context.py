@@ -73,6 +73,7 @@ class StageContext:
     now: float
     members: dict[int, Member] = field(default_factory=dict)
     is_referee_available: bool = True  # the driver sets it
+    typical_service_s: float = 0.0  # the members' median at the latest status, or 0
     offenses: OffenseTracker = field(init=False)
 
     def __post_init__(self) -> None:

@@ -19,6 +19,7 @@ REFUTED_WEIGHT_PER_REPORT = 0.05  # the allowance for the false alarms of an hon
 MAX_EVASION_COUNT = 3
 MAX_TIMEOUT_COUNT = 3
 RANDOM_ATTEMPT_COUNT = 8
+SLOW_SERVICE_RATIO = 3.0  # to the stage's median. A save waits for its screens, so such replicas are a last choice
 
 
 @dataclass
@@ -109,7 +110,12 @@ class NodeStates:
                 and stage.offenses.is_allowed(node_id, "audit")
             )
 
+        def get_rank(node_id: int) -> tuple[bool, bool]:
+            """A replica that overstates its service time to avoid tasks also loses its share of the paid hops."""
+            is_slow = 0 < SLOW_SERVICE_RATIO * stage.typical_service_s < stage.members[node_id].service_s
+            return is_slow, self[node_id].open_task_count > 0
+
         node_ids = list(stage.members)
         if sampled_ids := list(filter(is_eligible, stage.random.choices(node_ids, k=RANDOM_ATTEMPT_COUNT))):
-            return min(sampled_ids, key=lambda node_id: self[node_id].open_task_count > 0)
+            return min(sampled_ids, key=get_rank)
         return stage.random.choice(list(filter(is_eligible, node_ids)) or [REFEREE_ID])

@@ -15,7 +15,12 @@ from swarmpipe.coordinator.supervisor.holders import count_hosts
 from swarmpipe.coordinator.supervisor.outcome_recorder import OutcomeRecorder
 from swarmpipe.coordinator.supervisor.rollback import RollbackRound
 from swarmpipe.coordinator.supervisor.round import Round, RoundTiming
-from swarmpipe.coordinator.supervisor.stage_status import describe_replicas, describe_traffic, get_median_return_s
+from swarmpipe.coordinator.supervisor.stage_status import (
+    describe_replicas,
+    describe_traffic,
+    get_median_return_s,
+    get_reported_median,
+)
 from swarmpipe.coordinator.supervisor.stage_wiring import StageWiring
 from swarmpipe.coordinator.supervisor.training_loss import TrainingLoss
 from swarmpipe.model.layout import create_layout
@@ -424,6 +429,8 @@ class Supervisor:
         previous = self._statuses.get(self.stage.stage_index)
         if pause_reason and (previous is None or previous.pause_reason != pause_reason):
             self.stage.emit("paused", reason=pause_reason)
+        synced = filter(self.stage.is_synced, members)
+        self.stage.typical_service_s = get_reported_median([member.service_s for member in synced])
         replicas = describe_replicas(self.stage, members, self._get_condition)
         return StageStatus(
             self.stage.stage_index,

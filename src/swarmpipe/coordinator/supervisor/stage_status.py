@@ -20,7 +20,7 @@ def get_reported_median(values: Collection[float]) -> float:
 def describe_replicas(
     stage: StageContext, members: Collection[Member], get_condition: Callable[[Member], str]
 ) -> list[ReplicaStatus]:
-    typical_service_s = get_reported_median([member.service_s for member in members if stage.is_synced(member)])
+    typical_service_s = stage.typical_service_s
     minimum_s = max(MIN_SERVICE_S, typical_service_s / 4)
 
     def estimate_capacity(member: Member) -> float:

@@ -137,7 +137,9 @@ def test_blob_beyond_the_budget_stays_on_the_heap_while_the_disk_is_full(tmp_pat
     assert store.register_chunks(chunks).chunks == chunks
 
 
-def test_only_checked_tiles_of_saved_rounds_are_kept(tmp_path):
+@pytest.mark.parametrize("max_heap_bytes", [0, MAX_HEAP_BYTES])
+def test_only_checked_tiles_of_saved_rounds_are_kept(tmp_path, monkeypatch, max_heap_bytes):
+    monkeypatch.setattr("swarmpipe.storage.spill.MAX_HEAP_BYTES", max_heap_bytes)
     swarm = Miniature(tmp_path, tile_rows=64)
     store, roots = swarm.trainers[1].context.evidence, []
     store.advance(0, -1)
@@ -154,6 +156,8 @@ def test_only_checked_tiles_of_saved_rounds_are_kept(tmp_path):
     for step, indices in ((1, {0, *screened_indices}), (2, {0})):
         store.advance(step, 0)
         store.release_unchecked_tiles(LAYOUT, 0, {0})
+        store.heap_budget.spill_excess()
+        assert (type(store.get(roots[0]).chunks[0]) is bytes) == bool(max_heap_bytes)
         saved_chunks, unsaved_chunks = (store.get(root).chunks for root in roots)
         assert {i: chunk for i, chunk in enumerate(saved_chunks) if chunk} == {i: expected[i] for i in indices}
         assert all(unsaved_chunks)

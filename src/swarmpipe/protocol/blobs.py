@@ -36,9 +36,9 @@ class Blob:
         return sum(map(len, self.chunks))
 
     def select_chunks(self, indices: Collection[int]) -> "Blob":
-        """Return a partial blob: a copy with the same root, whose other chunks are empty."""
+        """Return a partial blob: it has the same root, but its other chunks are empty."""
         chunk_indices = range(len(self.chunks))
-        return Blob(tuple(bytes(self.chunks[i]) if i in indices else b"" for i in chunk_indices), self.digests)
+        return Blob(tuple(self.chunks[i] if i in indices else b"" for i in chunk_indices), self.digests)
 
 
 def merge_partial_blobs(blobs: Sequence[Blob]) -> Blob:

@@ -14,23 +14,26 @@ from swarmpipe.storage.mapped_chunks import MAX_HEAP_BYTES, MappedChunks
 
 
 class BudgetedChunks(list[Chunk]):
-    """The first heap_count chunks are on the heap, and the others in the files of parts."""
+    """Chunks of type bytes are on the heap. The others are views of files."""
 
     def __init__(self, chunks: Iterable[Chunk], is_long_lived: bool) -> None:
         super().__init__(chunks)
         self.is_long_lived = is_long_lived
-        self.heap_count, self.heap_bytes = len(self), sum(map(len, self))
+        self.heap_bytes = sum(len(chunk) for chunk in self if type(chunk) is bytes)
         self.parts: list[MappedChunks] = []
 
     def spill_tail(self, min_bytes: int, directory: Path) -> None:
         """Move min_bytes, or all that remain, off the heap. Other threads may read meanwhile. Raises OSError."""
-        start, byte_count = self.heap_count, 0
-        while start and byte_count < min_bytes:
-            start -= 1
-            byte_count += len(self[start])
-        self.parts.append(part := _write_chunks(self[start : self.heap_count], directory))
-        self[start : self.heap_count] = list(part)
-        self.heap_count, self.heap_bytes = start, self.heap_bytes - byte_count
+        indices, byte_count = [], 0
+        for index in reversed(range(len(self))):
+            if byte_count < min_bytes and type(self[index]) is bytes:
+                indices.append(index)
+                byte_count += len(self[index])
+        indices.reverse()
+        self.parts.append(part := _write_chunks((self[index] for index in indices), directory))
+        for index, chunk in zip(indices, part, strict=True):
+            self[index] = chunk
+        self.heap_bytes -= byte_count
 
 
 class HeapBudget:
@@ -46,7 +49,10 @@ class HeapBudget:
 
     def create_blob(self, chunks: Iterable[Chunk], is_long_lived: bool = False) -> Blob:
         """Return a copy of chunks on the heap. It may exceed the budget until the next spill_excess."""
-        blob = Blob([bytes(chunk) for chunk in chunks])
+        return self.add_blob(Blob([bytes(chunk) for chunk in chunks]), is_long_lived)
+
+    def add_blob(self, blob: Blob, is_long_lived: bool = False) -> Blob:
+        """Count blob against the budget if it is large, and return it."""
         if blob.byte_count > MAX_HEAP_BYTES:
             with self._lock:
                 blob.chunks = self._holders[next(self._indices)] = BudgetedChunks(blob.chunks, is_long_lived)

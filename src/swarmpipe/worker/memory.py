@@ -12,7 +12,7 @@ from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.runtime.machine import read_memory
 
 PROCESS_BYTES = 550e6  # the interpreter, torch, the connections, and up to 256 MiB of audit evidence
-LARGE_STAGE_BYTES = 1.7e9  # measured: the tensors of 48 hops, forward passes between their chunks, and temporaries
+LARGE_STAGE_BYTES = 1.6e9  # measured: the tensors of 48 hops, forward passes between their chunks, and temporaries
 WEIGHT_BYTES: dict[Precision, int] = {"fp32": 4, "bf16": 2, "int8": 2}
 MEMORY_SHARE = 0.695  # of the machine, for this process; just under 12 GB of 16 GiB
 MAX_MEMORY_SHARE = 0.85  # if the volunteer's limit allows it; journal/disk-wear.md

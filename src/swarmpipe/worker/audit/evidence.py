@@ -76,7 +76,7 @@ class EvidenceStore:
         self._clearances: dict[bytes, bytes] = {}  # by update id
         self._hops: dict[int, tuple[int, Hop]] = {}  # by id(hop), with the step
         self._bundles: dict[bytes, Bundle] = {}  # by update id, like the records and pins
-        self._rounds = RoundEvidence(MAX_ITEM_COUNT)
+        self._rounds = RoundEvidence(MAX_ITEM_COUNT, self.heap_budget)
         self._records: dict[bytes, Record] = {record.blobs[0].root: record for record in self._files.load_records()}
         self._pins = {update_id: Pin(record.blobs) for update_id, record in self._records.items()}
 

@@ -5,6 +5,7 @@ from collections.abc import Collection
 from dataclasses import dataclass
 
 from swarmpipe.protocol.blobs import Blob
+from swarmpipe.storage.spill import HeapBudget
 from swarmpipe.worker.work_items import LocalUpdate
 
 RETAINED_STEPS = 5
@@ -31,7 +32,8 @@ class RetainedAggregate:
 class RoundEvidence:
     """Only list_partial_blobs is thread-safe."""
 
-    def __init__(self, max_item_count: int) -> None:
+    def __init__(self, max_item_count: int, budget: HeapBudget) -> None:
+        self._budget = budget
         self._updates: deque[RetainedUpdate] = deque(maxlen=max_item_count)
         self._aggregates: deque[RetainedAggregate] = deque(maxlen=max_item_count)
         self._pinned: list[RetainedAggregate] = []
@@ -75,7 +77,7 @@ class RoundEvidence:
             if item.sequence <= resolved_sequence:
                 resolved_step = saved_step if item.resolved_step is None else item.resolved_step
                 indices = checked_indices | screened_indices if resolved_step == saved_step else checked_indices
-                item.tiles, item.resolved_step = item.tiles.select_chunks(indices), resolved_step
+                item.tiles, item.resolved_step = self._budget.add_blob(item.tiles.select_chunks(indices)), resolved_step
         self._aggregates = deque(
             (item for item in self._aggregates if item.round_step > saved_step or item.tile_index in checked_indices),
             self._aggregates.maxlen,

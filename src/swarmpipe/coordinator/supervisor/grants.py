@@ -5,12 +5,14 @@ from collections.abc import Sequence
 import msgspec
 
 from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.coordinator.supervisor.gradient_monitor import GradientMonitor
 from swarmpipe.coordinator.supervisor.path_monitor import PathMonitor, SignedPath
 from swarmpipe.protocol import hop_rules
 from swarmpipe.protocol.encoding import decode, unpack_ids
 from swarmpipe.protocol.session_messages import Claim, ClaimRepair, ClaimReply
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import Grant, Receipt, Ticket, UpdateHeader, is_fresh
+from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 
 
@@ -22,6 +24,7 @@ class GrantTable:
         self._claims: dict[int, SignedPath] = {}  # by batch id
         self._unreported_ids: set[int] = set()  # the claimed batches whose loss is not reported yet
         self._monitor = PathMonitor(stage)
+        self._gradient_monitor = GradientMonitor(stage)
         # Batch id -> the node that has submitted it or is its substitute in this stage, and the grant's version.
         self._owners: dict[int, tuple[int, int]] = {}
 
@@ -90,6 +93,7 @@ class GrantTable:
         if any(self._owners.get(batch_id, (node_id,))[0] != node_id for batch_id in header.batch_ids):
             raise UnavailableError(f"update {header.sequence} has a batch that another replica has taken over")
         self._owners.update({grant.batch_id: (node_id, grant.version) for grant in grants})
+        self._gradient_monitor.record_submission(node_id, grants)
 
     def get_probe_index(self, ticket: Ticket) -> int | None:
         return self._stage.secret.get_probe_index(ticket.batch_id, ticket.lease_step, self._stage.config.probe_rate)
@@ -101,7 +105,8 @@ class GrantTable:
         self._unreported_ids.remove(batch_id)
         return self._claims[batch_id]
 
-    def handle_step_saved(self) -> None:
+    def handle_step_saved(self, records: Sequence[StageRecord]) -> None:
+        self._gradient_monitor.handle_step_saved(records)
         self._monitor.handle_step_saved()
         self._claims = {key: claim for key, claim in self._claims.items() if self._is_fresh(claim.ticket.lease_step)}
         self._unreported_ids &= self._claims.keys()

@@ -9,6 +9,7 @@ pay_ratio is the cheaters' credit for each second of compute, over that of the h
 import argparse
 import contextlib
 import json
+import math
 import statistics
 import sys
 import tempfile
@@ -47,7 +48,7 @@ def summarize_run(directory: Path) -> dict[str, object]:
         for node_id in node_ids:
             records = iterate_records(get_node_directory(directory, state.nodes[node_id].account) / EVENTS_FILE_NAME)
             compute_s += sum([item for item in records if item["event"] == "usage"][-1]["compute_s"].values())
-        return sum_credit(node_ids) / compute_s
+        return sum_credit(node_ids) / compute_s if compute_s else math.nan  # a simulation without [emulation]
 
     def count_penalties(node_ids: set[int]) -> Counter[str]:
         counts: Counter[str] = Counter()

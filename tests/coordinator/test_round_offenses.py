@@ -106,6 +106,13 @@ def test_isolated_omissions_cost_their_victim_no_duty_and_stop_delaying_rounds(s
     assert plans[0].duty.unawaited_ids == [contributor_id]
 
 
+def test_contributor_that_omits_another_aggregator_in_each_round_loses_its_wiring(stage):
+    stage.members[CHEATER_ID].contributes_to = lambda aggregator_id: aggregator_id != 101 + stage.state.step % 7
+    stage.save_steps(10)
+    assert (CHEATER_ID, "wasted_work") in stage.list_offenses()
+    assert {node_id for node_id, _ in stage.list_offenses()} == {CHEATER_ID}
+
+
 def test_aggregator_that_restarts_after_each_report_fails_three_rounds_even_as_one_of_three_hosts():
     stage = ScriptedStage(member_count=3)
     stage.save_steps(2)

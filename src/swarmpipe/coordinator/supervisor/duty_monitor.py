@@ -92,7 +92,6 @@ class DutyMonitor:
         offenses = self._stage.offenses
         counts = Counter(node_id for node_ids in omitted_ids.values() for node_id in node_ids)
         absent_ids = {node_id for node_id, count in counts.items() if is_corroborated(count, len(omitted_ids))}
-        self.record_round("contributing", "wasted_work", contributor_ids, absent_ids)
         failed_ids: set[int] = set()
         pairs: list[tuple[int, int]] = []
         tolerated_count = TOLERATED_OMISSION_FRACTION * len(contributor_ids)
@@ -108,6 +107,10 @@ class DutyMonitor:
             for subject_id, other_id in ((aggregator_id, node_id), (node_id, aggregator_id)):
                 if self._add_party(subject_id, other_id) > tolerated_count:
                     failed_ids.add(subject_id)
+        # Losing the duty of aggregating would not stop a contributor that delays another aggregator in each round.
+        max_party_count = max(MIN_TOLERATED_COUNT, tolerated_count)
+        absent_ids |= {node_id for _, node_id in pairs if len(self._omission_steps[node_id]) > max_party_count}
+        self.record_round("contributing", "wasted_work", contributor_ids, absent_ids)
         self._score_pairs(pairs, max(1.0, tolerated_count))
         self.record_round("including contributions", "missed_aggregate", {*contributor_ids, *omitted_ids}, failed_ids)
 

@@ -99,4 +99,5 @@ was when they were written, some in earlier terms. [The manual](../README.md#doc
 - [simulation](simulation.md): the checker and the first simulator
 - [mutation-search](mutation-search.md): production workers in the simulator, with mutated messages
 - [independent-check](independent-check.md): checking the promises without the implementation
+- [independent-strategies](independent-strategies.md): cheats written from the description alone
 - [one-checker](one-checker.md): one checker, and strategies against the trust boundary

@@ -18,8 +18,8 @@ expensive as it is, and averaging would look free.
 | One link rate, divided by one size ratio | An activation is about 1,500 times larger at `20b`, a tile 16,000 times, and a receipt not at all |
 | **A weight for each frame in the uplink's scheduler** | Chosen. Priorities, fragments and the backlog estimate work unchanged |
 
-Fragments shrink with the weight, to 64 bytes. At the usual minimum of 1,400 bytes, one fragment of a tile would hold a
-heartbeat for 4.6 emulated seconds.
+A frame's extra bytes occupy the uplink as padding, which other frames can overtake and which is never written. At first, fragments shrank
+with the weight instead, to 64 bytes, and each cost a TLS record and two wake-ups.
 
 ## Costs
 
@@ -50,5 +50,6 @@ messages, the median worker waited 0.63 of its time for a core, and the run ende
 bring the wait to 0.09.
 
 Each real hand-over between two jobs, about 1 ms, counts 60 times. Treating a job that starts within 3 ms of the last as its direct
-successor raised a saturated swarm from 1,158 to 1,237 tokens/s, where the simulator gives 1,391. It was not adopted: it would favour
-only the new pipeline, and the baseline had been recorded without it.
+successor raised a saturated swarm from 1,158 to 1,237 tokens/s, where the simulator gives 1,391. It was rejected at first, since it also
+credited jobs that had not yet arrived. Now a job is charged from when it could have begun: from the previous job's end only if it was queued by then, or
+chosen on that job's result. The baseline was recorded without this, but it queued its jobs ahead and had no such gaps.

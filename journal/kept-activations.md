@@ -36,7 +36,7 @@ A kept microbatch takes 2.9 MiB on `tiny`, 5.7 on `small` and 22 on `medium`.
 
 - **Memory** grows with the microbatches in flight. In 24 stages, workers averaged 471 MiB PSS on `small` with a limit
   of 512 MiB, and 1,266 MiB on `medium` with 1,024. The first stage's windows reached 150 microbatches of `small`, or
-  850 MiB, so the limits were doubled. `tiny` keeps nothing, because thousands of its workers share machines.
+  850 MiB, so the limits were doubled. `tiny` keeps only 8 MiB, which holds its passes of single sequences, because thousands of its workers share machines.
 - **Audits** rose from 3.4-3.7% of compute to 4.2% in the `small` runs, probation included, and from 8.5% to 11% in
   the short `medium` run. An auditor still recomputes, and now replays every forward pass, because each shares its
   weights with a backward pass. Reusing the forward replay's traces should recover most of that; it is not built.

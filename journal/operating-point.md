@@ -41,10 +41,52 @@ Each swarm had 11 two-core machines. "New" includes all other changes since 0.2.
 No variant reaches 0.2.0's loss on `scale_model.toml` in half its time. CPU pressure was 0.4 to 0.8, and there the automatic
 window is too large: `queue_factor = 1` beats it. On `peer.toml` this build has 11% less goodput, for a cause that was not isolated.
 
+## The exponent follows the critical batch
+
+The fixed exponent of 2.5 caused the regression above. On `peer.toml` slowed four times it chose 216 microbatches where 0.2.0 had 73,
+for 20% more goodput, twice the round trip and a loss of 1.97 against 1.79 (measured, one pair). A loss takes steps in proportion to
+`1 + critical batch / tokens a step`, so the right exponent is that ratio. It is now limited to 1 to 5, and the delay counts at least `step_interval_s` for the save.
+
+The two runs of `scale_model.toml` in the first paragraph put `tiny`'s critical batch near 20,000 tokens, which also gives the emulated run the 2.5 that was best there.
+The growth with the parameters to the power 0.7 is a **guess** that meets a recalled published value at `20b`; `critical_batch_tokens` overrides it.
+
+| Measured | 0.2.0: loss; tokens/s | New |
+|---|---|---|
+| `reference.toml` compressed to 140 s, 32 cores, three alternated pairs | 1.457, 1.345, 1.340; 27,400 to 36,900 | 1.245, 1.227, 1.239; 39,000 to 41,600 |
+| `peer.toml` slowed twice, 200 s, one 8-core machine | 1.142, 1.148; 24,200 | 1.138; 25,000 |
+| The same on a slower machine; and with an exponent near 3 on a third | | 1.142, 1.157; and 1.194 at 27,600 |
+| `upload_bound.toml`, 150 s, one pair | 1.681; 7,140 | 1.528; 7,980 |
+| The same at 6 bits in both | 1.819; 5,650 | 1.838; 4,650 |
+| Half of `scale_model.toml`, 720 s against 360 s | 1.436; 3,520 | 1.46 to 1.58 in six runs on two other machines; 1,350 to 1,950 |
+
+At equal bits the goodput is still 18% lower. Audits took 1.7 times the compute in that short run, and I suspect their fetches, but did not isolate them.
+
+## The start (simulated)
+
+The first window had the right size, but entered unpaced. A forward pass is a quarter of a hop and the first stage has half the blocks, so it entered at up to
+eight times the capacity, while the audits of new nodes lowered that. Now a replica feeds half of what a successor sustains until it has its share, the
+first window is the number in flight, and growth stops at the slowest stage's capacity. Pacing by the replica's own time was not enough, because of the smaller first stage.
+
+| Swarm, with churn | Result |
+|---|---|
+| 24 x 20, the first 8 minutes | 165 gradients timed out before, and none after |
+| 4,000 workers, the first 11 minutes | 35 timed out, against 8,000; no steady state was reached |
+| 4 x 167, steps 5 to 9 | 87% of the nominal capacity, 5.3M tokens a step, about 10 Mbps of upload |
+| 24 x 24, steps 10 to 12 | 79%, a round trip of 340 s, and 7.5M tokens a step when scaled to 167 replicas |
+
+The last two have balanced stages and the audit rate of established nodes. Their steps are longer than the round trip requires: the stand-in model of width 32
+raises false alarms, and each holds a save for up to four unscaled seconds.
+
+## A slow tail (measured)
+
+SLOWTAIL
+
 ## Wrong guesses
 
 - **The round trip alone as the delay** chose about 44 microbatches for 192 workers. A step also waits for its save, which a smaller window does not shorten.
 - **A smaller window always removes queueing.** Updates and audits delay hops at any window. With churn and cheaters, an
   early controller shrank the window to 22-24 and goodput to 1,200-1,500 tokens/s (simulated). The present one held 73 (measured).
   As a precaution its target is now at least 0.4 of the service time; that bound has not been measured.
+- **Utilization shows what the window causes.** With averaging on 4 Mbps and other processes on the cores, it stayed at 0.9 while the window fell from 68 to 8 and
+  goodput from 22,000 to 5,500 tokens/s. The headroom is now scaled by the share of the load that is not hops, and the window held 40 to 45 (measured, one run each).
 - **Utilization for each worker.** Workers that share a core each looked idle, so the measure includes the wait for the core.

@@ -50,6 +50,63 @@ These changes alone therefore miss both targets: 90% of the goodput, and the bas
 Real processes are slower than simulated ones. CPU pressure was 0.35, and the emulation magnifies each hand-over between
 the event loop and the compute thread 60 times, which cost a saturated swarm of 12 workers 17%.
 
+## Routing by reserved time (simulated)
+
+The pipeline idled for a quarter of the time while microbatches queued for 150 s. The production simulator needs minutes for one
+variant, so I screened policies in a throwaway queueing model of `emulated_20b.toml`, with updates, audits and the memory bound, at 0.45
+microbatches a worker. One seed each; goodput is a share of the nominal capacity.
+
+| Change, alone | Goodput | Round trip, p50; p95, s |
+|---|---|---|
+| None | 0.638 | 242; 367 |
+| **A hop reserves its whole service time in the reported wait** | 0.675 | 227; 324 |
+| **Forward segments first** (against 0.634, in a longer run) | 0.653 | 235; 365 |
+| **Ask three successors instead of all six** | 0.647 | 239; 349 |
+| Pacing at 1.05 times the window's rate instead of 1.25 (1.1 was chosen) | 0.640 | 236; 339 |
+| Backward segments first; oldest microbatch first (against 0.634) | 0.631; 0.596 | 243; 358 and 266; 334 |
+| More weight on open microbatches | 0.631 | 243; 360 |
+| Three open passes instead of two (against 0.634) | 0.668 | 230; 338 |
+| Audits in slices that passes interrupt (against 0.634) | 0.661 | 237; 335 |
+
+Gradients return as closely as their activations were sent, so two activations within one service time collide later, even at an
+idle replica. The production code, in 12 stages of 8, confirmed the bold rows together with the pacing: at `queue_factor = 0.9`, 3,092 to
+3,278 tokens/s and a 99th percentile of 346 to 300 s. A third open pass gave 2% more goodput there, and was left off because its 0.7 GB
+would push evidence to the disk. Sliced audits gave 0.70 to 0.79 on top of the others in the model, the largest gain left. They are not built: a large
+stage lends its only spare weights to the audit.
+
+Finer rebalancing, which moves the replica that halves a gap, raised the weakest stage from 0.947 to 0.977 of the mean in a static
+model. It took four times the moves and kept moving on 4% of noise, so it was dropped.
+
+## Choosing the mechanisms from measurements
+
+A replica without these settings defers its weight gradients, asks successors for their load and audits in idle time once its hop takes over
+25 ms, four round trips to its supervisor and twice its upload. None of that changes a bit or needs agreement, so each replica decides alone.
+Chunks stay a setting. They change the tensors' format, and `tiny`'s time is mostly Python's overhead for each job, which four chunks multiply.
+
+Measured on half of `scale_model.toml` (24 x 4, all times 1.5 times longer, 8 cores), with the mode fixed and the two machines swapped:
+
+| | Final loss | Unpaid hops |
+|---|---|---|
+| Whole passes | 1.534; 1.494 | 1.2%; 0.5% |
+| Deferred, with load queries | 1.555; 1.462 | 0.4%; 0.3% |
+
+The loss does not differ by more than the machines do. Only the unpaid hops fell.
+
+## The CPU time of a hop (measured)
+
+An emulated worker spent 70% of its CPU time on the event loop, with about 170 wake-ups a hop at 0.25 ms each, because its caches are cold.
+No function had over 3%: signatures and hashes took under 2% together. Only fewer events help.
+
+| Change | Events saved |
+|---|---|
+| An emulated frame's extra bytes are padding, not fragments of 64 bytes | Hundreds of TLS records, writes and wake-ups a step |
+| Jobs complete through a callback, and a gradient's slices run in a row | A task and a future a job; about 20 jobs a hop became 14 |
+| Three load queries, and notices from every second stage | Up to 8 of 26 messages a hop |
+
+Together they lowered the CPU time for each token by 19 to 28% in 16 and 21 workers, in single runs on a busy machine. `SCHED_BATCH` changed nothing
+measurable. In whole passes of `tiny`, three quarters of the messages belong to rounds and audits. Fewer local updates would save
+a quarter of the compute, but cost more loss than that gains ([short-step-tuning.md](short-step-tuning.md)).
+
 ## Faults and wrong guesses
 
 - **Averaging frames went ahead of activations**, and a step uploads for minutes. With tensors first (`URGENT_TENSOR`) and

@@ -79,7 +79,15 @@ raises false alarms, and each holds a save for up to four unscaled seconds.
 
 ## A slow tail (measured)
 
-SLOWTAIL
+8 stages of 6 equal replicas, against the same with 2 more that are ten times slower, for 100 s. Routing already avoided them, but a save waits for its
+screens, and they were screeners. A replica three times slower than the median is now the last choice of auditor.
+
+| | Without the tail: loss; save, s | With it |
+|---|---|---|
+| Before | 1.621; 0.41 | 1.739; 0.86 |
+| After, on two machines | 1.670; 0.48 and 1.631; 0.43 | 1.713; 0.45 and 1.631; 0.40 |
+
+What remains is the first 20 s, in which the slow replicas' speed is unknown.
 
 ## Wrong guesses
 

@@ -1,7 +1,7 @@
 import asyncio
 import threading
 
-from swarmpipe.worker.compute import ComputeThread, Urgency
+from swarmpipe.worker.compute import ComputeThread, Job, Urgency
 
 
 def run_queued_jobs(jobs, earlier_kinds=()):
@@ -36,3 +36,25 @@ def test_a_kind_gains_no_priority_while_it_has_no_jobs():
 def test_updates_and_screens_overtake_passes():
     order = run_queued_jobs([(Urgency.PASS, "forward"), (Urgency.SCREEN, "screen"), (Urgency.UPDATE, "update")])
     assert order == ["update", "screen", "forward"]
+
+
+def test_repeating_job_yields_to_a_job_that_waits():
+    async def run_jobs():
+        compute, started, released, order = ComputeThread(), threading.Event(), threading.Event(), []
+
+        def run_slice():
+            order.append("slice")
+            if len(order) == 3:
+                started.set()
+                released.wait()
+
+        compute.submit(Job(Urgency.PASS, "slice", run_slice, lambda *_: None, bool, lambda: len(order) < 8))
+        await asyncio.to_thread(started.wait)
+        task = asyncio.create_task(compute.run(Urgency.PASS, "forward", order.append, "forward"))
+        await asyncio.sleep(0)
+        released.set()
+        await task
+        compute.stop()
+        return order, compute.queued_count
+
+    assert asyncio.run(run_jobs()) == (["slice"] * 3 + ["forward"], 0)

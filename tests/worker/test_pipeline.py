@@ -1,3 +1,5 @@
+import itertools
+
 import msgspec
 import numpy as np
 import pytest
@@ -11,7 +13,7 @@ from swarmpipe.protocol.work import PERMIT_LIFETIME_STEPS, Grant, Receipt
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.worker.pipeline.open_hop import Phase
 from swarmpipe.worker.pipeline.rejections import REFUSAL_STEPS
-from tests.worker.pipeline_network import Network
+from tests.worker.pipeline_network import JOB_S, Network
 
 BATCH_IDS = list(range(6))
 
@@ -247,3 +249,11 @@ def test_submission_must_follow_from_grants(tmp_path):
         with pytest.raises(ProtocolError, match=expected):
             table.check_submission(node_id, candidate, grants)
     table.check_submission(100, header, update.grants)
+
+
+def test_first_microbatches_enter_at_half_the_capacity(tmp_path):
+    network = Network(tmp_path, [1] * 8, 8)
+    network.run_until(lambda: sum(job[:2] == (100, "forward") for job in network.jobs) == 6)
+    times = [time for node_id, kind, _, time in network.jobs if (node_id, kind) == (100, "forward")]
+    hop_s = 4 * JOB_S
+    assert [later - earlier for earlier, later in itertools.pairwise(times[2:])] == pytest.approx([2 * hop_s] * 3)

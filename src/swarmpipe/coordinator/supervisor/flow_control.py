@@ -20,8 +20,7 @@ SAVE_SAMPLE_COUNT = 7
 
 
 class FlowController:
-    """Maximizes goodput ** exponent / delay, which is a round trip and a save or, if longer, step_interval_s;
-    see journal/operating-point.md.
+    """Maximizes goodput ** exponent / delay, which is a round trip and a save; journal/operating-point.md.
 
     If queueing time grows like utilization / (1 - utilization), that maximum is where its share of the delay is
     exponent * (1 - utilization). Link delay is therefore hidden at any depth, and long queues are never worth it.
@@ -57,17 +56,7 @@ class FlowController:
         queue_s, utilization = sum(item.traffic.queue_s for item in statuses.values()), max(self._utilizations.values())
         service_s = sum(status.traffic.service_s for status in statuses.values())
         full_size = min(sum(item.values()) for item in capacities) * first.round_trip_s  # fills the slowest stage
-        if config.queue_factor is None:
-            # Queueing behind other work, such as averaging or other processes, does not shrink with the window.
-            other_load_factor = max(1.0, MIN_HOP_LOAD_SHARE * utilization * full_size / window_size)
-            headroom = (1 - utilization) * other_load_factor
-            delay_s = first.round_trip_s + max(
-                config.step_interval_s, statistics.median_low(self._save_durations or [0])
-            )
-            step_tokens = config.microbatch_tokens * window_size * stage.state.step_interval_s / first.round_trip_s
-            target_s = max(get_queue_share(config, headroom, step_tokens) * delay_s, MIN_QUEUE_FACTOR * service_s)
-        else:
-            target_s = config.queue_factor * service_s
+        target_s = self._get_target_queue_s(window_size, full_size, first.round_trip_s, service_s)
         error = min(1.0, max(-1.0, (target_s - queue_s) / first.round_trip_s))
         # Measurements lag by two round trips, so growth stops at full_size.
         next_size = window_size * math.exp(GAIN * error * weight)
@@ -83,6 +72,16 @@ class FlowController:
             queue_s=round(queue_s, 3),
             utilization=round(utilization, 3),
         )
+
+    def _get_target_queue_s(self, window_size: float, full_size: float, round_trip_s: float, service_s: float) -> float:
+        config, utilization = self._stage.config, max(self._utilizations.values())
+        if config.queue_factor is not None:
+            return config.queue_factor * service_s
+        # Queueing behind other work, such as averaging or other processes, does not shrink with the window.
+        headroom = (1 - utilization) * max(1.0, MIN_HOP_LOAD_SHARE * utilization * full_size / window_size)
+        delay_s = round_trip_s + max(config.step_interval_s, statistics.median_low(self._save_durations or [0.0]))
+        step_tokens = config.microbatch_tokens * window_size * self._stage.state.step_interval_s / round_trip_s
+        return max(get_queue_share(config, headroom, step_tokens) * delay_s, MIN_QUEUE_FACTOR * service_s)
 
     def create_message(self, node_id: int) -> FlowControl | None:
         """Return the node's share of the window, which is that of its capacity."""

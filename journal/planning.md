@@ -127,3 +127,23 @@ Simulated with the production code (`benchmarks/simulate.py scenario`, commit 3b
 
 The last row's result was known before the fit, but not used. The predictions assume the smaller tensors of a later commit.
 The step of 8 x 16 is missed by 30%: its saves took 186 s against 90, and the cause is not isolated.
+
+### The second fit
+
+Shorter saves and the new routing made `plan` about 10% too low on goodput. The imbalance is now `3.3 * spread` replicas, and the cutoff waits 1.5 round trips.
+Simulated with `benchmarks/round_trip.py`, 75 emulated minutes, one run each, with a stand-in model of width 32. Cells are predicted / simulated.
+
+| Stages x replicas | Used for | Tokens/s | Round trip, s | Step, s |
+|---|---|---|---|---|
+| 12 x 8 | the fit | 816 / 933 | 97 / 103 | 150 / 159 |
+| 24 x 5 | the fit | 471 / 441 | 198 / 195 | 168 / 170 |
+| 12 x 8, whole passes | the fit | 778 / 777 | 258 / 339 | 216 / 251 |
+| 8 x 16 | seen, not used | 1,753 / 1,665 | 64 / 62 | 150 / 150 |
+| 16 x 6, 7 s a hop | seen, not used | 1,230 / 1,254 | 71 / 71 | 150 / 166 |
+| 6 x 10, 27 s a hop, 2 chunks | seen, not used | 483 / 534 | 168 / 143 | 150 / 155 |
+| 18 x 8, 19 s a hop | seen, not used | 581 / 546 | 198 / 208 | 174 / 184 |
+| 10 x 11, churn and two cheaters | the check | 1,132 / 1,085 | 80 / 81 | 150 / 155 |
+| 14 x 7, 23 s a hop | the check | 397 / 411 | 186 / 222 | 168 / 195 |
+
+For the two swarms in [operating-point.md](operating-point.md#the-start-simulated) that run near saturation, goodput was within 5%, but steps were 40 to 50% too short, and
+the round trip of 24 x 24 was 33% too short. `plan` does not model saves that a dispute holds.

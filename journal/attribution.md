@@ -46,7 +46,7 @@ a tensor of other settings is now refused without blame, and the simulator's exc
   in more than 10% of such pairs; otherwise an overloaded stage would stop waiting for everyone.
 - Registering again is something that the supervisor sees itself. Three restarts, less a quarter for each step, cost
   aggregating, holding and wiring for two steps. That also ends the repeated rounds of an aggregator that is one of three hosts.
-- Detecting a crash is useless, because a cheater can fake one. The first lost tile now costs 8 steps instead of 256, each
+- Detecting a crash is useless, because a cheater can fake one. The first lost tile now costs 10 steps instead of 256 (8 was one too few for the checker in 1 seed of 1,000), each
   repetition four times as many, and a quarter of the node's tiles are checked meanwhile. The level no longer adds up over an
   account, whose machines share their power cuts.
 - An aggregator could stall a tile check for three steps and then withhold without blame. Its evidence is now pinned.
@@ -81,3 +81,47 @@ node never gets. A node that forges a fifth of its hops still gets some paid bef
 | `restarted_worker_is_idle` | 2 |
 | `audit_expires_early` | 25 |
 | Equal hop prices | Not found in about 100: the stages of the minimal model cost the same. A ledger test covers it |
+| `slow_evidence` | Not found: a seed has too few open audits. A scheduler test covers it |
+
+## The failures of 97,300 seeds
+
+As they stood before this entry, which closes the open ones:
+
+| Seeds | Finding | Now |
+|---|---|---|
+| 74 | An oracle's own error | Fixed |
+| 11 | A late request of a killed process made the supervisor refuse the restarted worker | Fixed |
+| 5 | A last-stage replica aborted nearly all its microbatches without a penalty | Fixed |
+| 3 | A partition of the supervisor reset optimizer state | Fixed |
+| 3 | A deposed leader rejected the referee's flag request as invalid | Fixed |
+| 1 | An honest worker divided by a round trip of zero | Fixed |
+| 9 | An aggregator that registers again restarts over four rounds of a step. In the seed examined, it was one of the last three hosts | Open |
+| 6 | A cheater's false statements in a round cost an honest node the duty of aggregating for 10 steps | Fixed for a `state_root` of another size. Open for an isolated omission, which counts against both sides |
+| 3 | A penalty is lost if its supervisor fails before the next stage record is saved | Open |
+| 1 | A replica that aborts its microbatches reset its record of losses by reconnecting in every step | Fixed after `5bc8011` |
+| 1 | A supervisor with a full disk missed a change of settings, and penalized honest senders for 3 steps | Fixed after `5bc8011` |
+| 1 | A node sent an invalid `Repair` in each of seven steps without a penalty. Each was refused, but a penalty needs reports from a majority of its successors within four steps | Open |
+| 1 | A node that delays every reply to its audits delayed `admin finish` beyond its deadline | Fixed for replies that time out at the referee. Slow replies within the timeout still delay it |
+
+With the fixes, at `5bc8011`, seven batches of 600 new seeds passed. An eighth was stopped early, with one failure of the
+open `Repair` kind.
+
+## The cost of screens, and holds without a referee
+
+Measured with `scenarios/trust.toml` and its calm twin. A screen of `tiny` costs about 1.3 ms, nearly all of it fixed, which
+is 180 tokens of a hop. Shorter steps raised screens to 6.7% of compute in one overloaded calm run. A node with 20 saved
+updates and no cause for suspicion is now screened after 16,384 tokens or three steps, which gave 1.5 to 2.1%. The price is
+that such a node's gross cheat can enter two steps. Long passes, and so `20b`, keep a screen at every cutoff.
+
+While the referee was down, each alarm held saves for a verdict that could not come: 17 s in one run. The suspect is now
+excluded at once, and a peer gives the second opinion.
+
+| | Steps, faulty | Steps, calm | Loss ratio |
+|---|---|---|---|
+| With holds | 87, 86, 86 | 112, 130, 127 | 1.059, 1.029, 1.066 |
+| Without, and with other changes to the pipeline | 77, 104, 106 | 132, 142, 124 | 1.094, 1.054, 1.026 |
+
+The gaps during the outage are gone, but the limit of 1.05 is still missed in two pairs of three. Each run had its own virtual
+machine, and the first faulty one took 49 s for its first ten steps, before any fault, against 22 to 34 s. The rest is the power cut:
+a gap of 10 to 14 s, and then about 25 steps at up to twice the usual interval. Those are a fifth of a run of 240 s. In the slow
+run, `padded_update` and `forged_momentum` made no dishonest operation.

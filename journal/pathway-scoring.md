@@ -77,3 +77,14 @@ caused all three. The rest is luck. Screens take one or two steps for these chea
 Without screens, an alarm preceded 15 of 16 flags, and cheaters did about half as much. The budget is equal only for honest
 nodes: alarms add audits of the cheaters, and these short runs are dominated by the audits of new keys. Each row without
 screens is one run. So scores are a second line, for what screens miss or while a supervisor cannot screen every replica.
+
+## A larger sample, and the cheat that needs scores
+
+Fifteen real runs of `trust.toml` and `trust_calm.toml` had 632 honest workers and 62,041 scores, and no false alarm. That bounds
+the rate at 0.47% of nodes in 240 s (95%). They share one seed, and so the order of the data. A run of months will have some alarms.
+
+Screens replay the first 32 tokens of a sequence, so `noise_after_prefix` passes all of them while it ruins its paths. In three
+simulated pairs with screens on, scores flagged 6 of 6 such cheaters, after 17 s and 22 operations. A third more replayed hops
+without scores flagged 4 of 6, after at least 41 s and 42 operations. At 20% of its hops the gain vanishes: with about three hops a step, it has
+too few bad paths. For the cheats that screens see, scores gained nothing, and `noise_activation` was even slower with them
+(35 s against 14), which with six cheaters may be chance. The benchmark is now simulated, so that load does not change its result.

@@ -707,7 +707,7 @@ def test_aggregator_that_withholds_tiles_leaves_the_round_and_loses_the_duty_for
             assert harness.is_allowed("wire")
             harness.save_step()
         step_counts.append(harness.stage.state.step - start_step)
-    assert step_counts == [8, 32, 128, 512]
+    assert step_counts == [10, 40, 160, 640]
 
 
 def test_aggregator_cannot_outlast_the_check_of_its_tile():

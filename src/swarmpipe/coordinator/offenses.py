@@ -58,7 +58,7 @@ OFFENSE_RULES: dict[OffenseKind, OffenseRule] = {
     "false_storage": OffenseRule(ALL_DUTIES, 100, account_level=1),
     # A restart, which loses the evidence in memory, can cause the next three once.
     "withheld_evidence": OffenseRule(("aggregate", "audit", "base_rate"), 8),  # of a spot check
-    "withheld_aggregate": OffenseRule(("aggregate",), 8, growth_factor=4),  # the evidence of its published tile
+    "withheld_aggregate": OffenseRule(("aggregate",), 10, growth_factor=4),  # the evidence of its published tile
     "abandoned_audit": OffenseRule(("aggregate", "audit", "wire"), 2, account_level=3),
     "mismatch": OffenseRule(("aggregate", "audit", "base_rate"), 64),  # as small as a memory fault's
     "missed_audit": OffenseRule(("audit",), 8),

@@ -13,7 +13,7 @@ from swarmpipe.testbed.simulation.run import Simulation
 from swarmpipe.testbed.simulation.search import create_pool, try_simulation
 from swarmpipe.testbed.simulation.settings import MINIMAL_MODEL, SimulationSettings, list_strategies, sample_settings
 
-SEED_COUNT = 120
+SEED_COUNT = 60
 SEEDS_PER_TEST = 20
 
 

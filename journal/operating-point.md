@@ -57,7 +57,7 @@ The growth with the parameters to the power 0.7 is a **guess** that meets a reca
 | The same on a slower machine; and with an exponent near 3 on a third | | 1.142, 1.157; and 1.194 at 27,600 |
 | `upload_bound.toml`, 150 s, one pair | 1.681; 7,140 | 1.528; 7,980 |
 | The same at 6 bits in both | 1.819; 5,650 | 1.838; 4,650 |
-| Half of `scale_model.toml`, 720 s against 360 s | 1.436; 3,520 | 1.46 to 1.58 in six runs on two other machines; 1,350 to 1,950 |
+| Half of `scale_model.toml`, 720 s against 360 s | 1.436; 3,520 | 1.46 to 1.58 in seven runs on two other machines, the last 1.484; 1,350 to 1,950 |
 
 At equal bits the goodput is still 18% lower. Audits took 1.7 times the compute in that short run, and I suspect their fetches, but did not isolate them.
 
@@ -70,7 +70,7 @@ first window is the number in flight, and growth stops at the slowest stage's ca
 | Swarm, with churn | Result |
 |---|---|
 | 24 x 20, the first 8 minutes | 165 gradients timed out before, and none after |
-| 4,000 workers, the first 11 minutes | 35 timed out, against 8,000; no steady state was reached |
+| 4,000 workers, the first 12 minutes | 42 timed out, against 8,000. Hops ran at 45% of the capacity, and false alarms held the second step to the end |
 | 4 x 167, steps 5 to 9 | 87% of the nominal capacity, 5.3M tokens a step, about 10 Mbps of upload |
 | 24 x 24, steps 10 to 12 | 79%, a round trip of 340 s, and 7.5M tokens a step when scaled to 167 replicas |
 

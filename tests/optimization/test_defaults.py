@@ -9,7 +9,8 @@ from swarmpipe.runtime.errors import UserError
 
 @pytest.mark.parametrize(("stage_count", "expected_bits"), [(2, 3), (4, 3.5), (8, 4), (12, 4.5), (24, 5), (256, 6.5)])
 def test_default_activation_bits_follow_the_stage_count(stage_count, expected_bits):
-    assert create_config({"model": "small", "stage_count": stage_count}).activation_bits == expected_bits
+    config = create_config({"model": "small", "stage_count": stage_count, "total_steps": 100})
+    assert config.activation_bits == expected_bits
 
 
 @pytest.mark.parametrize(("activation_bits", "expected_gain"), [(3, 0.39), (4.5, 1), (8, 1)])
@@ -29,11 +30,11 @@ def test_wide_models_predict_rows_and_the_widest_get_more_bits(model, expected):
 
 @pytest.mark.parametrize(
     ("length", "expected_bits"),
-    [({"total_steps": 499}, 4), ({"total_steps": 500}, 4.5), ({"total_seconds": 3600}, 4.5), ({}, 4.5)],
+    [({"total_steps": 499}, 5), ({"total_steps": 500}, 5.5), ({"total_seconds": 3600}, 5.5), ({}, 5.5)],
 )
-def test_long_run_gets_more_gradient_bits(length, expected_bits):
+def test_long_run_gets_more_bits(length, expected_bits):
     config = create_config({"model": "small", "stage_count": 24, **length})
-    assert (config.activation_bits, config.gradient_bits) == (5, expected_bits)
+    assert (config.activation_bits, config.gradient_bits) == (expected_bits, expected_bits - 1)
 
 
 def test_fixed_rate_format_takes_only_whole_bits():
@@ -74,6 +75,11 @@ def test_default_rates_follow_the_shape_and_the_length(values, outer_ratio, loca
 @pytest.mark.parametrize(("vocabulary_size", "expected_ratio"), [(64, 8), (256, 8), (1024, 24.3), (49152, 24.3)])
 def test_embedding_rate_rises_with_the_vocabulary_within_the_tested_range(vocabulary_size, expected_ratio):
     assert create_tiny_config(vocabulary_size=vocabulary_size).embedding_rate_ratio == expected_ratio
+
+
+@pytest.mark.parametrize(("total_steps", "expected_ratio"), [(10, 8), (100, 8), (1000, 4.01), (100_000, 4.01)])
+def test_embedding_rate_falls_with_the_length_within_the_tested_range(total_steps, expected_ratio):
+    assert create_tiny_config(total_steps=total_steps).embedding_rate_ratio == expected_ratio
 
 
 def test_large_run_without_an_end_gets_the_rates_of_a_long_run():

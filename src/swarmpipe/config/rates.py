@@ -15,6 +15,7 @@ SHALLOW_BLOCK_COUNT, DEEP_BLOCK_COUNT = 6, 24
 MAX_STEP_TOKEN_COUNT = 1 << 17
 MAX_STEP_COUNT = 100_000
 MAX_VOCABULARY_SIZE = 1024
+MAX_EMBEDDING_LENGTH_RATIO = 10
 
 # Of each key, the values at SHALLOW_BLOCK_COUNT and DEEP_BLOCK_COUNT. Those between are interpolated geometrically.
 DEPTH_VALUES = {
@@ -58,6 +59,7 @@ def compute_default_rates(config: MembershipConfig) -> dict[str, float]:
     rates["learning_rate"] *= width_ratio**-0.8 * tile_fraction**0.16 * size_ratio**0.1 * length_ratio**-0.2
     rates["local_learning_rate"] *= width_ratio**-1 * microbatch_ratio**-0.15 * length_ratio**-0.2
     rates["embedding_rate_ratio"] *= (_clamp_value(config.vocabulary_size, 256, MAX_VOCABULARY_SIZE) / 256) ** 0.8
+    rates["embedding_rate_ratio"] *= min(length_ratio, MAX_EMBEDDING_LENGTH_RATIO) ** -0.3
     rates["lookahead"] = LOOKAHEADS[config.published_bits]
     defaults = {key: float(f"{value:.3g}") for key, value in rates.items()}
     return defaults | {"min_offset_hop_count": 1 if config.initial_weights else 4}

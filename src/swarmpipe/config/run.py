@@ -32,11 +32,11 @@ def get_default_bits(config: RunConfig) -> dict[str, float]:
         return {"activation_bits": 5 if config.stage_count <= 6 else 6 if config.stage_count <= 12 else 7}
     bits = max(3, 5 + round(math.log2((config.stage_count - 1) / 23)) / 2)
     # Noise costs more in a long run, and most in a model that was trained without it.
-    margin = 1.5 if config.initial_weights else 0.5 if config.width >= LONG_RUN_WIDTH else 0
-    gradient_margin = max(margin, 0.5 if estimate_step_count(config) >= LONG_RUN_STEP_COUNT else 0)
+    is_long = config.width >= LONG_RUN_WIDTH or estimate_step_count(config) >= LONG_RUN_STEP_COUNT
+    margin = 1.5 if config.initial_weights else 0.5 if is_long else 0
     return {
         "activation_bits": min(8, bits + margin),
-        "gradient_bits": max(2.5, bits + gradient_margin - 1),
+        "gradient_bits": max(2.5, bits + margin - 1),
         "max_context_rows": 512 if config.width >= MIN_CONTEXT_WIDTH else 0,
     }
 

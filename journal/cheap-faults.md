@@ -53,6 +53,16 @@ I had expected faults to be the largest cause. It was the first stage's buffer o
 steps after their lease's step had been replaced, and so had a third of their time left. Only runs with long passes renewed them.
 The old leases now serve until the new ones arrive, so the pipeline never waits. The log reissues the discarded batches.
 
+With that, and with [shorter saves](save-time.md), which leave less work unsaved. Simulated, one seed each:
+
+| Scenario | Goodput of the calm twin | Unpaid; calm | Missing pairs | Resets |
+|---|---|---|---|---|
+| `emulated_20b.toml` for 170 s: 4 flags, 39 departures | 95% | 2.6%; 0.5% | 0.8% | 0 |
+| The shape of `scale_model_churn.toml` in 12 stages for 110 s: 3 flags | 93% | 2.9%; 0.7% | 1.4% | 0 |
+
+In the first row, 1.1% of the hops had crossed a flagged node, 0.8% belonged to gradients that were dropped further on,
+and 0.4% were lost with a killed replica. The first and last of these follow from promise 4, which pays only saved hops.
+
 ## Restarted workers that never worked again
 
 At 4,000 workers, 19 restarted workers of 0.2.0 never returned. That run was not reproduced, but three faults have this
@@ -95,6 +105,10 @@ Every joiner had its weights within 7.3 s, and 12 then completed no hop for 17 s
 rebase for 45 s, so its compute thread was blocked. The testbed multiplies each job's CPU time by the slowdown, so a one-time
 cost of 0.2 s would explain it. A lazy import of 20 ms was the only such cost on another machine, and is now preloaded.
 The cause is not confirmed.
+
+A later run had 34 joiners among 3 stages of 8 with the same slowdowns (measured). Joins took 2.2 s in the median and 4.6 s at
+most, and saves 1.0 and 1.3 s. The blocked compute thread did not recur. On `emulated_20b.toml`, joins before the first snapshot need only
+the seed and the updates, and take 3.4 s. Later ones take 15 to 26 s (simulated), partly since a tile that is 22% of the stage comes from one source.
 
 ## The reference scenario in 0.2.0
 

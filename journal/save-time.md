@@ -56,7 +56,8 @@ I left these two overcharges: the link cannot tell a screen's tile from that of 
 ## The slowest saves
 
 An aggregator that left between its report and its publication cost 180 s, since replicas searched for a copy for three
-silence timeouts. They now ask all sources at once and report after one. Such a report frames nobody.
+silence timeouts. They now ask all sources at once and report after one. Such a report frames nobody. That case now takes 82 s:
+in 12 stages with twice the churn, the median of 76 saves was 62 s and the slowest 83 s.
 
 With the new bits, honest embedding and head tiles pointed away from their contributions in the second and third step
 after a zero state (median cosine -0.07; block tiles had at least 0.08). Each alarm held a save for 480 s. Normalizing the
@@ -65,6 +66,8 @@ rows did not help (-0.10). Those tiles now get a check that does not hold the sa
 One honest screen in 12,600 found an update tile outside the subspace of its 32 tokens, and the referee's replay of that
 update held the save for 264 s. With 4,000 workers that would happen in every third step. A second hop of the update must now
 confirm such an alarm, which doubles the 3% of random tiles that a screen misses (arithmetic).
+
+A flag still redoes the round after the replicas have repeated their valid hops, so its save takes about three times the median.
 
 ## Not built
 

@@ -59,9 +59,14 @@ With that, and with [shorter saves](save-time.md), which leave less work unsaved
 |---|---|---|---|---|
 | `emulated_20b.toml` for 170 s: 4 flags, 39 departures | 95% | 2.6%; 0.5% | 0.8% | 0 |
 | The shape of `scale_model_churn.toml` in 12 stages for 110 s: 3 flags | 93% | 2.9%; 0.7% | 1.4% | 0 |
+| The same in all 24 stages for 130 s: 6 flags, 100 joins | **89%** | **5.0%**; 0.3% | 1.5% | 0 |
 
 In the first row, 1.1% of the hops had crossed a flagged node, 0.8% belonged to gradients that were dropped further on,
 and 0.4% were lost with a killed replica. The first and last of these follow from promise 4, which pays only saved hops.
+
+**The last row misses two targets.** At 108 s, 1.4% of its hops had crossed a flagged node and 0.9% were a killed replica's own.
+Another 1.5% waited for a gradient that never came, probably because a killed replica held the microbatch. A replica could
+acknowledge a gradient only after its backward pass, so that the sender starts a repair. That is not built.
 
 ## Restarted workers that never worked again
 

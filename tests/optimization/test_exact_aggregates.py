@@ -10,6 +10,7 @@ from swarmpipe.compression.tiles import encode_tile
 from swarmpipe.config.run import create_config
 from swarmpipe.model import hardware
 from swarmpipe.model.layout import create_layout
+from swarmpipe.optimization.contributions import encode_contribution
 from swarmpipe.optimization.outer import aggregate_tile
 from swarmpipe.protocol.blobs import hash_bytes
 
@@ -17,15 +18,18 @@ from swarmpipe.protocol.blobs import hash_bytes
 def hash_outer_steps():
     """Return a digest of three steps of every tile. The last contribution of each step is clipped."""
     generator, outputs = np.random.default_rng(0), []
-    for optimizer in ("muon", "nesterov"):
-        config = create_config({"model": "tiny", "stage_count": 2, "norm_gains": True, "outer_optimizer": optimizer})
+    whitened = {"whiten_contributions": True, "contribution_bits": 1, "published_bits": 0.5}
+    for settings in ({}, {"outer_optimizer": "nesterov"}, whitened):
+        config = create_config({"model": "tiny", "stage_count": 2, "norm_gains": True, **settings})
         for tile in (tile for index in range(2) for tile in create_layout(config, index).tiles):
             state = None
             for _ in range(3):
                 values = generator.integers(-99, 100, (3, tile.row_count, tile.column_count)).astype(np.float32)
                 values /= np.array([70, 50, 0.3], np.float32)[:, None, None]
-                contributions = [(encode_tile(item, config.contribution_bits), [1, 3]) for item in values]
+                updates = [encode_tile(item, config.update_bits) for item in values]
+                contributions = [(encode_contribution(config, tile, [update], [3]), [1, 3]) for update in updates]
                 payload, state = aggregate_tile(config, tile, contributions, state)
+                assert payload
                 outputs += [payload, state]
     return hash_bytes(b"".join(outputs)).hex()
 

@@ -22,6 +22,7 @@ from benchmarks.simulate import simulate_scenario
 from swarmpipe.ledger.statements import require_state
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.cheaters.names import STRATEGIES, TWIN_STRATEGIES, get_eligible_stages
+from swarmpipe.testbed.cheaters.waste import VICTIM_STAGE_INDEX
 from swarmpipe.testbed.completion import report_run
 from swarmpipe.testbed.history import iterate_records
 from swarmpipe.testbed.layout import REPORT_FILE_NAME, get_node_directory
@@ -38,6 +39,8 @@ def summarize_run(directory: Path) -> dict[str, object]:
     honest_ids = state.nodes.keys() - cheater_ids
     stage_indices = {state.nodes[node_id].stage_index for node_id in cheater_ids}
     peer_ids = {node_id for node_id in honest_ids if state.nodes[node_id].stage_index in stage_indices}
+    # The node that abort_victim_paths selects.
+    victim_id = min(node_id for node_id, node in state.nodes.items() if node.stage_index == VICTIM_STAGE_INDEX)
     credits = {node_id: state.ledger.get_credit(node_id) for node_id in state.nodes}
 
     def sum_credit(node_ids: set[int]) -> int:
@@ -66,6 +69,8 @@ def summarize_run(directory: Path) -> dict[str, object]:
         "cheater_credit": sum_credit(cheater_ids) // max(1, len(cheater_ids)),
         "median_honest_credit": statistics.median_low(sum_credit({node_id}) for node_id in honest_ids),
         "min_honest_credit": min(sum_credit({node_id}) for node_id in honest_ids),
+        "victim_credit": sum_credit({victim_id}),
+        "victim_penalties": count_penalties({victim_id}),
         "honest_unpaid_fraction": round(report["honest_unpaid_fraction"], 3),
         "honest_flagged_count": report["honest_flagged_count"],
         "cheater_penalties": count_penalties(cheater_ids),

@@ -37,6 +37,7 @@ from swarmpipe.transport.endpoint import Connection, Endpoint
 
 TICK_S = 0.05
 ENROL_TIMEOUT_S = 120.0
+COLLECTION_TIMEOUT_RATIO = 3  # of the time until the result; replicas that are then unfinished are reported
 ROUND_GAP_S = 5.0  # optimizer-state backups finish in it
 
 
@@ -171,6 +172,8 @@ class Driver:
                 current.tick()
             elif not observations.result_s:
                 observations.result_s = stage.now - observations.cutoff_time
+            elif stage.now > observations.cutoff_time + COLLECTION_TIMEOUT_RATIO * observations.result_s:
+                break
         for node_id in observations.departed_ids:
             stage.members.pop(node_id, None)
         self.record_states()
@@ -204,6 +207,7 @@ class Driver:
             "tile_share": round(sum(sizes) / layout.parameter_count, 4),
             "contribution_share": round(applied_size / layout.parameter_count / len(current.admitted), 4),
             "collected_count": len(observations.collected),
+            "unfinished_count": len(current.replicas.keys() - observations.list_finished_ids()),
             "failed_count": len(observations.failed_ids),
         }
         if collected := sorted(observations.collected.values(), key=lambda item: item[0]):

@@ -20,4 +20,5 @@ for index in $(seq $host_count); do
     ip -n "$namespace" link set wan txqueuelen 10000 up
     tc -n "$namespace" qdisc add dev wan root tbf rate ${upload_mbps}mbit burst 16kb latency 100ms
 done
-taskset -c "$delay_line_core" "$install_directory/bin/delay_line" "$prefix" $host_count $one_way_delay_ms &
+# At normal priority, busy cores add 300 ms to the round trip.
+taskset -c "$delay_line_core" nice -n -20 "$install_directory/bin/delay_line" "$prefix" $host_count $one_way_delay_ms &

@@ -39,7 +39,7 @@ was when they were written, some in earlier terms. [The manual](../README.md#doc
 - [row-prediction](row-prediction.md): predicting a row from its whole sequence
 - [noise-gradient](noise-gradient.md): training the model to tolerate more quantization noise
 - [real-size-averaging](real-size-averaging.md): averaging 834M parameters at 40 Mbps
-- [averaging-bits](averaging-bits.md): why averaging keeps its 2 + 1 bits, and slow uplinks
+- [averaging-bits](averaging-bits.md): whitened 1-bit contributions, half-bit published tiles, and slow uplinks
 
 ## The model and its kernels
 

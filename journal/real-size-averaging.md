@@ -65,6 +65,27 @@ second run. The supervisor now resends the plan when a replica registers again, 
 tile for `heartbeat_timeout_s` instead of 2 s. **This configuration is the first thing to measure next**, with and
 without the busy cores: a real uplink has no known rate, unlike the shaper.
 
+## Kernel-shaped links, repeated
+
+`benchmarks/averaging/kernel_links.sh 7 40 --busy --hop-interval-s 14 --departure-times-s 10` puts each node in a network
+namespace behind `tc`, at 40 Mbps and 100 ms. No node is told its rate. Each replica multiplies matrices throughout and
+sends one hop's tensors every 14 s, and one aggregator freezes. Measured on 8 virtual cores with 834M parameters, one
+round a row:
+
+| Bits | Replicas | Median, last replica | Upload of a replica | Hop segment, p50 and p99 | Contributions applied |
+|---|---|---|---|---|---|
+| 2 + 1 | 7 | 61.8, 67.5 s | 289 MB, 58 of it hops | 1.15, 2.7 s | 75% |
+| **[Whitened 1 + 0.5](averaging-bits.md)** | 7 | **39.9, 45.5 s** | 176 MB, 41 of it hops | 1.11, 2.1 s | 78% |
+| The same, with the delay line at normal priority | 14 | 171, 189 s | 383 MB, 172 of it hops | 6.2, 27 s | 68% |
+
+The first two rounds used over 90% of the uplink, and all six remaining replicas held the same tiles. The frozen
+aggregator's tiles are a seventh of the stage. In the third row the busy threads starved the process that delays packets,
+so round trips were 400 to 570 ms. That round finished, after a revision of its result.
+
+**Many replicas remain unmeasured here,** so the lost plans above are neither reproduced nor ruled out. 22 to 32 replicas
+of a smaller stage on 4 saturated cores, at 10 and 20 Mbps, reached the round's deadline in all seven rounds. Five finished with
+55 to 92% of the tiles, and two failed. Those runs do not separate the lack of CPU time from a fault.
+
 ## Not built
 
 - Replicas that cannot aggregate could forward published tiles, which would bring 74 s down to 65 s. They are mostly

@@ -49,9 +49,61 @@ Measured bits a value, headers included, at 4.5 + 3:
 Four coder states instead of two saved a sixth of the decoding and cost 0.02 bit on `tiny`. The profile is flat: the
 coder takes about half and the Gram matrix a fifth. For `20b` that is about 0.5 s a hop (projected).
 That made `small` slower at 40 Mbps and 27% faster at 8 Mbps ([the runs](noise-gradient.md#in-real-swarms)), so widths
-below 512 keep the old format by default. The threshold is a guess; no wider model ran in a swarm with prediction.
+below 512 kept the old format until the next section.
 The SSE2, AVX2 and AVX-512 builds pass the tests
 that pin the bytes, and the corrupted streams of those tests pass under AddressSanitizer.
+
+## A faster coder
+
+The range coder took two fifths of the codec's time: a division to encode, and a search to decode. A table-based ANS coder
+needs neither, and writes headers as plain bits. It has 1,024 states, and 4 dither phases instead of 8. `small` at 4 + 3
+bits, on a loaded core, where repeated timings differ by up to a fifth:
+
+| Format | Bits a value | Encoding, ns a value | Decoding |
+|---|---|---|---|
+| 0.2.0 | 3.60 + 2.73 | 3.6 + 2.6 | 3.0 + 2.9 |
+| Prediction, range coder | 2.643 + 2.123 | 11.9 + 11.2 | 7.5 + 6.8 |
+| **Prediction, tANS** | 2.643 + 2.126 | 10.0 + 9.6 | 4.8 + 4.6 |
+
+That is 2.5 times the old format's time instead of 3.1. The Gram matrix is now the largest part, at a fifth. A range coder of 16
+lanes was not built: it needs a gather for each symbol, one version for each instruction set, and 48 more bytes a chunk.
+The AVX2 and AVX-512 builds and an SSE2 build under AddressSanitizer pass the tests that pin the bytes.
+
+**Prediction is now the default from width 256.** It gains where the uplink is the limit, and is about even where the CPU is.
+
+## Time to a loss
+
+Measured on one machine with 8 virtual cores, on which workers waited for a core 35 to 70% of the time. One run a row. The
+learning rate decays over each run's own length. Other defaults changed between the runs marked * and the rest.
+
+| `scenarios/upload_bound.toml` | Length | Tokens/s | Steps | Round trip | Final loss |
+|---|---|---|---|---|---|
+| Release 0.2.0, two seeds | 180 s | 7,125; 7,390 | 33; 35 | 6.4 s | 1.535; 1.529 |
+| Prediction | 90 s | 7,589 | 27 | | 1.779 |
+| Also 3.5 + 2.5 bits a hop, and 2 + 1 for averaging | 90 s | 8,459 | 35 | 3.3 s | 1.700 |
+| Also `microbatch_size = 1` | 90 s | 7,131 | 42 | 2.5 s | 1.654 |
+| Instead `max_window_size = 9` | 90 s | 5,905 | 49 | 2.0 s | 1.656 |
+| That, `max_staleness = 3` and 1.35 times the rate | 90 s | 5,035 | 61 | 2.4 s | 1.764 |
+| Defaults* | 120 s | 9,054 | 30 | 6.1 s | 1.633 |
+| `max_window_size = 10`* | 120 s | 4,928 | 51 | 2.7 s | 1.547 |
+
+**Half of 0.2.0's time was missed;** the best run is about 1.5 times sooner. Bytes are no longer the limit there. Hops were
+half of the upload, and a small window beat the default with half of the tokens, so the run is short of steps.
+
+`scenarios/peer.toml` ran at half speed for 80 s, which stands for 40 s: half the rate, and twice the delay, the step
+interval and the pass durations.
+
+| Setting | Tokens/s | Steps | CPU time of the passes, µs a token | Final loss |
+|---|---|---|---|---|
+| No prediction | 20,576 | 38 | 160 | 1.532 |
+| Prediction | 18,527 | 39 | 183 | 1.541 |
+| Also 2 + 1 bits for averaging instead of 4 + 2 | 19,731 | 39 | | 1.580 |
+| Also half the `step_interval_s` | 14,848 | 46 | | 1.567 |
+| Also 1.36 times the rate | 15,277 | 47 | | 1.572 |
+| Defaults*, with prediction | 15,840 | 39 | 200 | 1.569 |
+
+**1.485 in 40 s was missed by 0.05 to 0.08 nats.** The codec takes about 6% of the passes' time without prediction (from
+the timings above), and 18% with it. `small` keeps its 4 + 2 bits for averaging.
 
 ## Not built
 
@@ -61,4 +113,6 @@ that pin the bytes, and the corrupted streams of those tests pass under AddressS
 | Contexts across the sequences of a microbatch | 0.2 bit on `tiny`, nothing at a microbatch of one sequence. A screen would download several sequences |
 | Predicting from tokens | The receiver has no embedding, and an earlier row with the same token already serves as one |
 | Sending a stage's change instead of its output | The receiver does not have the stage's input |
-| A vectorized coder of 16 lanes | Perhaps half the CPU time, for 48 more bytes a chunk |
+| Quantizing a stage's output on its input's lattice, so that noise does not accumulate | It gains only if a stage changes a value by under a tenth of a step. A change of a quarter of the deviation is 2 steps at 5 bits and half a step at 3 |
+| Forwarding an earlier stage's codes beside the changes since | Two streams at the same noise take more bits than one, unless the changes are below the noise |
+| Gradient bits by the number of stages that the noise reaches | 0.17 bit of the gradient on average at 24 stages, but the last stages would upload more than now |

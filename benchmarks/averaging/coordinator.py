@@ -88,6 +88,7 @@ class Driver:
         )
         self.contacts: dict[int, Contact] = {}
         self.round: Round | None = None
+        self.timing = RoundTiming()
         self.observations = Observations(0.0)
         endpoint.register(Enrol, self.handle_enrol, WORKERS)
         endpoint.register(Alive, self.handle_alive, WORKERS)
@@ -156,7 +157,7 @@ class Driver:
                 update.header = msgspec.structs.replace(update.header, version=parent_step)
         stage.now = time.monotonic()
         self.observations = observations = Observations(stage.now)
-        self.round = current = Round(stage, list(stage.members.values()), (), RoundTiming())
+        self.round = current = Round(stage, list(stage.members.values()), (), self.timing)
         replica_count, departure_times_s = len(stage.members), sorted(self.experiment.departure_times_s)
         while not current.failure and current.replicas.keys() - observations.list_finished_ids():
             await asyncio.sleep(TICK_S)
@@ -176,7 +177,9 @@ class Driver:
                 break
         for node_id in observations.departed_ids:
             stage.members.pop(node_id, None)
-        self.record_states()
+        self.timing = current.get_next_timing()
+        if not current.failure:
+            self.record_states()
         return {"replica_count": replica_count, "failure": current.failure, **self.summarize_round(current)}
 
     def remove_aggregator(self) -> None:

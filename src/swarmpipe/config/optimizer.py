@@ -27,7 +27,7 @@ class OptimizerConfig(PipelineConfig, frozen=True, kw_only=True):
     depth_rate_ratio: Positive = 1.0  # the outer rate of the last stage's blocks over that of the first stage's
     momentum: Annotated[float, Meta(ge=0, lt=1)] = 0.9
     gradient_weight: Fraction = 0.5  # share of the newest gradient in a muon step; the rest is momentum
-    # Steps by which saved weights lead the optimizer's iterate. It offsets the lag of 1-bit published updates.
+    # Steps by which saved weights lead the optimizer's iterate. It offsets the lag of coarse published updates.
     lookahead: Annotated[float, Meta(ge=0, le=2)] = 0.0
     weight_decay: Annotated[float, Meta(ge=0, le=100)] = 1.5  # relative to unit-RMS updates
     warmup_steps: Index = 2
@@ -39,7 +39,7 @@ class OptimizerConfig(PipelineConfig, frozen=True, kw_only=True):
     update_bits: TileBits = 4
     offset_bits: TileBits = 1
     contribution_bits: TileBits = 2
-    # Gives 1-bit contributions the loss of 2-bit ones. It adds 4 * tile_rows / width bits a parameter, so turn it on
+    # Gives 1-bit contributions nearly the loss of 2-bit ones. It adds 4 * tile_rows / width bits a parameter, so turn it on
     # only for tiles that are narrow bands; journal/averaging-bits.md.
     whiten_contributions: bool = False
     published_bits: int | float = 2  # an integer keeps its encoding in the log

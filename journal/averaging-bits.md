@@ -85,7 +85,7 @@ was the default for half an hour. Runs of 600 steps contradicted it:
 Results fall into two groups, near 3.10 and near 3.25. We read that as the early or late arrival of a phase transition,
 and did not examine the heads. The chosen format is 0.014 behind on average, with a standard error of 0.03; without seed 2
 it is 0.014 ahead. Over steps 60 to 300, before the groups separate, its training loss is 0.01 lower in each of the first
-three seeds. The evidence against unrestored whitening is four runs of the same noise, so the choice also rests on the
+three seeds. The evidence against unrestored whitening comes mostly from seed 1, so the choice also rests on the
 restored contribution being unbiased.
 
 **Costs.** The factor of a 128-row band is 8% of a contribution. It would be 4 bits a parameter for a square tile, so only

@@ -39,8 +39,8 @@ class OptimizerConfig(PipelineConfig, frozen=True, kw_only=True):
     update_bits: TileBits = 4
     offset_bits: TileBits = 1
     contribution_bits: TileBits = 2
-    # Gives 1-bit contributions nearly the loss of 2-bit ones. It adds 4 * tile_rows / width bits a parameter, so turn it on
-    # only for tiles that are narrow bands; journal/averaging-bits.md.
+    # Gives 1-bit contributions nearly the loss of 2-bit ones. It adds 4 * tile_rows / width bits a parameter,
+    # so turn it on only for tiles that are narrow bands; journal/averaging-bits.md.
     whiten_contributions: bool = False
     published_bits: int | float = 2  # an integer keeps its encoding in the log
 

@@ -49,6 +49,7 @@ was when they were written, some in earlier terms. [The manual](../README.md#doc
 - [integer-products](integer-products.md): int8 matrix products
 - [large-stage-memory](large-stage-memory.md): a `20b` replica's memory and disk writes
 - [step-costs](step-costs.md): what a `20b` replica pays for each step
+- [disk-wear](disk-wear.md): keeping local updates off the disk within 12 GB of memory
 - [real-20b-swarm](real-20b-swarm.md): three stages at the full width, on separate machines
 - [initial-weights](initial-weights.md): starting from a pretrained model
 

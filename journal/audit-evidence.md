@@ -18,7 +18,8 @@ A worker learns of a sample before it can have persisted it, and a crash in betw
 
 Large stages use the third and small stages the second. On a small stage the write costs 1.5 to 6% of compute and no wear,
 and kills are its most common fault: at four updates a second, one kill in a hundred would void an escrow, and more among newcomers.
-At `20b` the window is about 10 s after 2% of the updates, one each 50 s: 0.4% of crashes (projected). The saving at `20b` is
+At `20b` the window was about 10 s after 2% of the updates, one each 50 s: 0.4% of crashes (projected). With
+[only the named tiles](disk-wear.md) it is a round trip and 0.3 s, or 0.02%. The saving at `20b` is
 projected from the earlier measurement, and was not measured again.
 
 ## Shortening the window

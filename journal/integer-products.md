@@ -71,6 +71,22 @@ values and their sums for each 32 queries, which exceeds L2. Batching four query
 The [manual](../docs/benchmarks.md#kernels) has the resulting rates. Threads miss their goal of 3.6x and 6.5x on `20b`. On the
 width-4,096 block, four and eight threads reach 88% and 81% of as many independent processes.
 
+A later session used an otherwise idle machine of 8 virtual cores: one `20b` block, the sizes alternated with a loop of only the
+multiply instruction on as many processes. That loop varies by a third from second to second, as the host's other guests take the cores' second threads.
+
+| Median seconds a hop | 1 thread | 4 threads | 8 threads |
+|---|---|---|---|
+| AVX-512, smallest task an eighth of a thread's share | 13.8 (12.9 to 16.7) | 3.64 | 2.18 |
+| **The same with a 32nd** (a 128th: 2.10 on eight) | | **3.69: 3.75x** | **2.09: 6.6x** |
+| The instruction alone | | 3.55x | 7.1x |
+| AVX2, with an eighth, two runs | 40.3 | 12.1: 3.3x | 6.8: 5.9x |
+| Its instructions alone, before and after | | 3.8x, 3.6x | 6.2x, 7.2x |
+
+Against the fastest single-thread run, AVX-512 has 3.5x and 6.2x. On eight threads, products take 82% of the time and Python 2.5%.
+
+**Four chunks with a deferred weight gradient** took 2.26 s against 2.37 s for one chunk with an immediate one (eight threads, medians of three,
+alternated): smaller temporaries stay in the cache. An early recomputation is the same work at another time, unless it is evicted.
+
 ## Memory
 
 Traces keep the heads in bfloat16, which changes no bit, and in int8 all else but each block's input. A `20b` trace

@@ -1,5 +1,7 @@
 # What a `20b` replica pays for each step
 
+[disk-wear.md](disk-wear.md) has the later figures for writes.
+
 **Problem.** Steps fell from about 28 minutes to 200 s. Everything besides passes ran on one thread, mostly the compute
 thread, so it stopped all cores. At 432 steps a day the writes of a step became about 1 TB a day.
 

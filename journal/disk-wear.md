@@ -1,0 +1,69 @@
+# A `20b` replica's writes, from 1,100 GB a day
+
+**Problem.** With 16 GB of memory a replica wrote 926 GB a day, and about 190 more for audits
+([step-costs.md](step-costs.md)). The target is 100 GB within 12 GB of memory. The process had no memory to spare, and
+local updates needed 6.4 GB, because each lived until the last hop whose offset summed it had been submitted.
+
+**Method.** `benchmarks/real_stage.py`, a step every 200 s, one run a figure. Writes are dirtied pages. The hops are those of an
+early stage (a round trip of 1.5 steps), and their tensors are noise, half as large again as real ones. Both are the worst case.
+
+## Changes
+
+| Change | Gain alone | Cost |
+|---|---|---|
+| Gradient sums in bfloat16, rounded in the product's kernel once a hop | 1.67 GB of memory, and half of an audit's sums | 0.2% of rounding a hop, beside 10% from the 4-bit update. Not run for convergence |
+| The next update lists each new offset, and its audit checks them | 15 updates in memory become 6, and 14 stored offsets: 6.4 to 4.0 GB | A field in the header and in the hop record |
+| The supervisor's answer names the tiles that any check of the update reads | A sampled update writes 0.28 GB instead of about 5, synced in 0.3 s | The subject learns the tiles, after it has committed |
+| An audit takes the buffer of an early recomputation, and its sums count against the heap budget | 1.5 GB at the peak (computed) | One recomputation for each replayed pass, at most |
+| A new update may exceed the budget until the load that follows, and the cleared sums are unmapped | The seventh update, 0.42 GB | Page faults for 1.67 GB an update |
+| Only the excess is spilled, from the newest offset on | An offset spans 2.75 peaks and an update one, so a GB of shortfall costs 160 GB a day instead of 430 | |
+| Screened tiles of saved updates stay one step instead of five; `malloc_trim` after loads and spills | 0.27 GB (computed); 0.4 to 0.7 GB of free heap | |
+| Published updates of half a bit ([averaging-bits.md](averaging-bits.md)) | 22 GB a day | |
+
+| Middle stage | Peak, GB | GB a day, with audits |
+|---|---|---|
+| Before | 11.3 | 1,116 |
+| The first four changes, with a budget that I had estimated too high | 13.4 | 394 |
+| All, within 12 GB | 11.9 | 323 |
+| All, with 1.3 GB more | 13.2 | 89 |
+
+End stages have 15% fewer parameters, and write 75 to 77 GB within 11 GB. **The middle stage misses the target by 1.3 GB of memory:**
+all its offsets are written, 225 GB a day. `--max-memory-gb` may therefore raise the share of a machine to 85%.
+
+## Checking an offset without its terms
+
+An audit compared one secret tile of a pass's offset with the sum of its terms, so the terms had to outlive the hop.
+
+| Option | Why not |
+|---|---|
+| Name the tile when the terms are saved | A cheater then builds offsets that are honest in that tile alone |
+| Derive the tile from the offset's hash | It can try offsets until the tile is an honest one |
+| A signed challenge for each offset | It learns the tile first, and drops only the hops that would fail |
+| Check only the offsets of backward passes | Forward passes could use any weights |
+| Audit a forward pass with the update that closes next, not with its hop | A screen's dispute still needs the offset, and credit would depend on two updates |
+| **List the offset in the next update** | Chosen. The tile stays secret until after the commitment, and every listed offset is checked, not one of them |
+
+A hop then names that earlier header instead of the terms. The header joins the terms' headers that the supervisor looks up
+among the submitted updates, so one that was never sampled is replayed. Small stages list nothing and keep their terms.
+
+## What would close the gap
+
+None of these was built. Effects are computed from the benchmark's sizes.
+
+| Option | Effect | Why not |
+|---|---|---|
+| No second copy of the weights: load only when no pass is open | 1.7 GB, which meets the target | Draining and lost early recomputations would cost 2 to 5% of a bottleneck stage |
+| Copy only the backward operand, and load when no forward pass is open | 0.85 GB: about 170 GB a day | Still a miss, and it delays every load |
+| `local_steps = 2` | Meets the target | 0.037 nats with the earlier optimizer |
+| 3-bit updates | 0.6 GB | No such codec |
+| Recompute offsets while their terms are unsaved | None at this budget | Salvage keeps a hop's offset past the next peak, so each is written anyway |
+| No salvage under memory pressure | Most offsets are freed before a peak | Flags touch over half of all steps |
+| A snapshot every 64 steps | 22 GB a day | Loads sum twice the terms |
+
+## Wrong guesses
+
+- I estimated the rest of the process at 8.5 GB, and it was 10.3. Hop tensors, free heap, the buffer pool's high-water mark and the audit were each about 0.5 GB more.
+- Spilling freed nothing at first, since glibc kept the chunks' pages.
+- The benchmark's checked tiles were every 50th, which included all of its own, so it kept five steps of aggregator inputs.
+- One run peaked at 10.6 GB only because it measured just after an update, when the sums are unmapped.
+- In a real swarm of newcomers most tiles have an open check, and those parts of saved updates grew to gigabytes outside the budget. They now count.

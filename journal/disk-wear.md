@@ -24,7 +24,7 @@ early stage (a round trip of 1.5 steps), and their tensors are noise, half as la
 |---|---|---|
 | Before | 11.3 | 1,116 |
 | The first four changes, with a budget that I had estimated too high | 13.4 | 394 |
-| All, within 12 GB | 11.9 | 323 |
+| All, within 12 GB | 11.9 | 323, and 335 with the last change below |
 | All, with 1.3 GB more | 13.2 | 89 |
 
 End stages have 15% fewer parameters, and write 75 to 77 GB within 11 GB. **The middle stage misses the target by 1.3 GB of memory:**

@@ -1,12 +1,14 @@
 # The first swarm at full width
 
-**Problem.** No swarm of `20b`-width stages had ever run. Two runs on 15 machines (4 virtual cores and 16 GiB a worker,
+**Problem.** No swarm of `20b`-width stages had ever run. Four runs on 15 machines (4 virtual cores and 16 GiB a worker,
 40 Mbps) found faults that the emulation had not, because it scales transfer times but not byte limits, memory or the referee's work.
 
 ## Run 1: two blocks in the middle stage, default bits
 
 It saved 8 steps in 1,100 s, and the training loss fell from 11.0 to 7.5 before its cheater began. Then it saved nothing for 200 s,
-with 7 of 13 workers working, and I stopped it. I did not keep the logs of that stall, so its cause is unknown.
+with 7 of 13 workers working, and I stopped it. Only the launchers' logs and memory samples cover that stall. They show that its steps already took 120 to 170 s, that the scenario killed a
+middle-stage worker during that round while the joiner still lacked its weights, and that the stage's other three held up to 15.8 of their 17.2 GB. So it was probably one slow
+round that needed every replica, and no deadlock.
 
 - **Fetches starved.** `URGENT_FETCH` was strictly below `AVERAGING`, which filled the uplinks most of the time. The referee's and the
   joiner's downloads of updates timed out, screens took 40 to 120 s, and the referee fell so far behind that it judged
@@ -25,14 +27,38 @@ withheld evidence, for which the referee takes an honest worker's credit. I infe
 - A full queue counts as no answer. A cheater gains nothing, since it could also stay silent.
 
 I restarted every worker and the referee with this change at 500 s. Before it, more than 20 checks had reported withheld data. Of the 363 that
-began after it, none did. [The manual](../docs/benchmarks.md#three-stages-on-separate-machines) has the run's figures.
+began after it, none did.
+
+It saved 12 steps in 1,320 s, and 34% of honest work was unpaid. The logs show the causes of most of that and of its timeouts:
+
+- **The restart of every worker** lost all unsaved work while about 30 microbatches were in flight, and the next step was saved with the work of one stage only.
+  The same shape under `[emulation]`, with a flag but no restart, left 10.6% unpaid.
+- **A third of the spot checks timed out.** A holder's replies share one queue, and each audit kept up to 32 MB in it, so each of a tile check's round
+  trips waited behind them. A large stage's task now has about 2 MB open, which also makes cancelling it at the holder unnecessary.
+- **One step took 173 s without a fault.** One replica was serving checks throughout, at a third of its uplink. That fits the share that bulk replies then took from averaging; see [save-time.md](save-time.md).
+
+## Run 3: stopped after 9 minutes
+
+Steps took 50 s, but the referee reached 16.6 GB after two minutes and never answered again: each task copied every step that it opened, at 2.8 GB each.
+Referees and auditors now keep a reader of the mapped snapshot, which outlasts later steps, and the peak is 12.5 GB. Also, 12 of 23 audits
+ran out their three steps, since their 200 MB get what training leaves of an uplink. Their timeout now grows with the stage, and tile checks no longer wait for the referee's one large slot.
+
+## Run 4: 20 steps
+
+[The manual](../docs/benchmarks.md#three-stages-on-separate-machines) has its figures. Nothing was changed or restarted during it. Of 3,853 verdicts, 2 were timeouts of a download, and 29 were deferred or unreported. Another 448 tile checks named a
+contributor that had been killed or flagged, and 95 came after a contributor had released its updates; neither costs anyone anything.
+
+- **Goodput was 63% of `plan`'s.** The four virtual cores were 85 to 91% busy, and a worker's threads waited 1.5 s a second for one. Passes, on four polling threads, account for
+  under half of that load. Averaging, tile checks, TLS and the machines' network tunnels share the rest, which I did not separate, and `plan` has no such contention.
+- **Honest aggregators missed their deadline six times,** and lost that duty. The others then did twice the work, and a save grew from 40 to 73 s. Not fixed.
+- **End stages reached 14.6 GB.** Newcomers have a quarter of their tiles checked, the checks fell behind, and every saved update kept all tiles with an open check.
+  Four replicas also hold 1.4 GB or more of optimizer states each. Both now count against the heap budget; that was not run at this size again.
+- **29 passes were interrupted** when a local update and a step loaded weights one after the other. The update now leaves the load to the step, which took a
+  small swarm from 6 such passes to none.
+- **The flag took 177 s.** The cheater's first screen covered an earlier, honest hop, and the referee needed 87 s for the dispute.
 
 ## What remains
 
-- **20 saved steps were not reached.** There were 12. Most took 55 to 85 s, and three about 170 s. The last of those had no fault, and I did not find its cause.
-- **A third of the honest work was unpaid.** The restart, the flag and audits that were still open all contribute; I did not separate them.
-- **A timed-out audit is not cancelled at its holder.** Its queued replies still use the uplink, and the next verifier downloads everything again. A third of the spot checks timed out.
-- **One honest aggregator was penalized** for missing tiles in a 30 s round. The silence timeout was about 2 s, and one tensor takes 1.4 s of the uplink, which is my guess at the cause.
-- **A restart loses the inputs of open tile checks,** which stopped one honest worker from aggregating for 512 steps.
-- **The displayed training loss is the last stage's claim.** The cheater moved it from 6.9 to 4.1 until its flag.
-- **One honest screen raised an alarm** (`screen_update` 0.914, limit 0.9). It led to no flag.
+- Middle stages ran with one block, four replicas and a quarter of the newcomers' audit rate. At the full rate, a newcomer's audits would need more than its uplink (projected).
+- An audit's replay holds the compute thread for up to 20 s, which times out the segments that a successor waits for. They are sent again.
+- The displayed training loss is the last stage's claim. In run 2 the cheater moved it from 6.9 to 4.1 until its flag.

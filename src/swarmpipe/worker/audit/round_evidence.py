@@ -57,7 +57,7 @@ class RoundEvidence:
 
     def list_blobs(self) -> set[Blob]:
         """Return the complete blobs."""
-        blobs = {blob for item in self._aggregates for blob in item.blobs}
+        blobs = {blob for item in (*self._aggregates, *self._pinned) for blob in item.blobs}
         return blobs | {item.tiles for item in self._updates if item.resolved_step is None}
 
     def advance(self, step: int, resolved_sequence: int) -> None:

@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 
 from swarmpipe.model.layout import Tile
+from swarmpipe.optimization.state import get_state_size
 from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import encode, pack_ids
@@ -76,6 +77,9 @@ class Aggregator:
 
     async def run(self) -> None:
         context, plan = self._context, self._state.plan
+        if context.layout.is_large:  # with few replicas, the parent and next states take gigabytes
+            state_bytes = 2 * sum(get_state_size(context.layout.tiles[item.tile_index]) for item in self._duty.tiles)
+            await asyncio.to_thread(context.evidence.heap_budget.reserve_bytes, asyncio.current_task(), state_bytes)
         parents = await self._load_parent_states()
         self._tiles = [context.layout.tiles[item.tile_index] for item in parents]
         publishing = asyncio.create_task(self._publish_to_replicas())
@@ -84,7 +88,7 @@ class Aggregator:
             await self._wait_for_copies()
             context.session.send(TilesAggregated(plan.round_id, [statement for statement, _ in results.values()]))
             await asyncio.gather(publishing, *(self._store_state(item, state) for item, (_, state) in results.items()))
-        except OSError as error:  # the inputs of a large tile spill to disk
+        except OSError as error:
             raise UnavailableError(f"cannot aggregate: {error}") from error
         finally:
             publishing.cancel()

@@ -79,12 +79,14 @@ class PathMonitor:
 
     def _attribute_forks(self) -> None:
         """A successor that refuses a microbatch and still forwards it causes a fork too, so both need a majority."""
-        edge_counts = sum(self._edge_counts, Counter[tuple[int, int]]())
         forks_by_sender: defaultdict[int, list[set[int]]] = defaultdict(list)
         fork_counts: Counter[tuple[int, int]] = Counter()  # by (sender, successor)
         for (sender_id, _), successor_ids in itertools.chain.from_iterable(forks.items() for forks in self._forks):
             forks_by_sender[sender_id].append(successor_ids)
             fork_counts.update((sender_id, successor_id) for successor_id in successor_ids)
+        node_ids, edge_counts = set(itertools.chain.from_iterable(fork_counts)), Counter[tuple[int, int]]()
+        for step_counts in self._edge_counts:
+            edge_counts.update({edge: count for edge, count in step_counts.items() if not node_ids.isdisjoint(edge)})
         sent_counts: defaultdict[int, dict[int, int]] = defaultdict(dict)
         received_counts: defaultdict[int, dict[int, int]] = defaultdict(dict)
         for (sender_id, successor_id), count in edge_counts.items():

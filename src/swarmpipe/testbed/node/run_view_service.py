@@ -6,6 +6,7 @@ import msgspec
 
 from swarmpipe.coordinator.process import Coordinator
 from swarmpipe.runlog.entries import StepSaved, decode_entry
+from swarmpipe.runlog.messages import StageStatus
 from swarmpipe.testbed.history import get_true_time
 from swarmpipe.testbed.node.run_view import INVITE_ACCOUNT, GetRunView, RunView
 
@@ -15,6 +16,7 @@ class RunViewService:
         self._coordinator = coordinator
         self._step_zero_time: float | None = None
         self._searched_count = 0
+        self._working_counts: dict[int, tuple[StageStatus, int]] = {}  # by stage, with the status that was counted
         # Up to 1,000 launchers ask at the same moment, and the details cost milliseconds with 4,000 workers.
         self._get_details = functools.lru_cache(maxsize=1)(self._create_details)
 
@@ -35,13 +37,20 @@ class RunViewService:
             step=state.step,
             step_zero_age_s=None if self._step_zero_time is None else get_true_time() - self._step_zero_time,
             token_count=state.token_count,
-            working_count=sum(r.condition == "working" for status in statuses.values() for r in status.replicas),
+            working_count=sum(map(self._count_working, statuses.values())),
             training_loss=last_status.training_loss if last_status else 0.0,
             heldout_losses=[point.loss for point in state.progress.losses],
             pause_reasons=self._coordinator.get_pause_reasons(),
             is_finished=state.phase == "finished",
             flags={state.nodes[node_id].account: flag.reason for node_id, flag in state.flags.items()},
         )
+
+    def _count_working(self, status: StageStatus) -> int:
+        counted_status, count = self._working_counts.get(status.stage_index, (None, 0))
+        if counted_status is not status:
+            count = sum(replica.condition == "working" for replica in status.replicas)
+            self._working_counts[status.stage_index] = status, count
+        return count
 
     def _create_details(self, entry_count: int) -> RunView:
         state = self._coordinator.state

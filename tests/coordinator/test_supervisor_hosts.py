@@ -106,6 +106,23 @@ def test_new_leader_keeps_the_schedule_of_cutoffs(tmp_path):
     assert save_times[3] - save_times[1] == pytest.approx(24.0, abs=2.0)
 
 
+def test_stall_within_the_heartbeat_timeout_moves_no_role(tmp_path):
+    run = {**MINIMAL_MODEL, "stage_count": 2, "step_interval_s": 2.0, "max_window_size": 1, "heartbeat_timeout_s": 15}
+    swarm = SwarmTable(replicas_per_stage=3, coordinator_count=3, supervisor_count=1)
+    simulation = Simulation(SimulationSettings(scenario=Scenario(duration_s=100, run=run, swarm=swarm)), tmp_path)
+    world, oracle = simulation.world, simulation.oracle
+    with simulation.enter_environment():
+        simulation.start_swarm()
+        entry_count, leader = oracle.entry_counts["RolesAssigned"], world.coordinators[oracle.state.leader_index]
+        for machine in (leader, world.machines["supervisor-0"]):
+            machine.process.is_frozen = True
+            world.scheduler.environment.call_later(5.0, machine.process.resume)
+        wait_for_steps(simulation, 2)
+        assert oracle.entry_counts["RolesAssigned"] == entry_count
+        world.kill_machine(leader, is_silent=True)
+        wait_for_steps(simulation, 2)
+
+
 def test_added_hosts_take_stages_one_at_a_time_until_the_load_is_even():
     state = RunState.create(entries.RunCreated(entries.LOG_FORMAT_VERSION, CONFIG, 1, b""))
     state.apply_entry(propose_roles(state, 0, [0], may_rebalance=False))

@@ -41,6 +41,8 @@ from swarmpipe.transport.link import Link
 LOG_FILE_NAME = "log.sqlite"
 ANNOUNCE_INTERVAL_S = 0.4
 QUORUM_TIMEOUT_S = 6.0  # longer than an election in etcd
+MIN_SILENCE_S = 2.5  # after which the log's announcements and HostTable drop a process
+SILENCE_FRACTION = 0.625  # of heartbeat_timeout_s, like a worker's wait for its supervisor
 MAX_CURRENT_LOG_AGE_S = 2.0
 FIRST_ELECTION_WAIT_S = 5.0
 MAX_CONNECTIONS = 50_000
@@ -166,7 +168,10 @@ class Coordinator:
             self.lab, self.state, self.endpoint, self.mixture, statuses, leader, self.events
         )
         self.replica.listeners += [self._record_entry, leader.handle_entry, supervisors.handle_entry]
-        self._hosts, self._reachability = HostTable(state.supervisor_hosts), ReachabilityMonitor(state, statuses)
+        self._hosts, self._reachability = (
+            HostTable(state.supervisor_hosts, self._count_extra_polls()),
+            ReachabilityMonitor(state, statuses),
+        )
         self.endpoint.register(ReadCurrentLog, self._handle_host_read, COORDINATORS)
         self.endpoint.register(
             AnnounceHost, lambda c, m: self._hosts.record_announcement(m.contact, c.peer.generation), COORDINATORS
@@ -191,6 +196,11 @@ class Coordinator:
         if message.start >= self.replica.entry_count:
             return CurrentEntries([])
         return CurrentEntries(await asyncio.to_thread(self.replica.archive.read_entries, message.start, READ_LIMIT))
+
+    def _count_extra_polls(self) -> int:
+        """Applying a step of 10,000 workers blocks a process for seconds, and moving its stages costs far more."""
+        extra_s = SILENCE_FRACTION * self.state.config.heartbeat_timeout_s - MIN_SILENCE_S
+        return max(0, int(extra_s / ANNOUNCE_INTERVAL_S))
 
     def _set_log_error(self, reason: str) -> None:
         if reason not in ("", self.log_error):
@@ -232,12 +242,16 @@ class Coordinator:
         start_time = time.monotonic()
         self._role_change_time = self._save_time = start_time
         election: asyncio.Task[None] | None = None
+        poll_count, heard_polls = 0, dict[int, int]()  # by coordinator index: the latest poll that showed it
         while True:
             with contextlib.suppress(UnavailableError):
                 if not self.log_error:
                     archived_counts = await self.log.log.announce(self.index, self.replica.entry_count)
                     # A busy coordinator can miss announcements. Moving its stages would overload the next one.
-                    live_indices = sorted(archived_counts.keys() | supervisors.list_reporting_indices())
+                    poll_count += 1
+                    heard_polls |= dict.fromkeys({*archived_counts, *supervisors.list_reporting_indices()}, poll_count)
+                    min_poll_count = poll_count - self._count_extra_polls()
+                    live_indices = sorted(index for index, count in heard_polls.items() if count >= min_poll_count)
                     if live_indices != self.live_indices:  # after a partition, workers need time to reach it again
                         self.live_indices, self._role_change_time = live_indices, time.monotonic()
                     self._hosts.record_poll()

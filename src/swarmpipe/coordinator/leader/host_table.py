@@ -18,7 +18,8 @@ class _LiveHost:
 class HostTable:
     """Silence is counted in the observer's polls of the log, so a stall of the observer or of etcd drops no host."""
 
-    def __init__(self, logged_contacts: Iterable[Contact]) -> None:
+    def __init__(self, logged_contacts: Iterable[Contact], extra_poll_count: int = 0) -> None:
+        self._max_poll_count = MAX_SILENT_POLL_COUNT + extra_poll_count
         self._hosts = {contact.node_id: _LiveHost(contact) for contact in logged_contacts}
 
     def find_rejection(self, node_id: int, generation: int) -> str:
@@ -37,7 +38,7 @@ class HostTable:
     def record_poll(self) -> None:
         for node_id, host in list(self._hosts.items()):
             host.silent_poll_count += 1
-            if host.silent_poll_count > MAX_SILENT_POLL_COUNT:
+            if host.silent_poll_count > self._max_poll_count:
                 del self._hosts[node_id]
 
     def list_contacts(self) -> list[Contact]:

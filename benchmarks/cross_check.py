@@ -2,7 +2,7 @@
 
 python benchmarks/cross_check.py RUN...
 
-Prints a summary and the violations of each run, and exits with 1 if there is one. It follows no rollback or restore.
+Prints a summary and the violations of each run, and exits with 1 if there is one. It follows no restore.
 """
 
 import csv
@@ -19,7 +19,11 @@ from pathlib import Path
 from msgspec.msgpack import decode
 
 Record = namedtuple("Record", "stage step round_id update_root weights_root holders work dependencies tiles audits")
+Tile = namedtuple("Tile", "aggregator_id state_root holder_id backup_root backup_id is_reset parent_root")
+Audits = namedtuple("Audits", "passes expired_ids waivers penalties samples progress mismatches unverified_ids")
 Hop = namedtuple("Hop", "node_id sequence step is_sampled is_delivered")
+# A crash or a slow link causes none of these.
+PROVEN_OFFENSES = ("invalid_message", "false_root", "false_storage", "false_dispute", "mismatch")
 
 
 def read_events(path):
@@ -47,8 +51,9 @@ class CrossCheck:
             for event in read_events(path):
                 self.events[event["event"]].append(event)
         machines = {event["name"]: event for event in self.events["planned"]}
-        archives = [read_archive(path) for path in directory.glob("lab/coordinator-*/archive.sqlite")]
-        entries, self.blobs = max(archives, key=lambda archive: len(archive[0]))
+        archives = [read_archive(path) for path in directory.glob("lab/*/archive.sqlite")]
+        entries = max((entries for entries, _ in archives), key=len)
+        self.blobs = {digest: data for _, blobs in archives for digest, data in blobs.items()}
         for other, _ in archives:
             self.require(entries[: len(other)] == other, "promise 5: two archives differ")
         self.entries = list(map(decode, entries))
@@ -67,6 +72,9 @@ class CrossCheck:
         self.step, self.max_staleness = -1, self.entries[0]["config"]["max_staleness"]
         self.flagged_ids, self.passed_updates = set(), set()
         self.lease_steps, self.hops, self.roots, self.saved_batches = {}, {}, {}, set()
+        self.sampled_updates, self.mismatched_updates = set(), set()
+        self.state_sources = {b"": set()}  # the contributors and aggregators that are in each optimizer state
+        self.rollback_step, self.min_version, self.entry_types = None, 0, set()
 
     def require(self, condition, message):
         if not condition:
@@ -79,7 +87,7 @@ class CrossCheck:
         for entry in self.entries:
             for batch_id in entry["batch_ids"] if entry["type"] == "BatchesLeased" else ():
                 self.require(batch_id not in self.saved_batches, f"promise 3: saved batch {batch_id} is reissued")
-                is_stale = self.step - self.lease_steps.get(batch_id, -(10**9)) > self.max_staleness
+                is_stale = self.lease_steps.get(batch_id, -1) < max(self.step - self.max_staleness, self.min_version)
                 self.require(is_stale, f"promise 3: batch {batch_id} is reissued while its lease is valid")
                 self.lease_steps[batch_id] = self.step
             for node_id, *_ in entry["flags"] if entry["type"] == "NodesFlagged" else ():
@@ -87,16 +95,50 @@ class CrossCheck:
                 self.flagged_ids.add(node_id)
             if entry["type"] == "AuditsRecorded":
                 self.add_audits(entry["audits"])
+                self.counts["penalties between steps"] += len(entry["audits"][3])
+            if entry["type"] in ("RollbackRequested", "RollbackCancelled"):
+                self.rollback_step = entry.get("step")
+            if entry["type"] == "TrainingEnded":
+                self.counts["open audits at the end of training"] = len(self.list_open_audits())
+            self.counts["role assignments"] += entry["type"] == "RolesAssigned"
+            self.entry_types.add(entry["type"])
             if entry["type"] == "StepSaved":
+                self.require("TrainingEnded" not in self.entry_types, f"step {entry['step']} follows the end")
                 self.require(entry["step"] == self.step + 1, f"promise 5: step {entry['step']} follows {self.step}")
                 for digest in entry["record_digests"]:
                     self.check_record(Record(*decode(self.blobs[digest])))
                 self.step = entry["step"]
+                if self.rollback_step is not None:
+                    self.counts["rollbacks"] += 1
+                    self.rollback_step, self.min_version, self.state_sources = None, self.step, {b"": set()}
 
-    def add_audits(self, audits):
-        self.passed_updates.update((node_id, sequence) for node_id, sequence, *_ in audits[0])
-        for node_id, kind, *_ in audits[3]:
-            self.counts[f"honest penalties: {kind}"] += self.is_honest(node_id)
+    def list_open_audits(self):
+        updates = self.sampled_updates - self.passed_updates - self.mismatched_updates
+        return [update for update in updates if update[0] not in self.flagged_ids]
+
+    def add_audits(self, values):
+        audits = Audits(*values[: len(Audits._fields)])
+        self.passed_updates.update((node_id, sequence) for node_id, sequence, *_ in audits.passes)
+        self.sampled_updates.update((node_id, sequence) for node_id, sequence, *_ in audits.samples)
+        self.mismatched_updates.update((node_id, sequence) for node_id, sequence, *_ in audits.mismatches)
+        for node_id, kind, *_ in audits.penalties:
+            if self.is_honest(node_id):
+                self.counts[f"honest penalties: {kind}"] += 1
+                self.require(kind not in PROVEN_OFFENSES, f"rule 1: the honest node {node_id} has the penalty {kind}")
+
+    def check_states(self, record, subject):
+        tiles = [Tile(*values[: len(Tile._fields)]) for values in record.tiles]
+        contributor_ids = {node_id for node_id, _, updates, *_ in record.work if updates}
+        if self.rollback_step is not None:
+            is_copy = record.weights_root.hex() == self.roots[self.rollback_step, record.stage]
+            is_empty = not contributor_ids and not any(tile.state_root or tile.backup_root for tile in tiles)
+            self.require(is_copy and is_empty, f"promise 1: {subject} is no rollback to step {self.rollback_step}")
+        for tile in (tile for tile in tiles if tile.aggregator_id):
+            self.require(tile.parent_root in self.state_sources, f"rule 4: {subject} uses an uncommitted state")
+            node_ids = self.state_sources.get(tile.parent_root, set())
+            self.require(not node_ids & self.flagged_ids, f"promise 4: {subject} has the momentum of a flagged node")
+            self.state_sources[tile.state_root] = node_ids | contributor_ids | {tile.aggregator_id}
+            self.counts["optimizer state resets"] += tile.is_reset
 
     def check_record(self, record):
         subject, root = f"step {record.step} of stage {record.stage}", record.weights_root.hex()
@@ -109,6 +151,7 @@ class CrossCheck:
         node_ids = unpack_ids(record.dependencies) | {tile[0] for tile in record.tiles}
         self.require(not node_ids & self.flagged_ids, f"promise 4: {subject} names a flagged node")
         self.add_audits(record.audits)
+        self.check_states(record, subject)
         for node_id, _, updates, delivered_share, _ in record.work:
             for sequence, update_id, version, batch_ids, is_sampled in updates:
                 for batch_id in batch_ids:
@@ -137,6 +180,7 @@ class CrossCheck:
         else:
             self.require(not self.is_honest(node_id), f"promise 4: no worker recorded {subject}")
         self.require(self.step - min(versions) <= self.max_staleness, f"promise 2: {subject} has versions={versions}")
+        self.require(min(versions) >= self.min_version, f"promise 1: {subject} predates a rollback")
         self.require(not path_ids & self.flagged_ids, f"promise 4: {subject} passed through a flagged node")
 
     def check_steps(self):
@@ -152,6 +196,7 @@ class CrossCheck:
         command = [sys.executable, "-m", "swarmpipe", "ledger", "export", self.directory, "--hops"]
         rows = csv.DictReader(subprocess.run(command, capture_output=True, text=True, check=True).stdout.splitlines())
         unpaid = {key: hop for key, hop in self.hops.items() if hop.is_delivered}
+        self.counts["finished runs"] = int("RunFinished" in self.entry_types)
         self.counts["undelivered hops"] = len(self.hops) - len(unpaid)
         forged_updates = {(event["node_id"], event.get("sequence")) for event in self.events["cheated"]}
         forged_hops = {(event["node_id"], event.get("batch_id")) for event in self.events["cheated"]}
@@ -163,10 +208,13 @@ class CrossCheck:
                 self.violations.append(f"promise 4: the ledger row {key} is repeated or is not a saved hop")
                 continue
             update = hop.node_id, hop.sequence
-            is_unverified = hop.is_sampled and update not in self.passed_updates
+            is_sampled = hop.is_sampled or update in self.sampled_updates
+            is_unverified = (is_sampled and update not in self.passed_updates) or update in self.mismatched_updates
             self.require(row["state"] != "final" or not is_unverified, f"promise 4: {key} is final without its audit")
             is_voided = row["state"] != "pending" or hop.node_id not in self.flagged_ids
             self.require(is_voided, f"promise 4: {key} is pending after its node's flag")
+            is_settled = row["state"] != "pending" or "RunFinished" not in self.entry_types
+            self.require(is_settled, f"promise 4: {key} is pending after the end of the run")
             self.counts["ledger rows"] += 1
             if row["state"] == "void" and self.is_honest(hop.node_id):
                 self.counts[f"honest void hops: {self.machines[hop.node_id]['name']} {row['void_reason']}"] += 1

@@ -1,4 +1,5 @@
-"""Print a scenario with random machines, cheaters and overlapping faults. Its last 45 s have no fault.
+"""Print a scenario with random machines, cheaters and overlapping faults. Its last 45 s have no fault,
+unless the run reaches total_steps then.
 
 python benchmarks/random_scenario.py SEED > scenario.toml
 """
@@ -32,6 +33,12 @@ def sample_event(generator: random.Random, at_s: int) -> dict:
             ("pause", "coordinators", {"count": 1}),
             ("pause", "checkpoint_holders", {}),
             ("pause", "all", {}),
+            ("power_cut", "supervisors", {}),
+            ("pause", "supervisors", {"count": 1}),
+            ("partition", "supervisors", {"count": 1, "direction": direction}),
+            ("restart_empty", "supervisors", {"count": 1}),
+            ("power_cut", "referee", {"count": 1}),
+            ("partition", "referee", {"count": 1, "direction": direction}),
             ("partition", "leader", {"direction": direction}),
             ("partition", "hosts", {"fraction": 0.5, "coordinator_count": 1, "direction": direction}),
             ("partition", "checkpoint_holders", {"direction": direction}),
@@ -78,7 +85,12 @@ def generate_scenario(seed: int) -> str:
         "kept_activation_mib": generator.choice([0, 1, 32]),
         "entropy_coding": generator.random() < 0.8,
     }
+    if generator.random() < 0.7:  # the tile formats of 20b
+        run |= {"contribution_bits": 1, "whiten_contributions": True, "published_bits": 0.5}
+    if generator.random() < 0.6:
+        run["total_steps"] = generator.randint(20, 30)
     swarm = {"replicas_per_stage": 6, "coordinator_count": 3, "churn_per_hour": 4, "pin_cores": False}
+    swarm |= {"supervisor_count": generator.choice([1, 2]), "referee_count": generator.choice([1, 2, 3])}
     tables = [("# Generated.", {"seed": seed, "duration_s": DURATION_S}), ("[run]", run), ("[swarm]", swarm)]
     tables += [("[[profiles]]", sample_profile(generator, fraction)) for fraction in (0.5, 0.3, 0.2)]
     fault_times = sorted(generator.sample(range(6, LAST_FAULT_S), 8))
@@ -94,6 +106,15 @@ def generate_scenario(seed: int) -> str:
         "duration_s": generator.randint(1, 2 * MAX_FAULT_DURATION_S),
     }
     tables += [("[[events]]", outage)]
+    if generator.random() < 0.5:
+        rollback = {"at_s": generator.choice(fault_times), "action": "rollback", "step": 0}
+        tables += [("[[events]]", rollback)]
+    if "total_steps" in run:  # the run ends with open audits, and their supervisors fail during the settlement
+        last_step = run["total_steps"]
+        tables += [
+            ("[[events]]", {"at_step": last_step - 2, "action": "pause", "target": "referee", "duration_s": 12}),
+            ("[[events]]", {"at_step": last_step, "action": "power_cut", "target": "supervisors", "duration_s": 2}),
+        ]
     return "\n\n".join(format_table(header, values) for header, values in tables)
 
 

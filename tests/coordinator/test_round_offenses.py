@@ -78,13 +78,17 @@ def test_aggregator_whose_tiles_are_always_late_loses_its_duty(stage):
     assert stage.list_offenses() == {(CHEATER_ID, "missed_aggregate")}
 
 
-@pytest.mark.parametrize("kept_count", [1, 5, 7])
-def test_aggregator_that_drops_contributions_loses_its_duty(stage, kept_count):
+@pytest.mark.parametrize(
+    ("kept_count", "period", "step_count"),
+    [*((count, period, 4) for count in (1, 5) for period in (7, 8)), (7, 7, 4), (7, 8, 6)],
+)
+def test_aggregator_that_drops_contributions_loses_its_duty(stage, kept_count, period, step_count):
+    """With kept_count=7 and period=8 it omits one victim twice in a row, which the victim could also have caused."""
     member = stage.members[CHEATER_ID]
     member.select_contributors = lambda duty: sorted(
-        duty.contributors, key=lambda node_id: (node_id + stage.state.step) % 7 if node_id != CHEATER_ID else -1
+        duty.contributors, key=lambda node_id: (node_id + stage.state.step) % period if node_id != CHEATER_ID else -1
     )[:kept_count]
-    assert CHEATER_ID not in list_aggregator_ids(stage.save_steps(4)[-1])
+    assert CHEATER_ID not in list_aggregator_ids(stage.save_steps(step_count)[-1])
     assert stage.list_offenses() == {(CHEATER_ID, "missed_aggregate")}
 
 

@@ -39,6 +39,7 @@ def test_promises_and_rules_hold_and_training_recovers(pool, first_seed):
     )
     assert [outcome for outcome in outcomes if isinstance(outcome, str)] == []
     assert all(outcome.counts["checked"]["saved hops"] for outcome in outcomes)
+    assert len({outcome.log_digest for outcome in outcomes}) == SEEDS_PER_TEST
     assert any(outcome.counts["faults"] for outcome in outcomes)
     assert any(outcome.counts["mutations"] for outcome in outcomes)
 
@@ -82,8 +83,8 @@ PLANTED_BUGS = {
     "exclusion": (FORGER, "depends on the flagged nodes"),
     "flag_voids_credit": (FORGER, "promise 4"),
     "flags_are_committed": (FORGER | {"finishes_run": True}, "no progress"),
-    # Each seed has several late writes. A repeated lease raises KeyError when it closes, before the checker sees it.
-    "fencing": ({"duration_s": 40.0, "message_fault_rate": 0.1}, "promise [35]|which the log lacks|KeyError"),
+    # These options give a seed several late writes.
+    "fencing": ({"duration_s": 40.0, "message_fault_rate": 0.1}, "promise [35]|which the log lacks"),
 }
 
 

@@ -41,6 +41,10 @@ class Oracle:
             self.findings.add_violation(
                 Promise.PARTITIONS, f"coordinator {writer_index} appended {name} under leader {self.state.leader_index}"
             )
+        if self.state and isinstance(entry, entries.BatchesLeased):
+            # Closing a repeated lease raises KeyError, which would end the seed before the checker runs.
+            for batch_id in sorted(self.state.batches.stage_masks.keys() & entry.batch_ids)[:1]:
+                self.findings.add_violation(Promise.AT_MOST_ONCE, f"batch {batch_id} has two open leases")
         records = []
         if isinstance(entry, entries.StepSaved):
             self.save_times.append(world.scheduler.now)

@@ -11,6 +11,7 @@ was when they were written, some in earlier terms. [The manual](../README.md#doc
 - [emulation](emulation.md): giving a small model the costs of the 20B run
 - [roofline](roofline.md): where the CPU time goes, and the goodput of 0.2.0 against its limits
 - [scale](scale.md): from 240 to 4,000 workers
+- [ten-thousand-workers](ten-thousand-workers.md): the run with every fault, why it missed its goodput, and what more volunteers buy
 - [planning](planning.md): the model behind `plan`, and its errors
 
 ## The pipeline

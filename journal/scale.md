@@ -98,8 +98,8 @@ calculated from the first run's steps, and not built:
 - **More replicas do not lower the loss of `tiny`.** At about 240 s, 240 workers had 1.83 after 9M tokens, and 4,008 had
   2.05 after 136M, on schedules of 240 s and 360 s. `tiny` is limited by its number of steps, so these runs measure the
   system and say nothing about how a 20B model uses such batches.
-- **Each coordinator is one Python thread.** It peaked at 0.99 cores. 10,000 real workers would need several
-  supervisor processes on each machine.
+- **Each coordinator is one Python thread.** It peaked at 0.99 cores. [Supervisor hosts](supervisor-hosts.md) have since
+  carried [10,000 workers](ten-thousand-workers.md).
 - **Honest nodes became suspects** in eight stages at once in the calm run, and that step took 18.8 s. None was flagged,
   and the cause is not known.
 

@@ -110,7 +110,10 @@ class MutateMessages(Interceptor):
             loop.call_soon(link.close)
         invented_type = mutator.random.choice(self._list_message_types(contact))
         if mutator.sample_rule(f"{invented_type.__name__}:invent"):
-            self.send(contact, mutator.mutate_struct(mutator.create_value(msgspec.inspect.type_info(invented_type))))
+            with contextlib.suppress(ValueError, ZeroDivisionError):  # an invented RunConfig validates its fields
+                self.send(
+                    contact, mutator.mutate_struct(mutator.create_value(msgspec.inspect.type_info(invented_type)))
+                )
         return None if mutator.sample_rule(f"{name}:drop") else mutated
 
     def _list_message_types(self, receiver: Contact) -> list[type]:

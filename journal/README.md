@@ -29,6 +29,7 @@ was when they were written, some in earlier terms. [The manual](../README.md#doc
 - [deep-pipelines](deep-pipelines.md): the oscillating loss of 24 stages
 - [learning-rates](learning-rates.md): one rule for the rates, from width, tiles and run length
 - [short-step-tuning](short-step-tuning.md): retuning for short steps and discarded state
+- [delay-and-compression](delay-and-compression.md): attempts to close the gap to synchronous Muon, and a long run against 0.2.0
 - [token-efficiency](token-efficiency.md): the gap to synchronous AdamW
 - [optimizer-state](optimizer-state.md): who keeps the momentum, and what discarding it costs
 

@@ -83,4 +83,16 @@ rates. `tiny` in 4 stages gives 1.576 and 1.580, against 1.582 and 1.597.
 The interpolation first began at 4 blocks. `small` in 6 stages of 6, over 190 steps, then gave 1.125 and 1.110, against 1.107 and 1.093 with
 0.2.0's settings. I blamed the initial scales, and moved the start to 6 blocks. **That is not confirmed:** the one finished run of the new
 setting gave 1.125 at the first seed, with row prediction and without a control, and its neighbours gave 1.084 and 1.096 at the second. So
-`reference.toml` may be up to 0.02 worse than with 0.2.0's settings. Depths between 6 and 24 blocks are untested.
+`reference.toml` may be up to 0.02 worse than with 0.2.0's settings. With the defaults of
+[delay-and-compression.md](delay-and-compression.md), that shape is 0.036 better than with them (one seed).
+
+## Middle depths and a large vocabulary
+
+Width 64, text, 100 steps, one seed. Wider models were not run with either.
+
+| Shape | Change from the rule | Loss |
+|---|---|---|
+| 14 blocks | Outer rates 0.7 / 1 / 1.4 times | 3.722 / **3.681** / 3.692 |
+| 2 blocks, 49,152 tokens | Embedding ratio 8 / 32 / 96; the rule has 24 | 5.054 / **5.012** / 5.072 |
+| The same, ratio 8 | Twice the head's rate; 8 times its local rate | 5.067; 5.051 |
+| The same, ratio 32 | 0.55 times the head's rate | 5.102 |

@@ -80,9 +80,18 @@ On those tables I chose 4.5 + 3.5 with a gain of 2. **That was wrong.** With 600
 
 The same noise costs four times as much there, and the best gain is lower. Half a bit of activations changes nothing at
 a gain of 1, which points to the gradients: these steps are small, so added variance counts in full. That is a reading,
-since no run separated the two directions. Neither 0.2.0's bits nor the final defaults were run at this length.
+since no run separated the two directions.
 
-**Choice.** 5 + 4 with a gain of 1 at 24 stages, which halves that noise, and about the same total noise at other depths:
+With 1,000 such steps and the optimizer of [short-step-tuning.md](short-step-tuning.md), 0.2.0's 6.5 + 5 bits reach 2.766 and 2.770:
+
+| Bits, with a gain of 1 | 5 + 4 | 6 + 4 | 5 + 4.5 |
+|---|---|---|---|
+| Cost | +0.014, +0.016 | +0.011 | +0.012 |
+
+More bits in one direction alone did little, so that reading was wrong. A run of 500 steps or more, or a large one without an end,
+now gets half a bit more in both. That halves the noise, and so projects to 0.008; it was not run.
+
+**Choice** for short runs. 5 + 4 with a gain of 1 at 24 stages, which halves that noise, and about the same total noise at other depths:
 4 + 3 at 8 stages (`tiny`: +0.007, -0.002) and 3.5 + 2.5 at 4 (`small`: 1.260, against 1.262 with 0.2.0's bits). `20b`
 gets 5.5 + 4.5, because its run is long and CPUs are not upload-bound. **The goal of 3 bits within 0.01 nats was missed.**
 It holds only for `small` on bytes. With prediction, 5 + 4 sends 3.7 to 4.15 bits on `tiny`, 30% less than 0.2.0.

@@ -127,3 +127,59 @@ step 0, in two runs of 180 s; the second had 4 cores. Honest nodes range from 0.
 | `duplicate_claim` | its duplicates are refused (second run only) | 1.00 |
 
 The last three do all their training work, and earn what honest nodes do.
+
+## Known cheats in 0.3.0
+
+A strategy is a scenario's `[[cheaters]]` entry; `tests/verification/test_swarm.py` runs them on a swarm, except
+`frame_neighbour`. Other tests are in `tests/verification/test_verifier.py` unless a path is given.
+
+| # | Cheat | Defence | Strategy or test |
+|---|---|---|---|
+| 1 | Zero, noise, scaled or negated activations | Screen; audit | `zero_activation`, `noise_activation`, `scaled_activation` |
+| 2 | Identity stage | The screen compares the stage's change | `skip_layers` |
+| 3 | Cached activation | Receipts name the batch and input | `cached_output` |
+| 4 | Surrogate model or low precision | Exact replay | `stale_weights` is a close surrogate |
+| 5 | Mimic running statistics | No check relies on them | `cached_output` has perfect statistics |
+| 6 | Corrupt one token | Error bound for each row | `corrupt_token` |
+| 7 | Bias under the tolerance | Exact replay; the third small mismatch flags | `under_tolerance` |
+| 8 | NaN, wrong shape or size | Decoders reject them | `tests/compression` |
+| 9 | First stage swaps tokens | The lease's tag covers them, so no grant is issued, and a hop needs a grant for its tokens | `test_forged_hop_record_is_convicted` |
+| 10 | Forged loss or labels | Audit | `false_loss`, `label_flip` |
+| 11 | Zero, random or negated gradient | Screen; receivers normalize gradients | `flip_gradient`, `skip_layers` on the last stage |
+| 12 | Skipped weight gradient | Screen; audit of the tiles | `zero_update` |
+| 13 | Stale weights labelled fresh | Replay against the named step | `stale_weights`, `test_forged_header_is_convicted` |
+| 14 | Huge update | Aggregators clip contributions | `tests/optimization/test_outer.py` |
+| 15 | Empty or tiny update | Updates have unit RMS | `zero_update` |
+| 16 | Copied update | Audit | `copy_update` |
+| 17 | Coordinated small bias or backdoor | Exact replay | `random_update` |
+| 18 | Honest hops, poisoned sum | The whole update is the unit of an audit | `random_update`, `bad_contribution` |
+| 19 | Aggregator alters or doubles an input | Tile audit. An omission shows in `contributor_ids` and is not provable | `bad_aggregate`, `test_tile_audit_blames_…` |
+| 20 | Aggregator sends different results | Replicas accept only the digest in the round's result | `tests/worker/test_averaging.py` |
+| 21 | Aggregator includes flagged work | Inputs must match the admission plan | `test_tile_audit_blames_…` |
+| 22 | Acknowledge storage, then discard | Challenge; the node is no holder | `false_storage` |
+| 23 | Three identities, one disk | Holders need three observed networks and three accounts | `tests/coordinator/test_round_offenses.py` |
+| 24 | Poisoned weights for joiners | Chunks are checked against the log | `corrupt_snapshot` |
+| 25 | Auditor approves without computing | Witness and recheck | `lazy_auditor` |
+| 26 | Auditor or neighbour frames a node | Only the referee flags | `false_accusation`, `frame_neighbour` |
+| 27 | Auditor clears a partner | Random auditor, recheck, later samples | `collude_adjacent` |
+| 28 | Predict audits, or vanish when sampled | Secret sample, kept in the log; the escrow is forfeited | `vanish_when_audited`, `abandon_audit`, `test_scheduler.py` |
+| 29 | Attract traffic and drop it | Routers avoid it; no update, no pay | `black_hole` |
+| 30 | Choose accomplices or easy batches | A fixed price for each hop of a stage and a quota for each node; each hop is replayed alone | `tests/coordinator/test_supervisor.py` |
+| 31 | Resubmit work | Admission refuses a used batch | `duplicate_claim` |
+| 32 | Inflate speed or counts | Each credited hop needs a grant | `test_forged_header_is_convicted` |
+| 33 | Behave, then cheat rarely | Audit floor and escrow | `detection.py --kind intermittent` |
+| 34 | Rejoin under a new key | An empty escrow is audited in full; the account keeps its penalties | `test_scheduler.py`, `test_sampling.py` |
+| 35 | Flood one stage | The leader assigns stages; invites cap accounts | `tests/coordinator/test_placement.py` |
+| 36 | The next stage repairs its partner's output | Each hop is replayed alone | `collude_adjacent` |
+| 37 | Partners rewrite their boundary | Roots are submitted before the sample | `test_data_that_is_not_served_never_convicts` |
+| 38 | Receiver lies about its input | The sender signed it | `test_forged_hop_record_is_convicted` |
+| 39 | Memorize held-out data, or rig rankings | Scores never set pay; the report split never leaves the lab | none needed |
+| | Corrupt only what screens do not replay | Path scores; audit | `noise_after_prefix` |
+| | Cheat only outside probes | Audits and screens ignore probes | `label_flip` |
+| | Never submit, so that nothing is sampled | Receipt audit | `never_lodge` |
+| | Stay away until the referee prunes the step | Open audits pin their steps; deadlines survive a failover; unverified credit is void | `tests/promises/test_referee_restart.py`, `test_scheduler.py` |
+| | Submit a forged update under a sequence that passed | The supervisor refuses it | `test_scheduler.py` |
+| | Time flags to stop saves | The leader paces flags; holds are bounded | `test_scheduler.py` |
+| | Claim to be new, or reconnect, to avoid screens | Only a supervisor's clearance exempts a resubmitted update | `false_heartbeat` |
+| | Forge a few large updates | The rate follows each update's price | `padded_update`, `test_sampling.py` |
+| | Withhold the evidence of a forged tile | The round is redone, and the node stops aggregating | `withhold_evidence` |

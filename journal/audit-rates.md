@@ -75,3 +75,17 @@ Measured with `cost.py` on two cores, one run each, as shares of compute:
 Steady audits cost what they did, and the start costs more: that is the price of closing the new key's profit. The total misses 3%
 in both versions, because a screen costs the same however few hops a starved worker computes; its share rose in proportion to the
 lower goodput. I did not find out why goodput was lower. The runs were not alternated, on a shared machine.
+
+## The cost with a screen at every cutoff
+
+`python benchmarks/verification/cost.py OUTPUT_DIRECTORY --model MODEL`: 12 honest workers in 4 stages, 40 Mbps, on two cores, one run each. Compute includes the
+referee. Upload includes the referee's download of each step, whose share falls with more replicas.
+
+| Model | Period | Audits | Screens | Referee | All compute | Upload |
+|---|---|---|---|---|---|---|
+| `small` | new keys, 0-20 s | 17.3% | 0.7% | 4.0% | 22.1% | 41.8% |
+| | steady, 50-150 s | 1.8% | 2.3% | 0.4% | 4.6% | 15.5% |
+| `tiny` | new keys, 0-20 s | 11.3% | 1.5% | 3.7% | 16.4% | 26.9% |
+| | steady, 50-150 s | 1.4% | 3.0% | 0.6% | 5.0% | 10.4% |
+
+These runs screened every replica at every cutoff, which is a fixed cost a step. A screen takes about 0.5 s.

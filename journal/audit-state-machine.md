@@ -62,3 +62,81 @@ A peer's report needs a majority of the accounts that could observe the offense,
 
 An honest aggregator that crashes with a tile check open loses that duty for 256 steps (7% of the simulator's fault seeds).
 Excusing a new incarnation would be a node's own statement again, and the duty is unpaid, so it stays.
+
+## The policy of 0.3.0
+
+### What is checked
+
+| Check | When | What it compares |
+|---|---|---|
+| Screen at a cutoff | each replica, each step; with short passes, an established one after 16,384 tokens or 3 steps | 32 tokens of its latest forward pass and of one hop of its latest update, and one update tile |
+| Random screen | every `screen_interval_hops` hops on average | 32 tokens of one submitted hop, both directions |
+| Update audit | [at least `audit_rate`](../docs/design/verification.md) of the updates | the links between receipts, versions and dependencies; every backward pass; the forward passes of one secret offset; a secret quarter of the tiles (at most 16, from two secret matrices on a [large stage](../docs/design/large-stages.md)); one tile of an offset, or of each that the update lists |
+| Tile check | `audit_rate` of the published tiles, up to 25% of a newcomer's, and any that points away from most contributions | the aggregate, the optimizer state, and a quarter of the contributions against their updates |
+| Check of unsubmitted work | sampled from neighbours' records and audited offsets | one pass that its signer put in no update, or one update that it never submitted |
+| Recheck | 5% of an auditor's audits, and more while its escrow is small | the auditor's witness: quantization residuals that only computing reveals |
+| Storage challenge | each step | a Merkle proof of a random leaf |
+
+Auditors are replicas of the same stage on another host and account; without one, the referee audits. A supervisor starts
+at most 4 random screens and 24 screens at cutoffs a second, which matters only where a hop takes milliseconds.
+Rechecks wait at the supervisor, with their evidence, until the referee has capacity: at most 256 a stage, or 2 for a large
+stage. If one cannot wait, or its holder leaves, a later audit of the same auditor is rechecked instead.
+
+`swarmpipe admin evidence RUN NODE` downloads the file behind a flag and replays it. The file holds the signed statements,
+the tensors and the stage's weights.
+
+### Audit rates
+
+An update worth `c` credits, of a node with `s` credits in escrow, is audited at the highest of these rates:
+
+| Rate | When |
+|---|---|
+| `audit_rate` | Always. 0 turns audits off |
+| `2c / (s + c)`, up to `probation_audit_rate` | A new key's first two updates, about nine of its first hundred, and any unusually large update |
+| 25% | For some steps after a small mismatch or withheld evidence |
+| 50% | While the referee's [scores](../docs/design/verification.md) name the node |
+| 100% | The next update after repeated unusual screens |
+
+A failed or abandoned audit costs `s + c`, so each forged update changes its node's expected credit by at most
+`c - 2c = -c`. That holds for any order and size of updates, for a new key, and just before leaving or the run's end.
+It assumes that an audit finds the forgery; the factor of 2 leaves room for half of them to miss it.
+
+### Results
+
+`coordinator/audit/transitions.py` is the complete table.
+
+| Result | Consequence |
+|---|---|
+| A screen raises an alarm | The referee replays exactly. The save waits up to `max(4 s, one step)`, at most three times a step and for two steps. After that, or if no referee is up, the node is a suspect |
+| A screen is not answered | That update is replayed exactly |
+| A peer's replay fails | The node is a suspect: it is unwired and its updates are left out until the referee decides |
+| The referee is late with a dispute | Another peer replays it. If that passes, the node works again |
+| The referee confirms | A flag: pending credit is void, and all unsaved work that depends on the node is dropped |
+| It finds a small mismatch | That update earns nothing and enters no later step, and the rate rises. The third such offense flags |
+| It refutes | The reporter is not paid. After one false audit or four false alarms, plus an allowance, it stops auditing |
+| The node does not answer the referee | It is unwired and its credit is frozen, and void after `audit_deadline_s` |
+| It replies without the data of an audit | Pending credit is void, and it loses its wiring for some steps. Its next updates, and those of its account's new keys, enter no step until an audit passes |
+| It replies without the data of another check | It stops aggregating and auditing for 8 steps. Its own published tile costs 10, and each repetition four times as many |
+| The referee is busy, behind or down | The audit waits, and its deadline stands still |
+| The referee missed a step | It downloads the step from the audited node. If that fails five times, the credit is [unverified](../docs/reference/ledger.md) |
+
+Samples, deadlines and penalties are in the log, without waiting for a step. A penalty doubles when its offense is repeated, halves for each 256 steps
+without one, passes to the account's new keys, and for a repeated serious offense covers the whole account.
+
+### Evidence
+
+A worker keeps an update's evidence until the supervisor clears it or its audit is closed, and with it the steps that the
+audit needs. It syncs a sampled update to disk at once, and any other that has had no answer for 5 s. A large stage
+writes nothing else. A small stage also passes each update through the page cache, so that it survives a crash of the
+process; those files are deleted before they reach the disk. A worker submits nothing without the space to keep it.
+
+### Scores
+
+After each step the referee scores the nodes. While a score raises an alarm, half of the node's updates are audited. Scores
+never affect pay, and `probe_rate = 0` turns them off.
+
+- **Paths.** A node raises an alarm if its paths rank high in loss, or have too many outliers, by 4 standard errors. Its
+  paths are then left out for the other nodes. Besides the training losses, `probe_rate` of the leases carry tokens of the
+  `scoring` split; a probe's effect is its loss minus the saved model's on the same tokens.
+- **Updates.** Honest gradients of one stage share the covariance of their inputs. A node raises an alarm if two of its last
+  12 sampled tiles lack it, as random, zero and copied updates do.

@@ -38,3 +38,22 @@ missing.
 Commit b451508, run just before it on the same cores, had 5% less goodput and was below 1.414 at its evaluation at
 133 s: 1.1x sooner. With a 100 s schedule, later and on a quieter host, it had 1.35x the goodput and was below it at
 90 s. The baseline was not run with that schedule.
+
+## Figures of 0.2.0
+
+**These were measured with 0.2.0 or a commit before it, and not again since.** Each link has the method and every run.
+
+| Benchmark | Result | Command |
+|---|---|---|
+| [4,000 `tiny` workers](scale.md#results-of-020) in 24 stages on 238 CPU-starved machines, with churn, a leader restart and a partition | No violation; 120 of 120 cheaters flagged, and no honest node; at most 16.2 s between saves. A coordinator's one thread peaks at 0.99 cores, which bounds the swarm's size | `scenarios/full_scale.toml`, `benchmarks/scale_summary.py` |
+| The same without faults | 91% of the goodput for each worker that 240 workers have | `scenarios/scale/` |
+| [Churn and cheaters](cheap-faults.md#the-reference-scenario-in-020), 72 `small` workers in 6 stages | 0.98 to 1.05 times the calm twin's time to loss, with 11 to 15% less goodput | `benchmarks/reference.py` |
+| [Goodput over the roofline](roofline.md#results-of-020) | 56-90% with a core for each worker; 39-86% on shared cores | `benchmarks/swarm_rate.py` |
+| [Recovery](failure-detection.md#results-of-020) | Traffic leaves a failed worker within 1.9 s (p99). The next save comes 3.8 to 5.3 s after a leader fails, and 4.9 to 5.4 s after the restart from a power cut | `benchmarks/faults.py` |
+| [Averaging a `20b` stage](real-size-averaging.md#method-and-results-of-020), 150 replicas at 40 Mbps, without weights or passes | 71 s for the last replica; the uplinks allow 66 s. With today's bits, [7 replicas on kernel-shaped links](real-size-averaging.md#kernel-shaped-links-repeated) with busy cores and hops take 46 s | `python -m benchmarks.averaging` |
+| [Token efficiency](token-efficiency.md#results-of-020), `small` in 4 stages | AdamW has 1.949 after 50M tokens. With the defaults, 4 replicas have 2.056 after 46M, and 32 have 2.239 after 60M | `benchmarks/convergence` |
+| [Detection](audit-policy.md#results-of-020), 52 `tiny` workers | Every cheater was flagged: constant gross ones within 1 saved step, intermittent ones within 4, and subtle ones within 41 | `benchmarks/verification/detection.py` |
+| [Defences](audit-policy.md#results-of-020) against 5% and 20% cheaters | Final loss 2.070 and 2.097; 2.146 and 2.269 with defences off; 2.050 without cheaters | `benchmarks/defences.py` |
+| [Pay for a CPU second](audit-policy.md#results-of-020) | 0 for each strategy that falsifies work; none earns more than honest nodes | `benchmarks/verification/pay.py` |
+| [Transport](transport.md#results-of-020) | A handshake costs the server 1.2-1.5 ms of CPU, and a call with 64 KB 114-129 µs | `benchmarks/transport_cost.py` |
+| [Link shaper](link-shaper.md#results-of-020) | Rates within 2.2% of the setting, and round trips within 10% | `benchmarks/shaper_accuracy.py` |

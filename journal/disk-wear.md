@@ -67,3 +67,34 @@ None of these was built. Effects are computed from the benchmark's sizes.
 - The benchmark's checked tiles were every 50th, which included all of its own, so it kept five steps of aggregator inputs.
 - One run peaked at 10.6 GB only because it measured just after an update, when the sums are unmapped.
 - In a real swarm of newcomers most tiles have an open check, and those parts of saved updates grew to gigabytes outside the budget. They now count.
+
+## The resulting layout
+
+### One replica
+
+A stage above 2^26 parameters is **large**. It keeps only its local weights and its gradient accumulator in memory.
+
+| Data | Where a large stage keeps it |
+|---|---|
+| Saved step | The memory-mapped snapshot. Each read applies the later updates to one tile, and gives the same bits |
+| Accumulator | In bfloat16, if the arithmetic is `int8` |
+| Unsaved updates, offsets, an aggregator's inputs, an audit's downloads | On the heap, up to 70% of the machine's memory for the process; the excess in unlinked files, offsets first |
+| Saved updates | Only the tiles with open checks. The next update lists each new offset and answers for its sum, so no hop needs the terms |
+| Evidence of a sampled update | On disk, with only the tiles that the supervisor names |
+| Activations and gradients | On the heap |
+| An audit | It borrows the trainer's executor, and accumulates the gradients of at most three matrices |
+
+With 16 GB or less, the snapshot does not stay in the page cache, so the stage needs an SSD.
+
+### Disk wear
+
+| Source | GB a day at a step every 200 s |
+|---|---|
+| Offsets (5 a step, 104 MB each), unless they fit in memory | 225 |
+| Snapshots, every 32 steps | 45 |
+| Published updates and optimizer states | 30 |
+| Audits at the 2% floor | 13 to 33 |
+
+**A middle stage on a 16 GiB machine therefore writes up to 335 GB a day,** which uses up an SSD rated for 600 TB in five years.
+`--max-memory-gb` replaces the 70% with at most 85%; with 14.2 it writes 90 GB, as larger machines do. Writes fall in proportion as `step_interval_s` grows.
+[`swarmpipe plan`](../docs/reference/configuration.md) gives the size of the state directory.

@@ -80,3 +80,30 @@ The float64 `einsum` had also been slow. Measured, one core, milliseconds for a 
 |---|---|---|
 | 8 | 42; 42 | 32; 35 |
 | 167 | 203; 199 | 102; 103 |
+
+## Tolerances for inexact work
+
+Every CPU computes the same bits, so an audit compares hashes. A difference below a fifth of the tolerances below is a
+**small mismatch**, which a memory fault could cause. The tolerances themselves apply only to the work of
+`inexact_accounts`, such as GPUs. An error is relative, and excludes the quantization cell that the sender named. The referee
+adds three times the error of its own bf16 replay, and flags nothing if that error is above 0.4 of the tolerance, so a
+neighbour cannot frame a node with an ill-conditioned input.
+
+With the inexact kernels of 0.2.0, `calibrate.py` audited every update of 24 workers with five kinds of kernels (bf16 and fp32; AVX-512, AVX2 and torch), with
+pauses, crashes, throttled links, a leader restart and cheating neighbours. In three runs (`tiny` for 300 s and 420 s,
+`small` for 120 s), 137,897 honest hops were audited and no honest node was flagged.
+
+| Error | Largest honest value | Tolerance |
+|---|---|---|
+| Activation; its worst row | 0.0024; 0.015 | 0.008; 0.03 |
+| Gradient; its worst row | 0.017; 0.085 | 0.03; 0.15 |
+| Loss | 0.0007 | 0.004 |
+| Update tile | 0.12 | 0.25 |
+| Aggregate | 0 | 0.25 |
+| Witness | 0.17 | 0.6 |
+
+The cell hides part of an error. At the default bits, independent noise passes up to 2-4% of an activation and 7-11% of a
+gradient; raise `activation_bits` and `gradient_bits` to tighten this for inexact work. A screen ignores a change that is
+smaller than the quantization noise, and leaves it to audits.
+
+In these runs 13 of 7,569 completed screens raised a false alarm.

@@ -148,3 +148,20 @@ CPU; their steps take 2 to 4 s. Each row is one run unless it says otherwise. No
   waited 0.8 s a second for a core. The growth of etcd and of the referee slowed, but had not ended; the log reaches the
   2,000 entries at which it is first compacted only after 22 minutes. The referee has since stopped keeping old path losses:
   in a 10-minute run of nine workers, it held 72.5 MiB at 200 s and 72.9 MiB at 550 s.
+
+## The timeouts of 0.3.0
+
+T is `heartbeat_timeout_s`: 4 s, and 15 s for `20b`. Workers send a heartbeat every T / 4, or more often where steps are short.
+
+| Signal | Observer | After | Effect |
+|---|---|---|---|
+| An acknowledgement is overdue | The sender | 0.5 s + 2.5 x its usual delay | No new microbatch goes to that successor |
+| A send times out | The sender | 3 s, or 5 x its usual delay | The microbatch goes to another successor |
+| The connection closes | The supervisor | at once | The session ends; the worker is unwired and leaves the round |
+| No heartbeat | The supervisor | T / 2 | The worker is unwired and joins no new round |
+| No heartbeat | The supervisor | T | The session ends |
+| No reply to a heartbeat | The worker | 0.625 T | It looks for its supervisor, and keeps training on its old wiring |
+| It was suspended | The worker | T | It refuses queued microbatches and waits for new wiring |
+| No announcement, and no stage status | Other coordinators | 0.625 T, at least 2.5 s | The first live one leads; the stages of the silent one move |
+| Its stages have no member, although workers are online | The leader | 3 T, at least 30 s | They move, and it gets none for 10 minutes, doubling |
+| It cannot read or archive the log | The coordinator | 6 s | It ends its sessions and stops announcing itself |

@@ -46,3 +46,41 @@ corpus sooner, but nothing measured what the model forgets, so the default rate 
 The testbed used to evaluate the last step on 256 sequences, and the referee step 0 on 47. The unchanged model scores
 2.537 on the former and 2.626 on the latter, so a run without any progress would have reported a gain of 0.09. Both now
 use the same sequences.
+
+## SmolLM2 on Python's documentation
+
+This continues SmolLM2-135M-Instruct on the sources of Python's documentation, 2.6M tokens from Debian 12's
+`python3.11-doc`. The dataset must have the model's tokenizer.
+
+```sh
+MODEL=HuggingFaceTB/SmolLM2-135M-Instruct
+swarmpipe data prepare /usr/share/doc/python3.11/html/_sources --format files --tokenizer $MODEL \
+    --heldout-fraction 0.04 --output-directory runs/python-docs
+swarmpipe local --scenario scenarios/examples/smollm2.toml --output-directory runs/smollm2
+swarmpipe export runs/smollm2 --output-directory runs/smollm2/model
+```
+
+The scenario has 9 workers in 2 stages, 40 Mbps uplinks, 50-200 ms round trips, 150% churn an hour, and one worker that
+sends noise from 120 s on. It takes 12 minutes, 8 cores and about 20 GB of disk. **Measured** in one run on an AMD EPYC
+virtual machine, at commit 590caeb with today's `step_interval_s`, before the current optimizer and codec defaults:
+
+| | Held-out loss on 47 sequences |
+|---|---|
+| `transformers`, from `python -m benchmarks.transformers_loss $MODEL runs/python-docs --sequence-count 47` | 2.626228 |
+| Step 0 | 2.626228 |
+| Step 3, after 140 s | 2.538 |
+| Step 7, after 326 s | 2.423 |
+| Step 12, after 542 s and 329,000 tokens | 2.352 |
+
+One worker crashed, one left and two joined. The cheater was flagged 72 s after its first false activation and earned
+nothing. No honest worker was flagged, and all five promises held. 12% of honest hops were unpaid. Goodput was
+610 tokens/s, about half of `plan`'s, with the workers waiting for cores.
+
+With `initial_weights`, the defaults are:
+
+| Key | Default | For SmolLM2 |
+|---|---|---|
+| `learning_rate` | 0.001 of the RMS of a block's weights | 0.00019 |
+| `local_learning_rate` | 0.03 of that | 5.7e-6 |
+| `weight_decay`, `arithmetic`, `activation_bits` | 0, `bf16`, 8 | |
+| `step_interval_s` | A second for each 2M parameters of a stage, and at least the preset's | 41 |

@@ -116,3 +116,32 @@ Rounding the traces came later and was not run again; it adds an error of about 
 With kept activations on a CPU with bf16, int8 is about 1.2 times as fast as 0.2.0 on `small` and 1.7 times on `medium`.
 It is slower than bf16 on `tiny`, which therefore keeps bf16. Exact bf16 was 5 to 20% slower than 0.2.0's on these three
 presets in most of five noisy pairs; a later profile of `tiny` showed the opposite.
+
+## Rates against the peaks
+
+```sh
+python benchmarks/stage_rate.py --model 20b --kernels avx2 avx_vnni avx512_bf16 --chunk-count 4 --repeats 1
+cc -O2 benchmarks/instruction_peaks.c -o peaks && ./peaks
+```
+
+A `20b` middle stage without QK-norm, recomputation included, on one core. Measured on a shared AMD EPYC (Zen 5) virtual
+machine with restricted instruction sets, with 0.2.0 running beside it; the median and range of three runs.
+
+| Instruction set | 0.2.0, tokens/s | int8, tokens/s | Ratio | GOP/s | Peak of the instruction | Share |
+|---|---|---|---|---|---|---|
+| AVX2 | 10.9 (10.4-11.5) | 28.4 (24.9-32.7) | 2.6 | 190 | 322 | 59% |
+| AVX-VNNI | as AVX2 | 41.8 (35.2-47.4) | 3.8 | 280 | 358 | 78% |
+| AVX-512 with bf16 | 36.9 (35.5-45.0) | 75.9 (74.1-82.2) | 2.1 | 508 | 728 | 70% |
+
+The AVX2 kernel needs four vector units for its peak, and most Intel desktops have three, so expect less there.
+With `--thread-count`, on AVX-512, as medians of two to ten runs:
+
+| Shape | 1 thread, tokens/s | 4 threads | 8 threads |
+|---|---|---|---|
+| One `20b` block | 148 | 3.7x (AVX2: 3.3x) | 6.6x (AVX2: 5.9x) |
+| The multiply instruction alone | | 3.6x | 7.1x |
+| One block of width 4,096 with 8 key heads | 289 | 3.7x | 6.1x |
+| `medium` | 4,230 | 3.5x | |
+
+In an emulated swarm of 24 `small` stages, after 7M tokens, int8 ends 0.0013 and 0.0015 nats behind bf16 (two seeds):
+`python -m benchmarks.convergence.run benchmarks/convergence/int8_plan.jsonl DATA`. No wider model was compared.

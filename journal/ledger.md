@@ -93,3 +93,37 @@ and those whose holding period ends, instead of every node with pending credit.
 
 A query to a live coordinator would avoid copying the log to the admin directory. It was not built, because a restore relies on that
 copy to know every period that was exported. The first command after a long gap is slow there; a coordinator's own directory is not.
+
+## Command times
+
+`python -m benchmarks.commands`: the median of
+three, on synthetic runs. `status` goes over TLS on loopback, and the ledger commands read from disk.
+
+| Command | 6 workers, 50 steps | 4,008 workers, 100 days |
+|---|---|---|
+| `--help` | 0.16 s | |
+| `plan` (`tiny`, `20b`) | 0.46 s | 0.84 s |
+| `status` | 0.49 s | 0.54 s |
+| `ledger export` | 0.44 s | 0.87 s |
+| `ledger export --accounts` for a period | 0.41 s | 0.89 s |
+| `ledger explain` | 0.44 s | 0.77 s |
+| `ledger unverified` | 0.43 s | 0.63 s |
+| `ledger export --hops` | 0.47 s | replays the whole log |
+
+The large run has 40,080 identities and 43,243 steps, of which 43,200 repeat one step's entry in the ledger's index.
+`status` spends most of its time on imports. It takes 2.5 times as long without bytecode, as after
+`pip install --no-compile` with `PYTHONDONTWRITEBYTECODE` set.
+
+Each `volunteer` command takes under 0.9 s on a run of 4,000 nodes, and `doctor` 1 to 6 s
+(`python -m benchmarks.volunteer_commands`, AMD Zen 5 virtual machine).
+
+`swarmpipe data prepare INPUT --output-directory DIR [--tokenizer FILE]`, on Python source as JSON Lines with the output in memory,
+as the median of three runs:
+
+| Input | Tokenizer | Seconds on 1 core | On 3 cores |
+|---|---|---|---|
+| 33 MB | byte-level BPE, 32,000 tokens | 24.1 | 10.3 |
+| 982 MB | bytes | 9.0 | 6.1 |
+
+One process reads, decompresses and writes, at 210 MB/s for uncompressed input. That projects to about 150 cores with a
+tokenizer; xz and bzip2 lower the limit.

@@ -71,3 +71,10 @@ setting: 100 ms round trip, and the rate less packet headers.
 | `CONTROL` round trip on a full uplink | +4.2% | +7.4% | +9.7% |
 | Dial and first call | +2.8% | +5.3% | +9.0% |
 | First call after a partition of 1-20 s, median and maximum | 1.2 s, 3.3 s | 1.2 s, 3.3 s | 1.0 s, 3.4 s |
+
+## What it models
+
+The testbed's `ShapedLink` works below TLS. It models upload and download rates with 52 header bytes a packet, the delay
+of each pair, the two round trips of a dial, and silent partitions with TCP's retransmission backoff. It sends no time
+stamps, so it works between machines. It does not model loss, jitter, slow start or a relay's extra hop. In a one-way
+partition the other direction keeps flowing, whereas TCP would stall after one window.

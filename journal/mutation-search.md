@@ -114,3 +114,81 @@ save the most time.
 | Faults, without a cheater | `no_state_backup` 8, `holders_on_one_host` 19, `power_cut_voids_credit` 37 |
 | A mutating cheater's seed | `false_heartbeat`, `escrow_counts_updates`, `forged_momentum`, `flagged_work_in_momentum`, `record_majority`, `at_most_once`, `exclusion` and `flag_voids_credit` 1 each; `unknown_path_node` and `receiver_accepts_invalid_gradient` 2; `flags_are_committed` 14; `withhold_tiles` 48; `staleness` and `fencing` 54; `unjudged_audit_is_paid` 149 |
 | The script for that attack | `withhold_evidence` 15, `padded_update` 44, `partial_weight_gradient` 70, `storage_proof` 88 |
+
+## Seeds and oracles of 0.3.0
+
+### What is replaced
+
+| Part | In the simulation |
+|---|---|
+| Clock | Virtual. Each process has its own origin. The coordinators' 20 ms tick is 100 ms in seeds |
+| Threads | The compute thread is a greenlet whose jobs take a random time, or that of the `[emulation]` table. Other threads' functions run after a delay |
+| Network | A model of the transport: ordered connections, five uplink priorities, delay spikes, resets and partitions. No TLS, NAT, relays or download limits |
+| Log | A model of etcd: compare-and-swap for a connected majority, lost replies, writes after their timeout, and compaction |
+| Disk | Real files without fsync. A power cut truncates those that were not synced |
+| Signatures | A keyed hash |
+| Model | In seeds, width 32 with one or two chunks of 32 tokens |
+
+### A seed
+
+A swarm of 6 to 21 workers in 2 to 4 stages runs for 14 or 26 s with sampled settings. Then the faults stop, and the cheaters continue.
+
+| Share of seeds | Cheaters | Faults |
+|---|---|---|
+| 25% | None | Always |
+| 15% | One scripted [strategy](../docs/reference/testbed.md) | In 30% |
+| 60% | One or two of `mutate_messages` or `mutate_and_forge`, which share their keys | In 30% |
+
+**Faults** are crashes, power cuts, empty and full disks, freezes, clock skew, one-way and two-way partitions, volunteers'
+stops and pauses, and the operator's rollbacks, pauses and changed settings. Each waits for one of 29 protocol phases.
+
+**Mutation** (`testbed/cheaters/mutation.py`) takes its fields from the message types, so it covers a new message without
+an edit. The seed selects a few fields and one operator for each: a bound, a neighbouring value, another node's id, or
+the value that another message had. It applies at three levels:
+
+| Level | Effect |
+|---|---|
+| Requests and replies | Any field, nested statements included, which are signed again. Whole messages are dropped, delayed, repeated, misdirected, replaced by earlier ones or invented |
+| Statements, when they are signed | The change is also in the evidence that the node serves |
+| Blobs, when they are committed to | Records, tensors and tiles have the root of their changed content |
+
+### What is checked
+
+[`swarmpipe check`](../docs/reference/guarantees.md) examines each seed's run directory. These oracles are added, for any strategy:
+
+| Requirement | Oracle |
+|---|---|
+| No crash | No honest process raises an exception, in a handler or a task |
+| Promise 1 | At each commit, the step is on three holders' disks and its records are on a majority of coordinators. Optimizer state survives the faults of any one worker |
+| Promise 5 | Only the leader appends |
+| Rule 1 | No honest node rejects an honest node's message. An honest node gets no penalty without a fault, never one that claims proof, and no first one above 10 steps, except for tiles that a partition withholds |
+| Rule 2 | At `audit_rate = 1`, every saved update is sampled |
+| Rule 3 | Within 120 s, three steps save honest work at 30% of the nominal rate, and every honest worker saves work. Without faults, losing 20% of the microbatches (45% if K is 1) brings a cheater a penalty. `admin finish` ends within 60 s of its deadline |
+| Rule 4 | The held-out loss stays below that of a uniform prediction plus 1.5 nats |
+| Rule 5 | No forged update passes an audit, and no hop with an open audit is final |
+| Rule 6 | An honest node has no void credit, unless its disk was wiped or its power failed before it could sync a sample |
+
+A seed is too short to measure expected pay; [verification](../docs/design/verification.md) derives that. `JoinRequest` is not mutated.
+
+### Results
+
+All figures are simulated. A seed takes about 3 s of one core.
+
+**97,300 seeds** at commit `3bb92a5` ran for 754 simulated hours, with 222,000 faults, 829,000 saved steps, 42,000 flags and
+1,561 different mutations. No honest node was flagged or lost credit, no saved step was lost, and promises 2, 3 and 5 held.
+119 seeds failed, [for causes that are now fixed](attribution.md#the-failures-of-97300-seeds).
+
+At `eb38d23`, 999 of 1,000 new seeds passed. In the other, a penalty ended one step too early, which is fixed.
+[Verification](../docs/design/verification.md) lists what is not defended.
+
+`benchmarks/reversions.py` reverts [fixes](mutation-search.md#seeds-to-detection) one at a time, and names a test for those that seeds cannot find.
+
+**Scale.** These use the durations and sizes of `20b`, and churn.
+
+| Workers | Commit | Emulated time | Result |
+|---|---|---|---|
+| `simulated_4000.toml`: 24 x 167 | `ca81c0f` | 12 min | Only the start: one step, and 42 gradient timeouts, in 43 CPU minutes |
+| 4 x 167 | `a8b87e5` | 30 min | 87% of the nominal capacity, 5.3M tokens a step |
+| 24 x 24 | `a8b87e5` | 55 min | 79% in the last three steps |
+
+The smaller runs start with balanced stages and `probation_audit_rate = 0.02`. The checker was not run on these three.

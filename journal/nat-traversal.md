@@ -150,3 +150,33 @@ The swarm used 1.5-1.8 cores. With other load on those cores, seeds 2 and 3 gave
 The relay ran at 73-97% of its cap, and workers behind symmetric NAT earned 59-86% of the credit of those behind
 port-preserving NAT. Projected: with large stages only averaging and audits use circuits, about 1.5% of all upload at
 this traffic mix. That is 2.4 Gbps for 4,000 workers at 40 Mbps, so the relays' capacity must grow with the swarm.
+
+## The rules of 0.3.0
+
+A worker asks a relay to dial it. If that fails behind NAT, it maps its port by UPnP, with a renewed lease of 10 minutes, and
+asks again. It is `open` if a dial works, `punchable` if its router preserves source ports, and `relayed` otherwise. It stays connected to
+that relay, so its contact survives an address change. An outage of the relays affects only their circuits, new dials to
+nodes behind NAT, and workers that start.
+
+| Dialler | Target | Method |
+|---|---|---|
+| Any | `open`, behind another router | Direct |
+| `open` | Not open | Reverse: the relay asks the target to dial |
+| `punchable` | `punchable` | TCP simultaneous open |
+| Has IPv6 | Has IPv6 | TCP simultaneous open over IPv6; the lab needs none |
+| Any other pair, or for 10 minutes after a failed attempt (4.5 s) | | Circuit |
+
+TLS is end to end in every case. A relay carries one circuit for each Mbps of its cap (100 without one), and gives further
+ones between workers to random forwarders. A pair whose circuit breaks or times out gets another forwarder, and after
+two failures the relay. A forwarder that an eighth of its clients report is excluded for an hour.
+
+A `relayed` node reaches only `open` nodes directly, so the supervisor limits its other traffic:
+
+| Traffic | Rule |
+|---|---|
+| Microbatches | Edges are swapped until its neighbours are `open`. Other edges are dropped if enough remain and the `open` nodes have the capacity |
+| Averaging | It is not an aggregator. Its contributions and the published tiles may use circuits |
+| Audits | It audits only `open` nodes. Its own auditors are any replica, so that it cannot choose them |
+
+Traversal is tested only on Linux, behind nftables and miniupnpd routers that see no link delay; that does not predict
+success on consumer routers. `python -m benchmarks.nat.topology --help` builds such routers for other experiments.

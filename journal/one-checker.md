@@ -54,3 +54,77 @@ Sampling the hops, as merged runs do, would have been simpler, but gives up cove
 
 Measured on 4 cores of a busy machine, on a made-up run of 192 workers and 737,280 traced hops (`benchmarks/merge.py` with
 8 replicas and no sampling): `check` takes 11 s, and `merge` 17 s with unpacking. The two changes were not timed apart.
+
+## The rules of 0.3.0
+
+| | In any run | In a testbed run also |
+|---|---|---|
+| Promise 1 | Three unflagged holders differ in host and account. A rollback has the requested weights and no state. No step is empty, or follows a pause, a divergence or the end | The holders stored that root, and their fsynced files rebuild the latest step. Each record is on a coordinator majority. No node applied a step that the log lacks, or resumed before the latest |
+| Promise 2 | Each update's version and leases | Each hop's version, from the weights that every node on its path recorded. Local weights hold no stale update, and a bounded number |
+| Promise 3 | Every saved hop and every lease, against the whole history | |
+| Promise 4 | No record or optimizer state depends on a flagged node. The ledger has one row a paid hop, in a state that audits, escrow and flags justify. Prices follow costs | Each hop was computed, granted, submitted and contributed, and no flagged node computed any of its passes. Only cheaters are flagged or have a mismatch |
+| Promise 5 | The archives agree, and no step number repeats | All honest workers applied the root in the log. Each step's leader could reach a majority |
+| Rule 2 | No node goes implausibly long without a sample | A gross cheater is flagged within 8 steps |
+| Rule 3 | | Provable damage brings a penalty within 6 steps, and never lasts more than 12 |
+| Rule 4 | Each optimizer state starts from a committed one | An aggregator that withheld evidence stops aggregating |
+| Rule 5 | | No forged update passes an honest audit |
+| Rule 6 | No unverified update is paid | Honest credit expires only after the node's own absence or crash |
+
+`check` also verifies that two payout periods sum to the final credit, and replays each flag's evidence if the referee's
+directory is present. `local` and `merge` run everything else for their report.
+
+A **warning** is a finding that an overloaded machine can also cause, so it does not change the exit status: 30 s without
+a step or a fault, steps that stay slow, a running worker without saved work, audits that do not close or cannot be
+verified, optimizer state that a calm run loses, credit that expires after a crash, and a traceback in a log.
+
+In a merged multi-machine directory the log and the ledger are checked in full, worker events are a sample, and each
+machine has rebuilt its own disks. `tests/testbed/test_checker*.py` plant each violation and expect it to be found.
+`scenarios/stress/` and `benchmarks/random_scenario.py` have runs with a fault about every 20 s.
+`python benchmarks/cross_check.py RUN` checks such a run a second time, from its raw files.
+
+The [simulator](../docs/reference/simulation.md) applies the same checks to seeded runs with faults and mutated messages.
+
+A flag leaves earlier steps standing, because removing them would mean going back, which promise 1 forbids. It would also let one
+cheater undo hours of training by getting caught late. `tests/testbed/test_refused_work.py` covers promises 2 to 4 on the tensors: it
+rebuilds every saved step of a real swarm, bit for bit, from its parent and the admitted updates alone.
+
+### 1. Durability
+
+- **Enforcement.** A holder reports a weights root after its fsync. Once a majority of the stage reports the same root,
+  holders answer a challenge with the Merkle proof of a random 16 KiB leaf. Stage records are fsynced on a majority of
+  coordinators before the entry that names them. A coordinator creates a run in an empty log only if it has never read
+  the run's log, a majority of the coordinators have empty archives, and no other one, nor the referee, reports an entry.
+- **Tests.** `test_power_cut_at_each_phase_resumes_from_the_latest_saved_step`,
+  `test_run_pauses_without_holders_and_resumes_when_one_returns`, `test_holders_on_one_host_count_once`,
+  `test_empty_archive_does_not_recreate_the_run_in_an_empty_log`.
+
+### 2. Staleness
+
+- **Enforcement.** Each signed receipt carries the minimum so far, and a local update has the version of its oldest hop.
+  The lease is checked against the log, which closes it K steps after it was issued.
+- **Tests.** `test_gradient_of_k_steps_ago_is_admitted_and_an_older_one_is_refused`,
+  `test_weights_older_than_the_receipt_names_are_convicted`.
+
+### 3. At most once
+
+- **Enforcement.** Leases are log entries, and the state records which stages have saved each open batch. An update with
+  one repeated batch is refused whole. The last stage's claim stops most duplicates before they reach an accumulator.
+- **Tests.** `test_batch_enters_each_stage_once`, `test_only_unsaved_batches_are_reissued_and_only_after_they_are_stale`,
+  `test_no_batch_repeats_within_an_epoch_under_faults`.
+
+### 4. Credit and exclusion
+
+- **Enforcement.** An update's header lists every node on the paths of its hops. A flag on any of them, or on an
+  aggregator, redoes the round, and discards the optimizer state of every stage in which
+  the node contributed, aggregated or held state. The leader refuses a record that names a discarded state.
+  Within a step the gap between flag entries doubles, so that timed cheating cannot stop saves.
+- **Tests.** `test_flag_invalidates_dependent_work_and_its_holder`, `test_data_that_is_not_served_never_convicts`,
+  `test_flag_discards_every_state_of_its_node_s_stage`, `test_no_dishonest_hop_is_final_at_the_default_audit_rate`,
+  `test_crashes_and_a_full_disk_void_no_honest_credit`.
+
+### 5. Partitions
+
+- **Enforcement.** etcd accepts writes only from a majority. The entry that elects a leader takes the index that the old
+  one would write next. A coordinator that cannot read the log ends its sessions, so its workers look for the majority.
+- **Tests.** `test_minority_with_the_leader_and_most_workers_saves_nothing`,
+  `test_leader_is_replaced_when_killed_in_a_commit_frozen_or_out_of_disk`.

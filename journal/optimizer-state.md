@@ -118,3 +118,19 @@ later [rates](optimizer.md) roughly halve it.
   tiles that stay with one owner, and audits that fetch four times the inputs. The contributors' form needs no extra
   byte, but lets a saved update enter a later step with a lower weight. That is what momentum does, yet promises 2 and 3
   forbid it as they are worded. It is the better design if they can be reworded.
+
+## The rules of 0.3.0
+
+Each tile has a momentum and an error-feedback residual: 1.5 bytes a parameter, or 3.5 in the embedding and the head.
+Its aggregator signs the state's hash, and sends the state to a replica on another host in every step, if its uplink
+allows. One backup in `state_backup_steps` is required. By default those add at most an eighth to the averaging bytes, which
+for `20b` allows every step from 64 replicas on. A large one may take several steps. The supervisor names the state that each round starts from, and gives the
+tile to a replica that reports holding it. An inherited state is clipped to four times the step's gradient before it is used.
+
+| Event | The next step starts from | Counted as |
+|---|---|---|
+| The aggregator leaves | The same state, which it hands over | |
+| It fails or leaves before its backup arrives | The newest state that one of two other replicas holds | `optimizer_state_rollback_count` |
+| Every copy is lost | Zero | `optimizer_state_reset_count` |
+| A node that took part in this stage's rounds is flagged | Zero, in all tiles | `optimizer_state_discard_count` |
+| The operator rolls back | Zero, in all stages | |

@@ -147,3 +147,21 @@ Simulated with `benchmarks/round_trip.py`, 75 emulated minutes, one run each, wi
 
 For the two swarms in [operating-point.md](operating-point.md#the-start-simulated) that run near saturation, goodput was within 5%, but steps were 40 to 50% too short, and
 the round trip of 24 x 24 was 33% too short. `plan` does not model saves that a dispute holds.
+
+## Calibration
+
+When workers share cores, all their CPU time counts, not only the matrix products. `--calibration` measures it from the
+report of a small [testbed](../docs/reference/testbed.md) run, with the same preset on the same kind of machines and network:
+
+```sh
+swarmpipe plan scenarios/scale/calm_4000.toml --calibration merged/report.json   # of scenarios/scale/calibration.toml
+```
+
+| Quantity | Measured as |
+|---|---|
+| GFLOP/s | The hops' FLOP over the CPU time of the forward and backward passes |
+| CPU overhead factor | All other CPU time of the workers, over `plan`'s own estimate for a fast, unshared core |
+| Share of a core | What a worker got, if it waited for a core longer than it ran; otherwise 1 |
+
+The share assumes the calibration's number of workers on each machine. For twice as many, pass half of the printed share
+as `--core-share`. Without `--calibration`, `--core-share` alone is too optimistic: by a factor of 3 on the [runs of 0.2.0](planning.md).

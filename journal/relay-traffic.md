@@ -66,3 +66,16 @@ UPnP and IPv6 together removed 38% of the circuits' bytes; they were not run sep
 | Keepalives and introductions | 2 |
 
 Separately, referees download each published step. Not measured: consumer routers, a dishonest forwarder in a whole swarm, and 40 Mbps uplinks.
+
+## The 50-worker runs
+
+`python -m benchmarks.nat.swarm --replica-counts 25 25 --upload-mbps 0.5 --relay-mbps 0.9`: 50 workers for 120 s, 70% behind
+port-preserving and 10% behind symmetric kernel NATs, one run each. The relay carries only what no forwarder can.
+
+| | Goodput of the open swarm's | Circuits' share of upload | Through the relay |
+|---|---|---|---|
+| IPv4 only | 106% (90% in another pair) | 2.6% | 0.0 of 8.4 MB |
+| UPnP on 40% of the port-preserving routers, IPv6 on 40% of all | 108% | 1.6% | 0.0 of 5.2 MB |
+| The same, with `--faults` | 96% | 2.0% | 0.0 of 6.6 MB |
+
+[Projected](relay-traffic.md#projection) to 4,000 workers at `20b`, the lab's relays carry under 40 Mbps, and each forwarder 1 to 4 Mbps.

@@ -55,3 +55,31 @@ Counting networks and accounts separately is not enough: the three must be a mat
 An aggregator that held complete tiles until `TilesDue` lengthened every save from 0.93 to 1.60 s (simulated), so that now
 counts as late. A replica may be late by less than that in every round, and an aggregator may omit up to a tenth of the
 contributions at the price of not aggregating.
+
+## The penalties of 0.3.0
+
+These cost duties, never credit. Penalties are in the log, and double on repetition. "Repeated" means three times, less a
+quarter for each round without it; at most a quarter of a stage is barred that way.
+
+| A replica | The round | It loses |
+|---|---|---|
+| Misses its deadline as an aggregator, leaves meanwhile, or omits most contributions | Continues | Aggregating |
+| Withholds its tiles or publishes invalid ones, as over a third of the replicas report | Drops those tiles from its result | Aggregating |
+| Repeatedly publishes late, omits the contributions of several replicas, or sends or accepts no backup | Continues | Aggregating |
+| Is in repeated omissions with one other replica; either may cause them | That aggregator stops waiting for it | Nothing |
+| Repeatedly registers again, unless a third of the stage does | Continues or is redone | Aggregating, being a holder and its wiring |
+| Repeatedly contributes too late for over a third of the aggregators, or for many in turn | Waits one grace period | Its wiring |
+| Repeatedly reports tiles as missing that the others have, or ignores a challenge | Challenges another replica | Being a holder |
+| Reports another weights root than the majority | Continues | Aggregating and being a holder |
+| Sends a false storage proof, or an invalid message to its supervisor | Refuses it | All duties |
+
+In the pipeline, each sender signs its path and its successor, and the last stage's claim shows those signatures.
+
+| A replica | It loses |
+|---|---|
+| Sends a peer an invalid message | That peer as a successor. All duties, if it signed an impossible receipt or most of its successors report it |
+| Alters a path | All duties. One claim in eight is verified, and any with an impossible node |
+| Drops or delays microbatches, as most of its predecessors report, or saves batches that they never save | Its wiring |
+| Repeatedly sends microbatches to several successors, over half of them in all | Its wiring |
+
+The step interval and the choice of aggregators use medians of heartbeats, and only once a third of the stage has reported.

@@ -117,3 +117,55 @@ a quarter of the compute, but cost more loss than that gains ([short-step-tuning
   as the window grew: 2,861 tokens/s at 77 microbatches and 1,458 at 255. Those cases are excluded, and at most half of a stage is unwired.
 - **Pacing gains nothing measurable**: 2,707 tokens/s, 199 s and 2.18 without it. Neither did other routing weights,
   notices 2 to 7 stages ahead, or 2 to 6 open passes, in 10 stages.
+
+## The pipeline of 0.3.0
+
+### A microbatch
+
+1. A first-stage replica gets a signed **ticket** and its tokens from the supervisor. Workers never read shards.
+2. Each replica runs forward, signs a **receipt** (batch, version, path, weights id, input and output roots) and sends
+   the activation to one of its successors, with the signed **permit** that wires it to them. Only the latest receipt
+   travels: it names the whole path, and an audit checks that each hop extended the one before it.
+3. The last stage **claims** the batch. The first claim whose path has a known node of each stage gets a signed
+   **grant**. No replica accumulates without it, and no update is admitted without the grants of its batches.
+4. Gradients return along the path. Each replica scales the incoming gradient to unit RMS. Within
+   `kept_activation_mib` it has kept its forward pass's activations and weights; otherwise it recomputes the pass with
+   its current weights. Either way, both passes are pure functions of signed bytes and the weights that they name.
+5. A send that is not acknowledged goes to another successor. A gradient whose receiver has failed goes to the node
+   before it, which gives the activation and the gradient to a substitute. The substitute's supervisor adds it to the
+   grant, unless the failed replica still has a session or has submitted the batch.
+
+**Validity.** `protocol/hop_rules.py` has the rules for these statements. Receivers and the verifier call the same
+functions, so no accepted input can make an honest hop fail its audit. A message that breaks a rule is answered, counted
+and reported, and a majority of its sender's neighbours gets the sender unwired. Any other exception in a handler ends the process.
+
+**Routing.** The supervisor gives each replica `successor_count` successors, in proportion to capacity, and resamples them
+over time. For each microbatch the replica samples three and takes the one with the least open work: open microbatches
+times service time. Observed losses and round trips correct those reports. A successor with an overdue acknowledgement
+gets nothing more, and one that most of its predecessors see losing or delaying microbatches is unwired.
+
+**Placement.** A joiner gets the stage with the least capacity. From `rebalance_after_s` into the run, when stages stay
+unequal, the leader unwires some replicas for three steps, so that their work is saved, and moves them to the slowest stage.
+
+**Flow control.** The first stage's supervisor sets the number of microbatches in flight, from each stage's typical
+queueing time and utilization. It minimizes time to a loss: goodput outweighs delay by the ratio of `critical_batch_tokens`,
+which follows the model's size, to a step's tokens. `queue_factor` overrides that choice. First-stage replicas share the window by capacity and release microbatches at an even pace.
+
+### Long passes
+
+Where a pass takes much longer than a link's delay, as with `20b`, most of a hop's work leaves the critical path.
+
+| Key | `20b` | Effect |
+|---|---|---|
+| `sequence_chunk_count` | 4 | A stage sends each part of the sequence while it computes the next; gradients return in reverse order. The code calls these parts segments |
+| `weight_gradient_slice_count` | 8 | The input gradient is sent first. The weight gradient is added in idle time, or when memory or an update needs it |
+| `notice_stage_count` | 4 | A replica hears that its gradient is this near, and recomputes its pass in idle time. A false notice counts as a lost microbatch of its sender |
+| `max_open_pass_count` | 2 | Bounds the recomputed passes and deferred weight gradients in memory |
+
+Only the last segment carries the receipt, which covers them all, and nothing is signed or accumulated before it is
+checked. A lost or late segment makes the sender repeat the whole tensor. A begun pass keeps its weights across one
+update, in a second copy. All segments of a gradient get the scale that gives the first to arrive unit RMS.
+
+With any of the first three on, a replica asks three successors for their wait before it routes, so slow machines get
+work only while fast ones are busy. Tensors then overtake averaging on the uplink, and audits wait for idle time.
+Otherwise, a replica that measures long passes asks, waits and defers weight gradients by itself.

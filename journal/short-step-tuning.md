@@ -114,3 +114,27 @@ scale its local rate by its own hop count; I did not try that, nor error feedbac
 | Steps of 3.5 / 6 / 9 s instead of 4.5 | 1.519 / 1.527 / 1.663 |
 
 Steps of 3.5 s lose, probably because K = 2 then discards batches.
+
+## The emulated 20B run at 180e330
+
+**With churn and cheaters, this version ends below 0.2.0's final loss in a third of the time.** The baseline is commit 24c517a, the
+first that runs 0.2.0's pipeline and optimizer under emulation, for 1,440 s on two-core machines. This version is commit 180e330 with
+`duration_s = 480`. Each decays its rate over its own duration. The runs overlapped on separate machines instead of alternating, and share one seed.
+
+![Held-out loss against time and tokens](../docs/images/emulated-loss.svg)
+
+| With churn and cheaters, three runs | 0.2.0's pipeline, 1,440 s | This version, 480 s |
+|---|---|---|
+| Final held-out loss | 1.467, 1.467, 1.525 | **1.439, 1.449, 1.460** |
+| Tokens/s | 2,450; 2,408; 2,367 | 2,311; 2,235; 2,122 |
+| Saved steps | 78, 76, 71 | 98, 97, 97 |
+| Round trip in emulated seconds, median / p99 | 1,390 / 2,450 | 244 / 466 |
+| Honest hops unpaid | 13.2, 15.0, 16.0% | 2.3, 2.8, 3.2% |
+| Missing pairs | 9.6, 10.6, 11.0% | 1.0, 1.3, 1.6% |
+| Optimizer states lost | 198, 202, 193 | 2, 8, 7 |
+| Audits' share of compute | 3.8, 3.7, 3.8% | 5.8, 5.6, 5.5% |
+
+- No run had a violation, an honest flag or dishonest credit. This version flagged each of the 6 cheaters that start within 480 s in at most 7.2 s.
+- One run of 720 s ended at 1.349. Without faults, one run each: 1.448 at 3,753 tokens/s, against 1.409 at 2,538 tokens/s, which is 68% of the goodput.
+- The gain includes retuned rates and initial scales. Before them, the new pipeline ended at 1.58 (one run).
+- Runs of 100 steps overstate the gain of a long one, and no long pair was measured. Both sides take 14 s a hop, so the faster [kernels](../docs/benchmarks.md) are not included.

@@ -141,3 +141,35 @@ change to one priority for both directions. Short runs overstate audits, because
 ```sh
 python benchmarks/headline.py --duration-s 60 --output-directory runs/peer && python benchmarks/uplink.py runs/peer
 ```
+
+## Commit 5bc8011 against 0.2.0
+
+`scenarios/peer.toml` trains `small` in 4 stages of 3 replicas for 150 s, with one core each, 40 Mbps and a 100 ms round trip. The
+baseline is [a SWARM pipeline on hivemind](../benchmarks/hivemind/README.md), [tuned](hivemind-baseline.md) separately for its
+loss at 600 s and for throughput. Losses are held-out nats a byte. A time to loss is that of the first evaluated step at or below it.
+
+0.2.0 against commit 5bc8011, which precedes the final codec and optimizer defaults. The runs alternated on 16 cores of an otherwise idle 32-core
+machine; cells are the three runs in order. `taskset -c 0-15 python benchmarks/headline.py` makes one run.
+
+| | 0.2.0 | 5bc8011 |
+|---|---|---|
+| Time to 1.485, hivemind's lowest loss at 600 s | 99, 103, 89 s | 95, 78, 81 s |
+| Final loss | 1.166, 1.129, 1.136 | 1.077, 1.099, 1.058 |
+| Tokens/s | 23,528; 28,778; 28,160 | 28,388; 33,922; 32,106 |
+| Saved steps | 94, 106, 104 | 142, 145, 144 |
+| Median round trip | 1.40, 1.25, 1.23 s | 0.93, 0.86, 0.89 s |
+| Audits' share of compute | 3.2, 3.0, 3.6% | 3.9, 3.9, 4.1% |
+
+Later [shorter runs](operating-point.md#the-exponent-follows-the-critical-batch) cover upload-bound machines and `reference.toml`. In the table, the median time to that loss is 1.2 times shorter, and the median goodput 1.14 times higher. Evaluations are up to 38 s apart, so the times are
+coarse. No run had a violation, a crash or an honest flag.
+
+hivemind was not run again: 1.485 is from [the comparison with 0.2.0](time-to-loss.md#results-of-020), on another machine, where
+0.2.0 reached it in 68 s. These commands repeat that comparison:
+
+```sh
+benchmarks/hivemind/install.sh ../hivemind
+git worktree add ../earlier COMMIT && (cd ../earlier && python setup.py build_ext --inplace)
+taskset -c 0-15 python benchmarks/compare.py ../hivemind ../earlier peer.jsonl    # as root; three alternating rounds, about an hour
+taskset -c 0-15 benchmarks/kernel_links.sh ../hivemind runs/kernel               # swarmpipe on hivemind's kernel-shaped links
+python benchmarks/plot_loss.py peer.jsonl peer-loss.svg --max-loss 3.3
+```

@@ -102,3 +102,20 @@ The goal is missed at 128 replicas, with the default settings, and in the measur
 
 An emulated run's goodput is an input, taken from its window and round trip. Measured losses use half of the held-out
 sequences, which reads about 0.03 higher.
+
+## Reproducing the convergence results
+
+```sh
+apt-get download dict-gcide dict-wn linux-doc-6.1 python3.11-doc
+for package in *.deb; do dpkg -x $package packages; done
+python -m benchmarks.convergence.corpora packages corpora
+OMP_NUM_THREADS=1 python -m benchmarks.convergence.run benchmarks/convergence/results.jsonl corpora --name 'peer/*'
+```
+
+Each line of `results.jsonl` is both a result and the experiment that produces it; edit a copy to try other settings. The other
+groups are `depth/*`, `text/*` and `adamw/*`. A `peer` experiment takes about 150 s on 6 cores of an AMD EPYC (Zen 5, bf16), and a
+65M-token `small` one about three core-hours. `tuning_results.jsonl` has the runs behind the rule and the deep defaults, in the same
+form. Most predate the current activation codec, and a line with a `prototype` key used a patch outside the package.
+
+`measured_results.jsonl` has each real run's curve and the values of its [scenario](../docs/reference/testbed.md). Text runs set
+`dataset` to `corpora/text`, and all have `download_mbps = 1000`.

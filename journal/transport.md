@@ -134,3 +134,50 @@ All are measured on an AMD EPYC virtual machine shared with other load, with Pyt
 | Call with 64 KB | 114-129 µs | 108-157 µs | 58-65 KiB |
 | Call with 100 bytes, shaped | 64-83 µs | 82-105 µs | 54-56 KiB |
 | Call with 64 KB, shaped, core otherwise idle | 0.7-1.0 ms | 0.9-1.4 ms | 72-73 KiB |
+
+## The transport of 0.3.0
+
+### Calls
+
+```python
+endpoint = Endpoint(Credentials.load(directory), upload_mbps=38)
+endpoint.register(FetchChunks, handle_fetch, roles=["worker"], reply_priority=Priority.BULK)
+port = await endpoint.listen("0.0.0.0", 0)
+contact = await endpoint.discover_contact(port, relays, advertised_host)
+reply = await endpoint.call(peer_contact, request, Chunks, timeout_s=10)
+```
+
+The receiver checks a message's name, size and sender role from its header, before it stores or decodes the body.
+Handlers start in arrival order. Messages of one priority on one connection arrive in order, at most once.
+Every failure of a call is an `UnavailableError`. Three subclasses say more: `RefusedError` (the peer answered with an
+error), `CallTimeoutError` (the peer may still have processed it) and `IncompatiblePeerError` (another version or run).
+
+### Priorities
+
+One queue serves all of a node's connections, in fragments of at most 16 KiB. The order is `CONTROL`, `URGENT_TENSOR`
+(of long passes), `AVERAGING`, `URGENT_FETCH` (screens, disputes, published updates), `TENSOR`, `BULK` and `IDLE`.
+`URGENT_FETCH` and `BULK` each get one byte for every two of the priorities between `CONTROL` and their own, but
+`BULK` only one for every 16 while `AVERAGING` waits. In these two,
+connections take turns; other frames of one priority leave first in, first out.
+The frames of a peer that does not read are set aside. A request that times out or is cancelled leaves the queue.
+
+Priorities hold across peers only while the queue stays in the node, instead of in its sockets and the router. That needs
+the uplink's rate:
+
+| Source of the rate | Behaviour |
+|---|---|
+| `upload_mbps` | A fixed limit. Set it about 5% below the uplink's rate, or lower to leave room for other traffic |
+| Pacing, for workers on Linux | After 1 s with over 35 ms of queue on several connections, the worker sends at 98% of the acknowledged rate, and probes for more |
+| Neither | Priorities hold within each connection, and TCP shares the uplink between peers |
+
+Pacing stops for 30 s if the queue outlasts it by 4 s, because that queue belongs to other traffic.
+
+### Connection lifetime
+
+| Event | Result |
+|---|---|
+| Idle for 240 s, or least recently used beyond `max_connections` | Both ends finish their calls, then close; `is_retiring` is true |
+| Both nodes dial at once | Both connections work; one idles out |
+| The peer restarts, or its contact has a new address | The new connection supersedes the old one |
+| Data is unacknowledged for 4-5 s, or for 2-3 s after a call timed out | The next call dials again |
+| Data is unacknowledged for 11-12 s | The connection closes |

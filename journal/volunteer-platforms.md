@@ -45,3 +45,26 @@ Peers must all reach the address that the lab observes, so names are dialled IPv
 IPv6 1.5 s later. etcd did start behind a floating address, but rejected its peers, whose source address was not in their
 certificate. With a configuration file, etcd 3.4 ignores the command-line flag for this, and the key
 `skip-client-san-verification` too. The embedded struct's own field, `PeerTLSInfo.SkipClientSANVerify`, works.
+
+## What was tested
+
+### What is tested
+
+| System | Tested | Untested |
+|---|---|---|
+| Linux x86-64 | The test suite on Debian 12 with Python 3.11; the wheel in a swarm with Python 3.13 | The unit under systemd, a real battery or suspend; Arm |
+| Windows x86-64 | **Only under Wine 8**, with cross-compiled modules: two installed workers, one through NAT traversal, earned 1,561 and 1,181 final credit in a Linux swarm, with 416 hops replayed bit for bit and none void (`benchmarks/wine/swarm.py`) | Windows itself: the wheel's build, NTFS in a power cut, antivirus programs, the firewall prompt, a login |
+| macOS | The C sources compile for it with clang, and the Python sources pass the type check | Everything else |
+
+Windows and macOS lack the uplink pacing of Linux, so set `--upload-mbps` there if the worker delays other traffic.
+
+### Starting at login
+
+`volunteer install` takes the options of `join`, and stores them with the invite in the directory. Errors go to
+`volunteer/errors.log` there. `volunteer uninstall` drains the worker and removes the registration.
+
+| System | Registration | After a failure |
+|---|---|---|
+| Linux | a systemd user unit | restarts after 5 minutes |
+| macOS | a launch agent | restarts within 5 minutes |
+| Windows | the user's `Run` registry key | restarts at the next login |

@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each design decision: the problem, the options with their numbers, and what failed. Entries describe the code as it
-was when they were written, some in earlier terms. [The manual](../README.md#documentation) describes the present.
+was when they were written, some in earlier terms; sections "of 0.3.0" give the detailed rules of that release. [The manual](../README.md#documentation) describes the present.
 
 ## Measuring
 

@@ -78,4 +78,4 @@ port-preserving and 10% behind symmetric kernel NATs, one run each. The relay ca
 | UPnP on 40% of the port-preserving routers, IPv6 on 40% of all | 108% | 1.6% | 0.0 of 5.2 MB |
 | The same, with `--faults` | 96% | 2.0% | 0.0 of 6.6 MB |
 
-[Projected](relay-traffic.md#projection) to 4,000 workers at `20b`, the lab's relays carry under 40 Mbps, and each forwarder 1 to 4 Mbps.
+[Projected](#projection) to 4,000 workers at `20b`, the lab's relays carry under 40 Mbps, and each forwarder 1 to 4 Mbps.

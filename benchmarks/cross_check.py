@@ -72,7 +72,7 @@ class CrossCheck:
         self.step, self.max_staleness = -1, self.entries[0]["config"]["max_staleness"]
         self.flagged_ids, self.passed_updates = set(), set()
         self.lease_steps, self.hops, self.roots, self.saved_batches = {}, {}, {}, set()
-        self.sampled_updates, self.mismatched_updates = set(), set()
+        self.sampled_updates, self.mismatched_updates, self.penalties = set(), set(), set()
         self.state_sources = {b"": set()}  # the contributors and aggregators that are in each optimizer state
         self.rollback_step, self.min_version, self.entry_types = None, 0, set()
 
@@ -95,7 +95,7 @@ class CrossCheck:
                 self.flagged_ids.add(node_id)
             if entry["type"] == "AuditsRecorded":
                 self.add_audits(entry["audits"])
-                self.counts["penalties between steps"] += len(entry["audits"][3])
+                self.counts["entries with penalties between steps"] += bool(entry["audits"][3])
             if entry["type"] in ("RollbackRequested", "RollbackCancelled"):
                 self.rollback_step = entry.get("step")
             if entry["type"] == "TrainingEnded":
@@ -121,8 +121,9 @@ class CrossCheck:
         self.passed_updates.update((node_id, sequence) for node_id, sequence, *_ in audits.passes)
         self.sampled_updates.update((node_id, sequence) for node_id, sequence, *_ in audits.samples)
         self.mismatched_updates.update((node_id, sequence) for node_id, sequence, *_ in audits.mismatches)
-        for node_id, kind, *_ in audits.penalties:
-            if self.is_honest(node_id):
+        for node_id, kind, _, _, until_step, _ in audits.penalties:
+            if self.is_honest(node_id) and (node_id, kind, until_step) not in self.penalties:  # entries may repeat one
+                self.penalties.add((node_id, kind, until_step))
                 self.counts[f"honest penalties: {kind}"] += 1
                 self.require(kind not in PROVEN_OFFENSES, f"rule 1: the honest node {node_id} has the penalty {kind}")
 

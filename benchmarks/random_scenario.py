@@ -97,7 +97,7 @@ def generate_scenario(seed: int) -> str:
     for strategy in generator.sample(STRATEGIES, 2):
         start_s = generator.choice(fault_times) - 2  # so that the conviction overlaps a fault
         tables.append(("[[cheaters]]", {"strategy": strategy, "count": 1, "start_s": start_s}))
-    tables += [("[[events]]", sample_event(generator, at_s)) for at_s in fault_times]
+    events = [sample_event(generator, at_s) for at_s in fault_times]
     at_s = generator.randrange(6, LAST_FAULT_S - MAX_FAULT_DURATION_S)
     outage = {
         "at_s": at_s,
@@ -105,10 +105,14 @@ def generate_scenario(seed: int) -> str:
         "target": "referee",
         "duration_s": generator.randint(1, 2 * MAX_FAULT_DURATION_S),
     }
-    tables += [("[[events]]", outage)]
-    if generator.random() < 0.5:
-        rollback = {"at_s": generator.choice(fault_times), "action": "rollback", "step": 0}
-        tables += [("[[events]]", rollback)]
+    events.append(outage)
+    # A rollback is refused while its leader or the referees are unreachable, so it overlaps only other faults.
+    lab_events = [event for event in events if event["target"] not in ("workers", "checkpoint_holders", "supervisors")]
+    periods = [range(event["at_s"] - 1, event["at_s"] + event["duration_s"] + 6) for event in lab_events]
+    calm_times = [at_s for at_s in range(10, LAST_FAULT_S + 12) if not any(at_s in period for period in periods)]
+    if calm_times and generator.random() < 0.7:
+        events.append({"at_s": generator.choice(calm_times), "action": "rollback", "step": 0})
+    tables += [("[[events]]", event) for event in events]
     if "total_steps" in run:  # the run ends with open audits, and their supervisors fail during the settlement
         last_step = run["total_steps"]
         tables += [

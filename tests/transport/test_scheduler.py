@@ -94,7 +94,7 @@ def test_control_overtakes_in_the_middle_of_a_frame(monkeypatch, is_shaped):
 @pytest.mark.parametrize(
     "expected",
     [
-        {"CONTROL": 1, "URGENT_TENSOR": 3.25, "BULK": 4, "URGENT_FETCH": 4, "TENSOR": 5, "IDLE": 6},
+        {"CONTROL": 1, "URGENT_TENSOR": 3.25, "BULK": 4, "URGENT_FETCH": 4.25, "TENSOR": 5, "IDLE": 6},
         {"CONTROL": 1, "URGENT_TENSOR": 2.6, "URGENT_FETCH": 4.19, "AVERAGING": 4.19, "TENSOR": 5.69, "BULK": 6},
     ],
 )
@@ -214,3 +214,13 @@ def test_reply_waits_for_one_frame_of_a_peer_that_requested_many(monkeypatch, pr
     simulation.submit_frame(other, "evidence", priority, 100_000)
     simulation.run_until(10)
     assert list(simulation.completions) == ["0", "evidence", *map(str, range(1, 20))]
+
+
+def test_tensor_gets_a_third_of_the_uplink_while_a_peer_requests_fetches_without_end(monkeypatch):
+    simulation = Simulation(monkeypatch)
+    flooded = simulation.create_outbox()
+    for index in range(20):
+        simulation.submit_frame(flooded, str(index), Priority.URGENT_FETCH, 400_000)
+    simulation.submit_frame(simulation.create_outbox(), "tensor", Priority.TENSOR, 1_000_000)
+    simulation.run_until(20)
+    assert simulation.completions["tensor"] == pytest.approx(3 * 1_000_000 * 1.037 / RATE, rel=0.02)

@@ -84,6 +84,7 @@ class Scheduler:
         self._queues: list[deque[Frame]] = [deque() for _ in Priority]
         self._free_at = 0.0
         self._credits = dict.fromkeys(SHARING_PRIORITIES, 0.0)
+        self._tensor_credit = 0.0  # against URGENT_FETCH, which any peer can request without limit
         self._timer: asyncio.TimerHandle | None = None
         self._wake_at = 0.0
         self._rate_estimate = INITIAL_RATE_ESTIMATE
@@ -231,14 +232,19 @@ class Scheduler:
                 self._queues[priority] = deque(frame for frame in self._queues[priority] if frame.outbox is not outbox)
 
     def _select_frame(self) -> Frame | None:
-        """Strict priority, except that SHARING_PRIORITIES get a share of all bytes but those of CONTROL."""
+        """Strict priority, except that SHARING_PRIORITIES get a share of all bytes but those of CONTROL.
+
+        TENSOR gets a share of the bytes that URGENT_FETCH sends as the highest waiting priority.
+        """
         while True:
             control, urgent_tensor, averaging, fetch, tensor, bulk, idle = self._queues
             queue = (
                 control
                 or (self._credits[Priority.BULK] > 0 and bulk)
                 or (self._credits[Priority.URGENT_FETCH] > 0 and fetch)
-                or (urgent_tensor or averaging or fetch or tensor or bulk or idle)
+                or (urgent_tensor or averaging)
+                or (self._tensor_credit > 0 and tensor)
+                or (fetch or tensor or bulk or idle)
             )
             if not queue:
                 return None
@@ -283,6 +289,10 @@ class Scheduler:
     def _charge_uplink(self, priority: int, byte_count: int, rate: float | None) -> None:
         if rate is not None:
             self._free_at += get_wire_size(byte_count) / rate
+        if priority == Priority.TENSOR:
+            self._tensor_credit = max(self._tensor_credit - byte_count, -max(byte_count, MAX_FRAGMENT_BYTES))
+        elif priority == Priority.URGENT_FETCH and self._queues[Priority.TENSOR] and not any(self._queues[:priority]):
+            self._tensor_credit += SHARE * byte_count
         for sharing, credit in self._credits.items():
             if priority == sharing:
                 self._credits[sharing] = max(credit - byte_count, -max(byte_count, MAX_FRAGMENT_BYTES))
@@ -310,7 +320,8 @@ class Scheduler:
 
     def _get_batch_s(self, frame: Frame, rate: float) -> float:
         """No frame that can have the uplink next writes a byte before its padding has passed."""
-        heads = [frame, *(self._queues[priority][0] for priority in SHARING_PRIORITIES if self._queues[priority])]
+        priorities = (*SHARING_PRIORITIES, *([Priority.TENSOR] if frame.priority == Priority.URGENT_FETCH else []))
+        heads = [frame, *(self._queues[priority][0] for priority in priorities if self._queues[priority])]
         return max(SHAPED_BATCH_S, min(SHAPED_CATCH_UP_S / 2, *(head.padding_size / rate for head in heads)))
 
     def _handle_timer(self) -> None:

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from swarmpipe.testbed.simulation.scheduler import Callback, Scheduler
 from swarmpipe.transport.frames import PRIORITY_COUNT, Priority
-from swarmpipe.transport.scheduler import SHARING_PRIORITIES, get_share
+from swarmpipe.transport.scheduler import SHARE, SHARING_PRIORITIES, get_share
 
 MIN_REMAINING_S = 1e-9
 
@@ -84,6 +84,8 @@ class SharedUplink(Uplink):
                         queue = self._queues[priority] = deque(ordered)
             if queue and not weights:
                 weights[priority] = 1.0
+            elif queue and priority == Priority.TENSOR and list(weights) == [Priority.URGENT_FETCH]:
+                weights[priority] = SHARE
             elif queue and priority in SHARING_PRIORITIES:
                 weights[priority] = sum(weights.values()) * get_share(priority, bool(self._queues[Priority.AVERAGING]))
         self._rates = {priority: weight / sum(weights.values()) for priority, weight in weights.items()}

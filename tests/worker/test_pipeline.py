@@ -9,6 +9,7 @@ from swarmpipe.compression.activations import encode_tensor
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.protocol.peer_messages import Backward, Forward, GetLoad, Repair
+from swarmpipe.protocol.session_messages import FlowControl
 from swarmpipe.protocol.work import PERMIT_LIFETIME_STEPS, Grant, Receipt
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.worker.pipeline.open_hop import Phase
@@ -257,3 +258,14 @@ def test_first_microbatches_enter_at_half_the_capacity(tmp_path):
     times = [time for node_id, kind, _, time in network.jobs if (node_id, kind) == (100, "forward")]
     hop_s = 4 * JOB_S
     assert [later - earlier for earlier, later in itertools.pairwise(times[2:])] == pytest.approx([2 * hop_s] * 3)
+
+
+def test_replica_with_a_tiny_share_of_the_window_still_measures_its_service_time(tmp_path):
+    """One slow pass, such as the first, lowers the share, and only further passes can correct it."""
+    network = Network(tmp_path, [1, 1], 200, max_window_size=1)
+    first = network.nodes[100]
+    first.view = replace(first.view, step_interval_s=1.0)
+    network.run_until(lambda: network.events["microbatch"])
+    first.machine.feeder.handle_flow_control(FlowControl(1e-6))
+    network.run_until(timeout_s=10.0)
+    assert 4 <= len(network.events["microbatch"]) <= 6

@@ -23,6 +23,7 @@ LEASE_TIMEOUT_S = 5.0
 RETRY_DELAY_S = 0.3
 RETURN_QUANTILE = 0.95  # the cutoff waits for this share of the last microbatches of a version; journal/step-timing.md
 PACING_GAIN = 1.1  # of the rate at which the window turns over
+MAX_RELEASE_INTERVAL_STEPS = 3  # one slow pass can make a replica's share tiny, and only new passes correct that
 # Until it has its share of the window, a replica feeds this share of what it and a successor sustain. Unpaced,
 # a window enters at 4 to 8 times the capacity, while new nodes' audits lower that; journal/operating-point.md.
 STARTUP_UTILIZATION = 0.5
@@ -87,7 +88,8 @@ class Feeder:
     def _get_release_interval_s(self) -> float:
         state = self._state
         if self._is_window_assigned and self.round_trip.sample_count:
-            return self.round_trip.value / (PACING_GAIN * self.window_size)
+            max_interval_s = MAX_RELEASE_INTERVAL_STEPS * state.replica.view.step_interval_s
+            return min(self.round_trip.value / (PACING_GAIN * self.window_size), max_interval_s)
         reported = [item.service_s for item in state.router.successors.values() if item.service_s]
         successor_s = min(statistics.median_low(reported or [math.inf]), MAX_STAGE_RATIO * state.expected_service_s)
         return max(state.expected_service_s, successor_s) / STARTUP_UTILIZATION

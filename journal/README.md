@@ -5,7 +5,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 
 ## Measuring
 
-- [baseline](baseline.md): the first end-to-end version, tagged `baseline-v1`
+- [baseline](baseline.md): the first end-to-end version, tagged `baseline-v1`, and a summary of the figures of 0.2.0
 - [hivemind-baseline](hivemind-baseline.md): tuning hivemind, so that a ratio against it means something
 - [time-to-loss](time-to-loss.md): how the headline is measured, and the results of 0.2.0
 - [emulation](emulation.md): giving a small model the costs of the 20B run

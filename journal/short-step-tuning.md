@@ -137,4 +137,4 @@ first that runs 0.2.0's pipeline and optimizer under emulation, for 1,440 s on t
 - No run had a violation, an honest flag or dishonest credit. This version flagged each of the 6 cheaters that start within 480 s in at most 7.2 s.
 - One run of 720 s ended at 1.349. Without faults, one run each: 1.448 at 3,753 tokens/s, against 1.409 at 2,538 tokens/s, which is 68% of the goodput.
 - The gain includes retuned rates and initial scales. Before them, the new pipeline ended at 1.58 (one run).
-- Runs of 100 steps overstate the gain of a long one, and no long pair was measured. Both sides take 14 s a hop, so the faster [kernels](../docs/benchmarks.md) are not included.
+- Runs of 100 steps overstate the gain of a long one, as [a later pair](delay-and-compression.md#a-long-run-against-020) showed. Both sides take 14 s a hop, so the faster [kernels](../docs/benchmarks.md) are not included.

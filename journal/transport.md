@@ -157,7 +157,7 @@ error), `CallTimeoutError` (the peer may still have processed it) and `Incompati
 One queue serves all of a node's connections, in fragments of at most 16 KiB. The order is `CONTROL`, `URGENT_TENSOR`
 (of long passes), `AVERAGING`, `URGENT_FETCH` (screens, disputes, published updates), `TENSOR`, `BULK` and `IDLE`.
 `URGENT_FETCH` and `BULK` each get one byte for every two of the priorities between `CONTROL` and their own, but
-`BULK` only one for every 16 while `AVERAGING` waits. In these two,
+`BULK` only one for every 16 while `AVERAGING` waits. `TENSOR` gets one for every two that `URGENT_FETCH` sends while nothing higher waits. In `URGENT_FETCH` and `BULK`,
 connections take turns; other frames of one priority leave first in, first out.
 The frames of a peer that does not read are set aside. A request that times out or is cancelled leaves the queue.
 

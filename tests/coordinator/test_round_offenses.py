@@ -275,3 +275,34 @@ def test_first_receivers_are_a_fast_majority_with_three_hosts(stage):
         member.host_id = "shared"
     assert select_deferred_ids(stage.context, members) == [103, 104, 105]
     assert select_deferred_ids(stage.context, members[5:]) == []
+
+
+def delay_reports(stage, delays_s):
+    """Each member in delays_s handles a plan at its first heartbeat that is this many seconds later."""
+
+    def patch_member(member, handle_plan, create_heartbeat):
+        plans = []
+
+        def handle_due_plans():
+            if plans and plans[0][0] <= stage.context.now:
+                handle_plan(plans.pop()[1])
+            return create_heartbeat()
+
+        def store_plan(plan):
+            plans[:] = [(stage.context.now + delays_s[member.node_id], plan)]
+
+        member.handle_plan, member.create_heartbeat = store_plan, handle_due_plans
+
+    for member in map(stage.members.get, delays_s):
+        patch_member(member, member.handle_plan, member.create_heartbeat)
+
+
+def test_timeout_that_most_aggregators_barely_meet_grows_and_costs_no_duty(stage):
+    stage.prepare_record()
+    timeout_s = stage.supervisor.round._timeout_s
+    delay_reports(stage, {node_id: (1.1 if node_id < 102 else 0.9) * timeout_s for node_id in stage.members})
+    _, first, *later = stage.save_steps(6)
+    assert 0 in list_aggregator_ids(first)
+    assert all(list_aggregator_ids(record) >= {100, 101} for record in later)
+    assert all(0 not in list_aggregator_ids(record) for record in later)
+    assert not stage.list_offenses()

@@ -32,7 +32,7 @@ from swarmpipe.transport.certificates import CertificateAuthority, Credentials
 from swarmpipe.transport.endpoint import Endpoint
 from swarmpipe.transport.errors import RefusedError
 from swarmpipe.worker.audit.evidence import EvidenceStore
-from swarmpipe.worker.averaging import aggregator, collector, sender
+from swarmpipe.worker.averaging import aggregator, collector, contributor, sender
 from swarmpipe.worker.averaging.averager import Averager
 from swarmpipe.worker.averaging.collector import Collector
 from swarmpipe.worker.averaging.sender import Phase, TileSender, Transfer
@@ -326,5 +326,27 @@ def test_silent_peers_do_not_hold_the_window(monkeypatch):
         tasks = start_transfers(endpoint, [Phase.PUBLISH] * 5)
         assert await endpoint.wait_for_calls(5) == [0, 1, 2, 3, 4]
         assert not any(task.done() for task in tasks)
+
+    asyncio.run(run())
+
+
+def test_contributor_queues_few_encodings_before_the_aggregators_jobs(tmp_path):
+    async def run():
+        async with open_stage(tmp_path) as stage:
+            compute, queued_counts = stage.nodes[0].context.compute, [0]
+            run_beside = compute.run_beside
+
+            async def count_encodings(kind, function, *arguments):
+                is_encoding = function.__name__ == "_sign_tile"
+                queued_counts.append(queued_counts[-1] + is_encoding)
+                try:
+                    return await run_beside(kind, function, *arguments)
+                finally:
+                    queued_counts.append(queued_counts[-1] - is_encoding)
+
+            compute.run_beside = count_encodings
+            stage.start_round()
+            assert list_contributors((await stage.receive_result())[1]) == {frozenset(NODE_IDS)}
+            assert max(queued_counts) == contributor.MAX_ENCODING_COUNT + 1  # one more for its own tiles
 
     asyncio.run(run())

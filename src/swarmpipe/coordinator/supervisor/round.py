@@ -36,6 +36,7 @@ from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.round_rules import EMPTY_DIGEST, validate_aggregate
 
 SLOW_LINK_RATE = 1.25e6  # bytes a second; a round on links this slow still meets its timeout
+SLOW_COMPUTE_RATE = 1e7  # parameters a second, to encode and aggregate on a third of a core
 BASE_TIMEOUT_S = 5.0
 PEER_TIMEOUT_S = 0.02  # an aggregator's time for the handshake and the messages of one replica
 # A late contribution or published tile gets a grace period, and an aggregator, which waits for those, twice as long.
@@ -94,12 +95,14 @@ class Round:
         self._timeout_scale, self._grace_s = timing.timeout_scale, timing.grace_s
         round_bytes *= max(1.0, len(replicas) / len(layout.tiles))  # with few tiles, few uplinks carry the round
         base_timeout_s = BASE_TIMEOUT_S + PEER_TIMEOUT_S * len(replicas) + round_bytes / SLOW_LINK_RATE
+        base_timeout_s += layout.parameter_count / SLOW_COMPUTE_RATE
         self._timeout_s = timing.timeout_scale * base_timeout_s
         self._has_timed_out = False
         self._start_time = stage.now
         self._deadline = stage.now + self._timeout_s
         self._due_time = math.inf
         self._reminded_ids: set[int] = set()  # the aggregators that got TilesDue
+        self._unfinished_ids: set[int] = set()  # the aggregators that a timeout left without their grace period
         self._lineage = stage.state.stages[stage.stage_index].optimizer
         self._previous_tiles = self._lineage.list_tiles(len(layout.tiles))
         self._assignments: list[TileAssignment] = []
@@ -134,6 +137,8 @@ class Round:
             scale = min(MAX_TIMEOUT_SCALE, self._timeout_scale * (TIMEOUT_BACKOFF if is_slow else 1.0))
             return RoundTiming(scale, scale * MAX_GRACE_S)
         scale = self._timeout_scale * min(1.0, 2 * (self.stage.now - self._start_time) / self._timeout_s)
+        if self._unfinished_ids:
+            scale = min(MAX_TIMEOUT_SCALE, self._timeout_scale * TIMEOUT_BACKOFF)
         grace_s = self._grace_s
         if any(
             node_ids.difference(self._unawaited_ids.get(key, ())) for key, node_ids in self._list_omitted_ids().items()
@@ -277,7 +282,8 @@ class Round:
         late_ids |= {
             node_id for node_id in self._reminded_ids if omitted_ids.get(node_id) == set()
         }  # it lacked nothing
-        monitor.record_round("aggregating in time", "missed_aggregate", self._report_times, late_ids)
+        aggregator_ids = [*self._report_times, *sorted(self._unfinished_ids)]
+        monitor.record_round("aggregating in time", "missed_aggregate", aggregator_ids, late_ids | self._unfinished_ids)
 
     def create_record(self, audits: AuditOutcomes) -> StageRecord:
         assert self.holders is not None and self.holders.is_proven
@@ -388,9 +394,20 @@ class Round:
         self.holders = HolderTally(self.stage, self.round_id, self._revision, self.replicas, plurality_time, is_retry)
         return self.holders
 
+    def _is_timeout_short(self) -> bool:
+        """Return whether most aggregators missed the timeout, or met it with less than a grace period to spare."""
+        if 2 * len(self._awaited_ids) > len(self.replicas):
+            return True
+        if len(self._report_times) < 2:
+            return False
+        typical_time = statistics.median_low(self._report_times.values())
+        return typical_time + self._get_aggregator_grace_s(typical_time) > self._start_time + self._timeout_s
+
     def _announce_result(self) -> None:
         stage = self.stage
-        if 2 * len(self._awaited_ids) <= len(self.replicas):  # otherwise the timeout is too short for this stage
+        if self._is_timeout_short():
+            self._unfinished_ids = self._awaited_ids
+        else:
             for node_id in sorted(self._awaited_ids):
                 stage.offenses.record_offense("missed_aggregate", node_id, "it missed the deadline")
         self._awaited_ids = set()

@@ -31,6 +31,7 @@ ComputeAggregate = Callable[[Tile, Sequence[AggregateInput], Blob | None], tuple
 LONG_ROUND_S = 4.0
 SAFE_COPY_COUNT = 4
 COPY_TIMEOUT_FRACTION = 0.25  # of the round's duration so far
+CONCURRENT_TILE_COUNT = 2  # beside passes, one thread gets about half a core, and falls behind the contributions
 
 
 class Aggregator:
@@ -84,7 +85,7 @@ class Aggregator:
         self._tiles = [context.layout.tiles[item.tile_index] for item in parents]
         publishing = asyncio.create_task(self._publish_to_replicas())
         try:
-            results = {item: await self._close_tile(item.tile_index, parent) for item, parent in parents.items()}
+            results = await self._close_tiles(parents)
             await self._wait_for_copies()
             context.session.send(TilesAggregated(plan.round_id, [statement for statement, _ in results.values()]))
             await asyncio.gather(publishing, *(self._store_state(item, state) for item, (_, state) in results.items()))
@@ -101,6 +102,21 @@ class Aggregator:
             if state or not item.parent_root:
                 parents[item] = state
         return parents
+
+    async def _close_tiles(self, parents: dict[TileDuty, Blob | None]) -> dict[TileDuty, tuple[Signed, Blob]]:
+        remaining_items, results = iter(parents), {}
+
+        async def close_remaining() -> None:
+            for item in remaining_items:
+                results[item] = await self._close_tile(item.tile_index, parents[item])
+
+        tasks = [asyncio.create_task(close_remaining()) for _ in range(CONCURRENT_TILE_COUNT)]
+        try:
+            await asyncio.gather(*tasks)
+        finally:
+            for task in tasks:
+                task.cancel()
+        return {item: results[item] for item in parents}
 
     async def _close_tile(self, tile_index: int, parent_state: Blob | None) -> tuple[Signed, Blob]:
         """Aggregate and publish the tile. Return its statement and its next optimizer state."""

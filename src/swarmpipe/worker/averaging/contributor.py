@@ -16,6 +16,9 @@ from swarmpipe.worker.context import ReplicaContext
 
 SCREENED_TILE_COUNT = 16
 MAX_LOAD_RATIO = 1.25  # of an aggregator's usual parameter count to the mean
+# The side threads serve one FIFO queue. With a whole window of tiles in it, each of the aggregator's sequential jobs
+# would wait for all of them, and it would begin only after this contribution; journal/saturated-rounds.md.
+MAX_ENCODING_COUNT = 3
 
 
 class Contributor:
@@ -28,6 +31,7 @@ class Contributor:
         self._state = state
         self._sender = sender
         self._encode_tile = encode_tile
+        self._encoding_slots = asyncio.Semaphore(MAX_ENCODING_COUNT)
         tile_count = len(context.layout.tiles)
         self._screened_indices = set(random.sample(range(tile_count), min(tile_count, SCREENED_TILE_COUNT)))
 
@@ -53,13 +57,18 @@ class Contributor:
 
     async def _send_tiles(self, contact: Contact, tiles: list[Tile]) -> None:
         mean_size = sum(tile.size for tile in tiles) // len(tiles)
+
+        async def create_message(position: int) -> Contribute:
+            async with self._encoding_slots:
+                return await self._create_message(tiles[position])
+
         transfer = Transfer(
             contact=contact,
             phase=Phase.CONTRIBUTE,
             peer_count=len(self._state.plan.aggregators),
             message_count=len(tiles),
             mean_message_bytes=mean_size * self._context.config.contribution_bits // 8,
-            create_message=lambda position: self._create_message(tiles[position]),
+            create_message=create_message,
         )
         await self._sender.send(transfer)
 

@@ -69,6 +69,24 @@ def test_window_settles_near_the_best_trade_of_goodput_and_delay(
     assert scores[0] > 0.97 * max(scores)
 
 
+def get_settled_window_size(**settings):
+    swarm = QueueingSwarm(8, 3, 0.1, 0.05, model="small", **settings)
+    swarm.settle()
+    return swarm.controller.window_size
+
+
+@pytest.mark.parametrize("length_key", ["total_steps", "total_seconds"])
+def test_window_is_smaller_only_in_a_run_of_fewer_tokens_than_parameters(length_key):
+    unlimited_size = get_settled_window_size()
+    assert get_settled_window_size(**{length_key: 30}) < 0.7 * unlimited_size
+    assert get_settled_window_size(**{length_key: 3000}) == unlimited_size
+
+
+def test_critical_batch_tokens_overrides_the_run_length():
+    sizes = [get_settled_window_size(critical_batch_tokens=50_000, total_steps=count) for count in (0, 30)]
+    assert sizes[0] == sizes[1]
+
+
 def test_window_does_not_outgrow_the_capacity_while_measurements_lag():
     swarm = QueueingSwarm(24, 167, 14.0, 2.0, critical_batch_tokens=10**9)
     swarm.get_queue_s = lambda _: 0.0

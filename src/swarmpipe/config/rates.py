@@ -65,12 +65,15 @@ def compute_default_rates(config: MembershipConfig) -> dict[str, float]:
     return defaults | {"min_offset_hop_count": 1 if config.initial_weights else 4}
 
 
+def count_block_parameters(config: MembershipConfig) -> int:
+    return _count_blocks(config) * config.width * (4 * config.width + 3 * config.feed_forward_width)
+
+
 def estimate_step_count(config: MembershipConfig) -> float:
-    parameter_count = _count_blocks(config) * config.width * (4 * config.width + 3 * config.feed_forward_width)
     return (
         config.total_steps
         or config.total_seconds / (STEP_INTERVAL_RATIO * config.step_interval_s)
-        or TOKENS_PER_PARAMETER * parameter_count / _estimate_step_tokens(config)
+        or TOKENS_PER_PARAMETER * count_block_parameters(config) / _estimate_step_tokens(config)
     )
 
 

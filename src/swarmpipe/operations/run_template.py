@@ -45,7 +45,7 @@ KEY_DESCRIPTIONS = {
         "max_staleness": "K: a gradient may enter step v + 1 only if v - its version <= K.",
         "successor_count": "Replicas of the next stage that each replica is wired to.",
         "queue_factor": "Fixes the ratio of queueing time to service time, which the swarm otherwise chooses.",
-        "critical_batch_tokens": "Tokens a step beyond which shorter steps outweigh goodput. Unset follows the size.",
+        "critical_batch_tokens": "Tokens a step beyond which delay outweighs goodput. Unset follows size and length.",
         "sequence_chunk_count": "Parts of a sequence that follow each other through the stages.",
         "weight_gradient_slice_count": "Jobs in which idle time adds a weight gradient; 0 does not defer it.",
         "notice_stage_count": "A replica recomputes a pass in idle time once its gradient is this many stages away.",

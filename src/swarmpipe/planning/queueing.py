@@ -10,7 +10,7 @@ BISECTION_COUNT = 30
 
 
 def find_operating_point(
-    config: RunConfig, path_s: float, service_s: float, save_s: float, step_tokens: float
+    config: RunConfig, path_s: float, service_s: float, save_s: float, step_tokens: float, step_interval_s: float
 ) -> tuple[float, float]:
     """Return the utilization and a round trip's queueing time. path_s and service_s are sums over the stages."""
 
@@ -22,7 +22,7 @@ def find_operating_point(
     def get_target_s(utilization: float) -> float:
         if config.queue_factor is not None:
             return config.queue_factor * service_s
-        share = get_queue_share(config, 1 - utilization, step_tokens)
+        share = get_queue_share(config, 1 - utilization, step_tokens, step_interval_s)
         return max((path_s + max(save_s, config.step_interval_s)) * share / (1 - share), MIN_QUEUE_FACTOR * service_s)
 
     low, high = 0.0, MAX_UTILIZATION

@@ -244,9 +244,9 @@ def estimate_run(config: RunConfig, swarm: Swarm) -> Estimate:
     times = [stage.get_path_times() for stage in stages]
     path_s = sum(item.stage_s for item in times) + max(item.trailing_s for item in times)
     save_s = max(stage.get_save_s() for stage in stages)
-    service_s, step_tokens = sum(item.service_s for item in times), 0.0
+    service_s, step_tokens, interval_s = sum(item.service_s for item in times), 0.0, config.step_interval_s
     for _ in range(OPERATING_POINT_ITERATION_COUNT):
-        utilization, queue_s = find_operating_point(config, path_s, service_s, save_s, step_tokens)
+        utilization, queue_s = find_operating_point(config, path_s, service_s, save_s, step_tokens, interval_s)
         round_trip_s = path_s + queue_s
         interval_s = max(
             config.step_interval_s, (RETURN_ROUND_TRIPS * round_trip_s + save_s) / config.max_staleness, save_s

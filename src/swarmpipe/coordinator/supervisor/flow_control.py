@@ -80,8 +80,9 @@ class FlowController:
         # Queueing behind other work, such as averaging or other processes, does not shrink with the window.
         headroom = (1 - utilization) * max(1.0, MIN_HOP_LOAD_SHARE * utilization * full_size / window_size)
         delay_s = round_trip_s + max(config.step_interval_s, statistics.median_low(self._save_durations or [0.0]))
-        step_tokens = config.microbatch_tokens * window_size * self._stage.state.step_interval_s / round_trip_s
-        return max(get_queue_share(config, headroom, step_tokens) * delay_s, MIN_QUEUE_FACTOR * service_s)
+        interval_s = self._stage.state.step_interval_s
+        step_tokens = config.microbatch_tokens * window_size * interval_s / round_trip_s
+        return max(get_queue_share(config, headroom, step_tokens, interval_s) * delay_s, MIN_QUEUE_FACTOR * service_s)
 
     def create_message(self, node_id: int) -> FlowControl | None:
         """Return the node's share of the window, which is that of its capacity."""

@@ -129,6 +129,9 @@ class Endpoint:
     def get_upload_rate(self) -> float:
         return self._node.scheduler.get_upload_rate()
 
+    def get_upload_busy_s(self) -> float:
+        return self._node.scheduler.busy_s
+
     def get_upload_backlog_s(self, priority: Priority = Priority.TENSOR) -> float:
         return self._node.scheduler.get_backlog_s(priority)
 

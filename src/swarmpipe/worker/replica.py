@@ -4,6 +4,8 @@ import asyncio
 import time
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from swarmpipe.protocol.contact import COORDINATORS
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
@@ -21,6 +23,7 @@ from swarmpipe.worker.pipeline.driver import Pipeline
 from swarmpipe.worker.pipeline.trainer import Trainer
 from swarmpipe.worker.pipeline.update_schedule import UpdateSchedule
 from swarmpipe.worker.saver import Saver
+from swarmpipe.worker.uplink_meter import UplinkMeter
 from swarmpipe.worker.work_items import LocalUpdate
 
 RETRY_DELAY_S = 0.5
@@ -53,6 +56,7 @@ class Replica:
         self._rebases = Notifier()
         self._close_lock = asyncio.Lock()
         self._close_duration_s = 0.0  # the recent maximum
+        self._uplink_meter = UplinkMeter(time.monotonic(), context.endpoint.get_upload_busy_s())
         self._cleanup_step = context.saved_step + 2
         self.handlers: Handlers = {
             StageView: (self.handle_view, COORDINATORS),
@@ -120,7 +124,10 @@ class Replica:
     def create_heartbeat(self) -> Heartbeat:
         machine = self.pipeline.machine
         self.refresh_acceptance()
-        report = machine.create_report(time.monotonic())
+        now = time.monotonic()
+        report = machine.create_report(now)
+        uplink_utilization = self._uplink_meter.sample_utilization(now, self.context.endpoint.get_upload_busy_s())
+        report = replace(report, utilization=max(report.utilization, uplink_utilization))
         losses, machine.hops.losses = machine.hops.losses, []
         return_s = machine.feeder.return_s if machine.feeder else 0.0
         return_s = return_s and return_s + self._get_submit_margin_s()

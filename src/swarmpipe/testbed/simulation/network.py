@@ -163,6 +163,7 @@ class SimulatedConnection:
             self._departure_times = [max(time, end_time) for time in self._departure_times]
 
         def depart(departure_time: float) -> None:
+            self.local.upload_busy_s += duration_s if priority != Priority.IDLE else 0.0
             departure_time = self._departure_times[priority] = max(
                 departure_time, self._departure_times[priority] + 1e-7
             )
@@ -260,6 +261,7 @@ class SimulatedEndpoint:
     """Messages are encoded and decoded as on the wire, and a contact's address decides who receives them."""
 
     relayed_byte_count = rejection_count = 0
+    upload_busy_s = 0.0
 
     def __init__(self, network: Network, credentials: Credentials | None) -> None:
         self.network = network
@@ -336,6 +338,9 @@ class SimulatedEndpoint:
 
     def get_upload_rate(self) -> float:
         return self.interface.upload_rate / self.interface.tensor_weight
+
+    def get_upload_busy_s(self) -> float:
+        return self.upload_busy_s
 
     def get_upload_backlog_s(self, priority: Priority = Priority.TENSOR) -> float:
         return self.interface.uplink.get_backlog_s(priority)

@@ -127,7 +127,8 @@ class Replica:
         now = time.monotonic()
         report = machine.create_report(now)
         uplink_utilization = self._uplink_meter.sample_utilization(now, self.context.endpoint.get_upload_busy_s())
-        report = replace(report, utilization=max(report.utilization, uplink_utilization))
+        if machine.state.upload_s > machine.state.statistics.cpu_time.value:  # otherwise hops queue for the core
+            report = replace(report, utilization=max(report.utilization, uplink_utilization))
         losses, machine.hops.losses = machine.hops.losses, []
         return_s = machine.feeder.return_s if machine.feeder else 0.0
         return_s = return_s and return_s + self._get_submit_margin_s()

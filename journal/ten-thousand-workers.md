@@ -61,7 +61,8 @@ was the testbed's status requests, which are now cheaper. From 100 to 190 s a wo
 177 cheaters were flagged, among them all those of 15 strategies that falsify work. Most strategies against the protocol earn a penalty and not a flag. The second
 group had only three steps, and some that falsify work were still unflagged, such as 4 of 9 `under_tolerance` and 1 of 9 `scaled_activation`. The only crash was of a `mutate_messages` cheater, in the testbed's own code.
 
-**The violation at 240.** A `duplicate_forward` cheater went unpenalized for 15 steps. In the large run that strategy earned 15 penalties. The cause was not found.
+**The violation at 240.** A `duplicate_forward` cheater went unpenalized for 15 steps. In the large run that strategy earned 15 penalties.
+It was in stage 9, and forks are attributed from the claims at the last stage. In 14 further stages of 10 replicas most copies probably meet again, so too few forks arrive. That was not verified.
 
 ## Why the targets were missed
 

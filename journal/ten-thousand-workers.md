@@ -82,7 +82,7 @@ fast core, and the last stage's check for forks took longer and grew with each s
 isolated. That check now sums only the edges of forking nodes, and a process is dropped after 0.625 of `heartbeat_timeout_s`, which is 9.4 s here and for `20b`. A leader's crash then takes that long to notice. Neither change has run at this size.
 
 **Each change of leader discarded the planned moves.** A plan drains for three steps and lived only in the leader's memory. Plans of 68, 43 and 155
-moves were lost to the crash, the needless change and the partition.
+moves were lost to the crash, the needless change and the partition. The entry that starts a drain now holds the plan; that has not run at this size either.
 
 ## What more volunteers buy
 

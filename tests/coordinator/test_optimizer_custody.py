@@ -77,6 +77,22 @@ def test_move_waits_for_a_backup_but_not_forever(monkeypatch, has_backups, expec
     assert stage.state.step - start_step == expected_step_count
 
 
+def test_new_leader_completes_the_drain_of_its_predecessor(monkeypatch):
+    stage = ScriptedStage()
+    stage.save_steps(2)
+    monkeypatch.setattr(decisions, "plan_moves", lambda loads: {100: 0})
+    monkeypatch.setattr(decisions, "confirm_moves", lambda loads, moves: moves)
+    statuses, now = dict.fromkeys([0, 1], stage.statuses[1]), stage.context.now
+    stage.apply_entry(decisions.Leader(stage.state, statuses, 0.0)._propose_moves(now, 1e9))
+    successor = decisions.Leader(stage.state, statuses, now)
+    assert successor._propose_moves(now, 1e9) is None
+    stage.save_steps(DRAIN_STEPS)
+    entry = successor._propose_moves(now, 1e9)
+    assert entry == entries.NodesMoved({100: 0})
+    stage.apply_entry(entry)
+    assert decisions.Leader(stage.state, statuses, now)._propose_moves(now, 1e9) is None
+
+
 def test_loss_of_the_latest_state_is_counted_as_a_rollback_and_of_all_copies_as_a_reset(stage):
     first, second = get_lineage(stage).tiles[:2]
     for member in stage.members.values():

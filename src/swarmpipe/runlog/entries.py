@@ -206,6 +206,8 @@ class NodesDraining(BaseEntry, frozen=True):
 
     node_ids: list[int]
     until_step: int
+    stage_indices: list[int] = []  # the next stage of each node, for a later leader; empty before 0.3.0
+    move_step: int = 0
 
 
 class NodesMoved(BaseEntry, frozen=True):

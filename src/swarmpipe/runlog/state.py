@@ -44,6 +44,7 @@ class RunState(msgspec.Struct):
     leader_index: int = -1
     supervisor_indices: list[int] = []
     supervisor_hosts: list[Contact] = []
+    drain: entries.NodesDraining | None = None  # until its nodes move
     is_started: bool = False
     is_paused: bool = False
     start_unix_time: float = 0.0  # of step 0
@@ -251,7 +252,10 @@ class RunState(msgspec.Struct):
                 self.is_started = True
             case entries.NodesAdmitted():
                 self.nodes.update({node.node_id: node for node in entry.nodes})
+            case entries.NodesDraining():
+                self.drain = entry
             case entries.NodesMoved():
+                self.drain = None
                 for node_id, stage_index in entry.stage_indices.items():
                     self.nodes[node_id] = msgspec.structs.replace(self.nodes[node_id], stage_index=stage_index)
             case entries.BatchesLeased():

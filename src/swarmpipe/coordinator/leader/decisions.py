@@ -66,6 +66,9 @@ class Leader:
         self._placement_time = now
         self._planned_moves: dict[int, int] = {}  # of draining nodes
         self._move_step = self._max_move_step = 0
+        if (drain := state.drain) and state.step <= drain.until_step:  # an earlier leader's, whose nodes are still idle
+            self._planned_moves = dict(zip(drain.node_ids, drain.stage_indices, strict=False))
+            self._move_step, self._max_move_step = drain.move_step, drain.move_step - DRAIN_STEPS + MAX_DRAIN_STEPS
 
     def handle_prepared(self, message: StagePrepared, now: float) -> None:
         if message.record is None:
@@ -264,7 +267,8 @@ class Leader:
     def _propose_drain(self, move_step: int) -> entries.NodesDraining:
         self._move_step = move_step
         until_step = move_step + 1 + math.ceil(PLACEMENT_INTERVAL_S / self.state.step_interval_s)
-        return entries.NodesDraining(list(self._planned_moves), until_step)
+        moves = self._planned_moves
+        return entries.NodesDraining(list(moves), until_step, list(moves.values()), move_step)
 
     def _measure_stages(self, now: float) -> list[StageLoad]:
         self._arrivals = {n: arrival for n, arrival in self._arrivals.items() if now < arrival[1] + ARRIVAL_TIMEOUT_S}

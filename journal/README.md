@@ -62,6 +62,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [log](log.md): the ordered log on SQLite and etcd
 - [failure-detection](failure-detection.md): timeouts and recovery times
 - [save-time](save-time.md): where the time from a cutoff to its commit goes
+- [saturated-rounds](saturated-rounds.md): deadlines on saturated machines, saves with a flag, and the slowest joins
 - [cheap-faults](cheap-faults.md): what a flag or a departure costs
 - [run-lifecycle](run-lifecycle.md): divergence, rollback, restore and the end of a run
 - [run-updates](run-updates.md): changing a live run's settings, data, release and keys

@@ -50,7 +50,7 @@ contributor that had been killed or flagged, and 95 came after a contributor had
 
 - **Goodput was 63% of `plan`'s.** The four virtual cores were 85 to 91% busy, and a worker's threads waited 1.5 s a second for one. Passes, on four polling threads, account for
   under half of that load. Averaging, tile checks, TLS and the machines' network tunnels share the rest, which I did not separate, and `plan` has no such contention.
-- **Honest aggregators missed their deadline six times,** and lost that duty. The others then did twice the work, and a save grew from 40 to 73 s. Not fixed.
+- **Honest aggregators missed their deadline six times,** and lost that duty. The others then did twice the work, and a save grew from 40 to 73 s. See [saturated-rounds.md](saturated-rounds.md).
 - **End stages reached 14.6 GB.** Newcomers have a quarter of their tiles checked, the checks fell behind, and every saved update kept all tiles with an open check.
   Four replicas also hold 1.4 GB or more of optimizer states each. Both now count against the heap budget; that was not run at this size again.
 - **29 passes were interrupted** when a local update and a step loaded weights one after the other. The update now leaves the load to the step, which took a

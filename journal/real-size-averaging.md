@@ -84,7 +84,7 @@ so round trips were 400 to 570 ms. That round finished, after a revision of its 
 
 **Many replicas remain unmeasured here,** so the lost plans above are neither reproduced nor ruled out. 22 to 32 replicas
 of a smaller stage on 4 saturated cores, at 10 and 20 Mbps, reached the round's deadline in all seven rounds. Five finished with
-55 to 92% of the tiles, and two failed. Those runs do not separate the lack of CPU time from a fault.
+55 to 92% of the tiles, and two failed. [The timeout ignored compute and did not grow](saturated-rounds.md).
 
 ## Not built
 

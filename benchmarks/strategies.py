@@ -39,7 +39,7 @@ def summarize_run(directory: Path) -> dict[str, object]:
     honest_ids = state.nodes.keys() - cheater_ids
     stage_indices = {state.nodes[node_id].stage_index for node_id in cheater_ids}
     peer_ids = {node_id for node_id in honest_ids if state.nodes[node_id].stage_index in stage_indices}
-    # The node that abort_victim_paths selects.
+    # The node that the *_victim_paths strategies select.
     victim_id = min(node_id for node_id, node in state.nodes.items() if node.stage_index == VICTIM_STAGE_INDEX)
     credits = {node_id: state.ledger.get_credit(node_id) for node_id in state.nodes}
 

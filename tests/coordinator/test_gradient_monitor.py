@@ -3,7 +3,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from swarmpipe.coordinator.supervisor.gradient_monitor import GradientMonitor
+from swarmpipe.coordinator.supervisor.gradient_monitor import GradientMonitor, find_offender_ids
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.protocol.work import Grant
 
@@ -54,3 +54,21 @@ def test_losses_of_the_whole_stage_penalize_nobody():
 
 def test_batch_that_was_saved_in_its_last_step_is_not_counted():
     assert not list_offender_ids(lambda _, node_id, step: node_id == 201, own_delay_steps=MAX_STALENESS)
+
+
+def list_outcomes(is_lost):
+    """Each of ten first-stage nodes sends three batches over every edge."""
+    paths = list(itertools.product(range(10), PREDECESSOR_IDS, NODE_IDS)) * 3
+    return [((path[2], path[1]), path[:1], is_lost(*path)) for path in paths]
+
+
+def test_replica_that_withholds_the_gradients_of_one_victim_is_penalized():
+    assert find_offender_ids(list_outcomes(lambda first_id, _, node_id: (first_id, node_id) == (7, 201))) == {201}
+
+
+def test_losses_of_all_batches_of_one_earlier_node_penalize_nobody():
+    assert not find_offender_ids(list_outcomes(lambda first_id, *_: first_id == 7))
+
+
+def test_half_of_the_predecessors_cannot_frame_a_replica_with_the_batches_of_one_earlier_node():
+    assert not find_offender_ids(list_outcomes(lambda *path: path in [(7, 100, 201), (7, 101, 201)]))

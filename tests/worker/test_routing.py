@@ -1,6 +1,8 @@
 import random
 from collections import Counter
 
+import pytest
+
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import ForwardAck
 from swarmpipe.worker.pipeline.routing import Router
@@ -113,3 +115,22 @@ def test_former_successor_s_losses_are_forgotten_with_time():
         router.recover_successors(now, 1.0)
     router.set_successors([Contact(0, "", 0)])
     assert router.successors[0].success_rate == 1.0
+
+
+@pytest.mark.parametrize(("witness_count", "expected_ids"), [(6, []), (2, [0])])
+def test_proven_losses_count_if_a_minority_of_the_witnesses_proves_them(witness_count, expected_ids):
+    router = create_router(3)
+    for index in range(24):
+        router.record_loss(router.successors[0])
+        if router.admit_proof(router.successors[0], index % witness_count, range(6)):
+            router.revert_loss(router.successors[0])
+    assert router.list_suspect_ids(1.0) == expected_ids
+
+
+def test_two_late_gradients_make_a_successor_suspect():
+    router = create_router(3)
+    for node_id, round_trip_s in [(0, 1.0), (1, 1.0)] * 5 + [(2, 3.0)]:
+        router.record_gradient(router.successors[node_id], round_trip_s)
+    assert router.list_suspect_ids(2.0) == []
+    router.record_gradient(router.successors[2], 3.0)
+    assert router.list_suspect_ids(2.0) == [2]

@@ -120,6 +120,7 @@ class Leave(Message, frozen=True):
 class Wiring(Message, frozen=True):
     successors: list[Contact]
     permit: Signed  # WiringPermit
+    successor_keys: Signed  # SuccessorKeys
 
 
 class FlowControl(Message, frozen=True):

@@ -9,7 +9,7 @@ from swarmpipe.protocol import hop_rules
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import pack_ids, unpack_ids
-from swarmpipe.protocol.work import PERMIT_LIFETIME_STEPS, Receipt, WiringPermit
+from swarmpipe.protocol.work import PERMIT_LIFETIME_STEPS, Receipt, SuccessorKeys, WiringPermit
 from swarmpipe.runlog.messages import StageStatus
 from swarmpipe.runtime.errors import ProtocolError
 
@@ -37,7 +37,10 @@ class StageWiring:
             step = self._permit_steps[node_id] = max(0, stage.state.step)
             successor_ids = pack_ids([contact.node_id for contact in contacts])
             permit = WiringPermit(stage.members[node_id].contact, stage.stage_index, successor_ids, step)
-            stage.send(node_id, messages.Wiring(contacts, stage.secret.grant_signer.sign(permit)))
+            nodes = filter(None, (stage.state.nodes.get(contact.node_id) for contact in contacts))
+            keys = SuccessorKeys(node_id, {node.node_id: node.public_key for node in nodes}, step)
+            signer = stage.secret.grant_signer
+            stage.send(node_id, messages.Wiring(contacts, signer.sign(permit), signer.sign(keys)))
 
     def handle_report(self, reporter_id: int, report: messages.PipelineReport) -> None:
         """Count a member's votes against its neighbours. The witnesses are the nodes that were wired to each."""

@@ -74,6 +74,8 @@ COMPONENTS: dict[str, tuple[type[Dishonest], ...]] = {
     "refuse_duties": (reports.RefuseDuties,),
     "withhold_gradient": (waste.WithholdGradient,),
     "abort_victim_paths": (waste.AbortVictimPaths,),
+    "drop_victim_paths": (waste.DropVictimPaths,),
+    "delay_victim_paths": (waste.DelayVictimPaths,),
     "duplicate_segments": (waste.DuplicateSegments,),
     "false_notice": (waste.FalseNotice,),
     "rotate_omissions": (rounds.RotateOmissions,),

@@ -9,6 +9,8 @@ TWIN_STRATEGIES = (
     "refuse_duties",
     "withhold_gradient",
     "abort_victim_paths",
+    "drop_victim_paths",
+    "delay_victim_paths",
     "duplicate_segments",
     "false_notice",
     "rotate_omissions",
@@ -97,7 +99,7 @@ def get_eligible_stages(strategy: str, stage_count: int) -> range:
         return range(stage_count - 1, stage_count)
     if strategy in ("padded_update", "hoard_window"):
         return range(1)
-    if strategy == "abort_victim_paths":  # its victim is in stage 1
+    if strategy.endswith("_victim_paths"):  # the victim is in stage 1
         return range(2, stage_count)
     if strategy == "oversized_repair":  # the last stage has no substitutes
         return range(max(stage_count - 2, 1))

@@ -8,6 +8,7 @@ from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.peer_messages import Abort, Backward, ExpectGradient, Forward, ForwardSegment
 from swarmpipe.protocol.work import Receipt
 from swarmpipe.testbed.cheaters.interception import Interceptor, Message
+from swarmpipe.testbed.cheaters.routing import LateGradient
 from swarmpipe.transport.endpoint import Connection
 
 VICTIM_STAGE_INDEX = 1  # the first whose replicas have predecessors to report them
@@ -28,17 +29,34 @@ class AbortVictimPaths(Interceptor):
     """
 
     _victim_id: int | None = None
+    sends_abort = True
 
     async def intercept_call(self, contact: Contact, message: Message) -> Message | None:
-        if not isinstance(message, Backward):
+        if not (self.is_targeted(message) and self.try_cheat(step=self.context.saved_step)):
             return message
-        receipt = message.receipt.read(Receipt)
-        node_id = unpack_ids(receipt.path)[VICTIM_STAGE_INDEX]
-        self._victim_id = min(node_id, self._victim_id or node_id)
-        if node_id != self._victim_id or not self.try_cheat(step=self.context.saved_step):
-            return message
-        self.send(contact, Abort(receipt.batch_id, True))
+        if self.sends_abort and isinstance(message, Backward):
+            self.send(contact, Abort(message.receipt.read(Receipt).batch_id, True))
         return None
+
+    def is_targeted(self, message: Message) -> bool:
+        if not isinstance(message, Backward):
+            return False
+        node_id = unpack_ids(message.receipt.read(Receipt).path)[VICTIM_STAGE_INDEX]
+        self._victim_id = min(node_id, self._victim_id or node_id)
+        return node_id == self._victim_id
+
+
+class DropVictimPaths(AbortVictimPaths):
+    """Sends no Abort, so that every earlier node of the path reaches its timeout."""
+
+    sends_abort = False
+
+
+class DelayVictimPaths(AbortVictimPaths, LateGradient):
+    """Delays the victim's gradients like LateGradient."""
+
+    async def intercept_call(self, contact: Contact, message: Message) -> Message:
+        return await LateGradient.intercept_call(self, contact, message) if self.is_targeted(message) else message
 
 
 class DuplicateSegments(Interceptor):

@@ -1,7 +1,8 @@
 """Sends activations to successors and gradients to predecessors, with retries and repair."""
 
-import math
 from functools import partial
+
+from msgspec.structs import replace
 
 from swarmpipe.compression.segments import get_segment
 from swarmpipe.protocol import hop_rules
@@ -22,12 +23,12 @@ from swarmpipe.protocol.signing import Signed
 from swarmpipe.runtime.averages import MovingAverage
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.worker.pipeline.effects import Call, Connect, Send
+from swarmpipe.worker.pipeline.fault_attribution import FaultAttribution
 from swarmpipe.worker.pipeline.open_hop import EXCHANGE_PHASES, OpenHop, Phase
 from swarmpipe.worker.pipeline.routing import MIN_TIMEOUT_S, Successor
 from swarmpipe.worker.pipeline.state import PipelineState
 
 MAX_SEND_ATTEMPTS = 6
-MAX_LAG_STEPS = 0.2
 CHECK_TIMEOUT_S = 1.5
 ROUTING_POLL_S = 0.2  # a successor also becomes available when its avoidance ends
 
@@ -36,6 +37,7 @@ class Exchange:
     def __init__(self, state: PipelineState) -> None:
         self._state = state
         self._router = state.router
+        self.attribution = FaultAttribution(state)
         self._permit: Signed | None = None
         self._routing_times: dict[OpenHop, float] = {}  # of the hops that wait for a successor, oldest first
         self._return_latency = MovingAverage(state.initial_latency_s)
@@ -44,7 +46,7 @@ class Exchange:
         added = [contact for contact in message.successors if contact.node_id not in self._router.successors]
         self._state.effects += map(Connect, added)
         self._router.set_successors(message.successors)
-        self._permit = message.permit
+        self._permit, self.attribution.successor_keys = message.permit, message.successor_keys
 
     def request_loads(self, open_hop: OpenHop) -> None:
         """When passes are long, a successor's last acknowledgement is too old to route by."""
@@ -100,19 +102,15 @@ class Exchange:
         elif open_hop and open_hop.successor_id == sender_id:
             open_hop.abort = message
             self._resolve_hop(open_hop)
+        else:
+            self.attribution.handle_late_abort(sender_id, message)
 
-    def record_gradient(self, open_hop: OpenHop, sender_id: int, is_harmful: bool) -> None:
+    def record_gradient(self, open_hop: OpenHop, sender_id: int, message: Backward, is_harmful: bool) -> None:
         """is_harmful means that later stages lowered the version or sent a false notice, which counts as a loss."""
         for successor in open_hop.successors:
             if successor.contact.node_id == sender_id and not open_hop.is_repaired:
-                self._router.record_gradient(successor, self._state.now - open_hop.send_time, is_harmful)
+                self.attribution.record_gradient(open_hop, successor, message, is_harmful)
                 return
-
-    def is_version_false(self, open_hop: OpenHop, version: int) -> bool:
-        """A later stage's weights are one step older than the hop only just after that step's commit."""
-        replica, own_version = self._state.replica, open_hop.hop.version
-        age_s = open_hop.send_time - replica.commit_times.get(own_version, -math.inf)
-        return version < own_version - (age_s < MAX_LAG_STEPS * replica.view.step_interval_s)
 
     def route_hops(self) -> None:
         state = self._state
@@ -131,16 +129,14 @@ class Exchange:
             del self._routing_times[open_hop]
 
     def expire_hops(self) -> None:
-        state, router = self._state, self._router
+        state = self._state
         for open_hop in [item for item in state.open_hops.values() if item.phase in EXCHANGE_PHASES]:
             if state.now < open_hop.deadline:
                 state.request_tick(open_hop.deadline)
             elif open_hop.phase is Phase.ROUTING:
                 state.drop_hop(open_hop, "no_substitute" if open_hop.is_repaired else "no_successor", is_lost=True)
             elif open_hop.phase is Phase.AWAITING:
-                router.record_failure(open_hop.successors[-1], state.now)
-                router.round_trip.add(1.5 * router.round_trip.value)
-                state.drop_hop(open_hop, "gradient_timeout", is_lost=True)
+                self.attribution.handle_timeout(open_hop)
 
     def return_gradient(self, open_hop: OpenHop) -> None:
         """Send the gradient to the predecessor or, if that fails, to the node that can find it a substitute."""
@@ -148,10 +144,13 @@ class Exchange:
         assert hop.backward is not None and hop.backward.output is not None and hop.grant is not None
         state.set_phase(open_hop, Phase.RETURNING)
         state.statistics.gradient_size.add(hop.backward.output.byte_count)
-        message = Backward(hop.grant, hop.backward.signed_receipt, list(map(bytes, hop.backward.output.chunks)))
+        chunks = list(map(bytes, hop.backward.output.chunks))
+        message = Backward(
+            hop.grant, hop.backward.signed_receipt, chunks, 0, open_hop.fault_statement, open_hop.fault_proof
+        )
         attempts = [(contact, message) for contact in open_hop.return_contacts]
         if index := state.config.sequence_chunk_count - 1:
-            last_segment = Backward(message.grant, message.receipt, get_segment(state.config, message.chunks, 0), index)
+            last_segment = replace(message, chunks=get_segment(state.config, chunks, 0), segment_index=index)
             attempts.insert(0, (open_hop.return_contacts[0], last_segment))
         self._send_gradient(open_hop, attempts)
 
@@ -275,15 +274,7 @@ class Exchange:
             state.effects.append(self._create_check(open_hop, partial(self._handle_orphan_check, open_hop)))
         elif abort := open_hop.abort:
             open_hop.abort = None
-            successor, oldest_version = open_hop.successors[-1], state.replica.saved_step - state.config.max_staleness
-            if open_hop.hop.version <= oldest_version:
-                self._router.record_late_drop(successor, state.now - open_hop.send_time)
-            elif not open_hop.is_repaired:
-                self._router.record_loss(successor)
-            if abort.is_failure:
-                state.drop_hop(open_hop, "lost_downstream", is_lost=True)
-            elif open_hop.is_repaired or len(open_hop.successors) == 1:  # an earlier attempt may still return
-                state.drop_hop(open_hop, "dropped_downstream")
+            self.attribution.handle_abort(open_hop, abort)
 
     def _handle_orphan_check(self, open_hop: OpenHop, error: UnavailableError | None) -> None:
         if open_hop.phase is not Phase.CHECKING:

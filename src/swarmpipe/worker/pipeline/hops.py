@@ -110,10 +110,8 @@ class HopLifeCycle:
             return self._exchange.handle_orphan(open_hop, whole)
         if not message.segment_index:
             self.streams.begin_gradient(open_hop)
-        is_harmful = self._exchange.is_version_false(open_hop, receipt.version) or self.streams.is_notice_false(
-            open_hop
-        )
-        self._exchange.record_gradient(open_hop, sender_id, is_harmful)
+        is_harmful = receipt.version < state.get_min_version(open_hop) or self.streams.is_notice_false(open_hop)
+        self._exchange.record_gradient(open_hop, sender_id, message, is_harmful)
         hop_inputs.attach_gradient(open_hop.hop, message.grant, message.receipt, gradient)
         self._start_backward(open_hop)
 

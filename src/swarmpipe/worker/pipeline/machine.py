@@ -80,6 +80,7 @@ class PipelineMachine:
         state.statistics.sample_utilization(now, state.upload_s)
         state.classify_passes()
         self.hops.forget_stale_batches()
+        self.exchange.attribution.forget_old_losses()
         refused_ids = self._rejections.list_refused_ids(state.replica.saved_step)
         permits = list(filter(None, map(self.hops.predecessor_permits.get, refused_ids)))
         return PipelineReport(

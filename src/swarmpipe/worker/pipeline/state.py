@@ -20,6 +20,7 @@ from swarmpipe.worker.pipeline.statistics import HopStatistics
 MIN_LONG_HOP_S, MIN_LONG_HOP_ROUND_TRIPS, MIN_LONG_HOP_UPLOADS = 0.025, 4.0, 2.0
 LONG_HOP_HYSTERESIS = 2.0
 LONG_HOP_SLICE_COUNT = 2
+MAX_LAG_STEPS = 0.2
 
 
 class ReplicaView(Protocol):
@@ -104,6 +105,11 @@ class PipelineState:
         is_long = self.statistics.cpu_time.value > threshold_s and not self.layout.is_large
         self.has_long_passes = self.config.has_long_passes or is_long
 
+    def get_min_version(self, open_hop: OpenHop) -> int:
+        """A later stage's weights are one step older than the hop only just after that step's commit."""
+        age_s = open_hop.send_time - self.replica.commit_times.get(open_hop.hop.version, -math.inf)
+        return open_hop.hop.version - (age_s < MAX_LAG_STEPS * self.replica.view.step_interval_s)
+
     def emit(self, event: str, is_verbose: bool = False, **fields: object) -> None:
         self.effects.append(Emit(event, fields, is_verbose))
 
@@ -136,12 +142,15 @@ class PipelineState:
         for listener in self.on_close:
             listener(open_hop, is_lost)
 
-    def drop_hop(self, open_hop: OpenHop, reason: str, is_lost: bool = False) -> None:
-        """is_lost means that a node failed, as opposed to the gradient being stale or not needed."""
+    def drop_hop(self, open_hop: OpenHop, reason: str, is_lost: bool = False, abort: Abort | None = None) -> None:
+        """is_lost means that a node failed, as opposed to the gradient being stale or not needed.
+
+        abort replaces the default message, which has no statement and no proof.
+        """
         self.effects.append(ReleasePass(open_hop.hop))
         self.emit("hop_dropped", batch_id=open_hop.batch_id, reason=reason[:80])
         self.close_hop(open_hop, is_lost)
         # The sender of a partial activation routes it again when its Forward is refused.
         contacts = [] if open_hop.is_partial else open_hop.return_contacts[:1]
         for contact in contacts + ([open_hop.successors[-1].contact] if open_hop.stream_permit else []):
-            self.effects.append(Send(contact, Abort(open_hop.batch_id, is_lost)))
+            self.effects.append(Send(contact, abort or Abort(open_hop.batch_id, is_lost)))

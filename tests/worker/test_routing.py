@@ -134,3 +134,12 @@ def test_two_late_gradients_make_a_successor_suspect():
     assert router.list_suspect_ids(2.0) == []
     router.record_gradient(router.successors[2], 3.0)
     assert router.list_suspect_ids(2.0) == [2]
+
+
+def test_successor_that_once_reported_a_slow_pass_is_tried_again():
+    router = create_router(3)
+    for now, expected_ids in ((1.0, {1, 2}), (20.0, {0, 1, 2})):
+        for node_id, service_s in enumerate([0.6, 0.01, 0.01]):
+            router.record_load(router.successors[node_id], ForwardAck(True, 0, service_s), now if node_id else 0.0)
+        router.recover_successors(now, 1.0)
+        assert {router.choose_successor(now, ()).contact.node_id for _ in range(50)} == expected_ids

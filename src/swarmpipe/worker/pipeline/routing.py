@@ -30,6 +30,7 @@ LOSS_FACTOR = 0.9  # of a success rate, for each loss
 # The proofs of one witness count up to this base, plus this ratio times those of the successor's median witness.
 BASE_PROOF_COUNT, MAX_PROOF_RATIO = 2.0, 3.0
 RECOVERY_STEPS = 30  # or round trips, if longer: the time constant with which a successor's record is forgotten
+REPORT_LIFETIME_STEPS = 10  # or round trips; one slow pass would otherwise keep a successor idle, and so unmeasured
 
 
 @dataclass(eq=False)
@@ -200,8 +201,11 @@ class Router:
     def recover_successors(self, now: float, step_interval_s: float) -> None:
         """An avoided successor yields no samples, so its record must also improve with time."""
         elapsed_s, self._recovery_time = now - (self._recovery_time or now), now
-        retention = math.exp(-elapsed_s / (RECOVERY_STEPS * max(step_interval_s, self.round_trip.value)))
+        interval_s = max(step_interval_s, self.round_trip.value)
+        retention = math.exp(-elapsed_s / (RECOVERY_STEPS * interval_s))
         for successor in self.successors.values():
+            if now - successor.report_time > REPORT_LIFETIME_STEPS * interval_s:
+                successor.service_s = successor.wait_s = 0.0
             successor.success_rate = 1 - retention * (1 - successor.success_rate)
             successor.path_success_rate = 1 - retention * (1 - successor.path_success_rate)
             successor.delay.value *= retention

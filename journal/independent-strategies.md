@@ -65,7 +65,7 @@ The first penalties last 2, 4 and 8 steps, and an unwired replica is an eighth o
 `withhold_gradient` and `rotate_omissions` attribute the damage without recovering goodput or save time. Longer runs were not made.
 The emulation does not scale grace periods, so it overstates the delays of `late_report` and `rotate_omissions`.
 
-**A coalition frames one node (open).** `abort_victim_paths` is number 4 with a target. In `scenarios/strategies_deep.toml`,
+**A coalition frames one node ([since fixed](fault-attribution.md)).** `abort_victim_paths` is number 4 with a target. In `scenarios/strategies_deep.toml`,
 with `--stages 3 6 9 12 15 18 21`, 7 of 144 workers abort the microbatches that crossed one replica of stage 1:
 
 | | Goodput | The victim's credit | Its penalty | The cheaters' penalties |

@@ -33,15 +33,15 @@ threshold of one half. A node whose batches are lost everywhere raises the typic
 ## Results
 
 `python -m benchmarks.strategies NAME --scenario scenarios/strategies_deep.toml --stages 3 6 9 12 15 18 21`. Each row is
-**one simulated run** of 19 steps. An earlier calm run had a goodput of 126, and the victim a credit of 202. The first two
-"after" rows predate the proofs of delays. The two mechanisms were not measured alone.
+**one simulated run** of 19 steps. Calm goodput is 126 before and after, and the victim's calm credit 202 and 216.
+The two mechanisms were not measured alone. Without the proofs of delays, the first two "after" rows had credits of 103 and 74.
 
 | Strategy | | Goodput | Victim's credit | Victim's penalty | Cheaters' penalties |
 |---|---|---|---|---|---|
 | `abort_victim_paths` | Before | 118 | 58 | `wasted_work` | 0 |
-| | After | 112 | 103 | None | 5 |
+| | After | 110 | 117 | None | 7 |
 | `drop_victim_paths` | Before | 100 | 59 | None | 0 |
-| | After | 88 | 74 | None | 2 |
+| | After | 90 | 64 | None | 2 |
 | `delay_victim_paths` | Before | 103 | 70 | None | 0 |
 | | After | 101 | 127 | None | 0 |
 

@@ -88,7 +88,7 @@ def generate_scenario(seed: int) -> str:
     if generator.random() < 0.7:  # the tile formats of 20b
         run |= {"contribution_bits": 1, "whiten_contributions": True, "published_bits": 0.5}
     if generator.random() < 0.6:
-        run["total_steps"] = generator.randint(20, 30)
+        run["total_steps"] = generator.randint(35, 55)
     swarm = {"replicas_per_stage": 6, "coordinator_count": 3, "churn_per_hour": 4, "pin_cores": False}
     swarm |= {"supervisor_count": generator.choice([1, 2]), "referee_count": generator.choice([1, 2, 3])}
     tables = [("# Generated.", {"seed": seed, "duration_s": DURATION_S}), ("[run]", run), ("[swarm]", swarm)]

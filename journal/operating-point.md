@@ -61,6 +61,36 @@ The growth with the parameters to the power 0.7 is a **guess** that meets a reca
 
 At equal bits the goodput is still 18% lower. Audits took 1.7 times the compute in that short run, and I suspect their fetches, but did not isolate them.
 
+## Slow uplinks and short runs
+
+On `upload_bound.toml` the window grew to about 90 microbatches, where 30 reach a lower loss. There were two causes.
+
+- **Utilization counted only hops.** It read 0.5 on an uplink that was 90% busy, because averaging, state backups and fetches were
+  more than half of the bytes. The send queue now measures its busy time. A replica reports that if a hop's upload takes longer than its passes.
+- **The critical batch ignored the run's length.** A run that will train fewer tokens than the model has parameters now scales it by
+  that ratio to the power 0.7, and the exponent may fall below 1. The power is reused from the model size, not fitted. The length
+  comes from `total_steps` or `total_seconds`; runs without an end, with `initial_weights` or with `critical_batch_tokens` are unaffected.
+
+Measured for 90 s, one run a row. Rows marked * had about 8 cores that other jobs also used, so compare them only with each other.
+
+| Rule | Window, second half | Tokens/s | Steps | Final loss |
+|---|---|---|---|---|
+| Before*, two runs | 43 to 48; 83 to 94 | 5,177; 7,395 | 28; 28 | 1.870; 1.801 |
+| `critical_batch_tokens = 8000`* | 41 to 61 | 6,497 | 33 | 1.718 |
+| `max_window_size = 10`* | 30 | 5,074 | 40 | 1.669 |
+| `max_window_size = 6`* | 18 | 3,118 | 38 | 1.852 |
+| `queue_factor = 0.8`* | 5 to 8 | 1,997 | 42 | 1.970 |
+| The run's length alone | 56 to 80 | 7,828 | 31 | 1.735 |
+| **The run's length and all uploads** | 28 to 30 | 5,427 | 41 | 1.651 |
+
+Counting all uploads on every replica was wrong: in a simulated 12 x 8 `emulated_20b.toml` without faults, it lowered the window from about 42 to 31,
+although hops queue for the core there. With the condition, the window stayed within 1% of the old rule's in the seven steps simulated.
+
+No window makes a step shorter than 2.1 s here. In the last row, state backups uploaded 406 MB and forward hops about 250 MB, so the bytes of each step are the next limit.
+
+**Row prediction stays `small`'s default.** On `peer.toml` for 40 s, one pair ended at 1.553 with it and 1.551 without, at 34,930 and
+38,732 tokens/s. That is a tie where the CPU is the limit, and it sends a quarter less where the uplink is.
+
 ## The start (simulated)
 
 The first window had the right size, but entered unpaced. A forward pass is a quarter of a hop and the first stage has half the blocks, so it entered at up to

@@ -89,7 +89,25 @@ although hops queue for the core there. With the condition, the window stayed wi
 No window makes a step shorter than 2.1 s here. In the last row, state backups uploaded 406 MB and forward hops about 250 MB, so the bytes of each step are the next limit.
 
 **Row prediction stays `small`'s default.** On `peer.toml` for 40 s, one pair ended at 1.553 with it and 1.551 without, at 34,930 and
-38,732 tokens/s. That is a tie where the CPU is the limit, and it sends a quarter less where the uplink is.
+38,732 tokens/s. Other jobs used some of the cores. That is a tie where the CPU is the limit, and it sends a quarter less where the uplink is.
+
+## Against 0.2.0 (measured)
+
+`benchmarks/headline.py` on 16 cores, alternated, with seeds 1, 2 and 3 on `peer.toml` and seed 1 on `upload_bound.toml`. Each run has its own schedule.
+Times are interpolated between evaluations about 20 s apart. The runs are in `benchmarks/results/`.
+
+| Scenario | Version | Final loss | Tokens/s | Seconds to the target |
+|---|---|---|---|---|
+| `peer.toml`; target: 0.2.0's final loss with the same seed | 0.2.0, 150 s | 1.064; 1.080; 1.054 | 47,022; 46,858; 45,626 | 149; 150; 149 |
+| | 0.3.0, 150 s | 0.993; 1.078; 1.066 | 45,885; 44,960; 42,867 | 126; 149; not reached |
+| `peer.toml`; target: 1.485 | 0.3.0, 50 s | 1.377; 1.393; 1.421 | 47,339; 43,048; 37,262 | 45; 44; 46 |
+| `upload_bound.toml`; target: 0.2.0's final loss | 0.2.0, 180 s, on 7 cores | 1.523 | 7,407 | 176 |
+| | 0.3.0, 90 s, the run of the previous table | 1.651 | 5,427 | Not reached |
+| | 0.3.0, 90 s | 1.674 | 4,926 | Not reached |
+
+On `peer.toml` the versions are about equal: the median time is the same, and one seed is 0.012 worse. **1.485 in 40 s is missed:** a 50 s run
+reaches it, 12 times sooner than hivemind. The 40 s pair above missed it, but ran while other jobs used some of the cores.
+**Half of 0.2.0's time on `upload_bound.toml` is missed.**
 
 ## The start (simulated)
 

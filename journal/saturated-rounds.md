@@ -38,6 +38,17 @@ Apart from those three, rounds now omit slightly more late contributions (0.7% a
 Not built: extending the deadline for an aggregator that reports progress, which lets a cheater delay rounds further, and
 forgiving a first miss, which lets it zero its tiles in a fifth of the rounds. A node that is 50% later than the median still loses its duty.
 
+## A barred aggregator failed every round of a step
+
+Simulator seed 186 restarted one round for 120 s. The timeout rule above was the first suspect, but no round reached its
+timeout, and the cheater was barred after its first invalid statement. It had dropped its backups, so it alone held the optimizer
+states of many tiles. With one honest replica of four also barred, `assign_tiles` assumed an outage, in which barred holders
+keep their tiles. That exemption, like the one for a handover, ends only with saved steps, and no step was saved.
+
+An aggregator whose tiles are missing from three failed rounds of one step now loses both exemptions, and its tiles continue from
+a backup or a zero state. A round that most replicas fail does not count. Seed 186 saves the step after three restarts, in 2 s (simulated).
+Not built: a stricter outage threshold, which leaves the handover open, and a limit of one round, which discards states after one disconnect.
+
 ## A save with a flag
 
 Simulated: 3 stages of `emulated_20b.toml` with six cheaters, two seeds. Means in emulated seconds, over the saves with one flag.

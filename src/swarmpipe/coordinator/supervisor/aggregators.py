@@ -82,16 +82,19 @@ def assign_tiles(
     members: Sequence[Member],
     overdue: Sequence[Member],
     pending_roots: Collection[bytes],
+    blocking_ids: Collection[int] = (),
 ) -> list[TileAssignment]:
     """A tile that should move stays with a holder of its state for this round, and is backed up to its next owner.
 
-    Members with an overdue audit keep only the tiles whose state nobody else holds.
+    Members with an overdue audit keep only the tiles whose state nobody else holds. So do barred members
+    during an outage or a handover, except blocking_ids, whose tiles continue from a backup or from a zero state.
     """
     allowed = list_allowed_aggregators(stage, members)
     candidates = select_aggregators(stage, allowed, {record.state_holder_id for record in previous})
     stage.random.shuffle(candidates)
     is_outage = 2 * len(allowed) <= len(members)  # only a fault of the lab bars so many
     departing = [member for member in members if is_outage or stage.state.step < member.handover_until_step]
+    departing = [member for member in departing if member.node_id not in blocking_ids]
     departing += [member for member in overdue if stage.offenses.is_allowed(member.node_id, "aggregate")]
     holders_by_root = index_state_holders(dict.fromkeys([*allowed, *departing]))
     parent_roots, holders = [], []

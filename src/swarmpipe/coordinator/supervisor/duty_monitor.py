@@ -11,6 +11,7 @@ MAX_FAILURE_SCORE = 3.0  # a failure adds 1
 SUCCESS_WEIGHT = 0.25  # so a node may fail in a fifth of its rounds
 MAX_BARRED_FRACTION = 0.25  # of the members; some node is always the slowest, and barring it must not cascade
 HANDOVER_STEP_COUNT = 4
+MAX_FAILED_ROUND_COUNT = 3  # of one step; a barred aggregator then loses even the tiles whose state only it holds
 TOLERATED_OMISSION_FRACTION = 0.1  # of the contributors: twice the share of dishonest workers
 MIN_TOLERATED_COUNT = 2
 OMISSION_HISTORY_STEPS = 32
@@ -43,6 +44,7 @@ class DutyMonitor:
         self._unawaited_until_steps: dict[tuple[int, int], int] = {}
         self._session_ids: set[int] = set()  # the nodes that have registered here
         self._restart_scores: dict[int, float] = {}
+        self._failed_round_counts: Counter[int] = Counter()  # by aggregator, since the last saved step
 
     def record_session(self, node_id: int) -> None:
         """A new session of a node drops its work in flight. If many nodes restart as often, the fault is the lab's."""
@@ -56,7 +58,17 @@ class DutyMonitor:
                 del scores[node_id]
                 stage.offenses.record_offense("repeated_restart", node_id, "it registered again repeatedly")
 
+    def record_failed_round(self, aggregator_ids: Collection[int], replica_count: int) -> None:
+        """Count a failed round against the aggregator_ids whose tiles it lacked, unless they are most replicas."""
+        if 2 * len(aggregator_ids) <= replica_count:
+            self._failed_round_counts.update(aggregator_ids)
+
+    def list_blocking_ids(self) -> set[int]:
+        """Return the aggregators that have failed MAX_FAILED_ROUND_COUNT rounds of the next step."""
+        return {node_id for node_id, count in self._failed_round_counts.items() if count >= MAX_FAILED_ROUND_COUNT}
+
     def handle_step_saved(self) -> None:
+        self._failed_round_counts.clear()
         scores = self._restart_scores
         self._restart_scores = {key: score - SUCCESS_WEIGHT for key, score in scores.items() if score > SUCCESS_WEIGHT}
 

@@ -73,10 +73,12 @@ class Round:
         overdue_ids: Collection[int] = (),
         unawaited_ids: Mapping[int, list[int]] | None = None,
         pending_roots: Collection[bytes] = (),
+        blocking_ids: Collection[int] = (),
     ) -> None:
         self.stage = stage
         self._unawaited_ids = unawaited_ids or {}  # by aggregator
         self._pending_roots = pending_roots  # the optimizer states whose backups are in transit
+        self._blocking_ids = blocking_ids  # the aggregators that have repeatedly failed this step's rounds
         self.step = stage.state.next_step
         self.replicas = {member.node_id: member for member in replicas}
         self.failure = ""
@@ -264,6 +266,9 @@ class Round:
 
     def attribute_failures(self, monitor: DutyMonitor) -> None:
         """Score the replicas' duties, once this round has failed or its step is saved."""
+        if self.failure:
+            missing_indices = set(range(len(self._assignments))) - self._statements.keys()
+            monitor.record_failed_round(set(map(self._get_owner_id, missing_indices)), len(self._plans))
         if self.holders is None or not self._statements:
             return
         if self.failure:  # an uncorroborated report of missing tiles counts against both sides
@@ -314,7 +319,9 @@ class Round:
     def _send_plans(self, eligible: Sequence[Member]) -> None:
         stage = self.stage
         if self.admitted:
-            self._assignments = assign_tiles(stage, self._previous_tiles, eligible, self._overdue, self._pending_roots)
+            self._assignments = assign_tiles(
+                stage, self._previous_tiles, eligible, self._overdue, self._pending_roots, self._blocking_ids
+            )
         duties: dict[Member, list[TileDuty]] = {}
         backup_indices: dict[Member | None, list[int]] = {}
         for index, item in enumerate(self._assignments):

@@ -352,8 +352,10 @@ class Supervisor:
                 self._duty_monitor.list_unawaited_ids(),
                 self._duty_monitor.list_pending_roots(),
             )
-            replicas = self._list_replicas()
-            self.round = Round(stage, replicas, excluded_ids, self._timing, overdue_ids, unawaited_ids, pending_roots)
+            replicas, blocking_ids = self._list_replicas(), self._duty_monitor.list_blocking_ids()
+            self.round = Round(
+                stage, replicas, excluded_ids, self._timing, overdue_ids, unawaited_ids, pending_roots, blocking_ids
+            )
         stage.emit("round_started", step=self.round.step, round_id=self.round.round_id)
         self.audits.on_round_started(self.round.round_id, self.round.admitted)
 

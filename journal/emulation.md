@@ -53,3 +53,24 @@ Each real hand-over between two jobs, about 1 ms, counts 60 times. Treating a jo
 successor raised a saturated swarm from 1,158 to 1,237 tokens/s, where the simulator gives 1,391. It was rejected at first, since it also
 credited jobs that had not yet arrived. Now a job is charged from when it could have begun: from the previous job's end only if it was queued by then, or
 chosen on that job's result. The baseline was recorded without this, but it queued its jobs ahead and had no such gaps.
+
+## The baseline with the same corrections
+
+Two later corrections helped only the new pipeline: end stages had been charged 158% of their tiles, and hand-overs between jobs
+became free. A reviewer pointed out that the recorded baseline had neither. It ran once more, at 24c517a with each link charged by
+its worker's first stage, and with every job starting up to 3 ms early, which is more than the new pipeline gets. It is still charged 6 s a step where 0.2.0 takes 33.
+
+| `emulated_20b.toml`, measured | Seconds | Loss | Tokens/s | Save p50 / p99, s | Join p50 / p99, s | States lost | Run-queue wait |
+|---|---|---|---|---|---|---|---|
+| 24c517a, corrected | 1,440 | 1.461 | 2,319 | 3.1 / 11.6 | 18 / 42 | 188 | 0.11 |
+| 838c7d7 | 480 | 1.389 | 2,499 | 1.1 / 4.0 | 19 / 28 | 1 | 0.08 |
+| 838c7d7, calm | 480 | 1.378 | 2,780 | 1.1 / 1.8 | | 0 | 0.10 |
+| 20ef8ea | 360 | 1.448 | 2,498 | 1.1 / 3.5 | 20 / 28 | 0 | 0.07 |
+| 908d367 | 360 | 1.455 | 2,442 | 1.1 / 4.8 | 20 / 35 | 0 | 0.07 |
+
+The corrections moved the baseline by less than its spread of 1.467 to 1.525. Its run-queue wait was just above the limit of 0.1.
+The margin at a quarter of the time is about 0.01 nats, which two runs of one seed cannot separate from a tie. The scenario's
+cheaters start at fixed times, so 360 s see 4 of the 16 and the same number for each second.
+
+In the three new runs with faults, the checker warned about workers whose audits had stayed open for the last 46 to 49 s (17 in the first). The calm
+run had none. Their credit stays pending; the cause was not examined.

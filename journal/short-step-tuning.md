@@ -121,7 +121,7 @@ Steps of 3.5 s lose, probably because K = 2 then discards batches.
 first that runs 0.2.0's pipeline and optimizer under emulation, for 1,440 s on two-core machines. This version is commit 180e330 with
 `duration_s = 480`. Each decays its rate over its own duration. The runs overlapped on separate machines instead of alternating, and share one seed.
 
-![Held-out loss against time and tokens](../docs/images/emulated-loss.svg)
+![Held-out loss against time and tokens](images/emulated-loss-180e330.svg)
 
 | With churn and cheaters, three runs | 0.2.0's pipeline, 1,440 s | This version, 480 s |
 |---|---|---|

@@ -8,7 +8,7 @@ import argparse
 import json
 import random
 
-from swarmpipe.testbed.cheaters.names import STRATEGIES
+from swarmpipe.testbed.cheaters.names import STRATEGIES, get_eligible_stages
 
 DURATION_S = 135
 LAST_FAULT_S = 78
@@ -94,7 +94,8 @@ def generate_scenario(seed: int) -> str:
     tables = [("# Generated.", {"seed": seed, "duration_s": DURATION_S}), ("[run]", run), ("[swarm]", swarm)]
     tables += [("[[profiles]]", sample_profile(generator, fraction)) for fraction in (0.5, 0.3, 0.2)]
     fault_times = sorted(generator.sample(range(6, LAST_FAULT_S), 8))
-    for strategy in generator.sample(STRATEGIES, 2):
+    strategies = [name for name in STRATEGIES if get_eligible_stages(name, run["stage_count"])]
+    for strategy in generator.sample(strategies, 2):
         start_s = generator.choice(fault_times) - 2  # so that the conviction overlaps a fault
         tables.append(("[[cheaters]]", {"strategy": strategy, "count": 1, "start_s": start_s}))
     events = [sample_event(generator, at_s) for at_s in fault_times]

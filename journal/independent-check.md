@@ -233,3 +233,69 @@ Four runs had an `[emulation]` table, and so four sequence chunks. Neither check
 6. **Forged hops can become final.** In one of three runs of `cheaters`, 7 unsampled hops of `false_loss` and `skip_layers`
    did: 0.68% of final credit. At its `audit_rate` of 0.2 the escrow is ten credits. Rule 5 bounds only the expectation.
 7. **Missing pairs are 3.3 to 19%** at a fault every 20 s, so most runs miss the target of 5% at that rate.
+
+## Fourth check, before 0.3.0
+
+This check, again independent of the code's writing, covered every changed test and checker rule since ce15deb, and then ran swarms.
+All figures are **measured**. The local swarms shared five cores of one busy machine with each other and with tests, so no duration is a benchmark.
+
+### Were fault tests weakened?
+
+| Change | Verdict |
+|---|---|
+| The planted `fencing` bug also accepted any `KeyError` | **Weakened; restored.** The oracle now reports a second open lease at its commit, and the test expects a violation again |
+| The omitting aggregator rotated modulo 7 instead of 8 | **Weakened; restored.** The old workload failed, and both now run. Omitting one victim twice in a row costs the duty after 6 steps instead of 4, since the victim could have caused it |
+| Seeds no longer had to give distinct logs | Restored |
+| A flag discards optimizer state only in its node's stages | Looser, and justified: promise 4 names the node's own contributions and aggregates, and others' *unsaved* gradients. Others' saved gradients that crossed it stay in their momentum |
+| `_check_offsets` skips an offset that an earlier header lists | As strict in expectation: that header's audit checks all that it lists, and the supervisor replays an unsubmitted header. An offset with a stale term now flags, which is new |
+| Two escrow tests gained passes | Stricter: release now needs a later pass, a new test and a new checker rule cover that, and the old amounts are unchanged |
+| A sample between steps holds work from the next step on | As strict: it was in that step's record before |
+| Screens at every third step, for established nodes with short passes | Looser than before, but no promise needs a screen. The checker's limit of 8 steps for a gross cheat is unchanged |
+| A vocabulary tile's alarm holds no save | Looser: the tile is still checked, but may be saved first. No test of the hold was changed |
+| The first penalty for a withheld aggregate is 10 steps, not over 100 | Justified: a crash causes it too. It grows fourfold, so rule 3 holds |
+| Log format 2 raises a stored `probation_audit_rate` to 1 | As strict: the test still compares every other key |
+| The settlement's margin (60 s, was 120), honest penalties, size rejections, full-disk exits, phases, 60 seeds | Stricter |
+| The emulation charges no thread hand-off up to 3 ms, and end stages at 100% instead of 158% | No fault test, but **the recorded baseline had neither**. It was undercharged for steps, updates and snapshots instead. The net bias is unmeasured |
+
+The new tests that use sockets, threads or an in-process simulation passed with 18 values of `PYTHONHASHSEED`, and the two new swarm tests
+8 times in 8, all on overloaded cores. One test required an exact overlap of threads; it now requires the bound, and still fails without its fix.
+
+### Method
+
+As in the third check, every run went through `swarmpipe check` and `benchmarks/cross_check.py`. The latter now also follows rollbacks, the
+lineage of optimizer states, outcomes between steps, the settlement, and the referees' and supervisor hosts' archives. It found each of six violations planted for these rules.
+`benchmarks/random_scenario.py` now samples supervisor hosts, one to three referees, faults of both, the tile formats of `20b` and a rollback. In 60% of its runs,
+`total_steps` can end training while the referees are frozen, followed by a power cut of the supervisor hosts.
+
+### Results
+
+| Code | Runs | Steps | Saved hops | Flags, all of cheaters | Rollbacks | Finished |
+|---|---|---|---|---|---|---|
+| Before the last fixes: seeds 42001-42022, 43001-43003 | 25 | 854 | 122,763 | 23 | 11 | 13 |
+| 20ef8ea: seeds 44001-44006 | 6 | 253 | 33,100 | 7 | 3 | 2 |
+| 908d367, one later fix of rounds: seeds 44007-44012 | 6 | 192 | 17,808 | 6 | 3 | 1 |
+| 20ef8ea on 12 two-core machines: `scenarios/stress/lab_machines.toml` | 1 | 70 | 16,840 | 3 | 1 | 1 |
+
+The generator changed between these rows, so only the seeds from 44001 on give the same scenarios today. Seed 42008 stopped at step 6: its rollback was
+rightly refused while the leader was cut off from the referees. The 12 machines met a two-way and a one-way partition of a coordinator's machine,
+and two real power losses of all machines. Their longest gap between saves was 17 s, and 1.7% of pairs were missing.
+
+**Neither check found a violation of the five promises. Rule 5 was violated in two runs, and rule 3 in one.**
+
+1. **Rule 5 does not hold for `inexact_accounts` (open).** In seeds 42015 and 44011, `partial_weight_gradient` ran on `torch_bf16`. Its update
+   error was about 0.03 in the first, against a tolerance of 0.25. It passed its audits and got 2.7 and 4.8% of the final credit, and `check` exits with 1.
+   No account is inexact by default. On the 12 machines the same cheat, in int8, was flagged in 6 s.
+2. **A fetch flood starved its victim's hops (fixed in part; rule 3).** `URGENT_FETCH` had strict priority over `TENSOR`, so in seed 42002
+   the victim saved no work for 110 s. Tensors now keep a third of the uplink. In one repeat the victim's hops completed, but routers
+   later avoided it, and the flooder still has no penalty. A limit on fetches of one tile was rejected: other requests flood as well.
+3. **One slow pass idled an honest replica for good (fixed).** My first guess, in seed 42003, was that run's download flood. The replica had spent about 0.6 s
+   on its first passes, so its share of the window was near 0, and without passes the measurement never changed. A first-stage replica now feeds at least every third
+   step. Later stages had the same fault through routing (seed 42007), and a router now forgets a report after ten steps.
+4. **Optimizer state was reset in 19 of 37 local runs (allowed).** In the three runs that I traced, every holder was down, frozen or cut off at that
+   cutoff. A round does not wait for them, so "lost every copy" includes an outage of seconds.
+5. **One referee falls behind after an outage (open, as before).** In seed 44008, two honest nodes closed no audit in the last 33 s. Their credit stayed pending.
+6. **Faults cost honest nodes duties, but no credit unless they stay away.** Most penalties were `missed_aggregate`. In seed 43003, three honest nodes lost their
+   wiring for two steps after a partition or at a rollback. The four with void hops had been killed for good or wiped.
+7. **`local --resume` on one of several machines skips an event that has only `at_step` (open).** The referees' planned freeze on the 12 machines therefore never happened.
+
+Not run here: restores, upgrades, NAT and forwarders, large stages, `[emulation]`, and operator commands other than the rollback.

@@ -257,7 +257,7 @@ All figures are **measured**. The local swarms shared five cores of one busy mac
 | The settlement's margin (60 s, was 120), honest penalties, size rejections, full-disk exits, phases, 60 seeds | Stricter |
 | The emulation charges no thread hand-off up to 3 ms, and end stages at 100% instead of 158% | No fault test, but **the recorded baseline had neither**. It was undercharged for steps, updates and snapshots instead. The net bias is unmeasured |
 
-The new tests that use sockets, threads or an in-process simulation passed with 18 values of `PYTHONHASHSEED`, and the two new swarm tests
+Most new tests that use sockets, threads or an in-process simulation (not those of NAT or the dashboard) passed with 12 to 18 values of `PYTHONHASHSEED`, and the two new swarm tests
 8 times in 8, all on overloaded cores. One test required an exact overlap of threads; it now requires the bound, and still fails without its fix.
 
 ### Method
@@ -273,7 +273,7 @@ lineage of optimizer states, outcomes between steps, the settlement, and the ref
 |---|---|---|---|---|---|---|
 | Before the last fixes: seeds 42001-42022, 43001-43003 | 25 | 854 | 122,763 | 23 | 11 | 13 |
 | 20ef8ea: seeds 44001-44006 | 6 | 253 | 33,100 | 7 | 3 | 2 |
-| 908d367, one later fix of rounds: seeds 44007-44012 | 6 | 192 | 17,808 | 6 | 3 | 1 |
+| 908d367, one later fix of rounds: seeds 44007-44013 | 7 | 225 | 27,005 | 7 | 4 | 1 |
 | 20ef8ea on 12 two-core machines: `scenarios/stress/lab_machines.toml` | 1 | 70 | 16,840 | 3 | 1 | 1 |
 
 The generator changed between these rows, so only the seeds from 44001 on give the same scenarios today. Seed 42008 stopped at step 6: its rollback was
@@ -291,7 +291,7 @@ and two real power losses of all machines. Their longest gap between saves was 1
 3. **One slow pass idled an honest replica for good (fixed).** My first guess, in seed 42003, was that run's download flood. The replica had spent about 0.6 s
    on its first passes, so its share of the window was near 0, and without passes the measurement never changed. A first-stage replica now feeds at least every third
    step. Later stages had the same fault through routing (seed 42007), and a router now forgets a report after ten steps.
-4. **Optimizer state was reset in 19 of 37 local runs (allowed).** In the three runs that I traced, every holder was down, frozen or cut off at that
+4. **Optimizer state was reset in 20 of 38 local runs (allowed).** In the three runs that I traced, every holder was down, frozen or cut off at that
    cutoff. A round does not wait for them, so "lost every copy" includes an outage of seconds.
 5. **One referee falls behind after an outage (open, as before).** In seed 44008, two honest nodes closed no audit in the last 33 s. Their credit stayed pending.
 6. **Faults cost honest nodes duties, but no credit unless they stay away.** Most penalties were `missed_aggregate`. In seed 43003, three honest nodes lost their

@@ -73,4 +73,5 @@ The margin at a quarter of the time is about 0.01 nats, which two runs of one se
 cheaters start at fixed times, so 360 s see 4 of the 16 and the same number for each second.
 
 In the three new runs with faults, the checker warned about workers whose audits had stayed open for the last 46 to 49 s (17 in the first). The calm
-run had none. Their credit stays pending; the cause was not examined.
+run had none. Their credit stays pending. In the first run, audits that had timed out at a replica went to the only referee, which
+deferred 266 attempts as busy; one audit had been open for 132 s. These runs were not repeated with several referees.

@@ -95,6 +95,9 @@ class Peers:
     def retire_keys(self, key_generations):
         pass
 
+    def get_upload_busy_s(self) -> float:
+        return 0.0
+
     def get_upload_rate(self):
         return 5e6
 

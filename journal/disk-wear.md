@@ -98,3 +98,16 @@ With 16 GB or less, the snapshot does not stay in the page cache, so the stage n
 **A middle stage on a 16 GiB machine therefore writes up to 335 GB a day,** which uses up an SSD rated for 600 TB in five years.
 `--max-memory-gb` replaces the 70% with at most 85%; with 14.2 it writes 90 GB, as larger machines do. Writes fall in proportion as `step_interval_s` grows.
 [`swarmpipe plan`](../docs/reference/configuration.md) gives the size of the state directory.
+
+## Two further cases
+
+Measured at 6efef53 with `--thread-count 8 --step-count 4`, one run each, side by side on a busy machine.
+
+| Case | Peak GB | GB a day | Core-seconds a step besides passes |
+|---|---|---|---|
+| Middle stage, `--kernels avx_vnni` | 12.03 | 285 | 95 |
+| Last stage, `--replica-count 4` | 10.05 | 817 | 88 |
+
+The second case is the one that reached 14.6 GB in the real swarm. Its memory now fits, but a replica that aggregates a quarter of
+its stage spills those states and inputs to disk. Both cases exceed the 80 core-seconds that are 5% of eight cores; before the whitened
+contributions and the other changes here, a step cost 50 to 63. The share of that rise that is due to the machine's load was not separated.

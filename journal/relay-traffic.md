@@ -48,6 +48,8 @@ UPnP and IPv6 together removed 38% of the circuits' bytes; they were not run sep
   the fault run opened 340 circuits, and 13% of their bytes fell back to the relay. Now only a call that carries tensors counts.
 - A failure report at first named only the pair. A stale connection closes after its successor is dialled, so the report
   would have blamed the next forwarder. It now names the forwarder.
+- Expired offers were skipped but never removed, so under churn they would have filled the sample of 16 and sent circuits back to
+  the relay. No run was long enough to show it. They are now removed every 10 minutes.
 - Two mapped workers behind one router are both `open`, but many routers do not loop their own address back. Such a
   contact keeps its relay, and a peer with the same public address uses a circuit.
 - Connections idled out after 60 s, which is shorter than a `20b` step, so 4,000 workers would have needed about 2,000

@@ -150,5 +150,12 @@ def test_forwarder_needs_a_recent_offer_another_host_and_the_same_address_family
     table, pair = create_table(1), Pair((100, 101))
     assert table.assign_forwarder(pair, ("198.51.100.0", HOSTS[0]), 0) is None
     assert table.assign_forwarder(pair, ("2001:db8::1", HOSTS[0]), 0) is None
-    assert table.assign_forwarder(pair, HOSTS, forwarders.OFFER_LIFETIME_S) is None
     assert table.assign_forwarder(pair, HOSTS, 0) is not None
+    assert table.assign_forwarder(pair, HOSTS, forwarders.OFFER_LIFETIME_S) is None
+
+
+def test_offers_of_departed_forwarders_do_not_displace_a_current_one():
+    table, now = create_table(200), forwarders.OFFER_LIFETIME_S
+    table.record_offer(7, ("198.51.100.7", 1), now)
+    assert {table.assign_forwarder(Pair((1000, peer_id)), HOSTS, now).node_id for peer_id in range(2000, 2020)} == {7}
+    assert len(table) == 1

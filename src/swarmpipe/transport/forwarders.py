@@ -23,6 +23,9 @@ class Forwarder:
     address: Address
     offer_time: float
 
+    def is_current(self, now: float) -> bool:
+        return now < self.offer_time + OFFER_LIFETIME_S
+
 
 @dataclass
 class _Period:
@@ -57,13 +60,14 @@ class ForwarderTable:
         """
         if now >= self._period_end:
             self._previous, self._current, self._period_end = self._current, _Period(), now + PERIOD_S
+            self._forwarders = {key: offer for key, offer in self._forwarders.items() if offer.is_current(now)}
         if self._previous.failure_counts[pair] + self._current.failure_counts[pair] >= MAX_PAIR_FAILURE_COUNT:
             return None
         sample = self._generator.sample(list(self._forwarders.values()), min(len(self), MAX_SAMPLE_COUNT))
         candidates = [
             forwarder
             for forwarder in sample
-            if now < forwarder.offer_time + OFFER_LIFETIME_S
+            if forwarder.is_current(now)
             and forwarder.address[0] not in hosts
             and {":" in host for host in hosts} == {":" in forwarder.address[0]}
         ]

@@ -18,8 +18,8 @@ import torch
 
 from swarmpipe.compression.activations import decode_tensor, encode_tensor, normalize_gradient
 from swarmpipe.compression.noise_gradient import add_noise_gradient
+from swarmpipe.config.defaults import create_config
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
-from swarmpipe.config.run import create_config
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 from swarmpipe.model.hardware import configure_process, select_precision
@@ -111,7 +111,7 @@ class Link:
 
 def train_model(config, dataset, link, step_count):
     """Return the held-out loss without and with quantized links, and the last step's activations and gradients."""
-    layouts = [create_layout(config, index) for index in range(config.stage_count)]
+    layouts = [create_layout(config, index) for index in range(config.model.stage_count)]
     stages = [StageExecutor(layout, select_precision()) for layout in layouts]
     weights = [create_initial_weights(layout) for layout in layouts]
     momenta = [np.zeros_like(values) for values in weights]
@@ -128,11 +128,11 @@ def train_model(config, dataset, link, step_count):
         tokens = np.concatenate([dataset.read_batch(config, 4 * step + index) for index in range(4)])
         inputs, accumulators = run_forward(tokens, link), [np.zeros_like(values) for values in weights]
         gradients = [stages[-1].backward_loss(inputs[-1], tokens[:, 1:], accumulators[-1])[0]]
-        for index in reversed(range(config.stage_count - 1)):
+        for index in reversed(range(config.model.stage_count - 1)):
             gradient = link.transmit(link.correct_gradient(gradients[-1], inputs[index + 1]), is_gradient=True)
             normalize_gradient(gradient)
             gradients.append(stages[index].backward(inputs[index], gradient, accumulators[index]))
-        rate = 0.04 / config.width**0.5 * min((step + 1) / 10, 1 - step / step_count)
+        rate = 0.04 / config.model.width**0.5 * min((step + 1) / 10, 1 - step / step_count)
         for layout, values, momentum, accumulator in zip(layouts, weights, momenta, accumulators, strict=True):
             momentum[:] = 0.9 * momentum + accumulator
             direction = 0.9 * momentum + accumulator

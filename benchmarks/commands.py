@@ -12,7 +12,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.dashboard.status import GetStatus
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.runlog import entries
@@ -45,7 +45,7 @@ def time_command(*arguments, output_path=None):
 
 
 def save_steps(log, replica_count, step_count):
-    stage_count = log.config.stage_count
+    stage_count = log.config.model.stage_count
     nodes = list(log.state.nodes.values())[: stage_count * replica_count]
     for _ in range(step_count):
         batch_ids = log.state.batches.select_batches(replica_count * UPDATES_PER_STEP * HOPS_PER_UPDATE)

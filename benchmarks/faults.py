@@ -18,7 +18,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.data.manifest import BYTE_VOCABULARY_SIZE
 from swarmpipe.data.stdlib_corpus import list_stdlib_files
 from swarmpipe.data.writer import write_dataset
@@ -180,7 +180,7 @@ def measure_epochs(run, twin):
             for update in (update for work in record.work for update in work.updates):
                 pairs.update((batch_id, record.stage_index) for batch_id in update.batch_ids)
                 stalenesses[record.step - 1 - update.version] += len(update.batch_ids)
-    limit = state.config.max_staleness
+    limit = state.config.pipeline.max_staleness
     stale_counts = [run.report[key].get("stale", 0) for key in ("refused_hops", "dropped_hops", "dropped_updates")]
     yield Figure("epochs", state.batches.complete_count / state.batches_per_epoch, minimum=3)
     yield Figure("repeated (epoch, batch, stage) triples", pairs.total() - len(pairs), maximum=0)

@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 from unittest import mock
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol.peer_messages import FetchChunks
 from swarmpipe.protocol.session_messages import Sources

@@ -7,8 +7,8 @@ import numpy as np
 
 from swarmpipe.compression.activations import decode_tensor, encode_tensor, measure_tensor_excess
 from swarmpipe.compression.tiles import add_tile, encode_tile
+from swarmpipe.config.defaults import create_config
 from swarmpipe.config.presets import PRESETS
-from swarmpipe.config.run import create_config
 
 FORMATS = [
     ("fixed-rate", {"entropy_coding": False}, False),

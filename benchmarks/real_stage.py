@@ -26,7 +26,7 @@ import psutil
 from benchmarks.stage_peers import SEED, Peers
 from benchmarks.stage_rate import STAGE_INDICES, count_flops
 from swarmpipe.compression.segments import get_positions
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.model.hardware import INSTRUCTION_SETS
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import StageExecutor, configure_process
@@ -83,11 +83,11 @@ class SkippingTrainer(Trainer):
         return [], 1.0
 
     def run_whole_forward(self, hop):
-        for index in range(self.config.sequence_chunk_count):
+        for index in range(self.config.pipeline.sequence_chunk_count):
             self.run_forward(hop, index)
 
     def run_whole_backward(self, hop):
-        for index in reversed(range(self.config.sequence_chunk_count)):
+        for index in reversed(range(self.config.pipeline.sequence_chunk_count)):
             self.run_backward(hop, index)
         self.add_weight_gradients(self.deferred_job_count)
 
@@ -104,9 +104,9 @@ class Benchmark:
         self.arguments = arguments
         values = {"model": arguments.model, "stage_count": 24, "vocabulary_size": arguments.vocabulary_size}
         self.config = create_config(values | arguments.config)
-        stage_index = STAGE_INDICES[arguments.stage] if arguments.stage != "last" else self.config.stage_count - 1
+        stage_index = STAGE_INDICES[arguments.stage] if arguments.stage != "last" else self.config.model.stage_count - 1
         self.layout = create_layout(self.config, stage_index)
-        self.peers = Peers(self.layout, arguments.replica_count, self.config.arithmetic, directory)
+        self.peers = Peers(self.layout, arguments.replica_count, self.config.model.arithmetic, directory)
         self.context = self.peers.context
         budget_bytes = max(0, arguments.memory_gb * 1e9 - estimate_memory_bytes(self.layout, self.context.precision))
         self.context.evidence.heap_budget.max_bytes = budget_bytes
@@ -152,7 +152,7 @@ class Benchmark:
         await self.compute(name, self.trainer.run_whole_backward, hop)
 
     async def skip_hops(self):
-        for _ in range(math.ceil(self.arguments.hop_count / self.config.local_steps)):
+        for _ in range(math.ceil(self.arguments.hop_count / self.config.optimizer.local_steps)):
             self.open_hops.append(await self.open_hop("skipped_pass"))
             await self.finish_hop("skipped_pass", self.open_hops.popleft())
 
@@ -197,7 +197,7 @@ class Benchmark:
             await self.peers.commit_step(result, weights_root)
         await self.compute("rebase", self.trainer.rebase, result.step, self.context.view.resolved_sequence)
         self.context.evidence.advance(result.step, self.context.view.resolved_sequence)
-        checked_indices = range(result.step, len(self.layout.tiles), round(1 / self.config.audit_rate))
+        checked_indices = range(result.step, len(self.layout.tiles), round(1 / self.config.verification.audit_rate))
         self.context.evidence.release_unchecked_tiles(self.layout, self.context.view.resolved_sequence, checked_indices)
 
     async def run_real_update(self):
@@ -212,17 +212,20 @@ class Benchmark:
         They hold a second copy of the weights, as passes that began before a local update do.
         """
         config, layout, passes = self.config, self.layout, []
-        tokens = np.zeros((config.microbatch_size, config.sequence_length // config.sequence_chunk_count), np.int64)
+        tokens = np.zeros(
+            (config.pipeline.microbatch_size, config.model.sequence_length // config.pipeline.sequence_chunk_count),
+            np.int64,
+        )
         values = self.peers.sample_noise()[:, : tokens.shape[1]]
         forward_count = 0 if layout.is_last else MAX_FORWARD_PASS_COUNT
-        executor = StageExecutor(layout, config.arithmetic)
+        executor = StageExecutor(layout, config.model.arithmetic)
         executor.load_tiles(lambda tile: self.replica.saved.read_tile(tile, self.replica.saved.step))
-        for keeps_traces in [False] * forward_count + [True] * config.max_open_pass_count:
-            passes.append(executor.start_pass(config.sequence_length, keeps_traces=keeps_traces))
-            for _ in range(config.sequence_chunk_count - (not keeps_traces)):
+        for keeps_traces in [False] * forward_count + [True] * config.pipeline.max_open_pass_count:
+            passes.append(executor.start_pass(config.model.sequence_length, keeps_traces=keeps_traces))
+            for _ in range(config.pipeline.sequence_chunk_count - (not keeps_traces)):
                 inputs = tokens if layout.is_first else values.copy()
                 passes[-1].forward_loss(inputs, tokens) if layout.is_last else passes[-1].recompute(inputs)
-        for _ in range(config.sequence_chunk_count):
+        for _ in range(config.pipeline.sequence_chunk_count):
             passes[-1].backward(None if layout.is_last else values)
         return passes
 
@@ -250,14 +253,14 @@ class Benchmark:
             self.open_hops.append(await self.open_hop("skipped_pass"))
         for _ in range(arguments.step_count - 1):
             with self.measure("step"):
-                await self.close_updates(config.local_steps - config.local_steps // 2)
+                await self.close_updates(config.optimizer.local_steps - config.optimizer.local_steps // 2)
                 result = await self.run_round()
-                await self.close_updates(config.local_steps // 2)  # a round takes half a step
+                await self.close_updates(config.optimizer.local_steps // 2)  # a round takes half a step
                 await self.save_step(result)
         await self.skip_hops()
         await self.close_update(is_sampled=True)
         update = await self.run_real_update()
-        await self.close_updates(config.local_steps // 2)
+        await self.close_updates(config.optimizer.local_steps // 2)
         await self.skip_hops()  # an empty accumulator occupies no memory
         open_passes = await self.compute("open_passes", self.fill_pass_buffers)
         open_passes.pop()  # as Trainer.free_pass_buffer does for an audit
@@ -277,7 +280,7 @@ class Benchmark:
         total = 0
         for name in names:
             values = samples[name][1:] if name == "rebase" else samples[name]  # the first one loads step 0
-            count = self.config.local_steps if name in ("close_update", "load_weights") else 1
+            count = self.config.optimizer.local_steps if name in ("close_update", "load_weights") else 1
             total += sum(values[first_step * count : step_count * count])
         return total / (step_count - first_step)
 
@@ -288,10 +291,12 @@ class Benchmark:
         paused_s = self.get_step_total(self.seconds, PAUSING_OPERATIONS)
         core_s = self.get_step_total(self.cpu_seconds, [*PAUSING_OPERATIONS, "store", "apply"])
         core_s += self.context.compute.cpu_seconds["averaging"] / self.arguments.step_count  # without the peers' work
-        if len(self.seconds["step"]) < self.config.snapshot_steps:
-            step_bytes += self.written_bytes["snapshot"][0] / self.config.snapshot_steps
-            core_s += self.cpu_seconds["snapshot"][0] / self.config.snapshot_steps
-        audit_count = self.config.audit_rate * self.config.local_steps  # a step, of this replica and by it
+        if len(self.seconds["step"]) < self.config.membership.snapshot_steps:
+            step_bytes += self.written_bytes["snapshot"][0] / self.config.membership.snapshot_steps
+            core_s += self.cpu_seconds["snapshot"][0] / self.config.membership.snapshot_steps
+        audit_count = (
+            self.config.verification.audit_rate * self.config.optimizer.local_steps
+        )  # a step, of this replica and by it
         audit_bytes = self.written_bytes["sampled_evidence"][0] + self.written_bytes["audit"][0]
         return {
             "stage": self.arguments.stage,

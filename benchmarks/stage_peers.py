@@ -47,7 +47,7 @@ class Peers:
         self.round_trip = MovingAverage(0.15)
         config = self.config
         self.contacts = [Contact(NODE_ID + index, "", 0) for index in range(replica_count)]
-        self.path_ids = [FIRST_PATH_ID + index for index in range(config.stage_count)]
+        self.path_ids = [FIRST_PATH_ID + index for index in range(config.model.stage_count)]
         self.path_ids[layout.stage_index] = NODE_ID
         node_ids = [0, *self.path_ids, *(contact.node_id for contact in self.contacts)]
         self.signers = {node_id: Signer(node_id, hash_bytes(encode(node_id))) for node_id in node_ids}
@@ -65,11 +65,11 @@ class Peers:
             evidence=EvidenceStore(directory / "evidence"),
             precision=precision,
             device="cpu",
-            view=messages.StageView([], -1, b"", False, config.step_interval_s, TIMEOUT_S, 1.0),
+            view=messages.StageView([], -1, b"", False, config.optimizer.step_interval_s, TIMEOUT_S, 1.0),
         )
         self._generator = np.random.default_rng(0)
         self.noise = self._generator.standard_normal(
-            (config.microbatch_size, config.sequence_length, config.width), np.float32
+            (config.pipeline.microbatch_size, config.model.sequence_length, config.model.width), np.float32
         )
         self._inbox = asyncio.Queue()
         self._batch_ids = itertools.count()
@@ -106,8 +106,8 @@ class Peers:
     def create_hop(self):
         """Return a hop as it is after its activation has arrived."""
         config, stage_index, step = self.config, self.layout.stage_index, self.context.saved_step
-        shape = config.microbatch_size, config.sequence_length + 1
-        tokens = encode_tokens(config, self._generator.integers(config.vocabulary_size, size=shape))
+        shape = config.pipeline.microbatch_size, config.model.sequence_length + 1
+        tokens = encode_tokens(config, self._generator.integers(config.model.vocabulary_size, size=shape))
         hop = Hop(next(self._batch_ids), tokens, hash_bytes(tokens), step, pack_ids([NODE_ID]))
         if self.layout.is_first:
             return hop
@@ -179,7 +179,7 @@ class Peers:
         for tile in tiles:
             connection = self._get_connection(self._aggregators[self._tile_owners[tile.index]].node_id)
             if tile.index not in digests:
-                payload = self._encode_noise(tile, config.published_bits)
+                payload = self._encode_noise(tile, config.optimizer.published_bits)
                 digests[tile.index] = hash_bytes(payload)
                 await averager.handle_publication(connection, Publish(round_id, tile.index, payload))
                 await asyncio.sleep(0)
@@ -188,7 +188,7 @@ class Peers:
                 state.step_count = step * len(tiles) + tile.index  # makes its root unique
                 await averager.handle_backup(connection, BackUpState(round_id, tile.index, encode_state(state)))
         packed_digests = b"".join(digests[tile.index] for tile in tiles)
-        return messages.RoundResult(round_id, step, config.learning_rate, packed_digests, [])
+        return messages.RoundResult(round_id, step, config.optimizer.learning_rate, packed_digests, [])
 
     async def store_step(self, result):
         self.replica.saver.handle_result(None, result)

@@ -17,7 +17,7 @@ import tomllib
 
 import numpy as np
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.model.accumulator import get_sum_type
 from swarmpipe.model.hardware import INSTRUCTION_SETS, configure_process, create_operations
 from swarmpipe.model.layout import create_initial_weights, create_layout, get_block_indices
@@ -41,10 +41,12 @@ def count_flops(layout, keep_activations=False):
     config = layout.config
     block_count = len(get_block_indices(config, layout.stage_index))
     weight_count = sum(matrix.stop - matrix.start for matrix in layout.matrices if matrix.kind != "embedding")
-    attention_product = block_count * config.width * config.sequence_length  # causal, so half of 2 * width * length
+    attention_product = (
+        block_count * config.model.width * config.model.sequence_length
+    )  # causal, so half of 2 * width * length
     if layout.is_last or keep_activations:
         return 6 * weight_count + 7 * attention_product
-    return 8 * weight_count - 2 * config.width * config.feed_forward_width + 9 * attention_product
+    return 8 * weight_count - 2 * config.model.width * config.model.feed_forward_width + 9 * attention_product
 
 
 def create_training_step(
@@ -57,13 +59,15 @@ def create_training_step(
     executor.load_weights(weights)
     accumulator = np.zeros(layout.parameter_count, get_sum_type(layout, executor.arithmetic))
     generator = np.random.default_rng(0)
-    tokens = generator.integers(config.vocabulary_size, size=(config.microbatch_size, config.sequence_length))
-    values = generator.standard_normal((*tokens.shape, config.width), np.float32)
+    tokens = generator.integers(
+        config.model.vocabulary_size, size=(config.pipeline.microbatch_size, config.model.sequence_length)
+    )
+    values = generator.standard_normal((*tokens.shape, config.model.width), np.float32)
     token_chunks, value_chunks = (np.split(array, chunk_count, axis=1) for array in (tokens, values))
     input_chunks = token_chunks if layout.is_first else value_chunks
 
     def start_pass(keeps_traces):
-        return StagePass(executor._model, config.sequence_length, keeps_traces, accumulator, is_deferred)
+        return StagePass(executor._model, config.model.sequence_length, keeps_traces, accumulator, is_deferred)
 
     def train_microbatch():
         is_kept = keep_activations or layout.is_last
@@ -86,7 +90,7 @@ def create_training_step(
 def measure_stage(arguments, model, stage, kernels, precision, thread_count):
     values = tomllib.loads("\n".join(arguments.set))
     config = create_config({"model": model, "stage_count": 3, "vocabulary_size": arguments.vocabulary_size, **values})
-    layout, precision = create_layout(config, STAGE_INDICES[stage]), precision or config.arithmetic
+    layout, precision = create_layout(config, STAGE_INDICES[stage]), precision or config.model.arithmetic
     configure_process(thread_count)
     if kernels in INSTRUCTION_SETS:
         operations = NativeOperations(precision, kernels, thread_count)

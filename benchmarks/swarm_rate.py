@@ -74,13 +74,13 @@ def compute_roofline(scenario, core_rate, core_count, sent_bits):
     config = scenario.create_run_config()
     nodes = create_plan(scenario).nodes.values()
     upload_limits, compute_limits = [], []
-    for stage_index in range(config.stage_count):
+    for stage_index in range(config.model.stage_count):
         workers = [worker for worker in nodes if worker.stage_index == stage_index]
-        value_bits = sent_bits[0] * (stage_index < config.stage_count - 1) + sent_bits[1] * (stage_index > 0)
-        token_bits = config.width * value_bits
+        value_bits = sent_bits[0] * (stage_index < config.model.stage_count - 1) + sent_bits[1] * (stage_index > 0)
+        token_bits = config.model.width * value_bits
         upload_limits.append(sum(worker.upload_mbps * 1e6 / token_bits for worker in workers))
         compute_limits.append(sum(core_rate / worker.slowdown for worker in workers))
-    return min(upload_limits), min(*compute_limits, core_rate * core_count / config.stage_count)
+    return min(upload_limits), min(*compute_limits, core_rate * core_count / config.model.stage_count)
 
 
 def run_swarm(scenario_path, run_directory, worker_cores, worker_count):

@@ -82,7 +82,7 @@ def patch_contributions(arguments):
     def aggregate_and_record(config, tile, contributions, state):
         payload, state = aggregate_tile(config, tile, contributions, state)
         if payload:
-            published = decode_tile(payload, tile.row_count, tile.column_count, config.published_bits)
+            published = decode_tile(payload, tile.row_count, tile.column_count, config.optimizer.published_bits)
             histories[tile] = published + 0.8 * histories.get(tile, 0)
         return payload, state
 

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from benchmarks.averaging.coordinator import Experiment, run_coordinator
 from benchmarks.averaging.replica import run_replica
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, Contact
 from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.transport.certificates import CertificateAuthority

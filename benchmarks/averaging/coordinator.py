@@ -116,7 +116,7 @@ class Driver:
             for sequence, update_id in enumerate(message.update_ids):
                 batch_ids = stage.state.batches.select_batches(HOPS_PER_UPDATE)
                 stage.state.batches.open_lease(0, batch_ids)
-                header = UpdateHeader(STAGE_INDEX, sequence, 0, batch_ids, b"", b"", b"", stage.config.arithmetic)
+                header = UpdateHeader(STAGE_INDEX, sequence, 0, batch_ids, b"", b"", b"", stage.config.model.arithmetic)
                 member.submitted[sequence] = SubmittedUpdate(node_id, update_id, header)
         if node_id in stage.members:
             stage.members[node_id].heard_time = time.monotonic()
@@ -151,7 +151,7 @@ class Driver:
 
     async def run_round(self, parent_step: int) -> dict[str, object]:
         stage, config = self.stage, self.experiment.config
-        stage.state.last_saved = entries.StepSaved(parent_step, [], 0.0, config.step_interval_s, 0.0, 1.0)
+        stage.state.last_saved = entries.StepSaved(parent_step, [], 0.0, config.optimizer.step_interval_s, 0.0, 1.0)
         for member in stage.members.values():
             for update in member.submitted.values():
                 update.header = msgspec.structs.replace(update.header, version=parent_step)
@@ -166,7 +166,7 @@ class Driver:
                 del departure_times_s[0]
                 self.remove_aggregator()
             for member in list(stage.members.values()):
-                if stage.now > member.heard_time + config.heartbeat_timeout_s:
+                if stage.now > member.heard_time + config.membership.heartbeat_timeout_s:
                     del stage.members[member.node_id]
                     current.remove_replica(member.node_id)
             if current.holders is None:  # afterwards it would wait for storage proofs, which need the weights

@@ -57,7 +57,7 @@ def create_update(layout: StageLayout, signer: Signer, sequence: int) -> LocalUp
     generator = np.random.default_rng([signer.node_id, sequence])
     shapes = [(tile.row_count, tile.column_count) for tile in layout.tiles]
     payloads = {
-        shape: encode_tile(generator.standard_normal(shape, np.float32), layout.config.update_bits)
+        shape: encode_tile(generator.standard_normal(shape, np.float32), layout.config.optimizer.update_bits)
         for shape in set(shapes)
     }
     tiles = Blob([payloads[shape] for shape in shapes])
@@ -76,7 +76,7 @@ def multiply_forever() -> None:
 async def send_hops(context: ReplicaContext, averager: Averager, interval_s: float, delays_s: list[float]) -> None:
     """Send an activation and a gradient every interval_s, in segments, to aggregators that stand for the neighbours."""
     config, generator = context.config, random.Random(context.node_id)
-    segment_count = 2 * config.sequence_chunk_count
+    segment_count = 2 * config.pipeline.sequence_chunk_count
     hop = Hop(bytes(sum(get_nominal_size(config, is_gradient=value) for value in (False, True)) // segment_count))
 
     async def send_segment(contact: Contact) -> None:
@@ -92,7 +92,7 @@ async def send_hops(context: ReplicaContext, averager: Averager, interval_s: flo
             context.tasks.spawn(send_segment(generator.choice(neighbours)))
         elif averager.round:
             others = [contact for contact in averager.round.plan.aggregators if contact.node_id != context.node_id]
-            neighbours = generator.sample(others, min(len(others), 2 * config.successor_count))
+            neighbours = generator.sample(others, min(len(others), 2 * config.pipeline.successor_count))
 
 
 async def request_setup(endpoint: Endpoint, coordinator: Contact, port: int) -> Setup:
@@ -129,9 +129,12 @@ async def run_replica(node_id: int, coordinator: Contact, port: int, authority: 
         evidence=EvidenceStore(directory / "evidence"),
         precision="fp32",
         device="cpu",
-        view=StageView([], -1, b"", False, setup.config.step_interval_s, 0.0, 1.0),
+        view=StageView([], -1, b"", False, setup.config.optimizer.step_interval_s, 0.0, 1.0),
     )
-    updates = [create_update(context.layout, context.signer, sequence) for sequence in range(setup.config.local_steps)]
+    updates = [
+        create_update(context.layout, context.signer, sequence)
+        for sequence in range(setup.config.optimizer.local_steps)
+    ]
     averager = Averager(context, lambda: updates)
     hop_delays_s: list[float] = []
 
@@ -149,7 +152,7 @@ async def run_replica(node_id: int, coordinator: Contact, port: int, authority: 
             message = Alive([update.update_id for update in updates], is_reconnected, endpoint.get_upload_rate())
             is_reconnected = True
             with contextlib.suppress(UnavailableError):
-                await endpoint.call(coordinator, message, type(None), setup.config.heartbeat_timeout_s / 2)
+                await endpoint.call(coordinator, message, type(None), setup.config.membership.heartbeat_timeout_s / 2)
                 is_reconnected = False
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 

@@ -5,7 +5,8 @@ from typing import Any, Literal
 
 import msgspec
 
-from swarmpipe.config.run import RunConfig, create_config
+from swarmpipe.config.defaults import create_config
+from swarmpipe.config.run import RunConfig
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.model.evaluation import compute_heldout_loss
 from swarmpipe.model.stage import select_precision
@@ -40,12 +41,12 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     def create_config(self, dataset: Dataset) -> RunConfig:
         """Resolve `run`, with a schedule that ends at the last step saved within duration_s."""
         values = {"model": "small", "stage_count": 4, "vocabulary_size": dataset.vocabulary_size, **self.run}
-        total_steps = int((self.duration_s - self.averaging_delay_s) / create_config(values).step_interval_s)
+        total_steps = int((self.duration_s - self.averaging_delay_s) / create_config(values).optimizer.step_interval_s)
         return create_config({**values, "total_steps": total_steps})
 
 
 def read_heldout_tokens(config: RunConfig, dataset: Dataset, token_count: int = HELDOUT_TOKEN_COUNT) -> Tokens:
-    return dataset.read_heldout(config, "report", token_count // config.sequence_length)
+    return dataset.read_heldout(config, "report", token_count // config.model.sequence_length)
 
 
 def measure_heldout_loss(

@@ -19,8 +19,10 @@ class Link:
     def __init__(self, experiment: Experiment, config: RunConfig) -> None:
         self._kind, self._bottleneck_width = experiment.link, experiment.bottleneck_width
         self._config = config
-        self._generator = np.random.default_rng(config.seed)
-        self._fixed_embedding = self._generator.standard_normal((config.vocabulary_size, config.width), np.float32)
+        self._generator = np.random.default_rng(config.model.seed)
+        self._fixed_embedding = self._generator.standard_normal(
+            (config.model.vocabulary_size, config.model.width), np.float32
+        )
 
     def transmit_activations(self, values: Floats, tokens: Tokens) -> Floats:
         if self._kind != "bottleneck":
@@ -43,7 +45,7 @@ class Link:
         if self._kind == "exact":
             return values.copy()
         if self._kind == "stochastic":
-            half_range = np.float32((2**self._config.activation_bits - 1) / 2)
+            half_range = np.float32((2**self._config.pipeline.activation_bits - 1) / 2)
             step = np.abs(values).max(-1, keepdims=True) / half_range + np.float32(1e-30)
             codes = np.floor(values / step + half_range + self._generator.random(values.shape, np.float32))
             return np.asarray((codes - half_range) * step, np.float32)

@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.model.layout import Tile, create_layout
 from swarmpipe.model.stage import configure_process
 from swarmpipe.optimization.local import combine_updates, compute_local_tile, encode_local_update
@@ -24,10 +24,12 @@ def main() -> None:
     layout = create_layout(config, 1)
     values = np.random.default_rng(0).standard_normal(layout.parameter_count, np.float32)
     updates = list(encode_local_update(layout, values))
-    hop_counts = [1] * config.local_steps
+    hop_counts = [1] * config.optimizer.local_steps
 
     def combine_tile(tile: Tile) -> bytes:
-        return combine_updates(config, tile, [updates[tile.index]] * len(hop_counts), hop_counts, config.offset_bits)
+        return combine_updates(
+            config, tile, [updates[tile.index]] * len(hop_counts), hop_counts, config.optimizer.offset_bits
+        )
 
     sums = {tile: combine_tile(tile) for tile in layout.tiles}
     results = {tile: aggregate_tile(config, tile, [(sums[tile], hop_counts)], None) for tile in layout.tiles}

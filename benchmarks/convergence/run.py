@@ -27,7 +27,7 @@ def run_experiment(experiment: Experiment, data_directory: Path) -> dict[str, An
         result = run_processes(
             lambda mailbox: SwarmEmulator(experiment, dataset, mailbox).run_training(), experiment.process_count
         )
-    resolved = msgspec.structs.replace(experiment, run=msgspec.to_builtins(experiment.create_config(dataset)))
+    resolved = msgspec.structs.replace(experiment, run=experiment.create_config(dataset).get_values())
     return {**result, "wall_s": round(time.monotonic() - started_s), "experiment": msgspec.to_builtins(resolved)}
 
 

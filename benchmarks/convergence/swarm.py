@@ -30,7 +30,7 @@ CURVE_POINT_COUNT = 10
 class Replica:
     def __init__(self, layout: StageLayout, saved: Floats) -> None:
         self.layout, self.saved = layout, saved
-        self.executor = StageExecutor(layout, select_precision("cpu", layout.config.arithmetic))
+        self.executor = StageExecutor(layout, select_precision("cpu", layout.config.model.arithmetic))
         self.accumulator = np.zeros(layout.parameter_count, np.float32)
         self.hop_count = 0
         self.updates: list[tuple[int, int, list[bytes]]] = []  # step, hop count, payloads
@@ -50,7 +50,7 @@ class Replica:
         if not updates:
             return None, []
         if step is None:
-            return combine_updates(config, tile, payloads, hop_counts, config.offset_bits), hop_counts
+            return combine_updates(config, tile, payloads, hop_counts, config.optimizer.offset_bits), hop_counts
         return encode_contribution(config, tile, payloads, hop_counts), hop_counts
 
     def compute_tile(self, tile: Tile, saved_step: int) -> Floats:
@@ -80,7 +80,7 @@ class SwarmEmulator:
         self._experiment, self._dataset, self._mailbox = experiment, dataset, mailbox
         self._config = config = experiment.create_config(dataset)
         self._link = Link(experiment, config)
-        self._layouts = [create_layout(config, stage_index) for stage_index in range(config.stage_count)]
+        self._layouts = [create_layout(config, stage_index) for stage_index in range(config.model.stage_count)]
         self._saved = [create_initial_weights(layout) for layout in self._layouts]
         self._saved_step = 0
         self._replicas = {
@@ -95,7 +95,7 @@ class SwarmEmulator:
         self._losses: list[float] = []
         self._drifts: list[float] = []
         interval = experiment.evaluation_interval_steps
-        self._evaluated_steps = range(interval, config.total_steps + 1, interval) if interval else range(0)
+        self._evaluated_steps = range(interval, config.optimizer.total_steps + 1, interval) if interval else range(0)
 
     def run_training(self) -> dict[str, Any] | None:
         timeline = create_timeline(self._experiment, self._config)
@@ -144,7 +144,7 @@ class SwarmEmulator:
 
     def _get_rank(self, stage_index: int, index: int) -> int:
         """Return the process of a replica or a tile. Rank 0 has a replica of the last stage."""
-        distance = self._config.stage_count - 1 - stage_index
+        distance = self._config.model.stage_count - 1 - stage_index
         return (distance * self._experiment.replica_count + index) % self._mailbox.process_count
 
     def _send_hop(self, event: Event, stage_index: int, kind: str, values: Floats) -> None:
@@ -187,7 +187,7 @@ class SwarmEmulator:
                 key = ("contribution", step, stage_index, tile.index, replica_index)
                 self._mailbox.send_message(self._get_rank(stage_index, tile.index), key, contribution)
         if self._mailbox.rank == 0:
-            self._drifts.append(self._replicas[self._config.stage_count - 1, 0].measure_drift(self._saved_step))
+            self._drifts.append(self._replicas[self._config.model.stage_count - 1, 0].measure_drift(self._saved_step))
 
     def _publish_tiles(self, step: int) -> None:
         flag_count = self._flag_generator.poisson(self._experiment.flags_per_step)
@@ -208,7 +208,7 @@ class SwarmEmulator:
                 self._mailbox.broadcast_message(("published", step, *key), payload)
 
     def _save_step(self, step: int) -> None:
-        learning_rate = self._config.learning_rate * get_rate_factor(self._config, step)
+        learning_rate = self._config.optimizer.learning_rate * get_rate_factor(self._config, step)
         for layout, saved in zip(self._layouts, self._saved, strict=True):
             for tile in layout.tiles:
                 payload = self._mailbox.receive_message(("published", step, layout.stage_index, tile.index))

@@ -32,8 +32,10 @@ class SynchronousTrainer:
     def __init__(self, experiment: Experiment, dataset: Dataset) -> None:
         self._dataset, self._uses_muon = dataset, experiment.trainer == "muon"
         self._config = config = experiment.create_config(dataset)
-        self._batches_per_step = round(experiment.tokens_per_s * config.step_interval_s / config.microbatch_tokens)
-        self._layouts = [create_layout(config, stage_index) for stage_index in range(config.stage_count)]
+        self._batches_per_step = round(
+            experiment.tokens_per_s * config.optimizer.step_interval_s / config.microbatch_tokens
+        )
+        self._layouts = [create_layout(config, stage_index) for stage_index in range(config.model.stage_count)]
         self._weights = [create_shared_array(layout.parameter_count) for layout in self._layouts]
         self._gradients = [create_shared_array(experiment.process_count, len(weights)) for weights in self._weights]
         self._barrier = multiprocessing.Barrier(experiment.process_count)
@@ -45,7 +47,7 @@ class SynchronousTrainer:
         executors = [StageExecutor(layout, select_precision()) for layout in self._layouts]
         accumulators = [gradients[mailbox.rank] for gradients in self._gradients]
         optimizers = self._create_optimizers()
-        for step in range(1, config.total_steps + 1):
+        for step in range(1, config.optimizer.total_steps + 1):
             for executor, weights, accumulator in zip(executors, self._weights, accumulators, strict=True):
                 executor.load_weights(weights)
                 accumulator.fill(0)
@@ -60,7 +62,7 @@ class SynchronousTrainer:
             return None
         return {
             "loss": measure_heldout_loss(config, self._dataset, self._weights),
-            "token_count": config.total_steps * self._batches_per_step * config.microbatch_tokens,
+            "token_count": config.optimizer.total_steps * self._batches_per_step * config.microbatch_tokens,
         }
 
     def _create_optimizers(self) -> list[torch.optim.Optimizer]:
@@ -73,10 +75,10 @@ class SynchronousTrainer:
                 is_muon = self._uses_muon and tile.kind == "block"
                 ratio = get_tile_rate_ratio(self._config, tile) / (MUON_UPDATE_RMS if is_muon else 1)
                 (muon_groups if is_muon else adamw_groups).append(
-                    {"params": [parameter], "ratio": ratio, "weight_decay": self._config.weight_decay / ratio}
+                    {"params": [parameter], "ratio": ratio, "weight_decay": self._config.optimizer.weight_decay / ratio}
                 )
         torch.set_num_threads(1)
-        momentum = self._config.momentum
+        momentum = self._config.optimizer.momentum
         adamw = torch.optim.AdamW(adamw_groups, betas=(momentum, SECOND_MOMENT_DECAY), fused=True)
         if not muon_groups:
             return [adamw]
@@ -90,7 +92,7 @@ class SynchronousTrainer:
         groups = [group for optimizer in optimizers for group in optimizer.param_groups]
         torch.nn.utils.clip_grad_norm_([group["params"][0] for group in groups], MAX_GRADIENT_NORM)
         for group in groups:
-            group["lr"] = self._config.learning_rate * get_rate_factor(self._config, step) * group["ratio"]
+            group["lr"] = self._config.optimizer.learning_rate * get_rate_factor(self._config, step) * group["ratio"]
         for optimizer in optimizers:
             optimizer.step()
 

@@ -20,21 +20,25 @@ class Event(NamedTuple):
 def create_timeline(experiment: Experiment, config: RunConfig) -> list[Event]:
     """Return all events by time. Backward hops that exceed max_staleness or follow the last cut are omitted."""
     events = []
-    for step in range(1, config.total_steps + 1):
-        cutoff_s = step * config.step_interval_s
-        for remaining_count in reversed(range(config.local_steps)):
+    for step in range(1, config.optimizer.total_steps + 1):
+        cutoff_s = step * config.optimizer.step_interval_s
+        for remaining_count in reversed(range(config.optimizer.local_steps)):
             events.append(
-                Event(cutoff_s - remaining_count * config.step_interval_s / config.local_steps, "update", step)
+                Event(
+                    cutoff_s - remaining_count * config.optimizer.step_interval_s / config.optimizer.local_steps,
+                    "update",
+                    step,
+                )
             )
         events += [Event(cutoff_s, "cut", step), Event(cutoff_s + experiment.averaging_delay_s, "save", step)]
 
-    generator = np.random.default_rng(config.seed)
+    generator = np.random.default_rng(config.model.seed)
     capacities = np.ones(experiment.replica_count)
     capacities[: round(experiment.slow_fraction * experiment.replica_count)] = 0.25
     batch_interval_s = config.microbatch_tokens / experiment.tokens_per_s
-    for batch_id in range(int(config.total_steps * config.step_interval_s / batch_interval_s)):
-        path = generator.choice(experiment.replica_count, config.stage_count, p=capacities / capacities.sum())
-        link_count = 2 * (config.stage_count - 1)
+    for batch_id in range(int(config.optimizer.total_steps * config.optimizer.step_interval_s / batch_interval_s)):
+        path = generator.choice(experiment.replica_count, config.model.stage_count, p=capacities / capacities.sum())
+        link_count = 2 * (config.model.stage_count - 1)
         delays_s = generator.uniform(0.5, 1.5, link_count) * experiment.round_trip_s / link_count
         times_s = batch_id * batch_interval_s + np.concatenate([[0], np.cumsum(delays_s)])
         events += _create_hops(experiment, config, batch_id, tuple(path.tolist()), times_s.tolist())
@@ -44,9 +48,12 @@ def create_timeline(experiment: Experiment, config: RunConfig) -> list[Event]:
 def _create_hops(
     experiment: Experiment, config: RunConfig, batch_id: int, path: tuple[int, ...], times_s: list[float]
 ) -> list[Event]:
-    last_index = config.stage_count - 1
-    version = max(0, int((times_s[0] - experiment.averaging_delay_s) / config.step_interval_s))
-    deadline_s = min(version + config.max_staleness + 1, config.total_steps) * config.step_interval_s
+    last_index = config.model.stage_count - 1
+    version = max(0, int((times_s[0] - experiment.averaging_delay_s) / config.optimizer.step_interval_s))
+    deadline_s = (
+        min(version + config.pipeline.max_staleness + 1, config.optimizer.total_steps)
+        * config.optimizer.step_interval_s
+    )
     backward_hops = [
         Event(time_s, "backward", batch_id, last_index - distance, path)
         for distance, time_s in enumerate(times_s[last_index:])

@@ -84,7 +84,7 @@ def measure_training(options: argparse.Namespace, settings: Settings, output_dir
     prepare_stdlib_corpus(output_directory / "dataset")
     dataset = Dataset.open(str(output_directory / "dataset"))
     completion_times, diagnostics = run_swarm(options, settings, output_directory)
-    microbatch_tokens = settings.microbatch_size * MODEL_CONFIG.sequence_length
+    microbatch_tokens = settings.microbatch_size * MODEL_CONFIG.model.sequence_length
     losses, curve = evaluate_snapshots(settings, dataset, output_directory), []
     print("seconds      tokens  mean of replicas  single replica")
     for elapsed_s, (loss, replica_loss) in zip(settings.list_snapshot_times(), losses, strict=True):

@@ -5,7 +5,7 @@ from settings import MODEL_CONFIG, STAGE_COUNT, Settings
 from torch import nn
 from torch.nn import functional
 
-WIDTH, HEAD_WIDTH = MODEL_CONFIG.width, MODEL_CONFIG.head_width
+WIDTH, HEAD_WIDTH = MODEL_CONFIG.model.width, MODEL_CONFIG.model.head_width
 
 
 class LlamaBlock(nn.Module):
@@ -14,10 +14,10 @@ class LlamaBlock(nn.Module):
         self.attention_norm, self.feed_forward_norm = nn.RMSNorm(WIDTH), nn.RMSNorm(WIDTH)
         self.query_key_value = nn.Linear(WIDTH, 3 * WIDTH, bias=False)
         self.attention_output = nn.Linear(WIDTH, WIDTH, bias=False)
-        self.gate_up = nn.Linear(WIDTH, 2 * MODEL_CONFIG.feed_forward_width, bias=False)
-        self.down = nn.Linear(MODEL_CONFIG.feed_forward_width, WIDTH, bias=False)
+        self.gate_up = nn.Linear(WIDTH, 2 * MODEL_CONFIG.model.feed_forward_width, bias=False)
+        self.down = nn.Linear(MODEL_CONFIG.model.feed_forward_width, WIDTH, bias=False)
         frequencies = 10000 ** (-torch.arange(0, HEAD_WIDTH, 2) / HEAD_WIDTH)
-        angles = torch.outer(torch.arange(MODEL_CONFIG.sequence_length), frequencies)
+        angles = torch.outer(torch.arange(MODEL_CONFIG.model.sequence_length), frequencies)
         self.cosine, self.sine = angles.cos(), angles.sin()
 
     def apply_rotary_embedding(self, tensor):
@@ -42,11 +42,13 @@ class PipelineStage(nn.Module):
         super().__init__()
         self.use_autocast = settings.precision == "bf16"
         torch.manual_seed(settings.seed * STAGE_COUNT + stage_index)
-        self.embedding = nn.Embedding(MODEL_CONFIG.vocabulary_size, WIDTH) if stage_index == 0 else None
+        self.embedding = nn.Embedding(MODEL_CONFIG.model.vocabulary_size, WIDTH) if stage_index == 0 else None
         self.block = LlamaBlock()
         self.head = None
         if stage_index == STAGE_COUNT - 1:
-            self.head = nn.Sequential(nn.RMSNorm(WIDTH), nn.Linear(WIDTH, MODEL_CONFIG.vocabulary_size, bias=False))
+            self.head = nn.Sequential(
+                nn.RMSNorm(WIDTH), nn.Linear(WIDTH, MODEL_CONFIG.model.vocabulary_size, bias=False)
+            )
 
     def forward(self, inputs, targets=None):
         with torch.autocast("cpu", dtype=torch.bfloat16, enabled=self.use_autocast):

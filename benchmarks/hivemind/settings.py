@@ -4,7 +4,7 @@ import argparse
 
 import msgspec
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 
 STAGE_COUNT, REPLICA_COUNT = 4, 3
 WORKER_COUNT = STAGE_COUNT * REPLICA_COUNT

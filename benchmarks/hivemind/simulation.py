@@ -8,7 +8,6 @@ import argparse
 import json
 import random
 
-import msgspec
 import numpy as np
 import torch
 from settings import MODEL_CONFIG, REPLICA_COUNT, STAGE_COUNT, Settings, parse_settings
@@ -78,7 +77,7 @@ def average_replicas(stages: list[list[Replica]]) -> None:
 
 def simulate_training(settings: Settings, dataset: Dataset, tokens_per_s: float) -> float:
     """Start one microbatch on each tick, and spread its hops evenly over in_flight_count ticks. Return the loss."""
-    config = msgspec.structs.replace(MODEL_CONFIG, microbatch_size=settings.microbatch_size, seed=settings.seed)
+    config = MODEL_CONFIG.replace_values(microbatch_size=settings.microbatch_size, seed=settings.seed)
     stages = [[Replica(index, settings) for _ in range(REPLICA_COUNT)] for index in range(STAGE_COUNT)]
     tick_s, microbatches = config.microbatch_tokens / tokens_per_s, {}
     hop_ages = [hop_index * settings.in_flight_count // HOP_COUNT for hop_index in range(HOP_COUNT)]

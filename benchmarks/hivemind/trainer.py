@@ -7,7 +7,6 @@ import time
 from collections import Counter, defaultdict
 from pathlib import Path
 
-import msgspec
 import torch
 from hivemind.compression import deserialize_torch_tensor, serialize_torch_tensor
 from hivemind.moe.client.remote_expert_worker import RemoteExpertWorker
@@ -27,8 +26,8 @@ class Trainer:
     def __init__(self, specification: NodeSpecification):
         self.settings, self.dht = specification.settings, start_dht(specification, client_mode=True)
         self.dataset = Dataset.open(str(Path(specification.output_directory, "dataset")))
-        self.batch_config = msgspec.structs.replace(
-            MODEL_CONFIG, microbatch_size=self.settings.microbatch_size, seed=self.settings.seed
+        self.batch_config = MODEL_CONFIG.replace_values(
+            microbatch_size=self.settings.microbatch_size, seed=self.settings.seed
         )
         self.batch_ids = itertools.count(specification.process_index, WORKER_COUNT)
         self.local_uid = EXPERT_UIDS[specification.process_index]

@@ -41,9 +41,9 @@ class AccumulatingBackend(hivemind.ModuleBackend):
 def create_backend(specification: NodeSpecification) -> AccumulatingBackend:
     stage_index, replica_index = divmod(specification.process_index, REPLICA_COUNT)
     module = PipelineStage(stage_index, specification.settings)
-    sequence_length = MODEL_CONFIG.sequence_length
+    sequence_length = MODEL_CONFIG.model.sequence_length
     tokens = BatchTensorDescriptor(sequence_length, dtype=torch.uint8)
-    hidden = BatchTensorDescriptor(sequence_length, MODEL_CONFIG.width, compression=CompressionType.UNIFORM_8BIT)
+    hidden = BatchTensorDescriptor(sequence_length, MODEL_CONFIG.model.width, compression=CompressionType.UNIFORM_8BIT)
     is_last_stage = stage_index == STAGE_COUNT - 1
     return AccumulatingBackend(
         f"stage.{stage_index}.{replica_index}",

@@ -3,8 +3,9 @@ import stat
 
 import pytest
 
+from swarmpipe.config.defaults import create_config
 from swarmpipe.config.presets import PRESETS
-from swarmpipe.config.run import RunConfig, create_config
+from swarmpipe.config.run import RUN_KEYS
 from swarmpipe.operations.run_file import load_run_file
 from swarmpipe.operations.run_template import KEY_DESCRIPTIONS
 from swarmpipe.runlog.lab_directories import LabDirectory
@@ -26,9 +27,7 @@ def set_value(path, line):
 
 def test_template_describes_every_key():
     described_keys = {key for descriptions in KEY_DESCRIPTIONS.values() for key in descriptions}
-    assert described_keys == set(RunConfig.__struct_fields__) - {"initial_weights_roots"}, (
-        "update operations/run_template.py"
-    )
+    assert described_keys == set(RUN_KEYS) - {"initial_weights_roots"}, "update operations/run_template.py"
 
 
 @pytest.mark.parametrize("model", PRESETS)
@@ -109,6 +108,10 @@ def test_template_of_a_pretrained_model_shows_its_shape_and_rates(tmp_path, data
     path = tmp_path / "configuration/run.toml"
     run_command("init", path, "--dataset", dataset, "--initial-weights", "model", "--stage-count=2")
     expected = load_run_file(path).config
-    assert (expected.initial_weights, expected.block_count, expected.weight_decay) == (str(tmp_path / "model"), 5, 0)
+    assert (expected.model.initial_weights, expected.model.block_count, expected.optimizer.weight_decay) == (
+        str(tmp_path / "model"),
+        5,
+        0,
+    )
     path.write_text(re.sub(r"^# (\w+ = )", r"\1", path.read_text(), flags=re.MULTILINE))
     assert load_run_file(path).config == expected

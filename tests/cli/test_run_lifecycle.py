@@ -103,7 +103,7 @@ def test_run_is_rolled_back_updated_and_finished(tmp_path, dataset):
     assert len({(hop["epoch"], hop["batch_index"], hop["stage_index"]) for hop in hops}) == len(hops)
     archive = locate_run(str(run.lab)).open_stored_archive()
     state = load_state(archive)
-    assert (state.flags, state.config.sequence_length) == ({}, 256) and state.step > state.settings_step
+    assert (state.flags, state.config.model.sequence_length) == ({}, 256) and state.step > state.settings_step
     for entry, records in iterate_entries(archive):
         if isinstance(entry, entries.StepSaved) and entry.step:
             assert any(record.has_work for record in records) != (entry.step in state.rollbacks)

@@ -13,7 +13,6 @@ import tarfile
 from pathlib import Path
 from types import SimpleNamespace
 
-import msgspec
 import pytest
 
 from swarmpipe.model.layout import create_layout
@@ -77,10 +76,14 @@ def test_log_equals_its_archive(run):
 
 def test_run_keeps_its_tensor_format_and_rates(run):
     config = run.lab.description.config
-    assert config.probation_audit_rate == 0.25
-    assert msgspec.structs.replace(config, probation_audit_rate=1.0) == run.state.config
-    assert (config.entropy_coding, config.activation_bits, config.residual_rate_ratio) == (False, 5, 1.0)
-    assert load_run_file(run.directory / "run.toml").config.stage_count == 2
+    assert config.verification.probation_audit_rate == 0.25
+    assert config.replace_values(probation_audit_rate=1.0) == run.state.config
+    assert (config.pipeline.entropy_coding, config.pipeline.activation_bits, config.optimizer.residual_rate_ratio) == (
+        False,
+        5,
+        1.0,
+    )
+    assert load_run_file(run.directory / "run.toml").config.model.stage_count == 2
 
 
 @pytest.mark.parametrize(("name", "options"), [("ledger.csv", []), ("hops.csv", ["--hops"])])

@@ -1,4 +1,3 @@
-import msgspec
 import numpy as np
 import pytest
 
@@ -10,7 +9,9 @@ from swarmpipe.compression.activations import (
     measure_tensor_excess,
     normalize_gradient,
 )
-from swarmpipe.config.run import RunConfig, create_config
+from swarmpipe.config.defaults import create_config
+from swarmpipe.config.migration import migrate_values
+from swarmpipe.config.run import RunConfig
 from swarmpipe.runtime.errors import ProtocolError
 from tests.compression.tensors import create_gaussian, create_irregular
 
@@ -55,9 +56,9 @@ def test_activation_at_the_precision_of_a_gradient_has_an_excess():
 
 
 def test_run_stored_without_entropy_coding_keeps_the_fixed_rate_format():
-    stored = msgspec.to_builtins(create_tensor_config()) | {"activation_bits": 5}
+    stored = create_tensor_config().get_values() | {"activation_bits": 5}
     del stored["entropy_coding"], stored["gradient_bits"]
-    chunks = encode_tensor(msgspec.convert(stored, RunConfig), create_gaussian(), is_gradient=True)
+    chunks = encode_tensor(RunConfig(migrate_values(stored)), create_gaussian(), is_gradient=True)
     assert [len(chunk) for chunk in chunks] == [100 + 32 * 256 * 5 // 8] * 2
 
 

@@ -1,4 +1,3 @@
-import msgspec
 import numpy as np
 import pytest
 import torch
@@ -6,7 +5,9 @@ from blake3 import blake3
 
 from swarmpipe.compression.activations import decode_tensor, encode_tensor
 from swarmpipe.compression.noise_gradient import add_noise_gradient
-from swarmpipe.config.run import RunConfig, create_config
+from swarmpipe.config.defaults import create_config
+from swarmpipe.config.migration import migrate_values
+from swarmpipe.config.run import RunConfig
 from tests.compression.tensors import create_gaussian, create_irregular
 
 CONFIG = create_config(
@@ -59,9 +60,9 @@ def test_term_is_identical_on_every_machine_and_for_every_segmentation():
 
 @pytest.mark.parametrize("is_gradient", [False, True])
 def test_run_stored_by_the_previous_release_keeps_its_format_and_gradient(is_gradient):
-    stored = msgspec.to_builtins(CONFIG)
+    stored = CONFIG.get_values()
     del stored["max_context_rows"], stored["noise_gradient_gain"]
-    config, values = msgspec.convert(stored, RunConfig), create_gaussian()
+    config, values = RunConfig(migrate_values(stored)), create_gaussian()
     assert not get_term(values, create_gaussian(seed=1), config).any()
     assert encode_tensor(config, values, is_gradient=is_gradient)[1:] == encode_tensor(
         config, values[32:], is_gradient=is_gradient

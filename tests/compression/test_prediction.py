@@ -5,7 +5,7 @@ from blake3 import blake3
 from swarmpipe.compression.activations import count_context_chunks, decode_tensor, encode_tensor, measure_tensor_excess
 from swarmpipe.compression.segments import get_positions, join_segments
 from swarmpipe.compression.variable_rate import decode_rows, encode_rows, measure_excess
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.runtime.errors import ProtocolError
 from tests.compression.tensors import measure_snr
 

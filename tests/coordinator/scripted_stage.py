@@ -5,7 +5,7 @@ from collections import deque
 
 import msgspec
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
 from swarmpipe.coordinator.supervisor.stage import Supervisor
 from swarmpipe.model.layout import create_initial_weights, create_layout
@@ -164,7 +164,7 @@ class ScriptedStage:
         if member and not member.submitted and step >= 0:
             self.state.batches.open_lease(step, batch_ids := self.state.batches.select_batches(1))
             header = UpdateHeader(
-                1, step, step, batch_ids, pack_ids([UPSTREAM_ID, node_id]), b"", b"", CONFIG.arithmetic
+                1, step, step, batch_ids, pack_ids([UPSTREAM_ID, node_id]), b"", b"", CONFIG.model.arithmetic
             )
             member.submitted[step] = SubmittedUpdate(node_id, hash_bytes(encode(header)), header)
 

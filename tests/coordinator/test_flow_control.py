@@ -2,7 +2,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.coordinator.stage_context import Member
 from swarmpipe.coordinator.supervisor.flow_control import FlowController
 from swarmpipe.coordinator.supervisor.stage_status import describe_traffic

@@ -22,7 +22,7 @@ def list_offender_ids(is_lost, own_delay_steps=0, previous_delay_steps=0):
     stage = SimpleNamespace(
         stage_index=1,
         state=SimpleNamespace(step=0),
-        config=SimpleNamespace(max_staleness=MAX_STALENESS),
+        config=SimpleNamespace(pipeline=SimpleNamespace(max_staleness=MAX_STALENESS)),
         offenses=SimpleNamespace(record_offense=lambda kind, node_id, reason: offender_ids.add(node_id)),
     )
     monitor, own_ids, previous_ids = GradientMonitor(stage), {}, {}

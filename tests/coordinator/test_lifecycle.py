@@ -18,7 +18,7 @@ ROOTS = [b"first", b"second"]
 
 
 def create_state(**settings):
-    config = msgspec.structs.replace(CONFIG, **settings)
+    config = CONFIG.replace_values(**settings)
     state = RunState.create(entries.RunCreated(entries.LOG_FORMAT_VERSION, config, 1000, b""))
     state.apply_entry(entries.RunStarted())
     save_step(state)
@@ -83,7 +83,7 @@ def test_only_the_requested_weights_are_saved_until_the_rollback_is_cancelled():
     assert "cancelled" in state.find_record_fault(record)
 
 
-@pytest.mark.parametrize(("rate", "expected_rate"), [(0.9, CONFIG.learning_rate), (1e-3, 1e-3)])
+@pytest.mark.parametrize(("rate", "expected_rate"), [(0.9, CONFIG.optimizer.learning_rate), (1e-3, 1e-3)])
 def test_rollback_reverts_only_a_raised_learning_rate(rate, expected_rate):
     state = create_state(warmup_steps=0)
     state.apply_entry(entries.LearningRateChanged(rate))
@@ -96,16 +96,16 @@ def test_learning_rate_warms_up_again_after_a_rollback():
     state = create_state(warmup_steps=2)
     measure_losses(state, [3.0] * 5)
     save_rollback(state, 1)
-    assert state.next_learning_rate == pytest.approx(CONFIG.learning_rate / 3)
+    assert state.next_learning_rate == pytest.approx(CONFIG.optimizer.learning_rate / 3)
 
 
 @pytest.mark.parametrize(("factor", "is_plausible"), [(50, False), (3, False), (2, True), (0.2, True), (0.01, False)])
 def test_implausible_learning_rate_needs_a_confirmation(factor, is_plausible):
-    state, entry = create_state(), entries.LearningRateChanged(factor * CONFIG.learning_rate)
+    state, entry = create_state(), entries.LearningRateChanged(factor * CONFIG.optimizer.learning_rate)
     assert ("--yes" not in find_operator_rejection(state, entry, False)) == is_plausible
     assert find_operator_rejection(state, entry, True) == ""
     state.apply_entry(entry)
-    assert find_operator_rejection(state, entries.LearningRateChanged(CONFIG.learning_rate), False) == ""
+    assert find_operator_rejection(state, entries.LearningRateChanged(CONFIG.optimizer.learning_rate), False) == ""
 
 
 @pytest.mark.parametrize(
@@ -143,7 +143,7 @@ def test_run_ends_at_total_steps_once_every_stage_is_settled_and_the_referee_has
     leader = Leader(state, {}, 0.0)
     state.apply_entry(propose_entry(leader))
     assert state.phase == "settling"
-    for index in range(CONFIG.stage_count):
+    for index in range(CONFIG.model.stage_count):
         assert propose_entry(leader) is None
         entry = entries.AuditsRecorded(index, entries.AuditOutcomes(), True)
         leader.pending_audits[index] = RecordAudits(entry, state.entry_count)
@@ -177,11 +177,11 @@ def test_finish_forgoes_a_last_step_that_is_empty_or_overdue():
 
 def test_restore_skips_step_numbers_but_not_the_schedule():
     state = create_state(total_steps=10, warmup_steps=0)
-    next_step = get_unused_step(state, 100 * CONFIG.step_interval_s)
+    next_step = get_unused_step(state, 100 * CONFIG.optimizer.step_interval_s)
     assert next_step > 100
     state.apply_entry(entries.RunRestored(next_step, True))
     save_rollback(state, 0)
-    assert (state.step, state.stop_reason, state.next_learning_rate) == (next_step, "", CONFIG.learning_rate)
+    assert (state.step, state.stop_reason, state.next_learning_rate) == (next_step, "", CONFIG.optimizer.learning_rate)
 
 
 def test_milestones_are_few_and_include_an_old_step():
@@ -196,9 +196,9 @@ def test_milestones_are_few_and_include_an_old_step():
 def test_new_sequence_length_applies_from_a_saved_step_and_no_work_crosses_it():
     state = create_state()
     state.apply_entry(entries.SettingsChanged({"sequence_length": 256, "total_steps": 100}))
-    assert (state.config.sequence_length, state.config.total_steps) == (128, 100)
+    assert (state.config.model.sequence_length, state.config.optimizer.total_steps) == (128, 100)
     save_step(state, [0], [0])
-    assert [state.get_config(version).sequence_length for version in (0, 1)] == [128, 256]
+    assert [state.get_config(version).model.sequence_length for version in (0, 1)] == [128, 256]
     assert state.token_count == CONFIG.microbatch_tokens
     assert (state.batches.select_batches(1), state.batches.skipped_count) == ([4], 3)
     assert (state.data_phases[-1].first_batch_id, state.data_phases[-1].sequence_length) == (4, 256)

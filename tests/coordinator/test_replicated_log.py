@@ -6,7 +6,7 @@ import itertools
 
 import pytest
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.coordinator import replicated_log
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
 from swarmpipe.protocol.blobs import hash_bytes

@@ -4,7 +4,7 @@ from collections import Counter
 import msgspec
 import pytest
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.coordinator.audit.reputation import NodeStates
 from swarmpipe.coordinator.leader.decisions import RECORD_LIFETIME_S, Leader
 from swarmpipe.coordinator.stage_context import StageContext
@@ -88,7 +88,7 @@ class Stage:
         self.state.apply_entry(entry, records)
         self.supervisor.handle_entry(entry, records)
         self.state.batches.open_lease(0, [0])
-        header = UpdateHeader(0, 1, 0, [0], pack_ids([100]), b"", b"", CONFIG.arithmetic)
+        header = UpdateHeader(0, 1, 0, [0], pack_ids([100]), b"", b"", CONFIG.model.arithmetic)
         grant = self.context.secret.sign_grant(Grant(0, 0, pack_ids([100]), b""))
         self.supervisor.handle(100, messages.SubmitUpdate(self.signers[100].sign(header), [grant.body]))
         return record
@@ -137,11 +137,11 @@ def test_slow_member_is_the_last_choice_of_auditor():
 
 def test_silent_member_is_unwired_before_its_session_ends():
     stage = Stage()
-    stage.advance_time(0.5 * CONFIG.heartbeat_timeout_s + 0.25, NODE_IDS[1:])
+    stage.advance_time(0.5 * CONFIG.membership.heartbeat_timeout_s + 0.25, NODE_IDS[1:])
     assert stage.list_conditions() == ["idle", "working", "working", "working"]
     stage.advance_time(0.25)
     assert stage.list_conditions() == ["working"] * 4
-    stage.advance_time(CONFIG.heartbeat_timeout_s + 0.25, NODE_IDS[1:])
+    stage.advance_time(CONFIG.membership.heartbeat_timeout_s + 0.25, NODE_IDS[1:])
     assert stage.list_conditions() == ["working"] * 3
 
 
@@ -153,7 +153,7 @@ def test_connected_holders_are_not_reported_as_offline():
     stage.supervisor.round = None
     stage.advance_time(1.5)
     assert stage.statuses[0].pause_reason.startswith("the holders of step 0 are connected")
-    stage.advance_time(CONFIG.heartbeat_timeout_s, [])
+    stage.advance_time(CONFIG.membership.heartbeat_timeout_s, [])
     assert stage.statuses[0].pause_reason.startswith("no holder of step 0 is online")
 
 
@@ -239,7 +239,7 @@ def test_step_interval_follows_the_first_round_trips_at_once():
     work = entries.NodeWork(100, 1, [entries.SavedUpdate(1, b"id", 0, [0], False)], 1.0, {})
     record = msgspec.structs.replace(stage.commit_first_step(), step=1, update_root=b"update", work=[work])
     leader = Leader(stage.state, {0: StageStatus(0, [], "", 20.0, 0.0)}, 0.0)
-    for index in range(CONFIG.stage_count):
+    for index in range(CONFIG.model.stage_count):
         leader.handle_prepared(StagePrepared(index, msgspec.structs.replace(record, stage_index=index)), 20.0)
     entry, _ = leader.propose_entry(20.0, 0.0)
-    assert entry.step_interval_s >= 20.0 / CONFIG.max_staleness
+    assert entry.step_interval_s >= 20.0 / CONFIG.pipeline.max_staleness

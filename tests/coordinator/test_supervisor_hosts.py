@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.coordinator.leader.election import is_rebalance_due, propose_roles
 from swarmpipe.coordinator.leader.host_table import MAX_SILENT_POLL_COUNT, HostTable
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Contact, get_supervisor_host_id

@@ -11,7 +11,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.sample_order import WINDOW_SHARD_COUNT, SampleOrder, permute_index
 from swarmpipe.data.stdlib_corpus import list_stdlib_files, prepare_stdlib_corpus

@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.data import sample_order
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.manifest import Manifest, Shard, compute_digest

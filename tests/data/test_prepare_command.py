@@ -13,7 +13,7 @@ import pytest
 from tokenizers import Tokenizer, models, pre_tokenizers
 
 from swarmpipe.cli import data as data_command
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.data import documents
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.decompression import READ_BYTES

@@ -123,4 +123,4 @@ def test_no_batch_repeats_within_an_epoch_under_faults(tmp_path):
         assert len(set(batch_ids)) == len(batch_ids) > 3 * state.batches_per_epoch
     records = swarm.list_stage_records()
     stalenesses = {r.step - 1 - update.version for r in records for work in r.work for update in work.updates}
-    assert max(stalenesses) <= state.config.max_staleness
+    assert max(stalenesses) <= state.config.pipeline.max_staleness

@@ -1,6 +1,6 @@
 """Writes the log of a made-up run to an archive, without any process."""
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.runlog import entries
@@ -24,7 +24,7 @@ class RunLog:
             entries.RunCreated(entries.LOG_FORMAT_VERSION, self.config, BATCHES_PER_EPOCH, dataset_digest)
         )
         nodes = [
-            entries.NodeRecord(100 + index, b"", account, b"", "", index % self.config.stage_count)
+            entries.NodeRecord(100 + index, b"", account, b"", "", index % self.config.model.stage_count)
             for index, account in enumerate(accounts)
         ]
         self.append_entry(entries.NodesAdmitted(nodes))
@@ -53,10 +53,10 @@ class RunLog:
         outcomes = {name: fields.pop(name) for name in entries.AuditOutcomes.__struct_fields__ if name in fields}
         step = self.state.next_step
         records = []
-        for index in range(self.config.stage_count):
+        for index in range(self.config.model.stage_count):
             stage_work = [item for item in work if self.state.nodes[item.node_id].stage_index == index]
             audits = entries.AuditOutcomes(**outcomes if index == 0 else {})
-            holders = [entries.Holder(100 + index + i * self.config.stage_count, f"host-{i}") for i in range(3)]
+            holders = [entries.Holder(100 + index + i * self.config.model.stage_count, f"host-{i}") for i in range(3)]
             root = weights_roots[index] if weights_roots else b""
             records.append(entries.StageRecord(index, step, b"", b"", root, holders, stage_work, b"", [], audits))
         blobs = [encode(record) for record in records]
@@ -64,7 +64,8 @@ class RunLog:
         unix_time = unix_time or START_TIME + step * 86400
         digests = [hash_bytes(blob) for blob in blobs]
         self.append_entry(
-            entries.StepSaved(step, digests, unix_time, self.config.step_interval_s, 1.0, 0.01, **fields), records
+            entries.StepSaved(step, digests, unix_time, self.config.optimizer.step_interval_s, 1.0, 0.01, **fields),
+            records,
         )
 
     def get_amounts(self, node_id):

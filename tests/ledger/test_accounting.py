@@ -4,7 +4,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.ledger.hops import iterate_hops
 from swarmpipe.ledger.prices import compute_hop_price
 from swarmpipe.ledger.statements import WHOLE_RUN, compute_node_rows

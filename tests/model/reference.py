@@ -6,12 +6,12 @@ from torch.nn import functional
 
 
 def normalize_rows(config, rows, stored_gains):
-    return rows * (rows.square().mean(-1, keepdim=True) + config.norm_epsilon).rsqrt() * (1 + stored_gains)
+    return rows * (rows.square().mean(-1, keepdim=True) + config.model.norm_epsilon).rsqrt() * (1 + stored_gains)
 
 
 def rotate_heads(config, heads):
     half = heads.shape[-1] // 2
-    angles = torch.arange(heads.shape[-2])[:, None] * config.rope_theta ** (-torch.arange(half).double() / half)
+    angles = torch.arange(heads.shape[-2])[:, None] * config.model.rope_theta ** (-torch.arange(half).double() / half)
     rotated = torch.complex(heads[..., :half], heads[..., half:]) * torch.polar(torch.ones_like(angles), angles)
     return torch.cat([rotated.real, rotated.imag], -1)
 
@@ -21,14 +21,16 @@ def apply_block(config, rows, matrices, index):
         return matrices.get(f"model.layers.{index}.{name}.weight", 0)
 
     def project_heads(name):
-        heads = (normalized @ get_matrix(f"self_attn.{name}_proj").T).unflatten(-1, (-1, config.head_width))
-        if config.query_key_norm and name != "v":
+        heads = (normalized @ get_matrix(f"self_attn.{name}_proj").T).unflatten(-1, (-1, config.model.head_width))
+        if config.model.query_key_norm and name != "v":
             heads = normalize_rows(config, heads, get_matrix(f"self_attn.{name}_norm"))
-        return heads.transpose(1, 2).repeat_interleave(config.width // config.head_width // heads.shape[2], 1)
+        return heads.transpose(1, 2).repeat_interleave(
+            config.model.width // config.model.head_width // heads.shape[2], 1
+        )
 
     normalized = normalize_rows(config, rows, get_matrix("input_layernorm"))
     queries, keys, values = map(project_heads, "qkv")
-    scores = rotate_heads(config, queries) @ rotate_heads(config, keys).mT / config.head_width**0.5
+    scores = rotate_heads(config, queries) @ rotate_heads(config, keys).mT / config.model.head_width**0.5
     is_future = torch.ones(scores.shape[-2:], dtype=torch.bool).triu(1)
     attended = (scores.masked_fill(is_future, -torch.inf).softmax(-1) @ values).transpose(1, 2).flatten(2)
     rows = rows + attended @ get_matrix("self_attn.o_proj").T

@@ -3,12 +3,11 @@
 import itertools
 import tracemalloc
 
-import msgspec
 import numpy as np
 import pytest
 from blake3 import blake3
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.model import threads
 from swarmpipe.model.layout import get_deferred_size, get_trace_size
 from swarmpipe.model.rotary import create_rotary_table
@@ -85,7 +84,7 @@ def test_threads_and_chunks_change_no_bit(monkeypatch, precision, bounds, thread
 @pytest.mark.parametrize("precision", EXPECTED_DIGESTS)
 @pytest.mark.parametrize("token_count", [1, 41, 55])
 def test_builds_agree_on_partial_blocks_of_tokens(precision, token_count):
-    values = np.random.default_rng(0).standard_normal((1, token_count, CONFIG.width), np.float32)
+    values = np.random.default_rng(0).standard_normal((1, token_count, CONFIG.model.width), np.float32)
     results = set()
     for build in list_builds(precision):
         stage, weights = create_stage(CONFIG, 2, build, precision)
@@ -102,8 +101,8 @@ def test_chunks_on_torch_match_whole_passes():
 
 @pytest.mark.parametrize("precision", EXPECTED_DIGESTS)
 def test_deferred_gradient_is_independent_of_later_weights_and_frees_its_memory(precision):
-    stage, weights = create_stage(msgspec.structs.replace(CONFIG, arithmetic=precision), 1, precision=precision)
-    values = np.random.default_rng(0).standard_normal((3, 128, CONFIG.width), np.float32)
+    stage, weights = create_stage(CONFIG.replace_values(arithmetic=precision), 1, precision=precision)
+    values = np.random.default_rng(0).standard_normal((3, 128, CONFIG.model.width), np.float32)
     expected, actual = np.zeros_like(weights), np.zeros_like(weights)
     stage.backward(values, values, expected)
     tracemalloc.start()

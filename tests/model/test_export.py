@@ -6,7 +6,7 @@ import torch
 from tokenizers import Tokenizer, decoders, models, pre_tokenizers, processors, trainers
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.tokenization import create_encoder
 from swarmpipe.data.writer import write_dataset
@@ -38,7 +38,7 @@ def test_transformers_loads_the_export_with_the_same_loss(tmp_path, overrides):
     config, get_weights = export_random_model(tmp_path, **overrides)
     model, loading = AutoModelForCausalLM.from_pretrained(tmp_path, output_loading_info=True)
     assert not any(loading.values())
-    tokens = np.random.default_rng(0).integers(config.vocabulary_size, size=(3, 129))
+    tokens = np.random.default_rng(0).integers(config.model.vocabulary_size, size=(3, 129))
     with torch.no_grad():
         actual = model(torch.from_numpy(tokens), labels=torch.from_numpy(tokens)).loss.item()
     assert actual == pytest.approx(compute_heldout_loss(config, get_weights, tokens, "fp32"), abs=1e-4)

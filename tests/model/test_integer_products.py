@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.model.hardware import list_instruction_sets
 from swarmpipe.model.native_operations import NativeOperations
 from tests.model.stages import create_stage

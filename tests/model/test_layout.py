@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 from blake3 import blake3
 
+from swarmpipe.config.defaults import create_config
 from swarmpipe.config.presets import PRESETS
-from swarmpipe.config.run import create_config
 from swarmpipe.model.evaluation import count_evaluated_sequences
 from swarmpipe.model.layout import create_initial_weights, create_layout, get_block_indices
 
@@ -22,7 +22,7 @@ def test_tiles_partition_the_parameters_into_whole_rows(model, stage_index):
         matrix = layout.matrices[tile.matrix_index]
         assert (tile.index, tile.start, tile.column_count) == (index, position, matrix.column_count)
         assert matrix.start <= tile.start < tile.stop <= matrix.stop
-        assert tile.size == tile.row_count * tile.column_count and tile.row_count <= config.tile_rows
+        assert tile.size == tile.row_count * tile.column_count and tile.row_count <= config.model.tile_rows
         position = tile.stop
     assert position == layout.parameter_count
 

@@ -5,7 +5,7 @@ import pytest
 import torch
 import transformers
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.data.tokenizer_export import export_tokenizer
 from swarmpipe.model import pretrained
 from swarmpipe.model.evaluation import compute_heldout_loss
@@ -53,7 +53,7 @@ def resolve_config(base_directory, **values):
 def test_step_0_and_its_export_match_transformers(tmp_path, options):
     save_model(tmp_path / "model", **options)
     config = resolve_config(tmp_path)
-    model, expected = PretrainedModel(config.initial_weights), compute_logits(tmp_path / "model")
+    model, expected = PretrainedModel(config.model.initial_weights), compute_logits(tmp_path / "model")
 
     def read_weights(stage_index):
         return model.read_weights(create_layout(config, stage_index))
@@ -83,7 +83,7 @@ def test_other_architecture_is_refused_by_name(tmp_path, changes, expected_messa
     path.write_text(json.dumps(json.loads(path.read_text()) | changes))
     with pytest.raises(UserError, match=expected_message):
         config = resolve_config(tmp_path)
-        PretrainedModel(config.initial_weights).read_weights(create_layout(config, 0))
+        PretrainedModel(config.model.initial_weights).read_weights(create_layout(config, 0))
 
 
 def test_contradicting_key_missing_directory_and_other_tokenizer_are_refused(tmp_path):
@@ -101,10 +101,10 @@ def test_contradicting_key_missing_directory_and_other_tokenizer_are_refused(tmp
 def test_default_step_interval_follows_the_size_of_a_stage(tmp_path, monkeypatch):
     save_model(tmp_path / "model")
     config = resolve_config(tmp_path)
-    assert config.step_interval_s == 1.0
+    assert config.optimizer.step_interval_s == 1.0
     monkeypatch.setattr(pretrained, "STAGE_PARAMETERS_PER_SECOND", count_parameters(config) / 120)
-    assert [resolve_config(tmp_path, stage_count=count).step_interval_s for count in (2, 3)] == [60, 40]
-    assert resolve_config(tmp_path, step_interval_s=2.0).step_interval_s == 2.0
+    assert [resolve_config(tmp_path, stage_count=count).optimizer.step_interval_s for count in (2, 3)] == [60, 40]
+    assert resolve_config(tmp_path, step_interval_s=2.0).optimizer.step_interval_s == 2.0
 
 
 @pytest.mark.swarm

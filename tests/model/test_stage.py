@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 import torch
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.model import stage_pass, torch_operations, weight_gradients
 from swarmpipe.model.evaluation import compute_heldout_loss
 from swarmpipe.model.hardware import select_precision
@@ -35,7 +35,7 @@ CONFIG = create_config({"model": "tiny", "stage_count": 3})
 
 
 def create_activations(*shape):
-    return np.random.default_rng(0).standard_normal((*shape, CONFIG.width), np.float32)
+    return np.random.default_rng(0).standard_normal((*shape, CONFIG.model.width), np.float32)
 
 
 def measure_error(actual, expected):
@@ -44,7 +44,7 @@ def measure_error(actual, expected):
 
 def check_pipeline(config, sequence_count, token_count, backend, precision):
     stages, weights = zip(*(create_stage(config, index, backend, precision) for index in range(3)), strict=True)
-    tokens = np.random.default_rng(0).integers(config.vocabulary_size, size=(sequence_count, token_count + 1))
+    tokens = np.random.default_rng(0).integers(config.model.vocabulary_size, size=(sequence_count, token_count + 1))
     expected_losses, expected_gradients = compute_reference([stage.layout for stage in stages], weights, tokens)
 
     inputs = [tokens[:, :-1].astype(np.uint32)]
@@ -144,7 +144,7 @@ def test_load_tile_replaces_only_that_tile():
 @pytest.mark.parametrize("thread_count", [1, 3])
 def test_heldout_loss_matches_the_reference(thread_count):
     stages, weights = zip(*(create_stage(CONFIG, index) for index in range(3)), strict=True)
-    tokens = np.random.default_rng(0).integers(256, size=(CONFIG.microbatch_size + 3, 33))
+    tokens = np.random.default_rng(0).integers(256, size=(CONFIG.pipeline.microbatch_size + 3, 33))
     expected = compute_reference([stage.layout for stage in stages], weights, tokens)[0].mean()
     assert compute_heldout_loss(CONFIG, weights.__getitem__, tokens, "fp32", thread_count) == pytest.approx(
         expected, rel=1e-5

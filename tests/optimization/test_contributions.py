@@ -6,7 +6,9 @@ from blake3 import blake3
 from swarmpipe.compression.factors import decode_factor, encode_factor
 from swarmpipe.compression.norms import measure_rms
 from swarmpipe.compression.tiles import encode_tile, get_tile_size
-from swarmpipe.config.run import RunConfig, create_config
+from swarmpipe.config.defaults import create_config
+from swarmpipe.config.migration import migrate_values
+from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import create_layout
 from swarmpipe.optimization.contribution_format import get_code_size, get_contribution_size, parse_contribution
 from swarmpipe.optimization.contributions import (
@@ -54,7 +56,9 @@ def test_factor_equals_the_cholesky_decomposition():
 def test_malformed_contribution_is_rejected_and_an_extreme_one_is_clipped():
     config = create_config(SETTINGS)
     tile = next(tile for tile in create_layout(config, 1).tiles if tile.kind == "block")
-    payload = encode_contribution(config, tile, [encode_tile(create_matrix(64, 64, 1), config.update_bits)], [1])
+    payload = encode_contribution(
+        config, tile, [encode_tile(create_matrix(64, 64, 1), config.optimizer.update_bits)], [1]
+    )
     code_size = get_code_size(config, tile)
     malformed = [b"", payload[:code_size], payload[:-1], payload + b"0"]
     malformed += [payload[:code_size] + np.float32(x).tobytes() + payload[code_size + 4 :] for x in (np.nan, -2, 1e30)]
@@ -85,7 +89,7 @@ def test_contributions_are_identical_on_every_machine_and_have_the_planned_size(
     contributions = []
     for tile in layout.tiles:
         integers = np.frombuffer(blake3(b"update").digest(tile.size), np.int8).reshape(tile.row_count, -1).cumsum(0)
-        payload = encode_tile(integers.astype(np.float32), layout.config.update_bits)
+        payload = encode_tile(integers.astype(np.float32), layout.config.optimizer.update_bits)
         contributions.append(encode_contribution(layout.config, tile, [payload, payload], [1, 3]))
         assert get_code_size(layout.config, tile) == get_tile_size(
             tile.row_count, tile.column_count, 1 + (tile.kind != "block")
@@ -95,12 +99,12 @@ def test_contributions_are_identical_on_every_machine_and_have_the_planned_size(
 
 
 def test_run_stored_without_the_key_keeps_its_contributions_and_encoding():
-    stored = msgspec.to_builtins(create_config({**SETTINGS, "published_bits": 1}))
+    stored = create_config({**SETTINGS, "published_bits": 1}).get_values()
     del stored["whiten_contributions"], stored["min_offset_hop_count"]
-    config = msgspec.convert(stored, RunConfig)
-    assert msgspec.json.encode(config.published_bits) == b"1"
+    config = RunConfig(migrate_values(stored))
+    assert msgspec.json.encode(config.optimizer.published_bits) == b"1"
     for tile in create_layout(config, 1).tiles:
-        payloads = [encode_tile(create_matrix(tile.row_count, tile.column_count, 1), config.update_bits)]
+        payloads = [encode_tile(create_matrix(tile.row_count, tile.column_count, 1), config.optimizer.update_bits)]
         assert encode_contribution(config, tile, payloads, [2]) == combine_updates(config, tile, payloads, [2], 1)
 
 

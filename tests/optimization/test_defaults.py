@@ -1,7 +1,8 @@
-import msgspec
 import pytest
 
-from swarmpipe.config.run import RunConfig, create_config
+from swarmpipe.config.defaults import create_config
+from swarmpipe.config.migration import migrate_values
+from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import create_initial_weights, create_layout
 from swarmpipe.optimization.schedule import get_outer_rate_ratio, get_tile_rate_ratio
 from swarmpipe.runtime.errors import UserError
@@ -10,13 +11,13 @@ from swarmpipe.runtime.errors import UserError
 @pytest.mark.parametrize(("stage_count", "expected_bits"), [(2, 3), (4, 3.5), (8, 4), (12, 4.5), (24, 5), (256, 6.5)])
 def test_default_activation_bits_follow_the_stage_count(stage_count, expected_bits):
     config = create_config({"model": "small", "stage_count": stage_count, "total_steps": 100})
-    assert config.activation_bits == expected_bits
+    assert config.pipeline.activation_bits == expected_bits
 
 
 @pytest.mark.parametrize(("activation_bits", "expected_gain"), [(3, 0.39), (4.5, 1), (8, 1)])
 def test_default_noise_gain_is_lower_with_more_noise(activation_bits, expected_gain):
     config = create_config({"model": "small", "stage_count": 24, "activation_bits": activation_bits})
-    assert config.noise_gradient_gain == expected_gain
+    assert config.pipeline.noise_gradient_gain == expected_gain
 
 
 @pytest.mark.parametrize(
@@ -25,7 +26,7 @@ def test_default_noise_gain_is_lower_with_more_noise(activation_bits, expected_g
 )
 def test_wide_models_predict_rows_and_the_widest_get_more_bits(model, expected):
     config = create_config({"model": model, "stage_count": 24, "total_steps": 100})
-    assert (config.activation_bits, config.gradient_bits, config.context_rows) == expected
+    assert (config.pipeline.activation_bits, config.pipeline.gradient_bits, config.context_rows) == expected
 
 
 @pytest.mark.parametrize(
@@ -34,17 +35,17 @@ def test_wide_models_predict_rows_and_the_widest_get_more_bits(model, expected):
 )
 def test_long_run_gets_more_bits(length, expected_bits):
     config = create_config({"model": "small", "stage_count": 24, **length})
-    assert (config.activation_bits, config.gradient_bits) == (expected_bits, expected_bits - 1)
+    assert (config.pipeline.activation_bits, config.pipeline.gradient_bits) == (expected_bits, expected_bits - 1)
 
 
 def test_fixed_rate_format_takes_only_whole_bits():
-    assert create_config({"model": "small", "stage_count": 4, "entropy_coding": False}).activation_bits == 5
+    assert create_config({"model": "small", "stage_count": 4, "entropy_coding": False}).pipeline.activation_bits == 5
     with pytest.raises(UserError, match="must be an integer"):
         create_config({"model": "small", "stage_count": 4, "entropy_coding": False, "activation_bits": 4.5})
 
 
 def test_explicit_activation_bits_override_the_default():
-    assert create_config({"model": "small", "stage_count": 4, "activation_bits": 8}).activation_bits == 8
+    assert create_config({"model": "small", "stage_count": 4, "activation_bits": 8}).pipeline.activation_bits == 8
 
 
 def create_tiny_config(**values):
@@ -68,37 +69,42 @@ def create_tiny_config(**values):
 )
 def test_default_rates_follow_the_shape_and_the_length(values, outer_ratio, local_ratio):
     base, config = create_tiny_config(), create_tiny_config(**values)
-    assert config.learning_rate / base.learning_rate == pytest.approx(outer_ratio, rel=0.02)
-    assert config.local_learning_rate / base.local_learning_rate == pytest.approx(local_ratio, rel=0.02)
+    assert config.optimizer.learning_rate / base.optimizer.learning_rate == pytest.approx(outer_ratio, rel=0.02)
+    assert config.optimizer.local_learning_rate / base.optimizer.local_learning_rate == pytest.approx(
+        local_ratio, rel=0.02
+    )
 
 
 @pytest.mark.parametrize(("vocabulary_size", "expected_ratio"), [(64, 8), (256, 8), (1024, 24.3), (49152, 24.3)])
 def test_embedding_rate_rises_with_the_vocabulary_within_the_tested_range(vocabulary_size, expected_ratio):
-    assert create_tiny_config(vocabulary_size=vocabulary_size).embedding_rate_ratio == expected_ratio
+    assert create_tiny_config(vocabulary_size=vocabulary_size).optimizer.embedding_rate_ratio == expected_ratio
 
 
 @pytest.mark.parametrize(("total_steps", "expected_ratio"), [(10, 8), (100, 8), (1000, 4.01), (100_000, 4.01)])
 def test_embedding_rate_falls_with_the_length_within_the_tested_range(total_steps, expected_ratio):
-    assert create_tiny_config(total_steps=total_steps).embedding_rate_ratio == expected_ratio
+    assert create_tiny_config(total_steps=total_steps).optimizer.embedding_rate_ratio == expected_ratio
 
 
 def test_large_run_without_an_end_gets_the_rates_of_a_long_run():
-    rates = [create_config({"model": "20b", "stage_count": 24, "total_steps": n}).learning_rate for n in (0, 100_000)]
+    rates = [
+        create_config({"model": "20b", "stage_count": 24, "total_steps": n}).optimizer.learning_rate
+        for n in (0, 100_000)
+    ]
     assert rates[0] == rates[1]
 
 
 def test_explicit_rates_are_used_unchanged():
     config = create_tiny_config(stage_count=24, width=128, learning_rate=0.01, lookahead=0, published_bits=1)
-    assert (config.learning_rate, config.lookahead) == (0.01, 0)
+    assert (config.optimizer.learning_rate, config.optimizer.lookahead) == (0.01, 0)
 
 
 def test_run_stored_without_the_new_keys_keeps_its_weights_and_outer_rates():
-    values = msgspec.structs.asdict(create_tiny_config(stage_count=24))
+    values = create_tiny_config(stage_count=24).get_values()
     new_keys = [
         key for key in values if key.startswith("initial_") or key in ("depth_rate_ratio", "min_offset_hop_count")
     ]
-    stored = msgspec.convert({key: value for key, value in values.items() if key not in new_keys}, RunConfig)
-    assert stored.min_offset_hop_count == 1
+    stored = RunConfig(migrate_values({key: value for key, value in values.items() if key not in new_keys}))
+    assert stored.optimizer.min_offset_hop_count == 1
     layout = create_layout(stored, 0)
     weights = create_initial_weights(layout)
     for tile in layout.tiles:

@@ -7,7 +7,7 @@ import sys
 import numpy as np
 
 from swarmpipe.compression.tiles import encode_tile
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.model import hardware
 from swarmpipe.model.layout import create_layout
 from swarmpipe.optimization.contributions import encode_contribution
@@ -26,7 +26,7 @@ def hash_outer_steps():
             for _ in range(3):
                 values = generator.integers(-99, 100, (3, tile.row_count, tile.column_count)).astype(np.float32)
                 values /= np.array([70, 50, 0.3], np.float32)[:, None, None]
-                updates = [encode_tile(item, config.update_bits) for item in values]
+                updates = [encode_tile(item, config.optimizer.update_bits) for item in values]
                 contributions = [(encode_contribution(config, tile, [update], [3]), [1, 3]) for update in updates]
                 payload, state = aggregate_tile(config, tile, contributions, state)
                 assert payload

@@ -1,9 +1,8 @@
-import msgspec
 import numpy as np
 import pytest
 
 from swarmpipe.compression.tiles import decode_tile, encode_tile
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.model.layout import create_layout
 from swarmpipe.optimization.local import (
     MAX_WEIGHTED_HOP_COUNT,
@@ -56,11 +55,11 @@ def test_non_finite_accumulator_fails_before_the_first_payload(value):
 
 @pytest.mark.parametrize(("min_offset_hop_count", "first_weight"), [(1, 1), (4, 2)])
 def test_local_weights_subtract_the_weighted_sum_of_updates(min_offset_hop_count, first_weight):
-    config = msgspec.structs.replace(CONFIG, min_offset_hop_count=min_offset_hop_count)
+    config = CONFIG.replace_values(min_offset_hop_count=min_offset_hop_count)
     first, second, saved = create_values(1), create_values(2), create_values(3).ravel()
     offset = combine_updates(config, BLOCK_TILE, [encode_tile(first, 8), encode_tile(second, 8)], [1, 4], 8)
     actual = (saved - compute_local_tile(CONFIG, BLOCK_TILE, saved, offset, 0.25)) / (
-        0.5 * CONFIG.local_learning_rate / CONFIG.local_steps
+        0.5 * CONFIG.optimizer.local_learning_rate / CONFIG.optimizer.local_steps
     )
     expected = (first_weight * first + 2 * second).ravel()
     assert np.linalg.norm(actual - expected) < 0.03 * np.linalg.norm(expected)

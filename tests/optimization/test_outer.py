@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from swarmpipe.compression.tiles import decode_tile, encode_tile
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.model.layout import create_layout
 from swarmpipe.optimization.local import compute_local_tile
 from swarmpipe.optimization.outer import aggregate_tile, equilibrate_matrix, orthogonalize_matrix, sum_contributions
@@ -26,11 +26,11 @@ def create_values(tile, seed):
 
 
 def create_contribution(config, tile, seed, scale=1.0):
-    return encode_tile(create_values(tile, seed) * np.float32(scale), config.contribution_bits), [1]
+    return encode_tile(create_values(tile, seed) * np.float32(scale), config.optimizer.contribution_bits), [1]
 
 
 def decode_published(config, tile, payload):
-    return decode_tile(payload, tile.row_count, tile.column_count, config.published_bits)
+    return decode_tile(payload, tile.row_count, tile.column_count, config.optimizer.published_bits)
 
 
 def measure_rms(values):
@@ -53,10 +53,10 @@ def test_optimizer_minimizes_a_quadratic(kind, outer_optimizer):
     config, tile = create_tile(kind, outer_optimizer=outer_optimizer, weight_decay=0, **rates)
     values, state = create_values(tile, 0), None
     for step in range(200):
-        contribution = encode_tile(values / np.float32(measure_rms(values)), config.contribution_bits)
+        contribution = encode_tile(values / np.float32(measure_rms(values)), config.optimizer.contribution_bits)
         payload, state = aggregate_tile(config, tile, [(contribution, [1])], state)
         validate_published_tile(config, tile, payload)
-        apply_published_tile(config, tile, values.ravel(), payload, config.learning_rate * (1 - step / 200))
+        apply_published_tile(config, tile, values.ravel(), payload, config.optimizer.learning_rate * (1 - step / 200))
     assert measure_rms(values) < 0.1
     assert len(state) == get_state_size(tile)
 
@@ -124,7 +124,7 @@ def test_honest_aggregate_of_sparse_contributions_satisfies_the_public_bound(kin
 
 def test_oversized_or_truncated_published_tile_is_rejected():
     config, tile = create_tile()
-    payload = encode_tile(create_values(tile, 0) * np.float32(1.1 * MAX_PUBLISHED_RMS), config.published_bits)
+    payload = encode_tile(create_values(tile, 0) * np.float32(1.1 * MAX_PUBLISHED_RMS), config.optimizer.published_bits)
     with pytest.raises(ProtocolError, match="exceeding the bound"):
         validate_published_tile(config, tile, payload)
     with pytest.raises(ProtocolError):
@@ -138,7 +138,7 @@ def test_only_an_empty_payload_changes_nothing():
     validate_published_tile(config, tile, b"")
     apply_published_tile(config, tile, values, b"", 0.1)
     np.testing.assert_array_equal(values, original)
-    payload = encode_tile(create_values(tile, 1), config.published_bits)
+    payload = encode_tile(create_values(tile, 1), config.optimizer.published_bits)
     apply_published_tile(config, tile, values, payload, 0.1)
     assert measure_rms(values - original) > 0.01
 
@@ -150,7 +150,7 @@ def test_plain_averaging_saves_the_mean_of_the_local_weights():
     values = np.zeros(tile.size, np.float32)
     expected = np.mean([compute_local_tile(config, tile, values, payload, 1.0) for payload, _ in contributions], axis=0)
     apply_published_tile(
-        config, tile, values, aggregate_tile(config, tile, contributions, None)[0], config.learning_rate
+        config, tile, values, aggregate_tile(config, tile, contributions, None)[0], config.optimizer.learning_rate
     )
     assert measure_rms(values - expected) < 0.02 * measure_rms(expected)
 

@@ -2,14 +2,14 @@ import dataclasses
 import re
 from pathlib import Path
 
-import msgspec
 import pytest
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.model.layout import create_layout
 from swarmpipe.planning.calibration import calibrate_swarm, read_calibration
 from swarmpipe.planning.requirements import count_hop_operations, estimate_requirements
 from swarmpipe.planning.roofline import Machine, Swarm, estimate_run
+from swarmpipe.protocol.encoding import encode_json
 from tests.cli.commands import get_error, run_command
 
 CONFIG = create_config(
@@ -35,7 +35,7 @@ def test_cpu_desktops_are_compute_bound_and_gpu_desktops_upload_bound():
     assert 0.8 < cpu.roofline_tokens_per_s / 167 / (1e12 / 8 / 833e6) < 1
     assert 0.7 < gpu.roofline_tokens_per_s / 167 / (5e6 / 2 / 5888) < 1
     assert gpu.hop_upload_rate + gpu.step_upload_rate < 5e6
-    assert cpu.step_interval_s * CONFIG.max_staleness > cpu.round_trip_s + cpu.save_s
+    assert cpu.step_interval_s * CONFIG.pipeline.max_staleness > cpu.round_trip_s + cpu.save_s
 
 
 def test_smallest_stage_sets_the_goodput():
@@ -47,7 +47,7 @@ def test_smallest_stage_sets_the_goodput():
 def test_chunks_shorten_the_round_trip_and_a_long_queue_buys_little_goodput():
     def estimate(**settings):
         swarm = Swarm(replica_counts=[167] * 24, machines=[CPU_DESKTOP], churn_per_hour=0)
-        return estimate_run(msgspec.structs.replace(CONFIG, **settings), swarm)
+        return estimate_run(CONFIG.replace_values(**settings), swarm)
 
     whole = {"sequence_chunk_count": 1, "weight_gradient_slice_count": 0, "notice_stage_count": 0}
     assert estimate().round_trip_s < estimate(**whole).round_trip_s / 3
@@ -67,7 +67,7 @@ def test_emulation_is_planned_as_the_run_that_it_stands_for():
 
 
 def test_target_stage_fits_in_16_gb():
-    assert 2 * 4 * 833e6 < estimate_requirements(CONFIG, CONFIG.arithmetic).memory_bytes < 14e9
+    assert 2 * 4 * 833e6 < estimate_requirements(CONFIG, CONFIG.model.arithmetic).memory_bytes < 14e9
 
 
 def test_command_plans_a_preset_and_a_scenario(tmp_path):
@@ -101,7 +101,7 @@ def write_report(path, run_queue_wait=0.5, step_count=20):
         "resources": [{"seconds": seconds, "worker_count": 12, "worker": worker} for seconds in range(5, 40, 5)],
         "compute_s": {"forward": 8, "backward": 16, "audit": 1},
     }
-    path.write_bytes(msgspec.json.encode(report))
+    path.write_bytes(encode_json(report))
     return path
 
 
@@ -135,12 +135,12 @@ def test_starved_workers_lengthen_the_step_instead_of_stopping():
     estimate = estimate_run(
         TINY_CONFIG, Swarm(replica_counts=[9] * 3, machines=[machine], churn_per_hour=0, core_share=0.005)
     )
-    assert estimate.step_interval_s > 2 * TINY_CONFIG.step_interval_s
+    assert estimate.step_interval_s > 2 * TINY_CONFIG.optimizer.step_interval_s
     assert estimate.goodput_tokens_per_s > 0
 
 
 def test_window_limits_the_microbatches_in_flight():
-    config = msgspec.structs.replace(TINY_CONFIG, max_window_size=1)
+    config = TINY_CONFIG.replace_values(max_window_size=1)
     estimate = estimate_run(config, Swarm(replica_counts=[4] * 3, machines=[CPU_DESKTOP], churn_per_hour=0))
     assert estimate.bottleneck == "max_window_size"
     assert estimate.roofline_tokens_per_s < 4 * config.microbatch_tokens / (3 * CPU_DESKTOP.rtt_s)

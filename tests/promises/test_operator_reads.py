@@ -7,7 +7,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.dashboard.status import GetStatus
 from swarmpipe.operations import service
 from swarmpipe.operations.messages import DescribeRun, GetRoster

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.coordinator.referee_router import RefereeRouter
 from swarmpipe.model.evaluation import compute_heldout_loss
 from swarmpipe.model.layout import create_initial_weights, create_layout

@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from swarmpipe.compression.tiles import encode_tile
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
@@ -29,7 +29,9 @@ def train_steps(directory, step_count, retained_steps=0):
     history, weights = [StepSummary(0, 0.0, b"", saved.root)], [saved.read_weights(0)]
     for step in range(1, step_count + 1):
         shapes = [(tile.row_count, tile.column_count) for tile in LAYOUT.tiles]
-        update = Blob([encode_tile(generator.standard_normal(s, np.float32), CONFIG.published_bits) for s in shapes])
+        update = Blob(
+            [encode_tile(generator.standard_normal(s, np.float32), CONFIG.optimizer.published_bits) for s in shapes]
+        )
         checkpoints.put_update(step, update)
         saved.advance(StepSummary(step, 0.01, update.root, b""), update)
         if checkpoints.is_snapshot_step(step):

@@ -1,7 +1,7 @@
 import msgspec
 import pytest
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.coordinator.leader.election import propose_roles
 from swarmpipe.protocol.encoding import decode, encode, pack_ids
 from swarmpipe.runlog import entries

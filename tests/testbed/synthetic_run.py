@@ -41,7 +41,7 @@ class SyntheticRun:
         self.directory = directory
         scenario = msgspec.convert(SCENARIO, Scenario)
         self.manifest = Manifest(run_id="test", scenario=scenario, addresses=["127.0.0.1"], etcd_ports=[])
-        self.config = replace(scenario.create_run_config(), max_staleness=2)
+        self.config = scenario.create_run_config().replace_values(max_staleness=2)
         workers = [node for node in create_plan(scenario).nodes.values() if node.role == "worker"]
         self.nodes = dict(enumerate(workers, 100))
         self.cheater_id = next(node_id for node_id, node in self.nodes.items() if node.cheat)
@@ -122,7 +122,7 @@ class SyntheticRun:
         for stage_index, weights in enumerate(self._weights):
             blob = self._advance_weights(weights, step, weights_step)
             self._copies[step, stage_index] = weights.read_weights(step).copy()
-            blobs = [blob] if step % self.config.snapshot_steps else [blob, copy_snapshot(weights)]
+            blobs = [blob] if step % self.config.membership.snapshot_steps else [blob, copy_snapshot(weights)]
             round_id = b"round %d %d" % (step, stage_index)
             work = []
             for node_id, updates in self._pending_updates.items():
@@ -164,7 +164,7 @@ class SyntheticRun:
             return copy_snapshot(weights)
         shapes = [(tile.row_count, tile.column_count) for tile in weights.layout.tiles]
         tiles = [np.random.default_rng(step).standard_normal(shape, np.float32) for shape in shapes]
-        update = Blob([encode_tile(values, self.config.published_bits) for values in tiles])
+        update = Blob([encode_tile(values, self.config.optimizer.published_bits) for values in tiles])
         weights.advance(StepSummary(step, LEARNING_RATE, update.root, b""), update)
         return update
 

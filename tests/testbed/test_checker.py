@@ -169,7 +169,7 @@ def test_staleness_limit(run, source, staleness):
     run.compute_batch(4, forward_step=old_step if source == "forward_pass" else None)
     run.submit_update(run.path[1], 4, version=old_step if source == "header" else None)
     run.save_step()
-    if staleness <= run.config.max_staleness:
+    if staleness <= run.config.pipeline.max_staleness:
         assert list_violations(run) == []
     else:
         assert_violation(run, Promise.STALENESS, "staleness=3")

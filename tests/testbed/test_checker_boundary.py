@@ -114,7 +114,7 @@ def test_honest_credit_that_expires(run, fault):
     run.save_step()
     run.edit_record(run.step, 0, audits=replace(run.records[run.step, 0].audits, expired_ids=[run.path[0]]))
     if fault == "departure":
-        run.history.append({"event": "killed", "time": -run.config.audit_deadline_s, "name": name})
+        run.history.append({"event": "killed", "time": -run.config.verification.audit_deadline_s, "name": name})
         assert_clean(run)
     elif fault == "crash":
         run.history += [{"event": "killed", "time": 5, "name": name}, {"event": "started", "time": 6, "name": name}]

@@ -45,12 +45,15 @@ def test_time_scale_divides_durations_and_multiplies_rates(scenario):
     link = EmulatedLink(LinkSettings("worker", 40, 200, 120), scenario)
     assert (link.upload_rate, link.settings.rtt_ms) == (60 * 5e6, 2)
     assert 4 * compute_stage_costs(scenario.emulation, 24, 5).pass_s == pytest.approx(12 / 60)
-    assert scenario.create_run_config().step_interval_s == scenario.emulation.create_config(24).step_interval_s / 60
+    assert (
+        scenario.create_run_config().optimizer.step_interval_s
+        == scenario.emulation.create_config(24).optimizer.step_interval_s / 60
+    )
 
 
 def test_tensor_is_charged_at_the_emulated_size(scenario):
     config = scenario.create_run_config()
-    values = np.random.default_rng(0).standard_normal((config.microbatch_tokens, config.width), np.float32)
+    values = np.random.default_rng(0).standard_normal((config.microbatch_tokens, config.model.width), np.float32)
     message = Chunks(encode_tensor(config, values, is_gradient=False))
     expected_size = get_nominal_size(scenario.emulation.create_config(24), is_gradient=False)
     assert get_charged_size(scenario, REPLY, b"", message) == pytest.approx(expected_size, rel=0.1)
@@ -61,10 +64,10 @@ def test_tiles_are_charged_at_the_emulated_size(scenario, key):
     real, emulated = scenario.create_run_config(), scenario.emulation.create_config(24)
     charged_size = 0
     for tile in create_layout(real, 1).tiles:
-        payload = b"\x01" * get_tile_size(tile.row_count, tile.column_count, getattr(real, key))
+        payload = b"\x01" * get_tile_size(tile.row_count, tile.column_count, real.get_values()[key])
         charged_size += get_charged_size(scenario, REQUEST, b"Publish", msgspec.convert([b"", 0, payload], Publish))
     assert charged_size == pytest.approx(
-        get_quantized_size(create_layout(emulated, 1), getattr(emulated, key)), rel=0.01
+        get_quantized_size(create_layout(emulated, 1), emulated.get_values()[key]), rel=0.01
     )
 
 
@@ -73,10 +76,13 @@ def test_end_stage_is_charged_at_the_size_of_the_emulated_end_stage(scenario):
     link = EmulatedLink(LinkSettings("worker", 40, 200, 120), scenario)
     link.set_stage(23)
     sizes = [
-        get_tile_size(tile.row_count, tile.column_count, real.published_bits) for tile in create_layout(real, 23).tiles
+        get_tile_size(tile.row_count, tile.column_count, real.optimizer.published_bits)
+        for tile in create_layout(real, 23).tiles
     ]
     charged_size = sum(size + link.count_extra_bytes(Publish(b"", 0, b"\x01" * size)) for size in sizes)
-    assert charged_size == pytest.approx(get_quantized_size(create_layout(emulated, 23), real.published_bits), rel=0.01)
+    assert charged_size == pytest.approx(
+        get_quantized_size(create_layout(emulated, 23), real.optimizer.published_bits), rel=0.01
+    )
 
 
 def test_contributions_are_charged_at_the_emulated_size(scenario):

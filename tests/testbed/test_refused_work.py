@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 from swarmpipe.model.layout import create_initial_weights, create_layout
@@ -74,7 +74,7 @@ class Swarm:
             return header
         self.spoiled_reasons[node_id, header.sequence] = reason
         if reason == "stale":
-            return replace(header, version=header.version - self.config.max_staleness - 1)
+            return replace(header, version=header.version - self.config.pipeline.max_staleness - 1)
         if reason == "duplicate_batch":
             return replace(header, batch_ids=[*header.batch_ids[-8:], header.batch_ids[-1]])
         return replace(header, dependencies=merge_ids([header.dependencies, pack_ids([self.flagged_id])]))

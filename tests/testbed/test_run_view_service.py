@@ -1,7 +1,7 @@
 import asyncio
 from types import SimpleNamespace
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.state import RunState
 from swarmpipe.testbed.node.run_view import INVITE_ACCOUNT, GetRunView

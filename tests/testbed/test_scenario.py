@@ -19,15 +19,15 @@ def read_text(tmp_path, text):
 @pytest.mark.parametrize("path", EXAMPLES, ids=lambda path: path.name)
 def test_example_is_valid(path):
     scenario = read_scenario(path)
-    assert scenario.create_run_config().start_worker_count == sum(scenario.get_replica_counts())
+    assert scenario.create_run_config().membership.start_worker_count == sum(scenario.get_replica_counts())
 
 
 def test_run_table_overrides_derived_values(tmp_path):
     config = read_text(tmp_path, "seed = 7\n" + MINIMAL).create_run_config()
-    assert (config.seed, config.start_worker_count) == (7, 6)
-    assert (config.total_steps, config.total_seconds) == (0, 30)
+    assert (config.model.seed, config.membership.start_worker_count) == (7, 6)
+    assert (config.optimizer.total_steps, config.optimizer.total_seconds) == (0, 30)
     config = read_text(tmp_path, MINIMAL.replace("[swarm]", "total_steps = 0\nseed = 3\n[swarm]")).create_run_config()
-    assert (config.seed, config.total_steps, config.total_seconds) == (3, 0, 0)
+    assert (config.model.seed, config.optimizer.total_steps, config.optimizer.total_seconds) == (3, 0, 0)
 
 
 def test_byte_order_mark_and_crlf_are_accepted(tmp_path):

@@ -5,7 +5,8 @@ import asyncio
 import msgspec
 import pytest
 
-from swarmpipe.config.run import RunConfig, create_config
+from swarmpipe.config.defaults import create_config
+from swarmpipe.config.run import RunConfig
 from swarmpipe.protocol import session_messages, versions
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.runlog import entries
@@ -45,7 +46,7 @@ def test_release_0_2_0_gets_a_hello_that_it_can_explain(network):
 
 def test_added_fields_are_ignored_in_messages_entries_and_the_configuration():
     config = create_config({"model": "tiny", "stage_count": 2})
-    assert decode(encode(msgspec.structs.asdict(config) | {"added": 1}), RunConfig) == config
+    assert decode(encode(config.get_values() | {"added": 1}), RunConfig) == config
     view = session_messages.StageView([], 0, b"", False, 1.0, 1.0, 1.0)
     assert decode(encode([*msgspec.structs.astuple(view), "added"]), session_messages.StageView) == view
     entry = entries.PauseChanged(True)

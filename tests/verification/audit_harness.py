@@ -5,7 +5,7 @@ import random
 
 from msgspec.structs import replace
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.coordinator.offenses import OffenseTracker
 from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.model.layout import create_initial_weights, create_layout
 from swarmpipe.protocol.audit_messages import ScreenTask, UpdateTask
 from swarmpipe.protocol.blobs import hash_bytes
@@ -80,7 +80,7 @@ class Miniature:
 
     def run_forward(self):
         config, batch_id = self.config, next(self._batch_ids)
-        size = config.microbatch_size * (config.sequence_length + 1)
+        size = config.pipeline.microbatch_size * (config.model.sequence_length + 1)
         tokens = encode_tokens(config, TEXT[batch_id * size :][:size])
         hops = []
         for trainer, node_id in zip(self.trainers, NODE_IDS, strict=True):
@@ -88,7 +88,7 @@ class Miniature:
             if hops:
                 hop.upstream = hops[-1].forward.signed_receipt
                 hop.input = trainer.context.evidence.register(hops[-1].forward.output)
-            for index in range(0 if trainer.layout.is_last else config.sequence_chunk_count):
+            for index in range(0 if trainer.layout.is_last else config.pipeline.sequence_chunk_count):
                 trainer.run_forward(hop, index)
             hops.append(hop)
         return hops
@@ -101,7 +101,7 @@ class Miniature:
             if successor:
                 hop.downstream = successor.backward.signed_receipt
                 hop.gradient = trainer.context.evidence.register(successor.backward.output)
-            for index in reversed(range(config.sequence_chunk_count)):
+            for index in reversed(range(config.pipeline.sequence_chunk_count)):
                 trainer.run_backward(hop, index)
             successor = hop
         return hops

@@ -3,7 +3,6 @@
 import asyncio
 import dataclasses
 
-import msgspec
 import pytest
 
 from swarmpipe.model.layout import create_layout
@@ -18,6 +17,6 @@ def test_update_is_replayed_under_its_own_settings(tmp_path, changes, strategies
     swarm = Miniature(tmp_path, strategies)
     task = UpdateTask(NODE_IDS[1], swarm.create_updates()[1].update_id)
     earlier = swarm.create_materials(1)
-    later = dataclasses.replace(earlier, layout=create_layout(msgspec.structs.replace(swarm.config, **changes), 1))
+    later = dataclasses.replace(earlier, layout=create_layout(swarm.config.replace_values(**changes), 1))
     materials = dataclasses.replace(later, select_layout={0: earlier.layout}.__getitem__)
     assert asyncio.run(verify_task(task, SEED, materials)).outcome == expected

@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.model import hardware
 from swarmpipe.protocol.work import is_arithmetic_allowed
 from swarmpipe.worker.pipeline import kept_passes

@@ -108,7 +108,7 @@ def test_audit_reports_the_updates_of_the_offset_that_it_checked(swarm):
 
 def test_offset_that_is_not_the_sum_of_its_updates_is_convicted(swarm):
     trainer = swarm.trainers[1]
-    encode_offset_tile, bits = trainer.encode_offset_tile, swarm.config.offset_bits
+    encode_offset_tile, bits = trainer.encode_offset_tile, swarm.config.optimizer.offset_bits
     trainer.encode_offset_tile = lambda tile, updates: negate_tile(tile, encode_offset_tile(tile, updates), bits)
     assert "offset error" in swarm.verify_update(1, swarm.create_updates()[1]).reason
 
@@ -264,7 +264,7 @@ def test_tile_audit_blames_the_aggregator_or_the_contributor(tmp_path, bits, fau
     inputs = [AggregateInput(signed, [9 if fault == "weight" else 2], contribution)] * (1 + (fault == "doubled"))
     payload, state = aggregate_tile(config, tile, [(item.payload, item.hop_counts) for item in inputs], None)
     if fault == "payload":
-        payload = negate_tile(tile, payload, config.published_bits)
+        payload = negate_tile(tile, payload, config.optimizer.published_bits)
     if fault == "bit":
         state = state[:-1] + bytes([state[-1] ^ 1])
     if fault == "state":
@@ -283,7 +283,7 @@ def test_tile_audit_blames_the_aggregator_or_the_contributor(tmp_path, bits, fau
 def test_large_stage_borrows_and_restores_the_trainers_executor(swarm, monkeypatch):
     monkeypatch.setattr("swarmpipe.model.layout.MAX_RESIDENT_PARAMETERS", 0)
     update, trainer = swarm.create_updates()[1], swarm.trainers[1]
-    inputs = np.random.default_rng(0).standard_normal((1, 32, swarm.config.width), np.float32)
+    inputs = np.random.default_rng(0).standard_normal((1, 32, swarm.config.model.width), np.float32)
     expected_output = trainer.executor.forward(inputs)
 
     class Immediate:

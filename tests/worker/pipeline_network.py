@@ -11,7 +11,7 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.coordinator.stage_context import Member, StageContext
 from swarmpipe.coordinator.supervisor.grants import GrantTable
 from swarmpipe.model.layout import create_initial_weights, create_layout
@@ -73,7 +73,7 @@ class Node:
         return 0.0
 
     def will_be_fresh(self, version):
-        return version >= self.saved_step - self.config.max_staleness
+        return version >= self.saved_step - self.config.pipeline.max_staleness
 
     def depends_on_flagged(self, path):
         return False
@@ -252,7 +252,7 @@ class Network:
         if not batch_ids:
             raise UnavailableError("no batch is leased")
         for batch_id in batch_ids:
-            shape = self.config.microbatch_size, self.config.sequence_length + 1
+            shape = self.config.pipeline.microbatch_size, self.config.model.sequence_length + 1
             tokens = encode_tokens(self.config, np.random.default_rng(batch_id).integers(256, size=shape))
             batches.append((SECRET.sign_ticket(Lease(batch_id, 0, node_id, hash_bytes(tokens))), tokens))
         return messages.Leases(batches)

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from swarmpipe.compression.tiles import encode_tile
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.model.layout import create_layout
 from swarmpipe.optimization.outer import aggregate_tile
 from swarmpipe.protocol.blobs import Blob, hash_bytes
@@ -70,7 +70,7 @@ class Node:
         )
         generator = np.random.default_rng(node_id)
         tiles = [generator.standard_normal((tile.row_count, tile.column_count), np.float32) for tile in LAYOUT.tiles]
-        blob = Blob([encode_tile(values, CONFIG.update_bits) for values in tiles])
+        blob = Blob([encode_tile(values, CONFIG.optimizer.update_bits) for values in tiles])
         self.update = SimpleNamespace(update_id=blob.root, tiles=blob, header=SimpleNamespace(batch_ids=[node_id]))
         self.updates = [self.update]
         self.averager = Averager(self.context, lambda: self.updates)
@@ -231,7 +231,9 @@ def test_long_round_reports_tiles_only_after_they_have_copies(tmp_path, monkeypa
 
 def test_tiles_above_the_public_bound_are_reported(tmp_path):
     def create_huge_tile(tile, inputs, state):
-        return encode_tile(np.full((tile.row_count, tile.column_count), 100, np.float32), CONFIG.published_bits), b"1"
+        return encode_tile(
+            np.full((tile.row_count, tile.column_count), 100, np.float32), CONFIG.optimizer.published_bits
+        ), b"1"
 
     async def run():
         async with open_stage(tmp_path) as stage:

@@ -1,6 +1,6 @@
 import pytest
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.model.layout import create_layout, get_trace_size
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.worker.pipeline.kept_passes import KeptPass, KeptPasses

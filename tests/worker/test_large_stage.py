@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from swarmpipe.compression.tiles import encode_tile
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.model.accumulator import PartialAccumulator, expand_sums
 from swarmpipe.model.hardware import list_instruction_sets
 from swarmpipe.model.layout import create_initial_weights, create_layout, list_screened_tiles
@@ -54,7 +54,7 @@ def test_resident_stage_rebuilds_earlier_steps_bit_for_bit(monkeypatch):
     saved = create_resident_weights()
     expected = [saved.read_weights(0)]
     for step in range(1, 11):
-        update = create_tiles(step, CONFIG.published_bits)
+        update = create_tiles(step, CONFIG.optimizer.published_bits)
         saved.advance(StepSummary(step, 0.01, update.root, b""), update)
         expected.append(saved.read_weights(step))
         assert saved.oldest_step == max(0, step - CONFIG.revertible_step_count)
@@ -68,7 +68,7 @@ def test_weights_read_from_the_snapshot_equal_resident_ones(tmp_path):
     history = [StepSummary(0, 0.0, b"", resident.root)]
     expected = [resident.read_weights(0)]
     for step in range(1, 11):
-        update = create_tiles(step, CONFIG.published_bits)
+        update = create_tiles(step, CONFIG.optimizer.published_bits)
         checkpoints.put_update(step, update)
         for saved in (resident, mapped):
             saved.advance(StepSummary(step, 0.01, update.root, b""), update)
@@ -90,8 +90,8 @@ def test_partial_accumulator_matches_each_matrix_of_a_full_one(stage_index, prec
     layout, generator = create_layout(CONFIG, stage_index), np.random.default_rng(0)
     executor = StageExecutor(layout, precision)
     executor.load_weights(create_initial_weights(layout))
-    tokens = generator.integers(CONFIG.vocabulary_size, size=(2, 32))
-    values = generator.standard_normal((2, 32, CONFIG.width), np.float32)
+    tokens = generator.integers(CONFIG.model.vocabulary_size, size=(2, 32))
+    values = generator.standard_normal((2, 32, CONFIG.model.width), np.float32)
 
     def run_backward(accumulator):
         if layout.is_last:
@@ -194,8 +194,8 @@ def test_heap_budget_is_what_the_stage_leaves_of_the_machine_and_the_cap(monkeyp
 def test_bfloat16_sums_are_the_rounded_float32_sums_on_every_instruction_set(stage_index):
     config = create_config({"model": "tiny", "stage_count": 3, "norm_gains": True, "feed_forward_width": 400})
     layout, generator = create_layout(config, stage_index), np.random.default_rng(0)
-    tokens = generator.integers(config.vocabulary_size, size=(8, 128))
-    values = generator.standard_normal((8, 128, config.width), np.float32)
+    tokens = generator.integers(config.model.vocabulary_size, size=(8, 128))
+    values = generator.standard_normal((8, 128, config.model.width), np.float32)
     initial = (generator.standard_normal(layout.parameter_count, np.float32).view(np.uint32) >> 16).astype(np.uint16)
 
     def add_gradient(sums, instruction_set, thread_count):
@@ -218,7 +218,7 @@ def test_opened_step_outlasts_later_steps_and_snapshots_without_a_copy(tmp_path)
     saved, checkpoints = SavedWeights(LAYOUT), Checkpoints(tmp_path, LAYOUT)
     checkpoints.create_initial_step(saved)
     for step in range(1, 13):
-        update = create_tiles(step, CONFIG.published_bits)
+        update = create_tiles(step, CONFIG.optimizer.published_bits)
         saved.advance(StepSummary(step, 0.01, update.root, b""), update)
         if checkpoints.is_snapshot_step(step):
             checkpoints.put_snapshot(saved)

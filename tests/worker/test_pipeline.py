@@ -70,7 +70,7 @@ def test_lost_gradient_frees_the_window(tmp_path):
 
 def test_first_stage_drops_a_lease_with_tokens_of_other_settings(tmp_path):
     network = Network(tmp_path, [1, 1], 1)
-    network.nodes[100].trainer.config = replace(network.config, microbatch_size=2)
+    network.nodes[100].trainer.config = network.config.replace_values(microbatch_size=2)
     network.run_until()
     assert ["tokens have size" in fields["reason"] for _, fields in network.events["hop_dropped"]] == [True]
 
@@ -95,7 +95,7 @@ def test_window_bounds_the_open_microbatches(tmp_path):
 
 def test_stale_microbatch_is_aborted_along_its_path(tmp_path):
     network = Network(tmp_path, [1, 1, 1], 1)
-    network.nodes[300].saved_step = network.config.max_staleness + 1
+    network.nodes[300].saved_step = network.config.pipeline.max_staleness + 1
     network.run_until(timeout_s=1.0)
     assert [node_id for node_id, _ in network.events["hop_dropped"]] == [300, 200, 100]
 
@@ -182,7 +182,7 @@ def test_undecodable_tensor_is_attributed_and_costs_no_other_hop(tmp_path, messa
 def test_tensor_of_extreme_scale_costs_no_other_hop(tmp_path, message_type, scale):
     network = Network(tmp_path, [1, 1, 1], 2)
     cheater, config = network.nodes[200], network.config
-    values = np.float32(scale) * np.random.default_rng(0).standard_normal((32, config.width), np.float32)
+    values = np.float32(scale) * np.random.default_rng(0).standard_normal((32, config.model.width), np.float32)
 
     def rescale(contact, message):
         if not isinstance(message, message_type) or message.receipt.read(Receipt).batch_id == 0:

@@ -9,7 +9,7 @@ import pytest
 
 from swarmpipe.compression.activations import get_nominal_size
 from swarmpipe.compression.tiles import encode_tile
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.contact import Contact
@@ -30,7 +30,7 @@ NODE_IDS = list(range(100, 100 + len(LAYOUT.tiles)))  # each aggregates one tile
 CONTACTS = [Contact(node_id, "", 1) for node_id in NODE_IDS]
 DUTY = AggregatorDuty([TileDuty(0, b"", None)], {node_id: [(b"update", 1)] for node_id in NODE_IDS[:5]}, CONTACTS)
 PLAN = RoundPlan(b"round", 1, [], CONTACTS, list(range(len(NODE_IDS))), DUTY, 100.0, 1.0, backup_indices=[1])
-PAYLOAD = encode_tile(np.ones((TILE.row_count, TILE.column_count), np.float32), CONFIG.contribution_bits)
+PAYLOAD = encode_tile(np.ones((TILE.row_count, TILE.column_count), np.float32), CONFIG.optimizer.contribution_bits)
 
 
 def add_input(window, node_id, now, payload=PAYLOAD):

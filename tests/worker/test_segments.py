@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from swarmpipe.compression.segments import MAX_SEGMENT_RMS, get_segment, join_segments, scale_gradient
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.protocol.peer_messages import Backward, BackwardSegment, ExpectGradient, Forward, ForwardSegment
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.worker.pipeline.open_hop import Phase

@@ -3,7 +3,7 @@ import time
 
 import pytest
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.session_messages import Heartbeat, Register, RegisterReply, StageView, Welcome
 from swarmpipe.runtime.clock import get_boot_time
@@ -62,7 +62,7 @@ def test_worker_that_was_suspended_knows_it_until_it_has_registered_again(tmp_pa
         coordinator = await start_coordinator(network, 1)
         session, task = await start_session(network, [coordinator], ["host"])
         await wait_until(lambda: session.round_trip.sample_count)
-        time.sleep(CONFIG.heartbeat_timeout_s)
+        time.sleep(CONFIG.membership.heartbeat_timeout_s)
         assert session.has_expired
         await wait_until(lambda: not session.has_expired)
         assert len(coordinator.hosts) >= 2

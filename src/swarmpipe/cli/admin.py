@@ -144,7 +144,7 @@ def run_steps(arguments: argparse.Namespace) -> None:
     live = get_run_location(arguments).require_live()
     progress = live.execute(lambda client: client.query(GetProgress(), RunProgress))
     referees, request = live.execute(lambda client: client.fetch_referees()), ListSteps(0, progress.step)
-    count = live.admin.description.config.stage_count
+    count = live.admin.description.config.model.stage_count
     steps = live.execute(lambda client: list_retained_steps(client.endpoint, referees, count, request, LIST_TIMEOUT_S))
     losses = {step: f"{loss:.4f}" for step, loss in progress.heldout_losses}
     rows = [(step, losses.get(step, "-"), progress.rollbacks.get(step, "-")) for step in steps]

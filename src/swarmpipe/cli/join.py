@@ -158,7 +158,7 @@ def run_join(arguments: argparse.Namespace) -> None:
 def run_doctor(arguments: argparse.Namespace) -> None:
     invite, limits = arguments.invite and read_invite(arguments.invite), read_limits(arguments)
 
-    from swarmpipe.config.run import create_config
+    from swarmpipe.config.defaults import create_config
     from swarmpipe.runtime.event_loop import run_event_loop
     from swarmpipe.runtime.formatting import format_table
     from swarmpipe.volunteer.suitability import Finding, check_resources, check_speed, probe_run
@@ -167,7 +167,9 @@ def run_doctor(arguments: argparse.Namespace) -> None:
         config, findings = run_event_loop(probe_run(invite, arguments.listen_host, arguments.port))
     else:
         config = create_config({"model": arguments.model, "stage_count": 3})
-        findings = [Finding("warn", "run", f"no INVITE, so the network is unchecked and {config.model} is assumed")]
+        findings = [
+            Finding("warn", "run", f"no INVITE, so the network is unchecked and {config.model.preset} is assumed")
+        ]
     if config is not None:
         findings += check_resources(config, arguments.directory, arguments.device, limits)
         findings.append(check_speed(config, get_thread_count(arguments), arguments.device))

@@ -59,8 +59,8 @@ def add_commands(subparsers: Subparsers) -> None:
 def run_plan(arguments: argparse.Namespace) -> None:
     from dataclasses import replace
 
+    from swarmpipe.config.defaults import create_config
     from swarmpipe.config.membership import MIN_HOLDER_COUNT
-    from swarmpipe.config.run import create_config
     from swarmpipe.operations.run_file import load_run_file, read_toml
     from swarmpipe.planning.calibration import calibrate_swarm, read_calibration
     from swarmpipe.planning.report import render_plan
@@ -94,7 +94,7 @@ def create_desktop_swarms(config: "RunConfig", arguments: argparse.Namespace) ->
     from swarmpipe.planning.roofline import Machine, Swarm
 
     upload_mbps = arguments.upload_mbps or DEFAULT_UPLOAD_MBPS
-    replica_counts = [arguments.replicas or DEFAULT_REPLICA_COUNT] * config.stage_count
+    replica_counts = [arguments.replicas or DEFAULT_REPLICA_COUNT] * config.model.stage_count
     return {
         name: Swarm(
             replica_counts=replica_counts,

@@ -21,16 +21,20 @@ MESSAGE_OVERHEAD_BYTES = 2 << 20  # receipts, permits and tokens
 
 def get_nominal_size(config: RunConfig, *, is_gradient: bool) -> int:
     """Return the bytes of one microbatch of incompressible values. Real tensors take 5-25% less with entropy coding."""
-    if config.entropy_coding:
+    if config.pipeline.entropy_coding:
         return variable_rate.estimate_size(
-            config.microbatch_tokens, config.width, _get_bits(config, is_gradient), config.context_rows
+            config.microbatch_tokens, config.model.width, _get_bits(config, is_gradient), config.context_rows
         )
-    return fixed_rate.get_encoded_size(config.microbatch_tokens, config.width, int(config.activation_bits))
+    return fixed_rate.get_encoded_size(
+        config.microbatch_tokens, config.model.width, int(config.pipeline.activation_bits)
+    )
 
 
 def get_max_tensor_size(config: RunConfig, *, is_gradient: bool) -> int:
     """Return the bytes of the largest microbatch that a receiver accepts."""
-    extra_size = config.microbatch_tokens * config.width * MAX_EXTRA_BITS // 8 if config.entropy_coding else 0
+    extra_size = (
+        config.microbatch_tokens * config.model.width * MAX_EXTRA_BITS // 8 if config.pipeline.entropy_coding else 0
+    )
     return get_nominal_size(config, is_gradient=is_gradient) + extra_size
 
 
@@ -46,18 +50,18 @@ def count_context_chunks(config: RunConfig) -> int:
 
 def encode_tensor(config: RunConfig, values: Floats, *, is_gradient: bool) -> list[bytes]:
     """Encode values[..., width]. Raises FloatingPointError if a value is non-finite or of the order of 2**40."""
-    if config.entropy_coding:
+    if config.pipeline.entropy_coding:
         return variable_rate.encode_rows(
             _flatten_rows(values), _get_bits(config, is_gradient), is_gradient, config.context_rows
         )
-    return fixed_rate.encode_rows(_flatten_rows(values), int(config.activation_bits))
+    return fixed_rate.encode_rows(_flatten_rows(values), int(config.pipeline.activation_bits))
 
 
 def decode_tensor(config: RunConfig, chunks: Sequence[Payload], width: int | None = None) -> Floats:
     """Return [row_count, width], by default config.width. Raises ProtocolError if a chunk is malformed."""
-    if config.entropy_coding:
-        return variable_rate.decode_rows(chunks, width or config.width, config.context_rows)
-    return fixed_rate.decode_rows(chunks, width or config.width, int(config.activation_bits))
+    if config.pipeline.entropy_coding:
+        return variable_rate.decode_rows(chunks, width or config.model.width, config.context_rows)
+    return fixed_rate.decode_rows(chunks, width or config.model.width, int(config.pipeline.activation_bits))
 
 
 def measure_tensor_excess(config: RunConfig, chunks: Sequence[Payload], exact: Floats, *, is_gradient: bool) -> Floats:
@@ -69,11 +73,11 @@ def measure_tensor_excess(config: RunConfig, chunks: Sequence[Payload], exact: F
     rows = _flatten_rows(exact)
     if len(chunks) * ACTIVATION_CHUNK_ROWS != len(rows):
         raise ProtocolError(f"chunk_count={len(chunks)} does not match row_count={len(rows)}")
-    if config.entropy_coding:
+    if config.pipeline.entropy_coding:
         return variable_rate.measure_excess(
             chunks, rows, _get_bits(config, is_gradient), is_gradient, config.context_rows
         )
-    return fixed_rate.measure_excess(chunks, rows, int(config.activation_bits))
+    return fixed_rate.measure_excess(chunks, rows, int(config.pipeline.activation_bits))
 
 
 def normalize_gradient(gradient: Floats) -> float:
@@ -88,7 +92,7 @@ def normalize_gradient(gradient: Floats) -> float:
 
 
 def _get_bits(config: RunConfig, is_gradient: bool) -> float:
-    return config.gradient_bits if is_gradient else config.activation_bits
+    return config.pipeline.gradient_bits if is_gradient else config.pipeline.activation_bits
 
 
 def _flatten_rows(values: Floats) -> Floats:

@@ -19,12 +19,12 @@ from swarmpipe.runtime.arrays import Floats, Tokens
 
 def add_noise_gradient(config: RunConfig, gradient: Floats, inputs: Floats | Tokens) -> Floats:
     """Return the gradient to send for a stage's decoded inputs[..., width]. It may overwrite `gradient`."""
-    if not config.noise_gradient_gain:
+    if not config.pipeline.noise_gradient_gain:
         return gradient
     rows, input_rows = (
         np.ascontiguousarray(item, np.float32).reshape(-1, item.shape[-1]) for item in (gradient, inputs)
     )
     quantizers.add_noise_gradient(
-        rows, input_rows, config.noise_gradient_gain * get_noise_power(config.activation_bits)
+        rows, input_rows, config.pipeline.noise_gradient_gain * get_noise_power(config.pipeline.activation_bits)
     )
     return rows.reshape(gradient.shape)

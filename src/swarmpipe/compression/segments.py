@@ -19,7 +19,7 @@ MAX_SEGMENT_RMS = 4.0  # of a scaled gradient, which bounds the weight of a fals
 
 
 def get_positions(config: RunConfig, index: int) -> slice:
-    length = config.sequence_length // config.sequence_chunk_count
+    length = config.model.sequence_length // config.pipeline.sequence_chunk_count
     return slice(index * length, (index + 1) * length)
 
 
@@ -27,15 +27,15 @@ def get_segment(config: RunConfig, chunks: Sequence[T], index: int) -> list[T]:
     """Return the chunks of one segment of a whole tensor."""
     positions = get_positions(config, index)
     return [
-        chunks[(sequence_index * config.sequence_length + position) // ACTIVATION_CHUNK_ROWS]
-        for sequence_index in range(config.microbatch_size)
+        chunks[(sequence_index * config.model.sequence_length + position) // ACTIVATION_CHUNK_ROWS]
+        for sequence_index in range(config.pipeline.microbatch_size)
         for position in range(positions.start, positions.stop, ACTIVATION_CHUNK_ROWS)
     ]
 
 
 def join_segments(config: RunConfig, segments: Sequence[Sequence[T]]) -> list[T]:
     """Return the chunks of the whole tensor. The segments are in the order of their positions."""
-    count = len(segments[0]) // config.microbatch_size
+    count = len(segments[0]) // config.pipeline.microbatch_size
     return [
         chunk
         for start in range(0, len(segments[0]), count)
@@ -60,7 +60,7 @@ class GradientScaler:
 def scale_gradient(config: RunConfig, gradient: Floats) -> None:
     """Scale a whole gradient[n, t, width] in place, to the bits that its segments get."""
     scaler = GradientScaler()
-    for index in reversed(range(config.sequence_chunk_count)):
+    for index in reversed(range(config.pipeline.sequence_chunk_count)):
         positions = get_positions(config, index)
         segment = np.ascontiguousarray(gradient[:, positions])
         if segment.size:  # a screen has only the first positions

@@ -37,6 +37,6 @@ CHANGEABLE_KEYS = IMMEDIATE_KEYS + PASS_KEYS
 
 def apply_changes(config: RunConfig, values: Mapping[str, Any]) -> RunConfig:
     try:
-        return msgspec.convert(msgspec.structs.asdict(config) | dict(values), RunConfig)
+        return RunConfig(config.get_values() | dict(values))
     except msgspec.ValidationError as error:
         raise UserError(f"invalid run configuration: {error}") from error

@@ -2,15 +2,15 @@
 
 from typing import Annotated
 
+import msgspec
 from msgspec import Meta
 
-from swarmpipe.config.optimizer import OptimizerConfig
 from swarmpipe.config.types import Count, Index
 
 MIN_HOLDER_COUNT = 3
 
 
-class MembershipConfig(OptimizerConfig, frozen=True, kw_only=True):
+class MembershipConfig(msgspec.Struct, frozen=True, kw_only=True):
     snapshot_steps: Count = 8
     state_backup_steps: Count | None = None  # by default, get_backup_steps derives it from the replica count
     heartbeat_timeout_s: Annotated[float, Meta(ge=3, le=3600)] = 4.0

@@ -9,12 +9,7 @@ from swarmpipe.config.types import Arithmetic, Count, Index, Positive
 
 
 class ModelConfig(msgspec.Struct, frozen=True, kw_only=True):
-    """The defaults here are those of runs stored without the key. create_config supplies those of new runs.
-
-    Decoding ignores unknown keys, so that a later release can add some; min_wire_version guards those that matter.
-    """
-
-    model: str
+    preset: str = msgspec.field(name="model")
     stage_count: Annotated[int, Meta(ge=2, le=256)]
     seed: Index = 0
     initial_weights: str | None = None  # a Hugging Face directory or Hub name
@@ -36,7 +31,7 @@ class ModelConfig(msgspec.Struct, frozen=True, kw_only=True):
     sequence_length: Count
     vocabulary_size: Count = 256
     tile_rows: Count
-    arithmetic: Arithmetic = "inexact"
+    arithmetic: Arithmetic = "bf16"
     inexact_accounts: tuple[str, ...] = ()  # may compute on GPUs, which are audited with tolerances; "*" is all
 
     def __post_init__(self) -> None:

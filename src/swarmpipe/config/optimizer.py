@@ -2,13 +2,13 @@
 
 from typing import Annotated, Literal
 
+import msgspec
 from msgspec import Meta
 
-from swarmpipe.config.pipeline import PipelineConfig
 from swarmpipe.config.types import Fraction, Index, Positive, TileBits
 
 
-class OptimizerConfig(PipelineConfig, frozen=True, kw_only=True):
+class OptimizerConfig(msgspec.Struct, frozen=True, kw_only=True):
     """For a new run, compute_default_rates replaces the rates, their ratios and several other defaults."""
 
     step_interval_s: Positive  # the minimum; the leader lengthens it to follow the microbatch round trip
@@ -45,12 +45,7 @@ class OptimizerConfig(PipelineConfig, frozen=True, kw_only=True):
     published_bits: int | float = 2  # an integer keeps its encoding in the log
 
     def __post_init__(self) -> None:
-        super().__post_init__()
         if self.published_bits not in (0.5, 1, 2, 4, 8):
             raise ValueError(f"published_bits={self.published_bits} must be 0.5, 1, 2, 4 or 8")
         if self.decay_start_step and self.decay_start_step >= self.total_steps:
             raise ValueError(f"decay_start_step={self.decay_start_step} must be below total_steps={self.total_steps}")
-
-    @property
-    def max_unsaved_updates(self) -> int:
-        return (self.max_staleness + 2) * self.local_steps

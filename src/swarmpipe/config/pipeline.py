@@ -2,22 +2,21 @@
 
 from typing import Annotated
 
+import msgspec
 from msgspec import Meta
 
-from swarmpipe.config.model import ModelConfig
 from swarmpipe.config.types import Count, Positive
 
 ACTIVATION_CHUNK_ROWS = 32
 
 
-class PipelineConfig(ModelConfig, frozen=True, kw_only=True):
+class PipelineConfig(msgspec.Struct, frozen=True, kw_only=True):
     microbatch_size: Count  # sequences
-    # create_config supplies the defaults of the next five. Those given here are for runs stored without them.
     activation_bits: Annotated[float, Meta(ge=3, le=8)]
     gradient_bits: Annotated[float, Meta(ge=2, le=8)] = 8.0
     # False selects the fixed-rate format, with activation_bits in both directions. It takes half the CPU time and 1.5
     # times the upload, so it suits only narrow models on compute-bound swarms; journal/entropy-coding.md.
-    entropy_coding: bool = False
+    entropy_coding: bool = True
     # Entropy coding predicts a row from earlier rows of its sequence, in groups of at most this many. 0 selects
     # the format of 0.2.0, which has the same noise and takes more upload but less CPU time; journal/row-prediction.md.
     max_context_rows: Annotated[int, Meta(ge=0, le=512, multiple_of=ACTIVATION_CHUNK_ROWS)] = 0
@@ -43,23 +42,8 @@ class PipelineConfig(ModelConfig, frozen=True, kw_only=True):
     max_open_pass_count: Annotated[int, Meta(ge=1, le=64)] = 2  # recomputed passes and deferred gradients in memory
 
     def __post_init__(self) -> None:
-        super().__post_init__()
-        if self.sequence_length % ACTIVATION_CHUNK_ROWS:
-            raise ValueError(f"sequence_length={self.sequence_length} must be a multiple of {ACTIVATION_CHUNK_ROWS}")
-        if self.sequence_length % (self.sequence_chunk_count * ACTIVATION_CHUNK_ROWS):
-            raise ValueError(
-                f"sequence_chunk_count={self.sequence_chunk_count} must divide sequence_length={self.sequence_length} "
-                f"into multiples of {ACTIVATION_CHUNK_ROWS}"
-            )
         if not self.entropy_coding and self.activation_bits % 1:
             raise ValueError(f"activation_bits={self.activation_bits} must be an integer with entropy_coding=false")
-
-    @property
-    def context_rows(self) -> int:
-        """Rows that are encoded together, or 0 if chunks are independent. It divides a sequence chunk."""
-        length = self.sequence_length // self.sequence_chunk_count
-        candidates = range(ACTIVATION_CHUNK_ROWS, self.max_context_rows + 1, ACTIVATION_CHUNK_ROWS)
-        return max((count for count in candidates if length % count == 0), default=0) if self.entropy_coding else 0
 
     @property
     def has_long_passes(self) -> bool:
@@ -69,7 +53,3 @@ class PipelineConfig(ModelConfig, frozen=True, kw_only=True):
     def holds_passes(self) -> bool:
         """Whether a backward pass occupies memory between jobs."""
         return self.has_long_passes or self.weight_gradient_slice_count > 0
-
-    @property
-    def microbatch_tokens(self) -> int:
-        return self.microbatch_size * self.sequence_length

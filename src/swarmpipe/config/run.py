@@ -1,70 +1,91 @@
 """The run configuration, which every node of a run shares."""
 
-import difflib
 import math
 from collections.abc import Mapping
-from typing import Any
+from typing import Any, Final
 
 import msgspec
 
-from swarmpipe.config.presets import PRESETS
-from swarmpipe.config.rates import compute_default_rates, estimate_step_count
-from swarmpipe.config.verification import HOLDING_S, VerificationConfig
-from swarmpipe.runtime.errors import UserError
+from swarmpipe.config.membership import MembershipConfig
+from swarmpipe.config.model import ModelConfig
+from swarmpipe.config.optimizer import OptimizerConfig
+from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS, PipelineConfig
+from swarmpipe.config.verification import VerificationConfig
 
-# Of the required keys whose defaults follow from other keys.
-PLACEHOLDER_VALUES = {"activation_bits": 8, "learning_rate": 1, "local_learning_rate": 1}
-LONG_RUN_WIDTH = 2048
-LONG_RUN_STEP_COUNT = 500
-MIN_CONTEXT_WIDTH = 256  # below it, prediction takes more CPU time than it saves at 40 Mbps; journal/row-prediction.md
+SECTION_TYPES = (ModelConfig, PipelineConfig, OptimizerConfig, MembershipConfig, VerificationConfig)
+RUN_KEYS = tuple(key for section_type in SECTION_TYPES for key in section_type.__struct_encode_fields__)
+MIN_RETAINED_STEPS = 64
+MAX_RETAINED_STEPS = 1024
 
 
-class RunConfig(VerificationConfig, frozen=True, kw_only=True):
-    """Resolved settings. Fields without a default come from the preset that `model` names.
+class RunConfig:
+    """Immutable, resolved settings: one section for each component, and the values that follow from several sections.
 
-    Each base class holds the settings of one component. Inheritance keeps the keys flat in files and in the log.
+    Files, messages and the log hold one flat table of run keys, from which each section takes its own. Unknown keys
+    are ignored, so that a later release can add some; min_wire_version guards those that matter.
     """
 
+    def __init__(self, values: Mapping[str, Any]) -> None:
+        """Raises msgspec.ValidationError."""
+        self.model: Final = msgspec.convert(values, ModelConfig)
+        self.pipeline: Final = msgspec.convert(values, PipelineConfig)
+        self.optimizer: Final = msgspec.convert(values, OptimizerConfig)
+        self.membership: Final = msgspec.convert(values, MembershipConfig)
+        self.verification: Final = msgspec.convert(values, VerificationConfig)
+        sections = (self.model, self.pipeline, self.optimizer, self.membership, self.verification)
+        self._values = tuple(value for section in sections for value in msgspec.structs.astuple(section))
+        if self.model.sequence_length % ACTIVATION_CHUNK_ROWS:
+            raise msgspec.ValidationError(
+                f"sequence_length={self.model.sequence_length} must be a multiple of {ACTIVATION_CHUNK_ROWS}"
+            )
+        if self.model.sequence_length % (self.pipeline.sequence_chunk_count * ACTIVATION_CHUNK_ROWS):
+            raise msgspec.ValidationError(
+                f"sequence_chunk_count={self.pipeline.sequence_chunk_count} must divide "
+                f"sequence_length={self.model.sequence_length} into multiples of {ACTIVATION_CHUNK_ROWS}"
+            )
 
-def get_default_bits(config: RunConfig) -> dict[str, float]:
-    """Keep the sum of the noise over the stage boundaries constant; see journal/noise-gradient.md."""
-    if not config.entropy_coding:
-        return {"activation_bits": 5 if config.stage_count <= 6 else 6 if config.stage_count <= 12 else 7}
-    bits = max(3, 5 + round(math.log2((config.stage_count - 1) / 23)) / 2)
-    # Noise costs more in a long run, and most in a model that was trained without it.
-    is_long = config.width >= LONG_RUN_WIDTH or estimate_step_count(config) >= LONG_RUN_STEP_COUNT
-    margin = 1.5 if config.initial_weights else 0.5 if is_long else 0
-    return {
-        "activation_bits": min(8, bits + margin),
-        "gradient_bits": max(2.5, bits + margin - 1),
-        "max_context_rows": 512 if config.width >= MIN_CONTEXT_WIDTH else 0,
-    }
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, RunConfig) and self._values == other._values
 
+    def __hash__(self) -> int:
+        return hash(self._values)
 
-def get_default_noise_gain(config: RunConfig) -> float:
-    """A gain that is too high for the noise shrinks the residual stream."""
-    total_noise_power = (config.stage_count - 1) * 1.42 / 4**config.activation_bits
-    return round(min(1, 0.2 / total_noise_power), 2) if config.entropy_coding else 0
+    def __repr__(self) -> str:
+        return f"RunConfig({self.get_values()})"
 
+    def get_values(self) -> dict[str, Any]:
+        """Return the value of each run key."""
+        return dict(zip(RUN_KEYS, self._values, strict=True))
 
-def create_config(values: Mapping[str, Any]) -> RunConfig:
-    """Merge values over the defaults of the preset values["model"], and validate the result."""
-    model = values.get("model")
-    if not isinstance(model, str) or model not in PRESETS:
-        raise UserError(f"model={model!r} is not a preset; expected one of {', '.join(PRESETS)}")
-    for key in values:
-        if key not in RunConfig.__struct_fields__:
-            matches = difflib.get_close_matches(key, RunConfig.__struct_fields__, n=1)
-            raise UserError(f"[run] has unknown key {key!r}" + (f"; did you mean {matches[0]!r}?" if matches else ""))
-    preset = {"entropy_coding": True, "arithmetic": "bf16", **PRESETS[model]}
-    try:
-        base_values = {**PLACEHOLDER_VALUES, **preset}
-        config = msgspec.convert({**base_values, **values}, RunConfig)
-        bits = get_default_bits(config)
-        bits["noise_gradient_gain"] = get_default_noise_gain(
-            msgspec.convert({**base_values, **bits, **values}, RunConfig)
-        )
-        preset["holding_steps"] = math.ceil(HOLDING_S / config.step_interval_s)
-        return msgspec.convert({**bits, **preset, **compute_default_rates(config), **values}, RunConfig)
-    except msgspec.ValidationError as error:
-        raise UserError(f"invalid run configuration: {error}") from error
+    def replace_values(self, **values: Any) -> "RunConfig":
+        if unknown_keys := values.keys() - RUN_KEYS:
+            raise msgspec.ValidationError(f"{sorted(unknown_keys)} are not run keys")
+        return RunConfig(self.get_values() | values)
+
+    @property
+    def microbatch_tokens(self) -> int:
+        return self.pipeline.microbatch_size * self.model.sequence_length
+
+    @property
+    def context_rows(self) -> int:
+        """Rows that are encoded together, or 0 if chunks are independent. It divides a sequence chunk."""
+        if not self.pipeline.entropy_coding:
+            return 0
+        length = self.model.sequence_length // self.pipeline.sequence_chunk_count
+        candidates = range(ACTIVATION_CHUNK_ROWS, self.pipeline.max_context_rows + 1, ACTIVATION_CHUNK_ROWS)
+        return max((count for count in candidates if length % count == 0), default=0)
+
+    @property
+    def max_unsaved_updates(self) -> int:
+        return (self.pipeline.max_staleness + 2) * self.optimizer.local_steps
+
+    @property
+    def revertible_step_count(self) -> int:
+        """How many steps before its latest one a replica can rebuild for an audit."""
+        return self.pipeline.max_staleness + 3
+
+    @property
+    def referee_retained_steps(self) -> int:
+        """Cover audit_deadline_s, unless steps are so short that this would fill the disk."""
+        step_count = math.ceil(self.verification.audit_deadline_s / self.optimizer.step_interval_s)
+        return max(step_count, MIN_RETAINED_STEPS) if step_count <= MAX_RETAINED_STEPS else MIN_RETAINED_STEPS

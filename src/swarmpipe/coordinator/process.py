@@ -133,9 +133,9 @@ class Coordinator:
     async def _join_log(self, dataset: Dataset) -> None:
         """Catch up before announcing or answering anything. At a first start, one coordinator creates the run."""
         config = self.lab.description.config
-        if dataset.vocabulary_size > config.vocabulary_size:
+        if dataset.vocabulary_size > config.model.vocabulary_size:
             raise UserError(
-                f"the dataset has vocabulary_size={dataset.vocabulary_size}; the run has {config.vocabulary_size}"
+                f"the dataset has vocabulary_size={dataset.vocabulary_size}; the run has {config.model.vocabulary_size}"
             )
         while True:
             try:
@@ -199,7 +199,7 @@ class Coordinator:
 
     def _count_extra_polls(self) -> int:
         """Applying a step of 10,000 workers blocks a process for seconds, and moving its stages costs far more."""
-        extra_s = SILENCE_FRACTION * self.state.config.heartbeat_timeout_s - MIN_SILENCE_S
+        extra_s = SILENCE_FRACTION * self.state.config.membership.heartbeat_timeout_s - MIN_SILENCE_S
         return max(0, int(extra_s / ANNOUNCE_INTERVAL_S))
 
     def _set_log_error(self, reason: str) -> None:

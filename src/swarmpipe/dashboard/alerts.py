@@ -48,7 +48,7 @@ def list_alerts(state: RunState, observations: Observations, stages: Sequence[St
     if state.divergence and not state.rollback:
         alerts.append(Alert("divergence", f"Training is paused: {state.divergence}", DIVERGENCE_ACTION))
     alerts += list(_iterate_stage_alerts(state, observations, stages))[:MAX_STAGE_ALERTS]
-    alerts += _iterate_referee_alerts(state.config.stage_count, observations.referee_silences_s)
+    alerts += _iterate_referee_alerts(state.config.model.stage_count, observations.referee_silences_s)
     for index, contact in enumerate(observations.coordinators):
         if index not in observations.live_indices and observations.running_s > MIN_OVERDUE_S:
             summary = f"Coordinator {index} at {contact.host}:{contact.port} is down"

@@ -39,7 +39,7 @@ class StatusCollector:
         scores = {node_id: score for node_id, score in observations.path_scores.items() if node_id in state.nodes}
         worst_nodes = [state.nodes[node_id] for node_id in heapq.nlargest(MAX_TABLE_ROWS, scores, scores.__getitem__)]
         return RunStatus(
-            model=state.config.model,
+            model=state.config.model.preset,
             is_current=observations.is_live and not observations.log_error,
             alerts=list_alerts(state, observations, stages),
             notice=_get_notice(state),

@@ -89,42 +89,45 @@ class Dataset:
 
     def count_batches(self, config: RunConfig) -> int:
         """Return the number of batches in an epoch."""
-        order = self._training_reader.get_order(config.sequence_length, config.seed)
-        if order.sample_count < config.microbatch_size:
+        order = self._training_reader.get_order(config.model.sequence_length, config.model.seed)
+        if order.sample_count < config.pipeline.microbatch_size:
             raise UserError(
                 f"dataset {self._source.location} has {order.sample_count} training sequences of "
-                f"sequence_length={config.sequence_length}, fewer than microbatch_size={config.microbatch_size}"
+                f"sequence_length={config.model.sequence_length}, "
+                f"fewer than microbatch_size={config.pipeline.microbatch_size}"
             )
-        return order.sample_count // config.microbatch_size
+        return order.sample_count // config.pipeline.microbatch_size
 
     def read_batch(self, config: RunConfig, batch_id: int) -> NDArray[np.uint32]:
         """Return [microbatch_size, sequence_length + 1] tokens. batch_id = epoch * count_batches + batch_index."""
-        order = self._training_reader.get_order(config.sequence_length, config.seed)
-        start = batch_id % self.count_batches(config) * config.microbatch_size
-        locations = map(order.locate_sample, range(start, start + config.microbatch_size))
-        return self._training_reader.read_samples(locations, config.sequence_length)
+        order = self._training_reader.get_order(config.model.sequence_length, config.model.seed)
+        start = batch_id % self.count_batches(config) * config.pipeline.microbatch_size
+        locations = map(order.locate_sample, range(start, start + config.pipeline.microbatch_size))
+        return self._training_reader.read_samples(locations, config.model.sequence_length)
 
     def convert_position(self, batch_id: int, config: RunConfig, new_config: RunConfig) -> int:
         """Return the first batch of new_config's shape that repeats no sample of its epoch before batch_id."""
-        order, new_order = (self._training_reader.get_order(c.sequence_length, c.seed) for c in (config, new_config))
+        order, new_order = (
+            self._training_reader.get_order(c.model.sequence_length, c.model.seed) for c in (config, new_config)
+        )
         epoch, batch_index = divmod(batch_id, self.count_batches(config))
-        sample_index = order.convert_index(batch_index * config.microbatch_size, new_order)
+        sample_index = order.convert_index(batch_index * config.pipeline.microbatch_size, new_order)
         batch_count = self.count_batches(new_config)
-        return epoch * batch_count + min(batch_count, -(-sample_index // new_config.microbatch_size))
+        return epoch * batch_count + min(batch_count, -(-sample_index // new_config.pipeline.microbatch_size))
 
     def read_heldout(
         self, config: RunConfig, split: HeldoutSplit, sequence_count: int, start: int = 0
     ) -> NDArray[np.uint32]:
         """Return [sequence_count, sequence_length + 1] tokens from index start of the split's fixed, cyclic shuffle."""
         reader = self._heldout_readers[split]
-        order = reader.get_order(config.sequence_length, HELDOUT_SEED)
+        order = reader.get_order(config.model.sequence_length, HELDOUT_SEED)
         if order.sample_count == 0:
             raise UserError(
                 f"the {split} split of dataset {self._source.location} has no sequence of "
-                f"sequence_length={config.sequence_length}; prepare it with a larger --heldout-fraction"
+                f"sequence_length={config.model.sequence_length}; prepare it with a larger --heldout-fraction"
             )
         indices = (index % order.sample_count for index in range(start, start + sequence_count))
-        return reader.read_samples(map(order.locate_sample, indices), config.sequence_length)
+        return reader.read_samples(map(order.locate_sample, indices), config.model.sequence_length)
 
     @cached_property
     def _heldout_readers(self) -> dict[HeldoutSplit, _SplitReader]:

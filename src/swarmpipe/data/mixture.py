@@ -5,7 +5,6 @@ import functools
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -97,7 +96,7 @@ class Mixture:
 
     def _get_config(self, phase: DataPhase) -> RunConfig:
         shape = {"sequence_length": phase.sequence_length, "microbatch_size": phase.microbatch_size}
-        return msgspec.structs.replace(self._config, **shape)
+        return self._config.replace_values(**shape)
 
     def _open_dataset(self, index: int) -> Dataset:
         record = self._phases[-1].datasets[index]

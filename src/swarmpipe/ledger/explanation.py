@@ -71,7 +71,7 @@ def list_balance_reasons(state: RunState, node_id: int) -> list[str]:
     if credit.pending:
         lines.append(
             f"the latest {balance.stake:,} are in escrow while the node works; if it stops now and no audit is open, "
-            f"they are final at step {balance.last_work_step + state.config.holding_steps}"
+            f"they are final at step {balance.last_work_step + state.config.verification.holding_steps}"
         )
     for reason, lots in balance.void_lots.items():
         if amount := sum_credit(lots):

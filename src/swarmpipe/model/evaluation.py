@@ -19,7 +19,7 @@ EVALUATION_BUDGET = 2 * 10**12  # parameters times tokens
 
 def count_evaluated_sequences(config: RunConfig) -> int:
     """Return the number of sequences of the reported loss. Losses on different numbers are not comparable."""
-    sequence_count = EVALUATION_BUDGET // (count_parameters(config) * config.sequence_length)
+    sequence_count = EVALUATION_BUDGET // (count_parameters(config) * config.model.sequence_length)
     return min(MAX_EVALUATED_SEQUENCES, max(MIN_EVALUATED_SEQUENCES, sequence_count))
 
 
@@ -27,7 +27,7 @@ def compute_heldout_loss(
     config: RunConfig, get_weights: Callable[[int], Floats], tokens: Tokens, precision: Precision, thread_count: int = 1
 ) -> float:
     """Return the mean loss in nats a token of tokens[n, t + 1]."""
-    losses = forward_stages(config, get_weights, tokens, precision, range(config.stage_count), None, thread_count)
+    losses = forward_stages(config, get_weights, tokens, precision, range(config.model.stage_count), None, thread_count)
     return float(losses.mean(dtype=np.float64))
 
 
@@ -52,13 +52,16 @@ def forward_stages(
         executor.load_tiles(weights) if callable(weights) else executor.load_weights(weights)
         return executor
 
-    batches = [slice(start, start + config.microbatch_size) for start in range(0, len(tokens), config.microbatch_size)]
+    batches = [
+        slice(start, start + config.pipeline.microbatch_size)
+        for start in range(0, len(tokens), config.pipeline.microbatch_size)
+    ]
     values: list[Any] = [tokens[batch, :-1] if activations is None else activations[batch] for batch in batches]
     with ThreadPoolExecutor(thread_count) as pool:
         # One thread is the caller's own, whose CPU time the referee accounts for.
         map_batches: Callable[..., Iterator[Floats]] = pool.map if thread_count > 1 else map
         for stage_index in stage_indices:
-            if stage_index < config.stage_count - 1:
+            if stage_index < config.model.stage_count - 1:
                 values = list(map_batches(load_stage(stage_index).forward, values))
             else:
                 targets = (tokens[batch, 1:] for batch in batches)

@@ -37,7 +37,10 @@ def export_model(
     tokenizer=None selects the byte tokenizer. config.json is removed first and written last, so an interrupted
     export does not load.
     """
-    names = [f"model-{index + 1:05}-of-{config.stage_count:05}.safetensors" for index in range(config.stage_count)]
+    names = [
+        f"model-{index + 1:05}-of-{config.model.stage_count:05}.safetensors"
+        for index in range(config.model.stage_count)
+    ]
     end_token_id = None if tokenizer is None else tokenizer.end_token_id
     weight_map: dict[str, str] = {}
     total_size = 0
@@ -45,7 +48,7 @@ def export_model(
         output_directory.mkdir(parents=True, exist_ok=True)
         _check_output_directory(output_directory, names)
         (output_directory / "config.json").unlink(missing_ok=True)
-        export_tokenizer(tokenizer, config.sequence_length, output_directory)
+        export_tokenizer(tokenizer, config.model.sequence_length, output_directory)
         for stage_index, name in enumerate(names):
             sizes = _write_shard(create_layout(config, stage_index), get_weights(stage_index), output_directory / name)
             # safetensors renames a temporary file with mode 0600, whatever the umask is.
@@ -81,7 +84,9 @@ def _write_shard(layout: StageLayout, weights: Floats, path: Path) -> dict[str, 
         for block_index in get_block_indices(config, layout.stage_index)
         for name in ("input", "post_attention")
     ]
-    tensors = {name: np.ones(config.width, np.float32) for name in norm_names + layout.is_last * ["model.norm.weight"]}
+    tensors = {
+        name: np.ones(config.model.width, np.float32) for name in norm_names + layout.is_last * ["model.norm.weight"]
+    }
     for matrix in layout.matrices:
         values = weights[matrix.start : matrix.stop]
         tensors[matrix.name] = 1 + values if matrix.kind == "gain" else values.reshape(matrix.row_count, -1)
@@ -90,21 +95,21 @@ def _write_shard(layout: StageLayout, weights: Floats, path: Path) -> dict[str, 
 
 
 def _create_model_config(config: RunConfig, end_token_id: int | None) -> dict[str, Any]:
-    architecture = "Qwen3" if config.query_key_norm else "Llama"  # they differ only in that norm
+    architecture = "Qwen3" if config.model.query_key_norm else "Llama"  # they differ only in that norm
     return {
         "architectures": [f"{architecture}ForCausalLM"],
         "model_type": architecture.lower(),
-        "vocab_size": config.vocabulary_size,
-        "hidden_size": config.width,
-        "intermediate_size": config.feed_forward_width,
-        "num_hidden_layers": get_block_indices(config, config.stage_count - 1).stop,
-        "num_attention_heads": config.width // config.head_width,
-        "num_key_value_heads": config.key_value_width // config.head_width,
-        "head_dim": config.head_width,
+        "vocab_size": config.model.vocabulary_size,
+        "hidden_size": config.model.width,
+        "intermediate_size": config.model.feed_forward_width,
+        "num_hidden_layers": get_block_indices(config, config.model.stage_count - 1).stop,
+        "num_attention_heads": config.model.width // config.model.head_width,
+        "num_key_value_heads": config.model.key_value_width // config.model.head_width,
+        "head_dim": config.model.head_width,
         "hidden_act": "silu",
-        "max_position_embeddings": config.sequence_length,
-        "rms_norm_eps": config.norm_epsilon,
-        "rope_theta": config.rope_theta,
+        "max_position_embeddings": config.model.sequence_length,
+        "rms_norm_eps": config.model.norm_epsilon,
+        "rope_theta": config.model.rope_theta,
         "tie_word_embeddings": False,
         "bos_token_id": None,
         "eos_token_id": end_token_id,

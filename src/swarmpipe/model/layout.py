@@ -72,12 +72,12 @@ class StageLayout:
 
     @property
     def is_last(self) -> bool:
-        return self.stage_index == self.config.stage_count - 1
+        return self.stage_index == self.config.model.stage_count - 1
 
 
 def create_layout(config: RunConfig, stage_index: int) -> StageLayout:
-    if not 0 <= stage_index < config.stage_count:
-        raise ValueError(f"stage_index={stage_index} is outside stage_count={config.stage_count}")
+    if not 0 <= stage_index < config.model.stage_count:
+        raise ValueError(f"stage_index={stage_index} is outside stage_count={config.model.stage_count}")
     matrices: list[Matrix] = []
     tiles: list[Tile] = []
     position = 0
@@ -85,7 +85,7 @@ def create_layout(config: RunConfig, stage_index: int) -> StageLayout:
         is_query_or_key = name.endswith(("q_proj.weight", "k_proj.weight"))
         is_residual_output = name.endswith(("o_proj.weight", "down_proj.weight"))
         # Bands of nearly equal height, so that no tile is a thin remainder.
-        band_count = math.ceil(row_count / config.tile_rows)
+        band_count = math.ceil(row_count / config.model.tile_rows)
         for band_index in range(band_count):
             first_row = row_count * band_index // band_count
             end_row = row_count * (band_index + 1) // band_count
@@ -100,16 +100,16 @@ def create_layout(config: RunConfig, stage_index: int) -> StageLayout:
 
 def get_block_indices(config: RunConfig, stage_index: int) -> range:
     """Return the stage's blocks. An end stage trades blocks for its vocabulary matrix, but keeps at least one."""
-    block_columns = 2 * (config.width + config.key_value_width) + 3 * config.feed_forward_width
-    vocabulary_blocks = config.vocabulary_size / block_columns
-    if config.block_count is None:
-        counts = [config.blocks_per_stage] * config.stage_count
-        counts[0] = counts[-1] = max(1, config.blocks_per_stage - round(vocabulary_blocks))
+    block_columns = 2 * (config.model.width + config.model.key_value_width) + 3 * config.model.feed_forward_width
+    vocabulary_blocks = config.model.vocabulary_size / block_columns
+    if config.model.block_count is None:
+        counts = [config.model.blocks_per_stage] * config.model.stage_count
+        counts[0] = counts[-1] = max(1, config.model.blocks_per_stage - round(vocabulary_blocks))
     else:
-        counts = [1] * config.stage_count
-        extra_blocks = [vocabulary_blocks, *[0.0] * (config.stage_count - 2), vocabulary_blocks]
-        for _ in range(config.block_count - config.stage_count):
-            counts[min(range(config.stage_count), key=lambda index: counts[index] + extra_blocks[index])] += 1
+        counts = [1] * config.model.stage_count
+        extra_blocks = [vocabulary_blocks, *[0.0] * (config.model.stage_count - 2), vocabulary_blocks]
+        for _ in range(config.model.block_count - config.model.stage_count):
+            counts[min(range(config.model.stage_count), key=lambda index: counts[index] + extra_blocks[index])] += 1
     return range(sum(counts[:stage_index]), sum(counts[: stage_index + 1]))
 
 
@@ -126,34 +126,36 @@ def get_quantized_size(layout: StageLayout, bits: float) -> int:
 def get_key_value_size(layout: StageLayout) -> int:
     """Return the bytes of one microbatch's queries, keys and values, which a pass holds between forward chunks."""
     config = layout.config
-    return _count_rows(layout) * (2 if config.arithmetic in ("bf16", "int8") else 4) * _count_head_columns(config)
+    return _count_rows(layout) * (2 if config.model.arithmetic in ("bf16", "int8") else 4) * _count_head_columns(config)
 
 
 def get_trace_size(layout: StageLayout) -> int:
     """Return the bytes of the intermediate values of one microbatch that its backward pass needs."""
     config = layout.config
-    column_count = 2 * config.width + 2 * config.feed_forward_width
-    column_count += config.query_key_norm * (config.width + config.key_value_width)
-    row_bytes = 4 * config.width + column_count * (2 if config.arithmetic == "int8" else 4)
+    column_count = 2 * config.model.width + 2 * config.model.feed_forward_width
+    column_count += config.model.query_key_norm * (config.model.width + config.model.key_value_width)
+    row_bytes = 4 * config.model.width + column_count * (2 if config.model.arithmetic == "int8" else 4)
     return get_key_value_size(layout) + _count_rows(layout) * row_bytes
 
 
 def get_deferred_size(layout: StageLayout) -> int:
     """Return the bytes that one microbatch holds from its backward pass until its weight gradient is added."""
     config = layout.config
-    count = _count_rows(layout) * (_count_head_columns(config) + 5 * config.width + 3 * config.feed_forward_width)
-    count += layout.is_last * config.microbatch_tokens * (config.width + config.vocabulary_size)
-    embedding_bytes = layout.is_first * 4 * config.microbatch_tokens * config.width
-    return count * (1 if config.arithmetic == "int8" else 4) + embedding_bytes
+    count = _count_rows(layout) * (
+        _count_head_columns(config) + 5 * config.model.width + 3 * config.model.feed_forward_width
+    )
+    count += layout.is_last * config.microbatch_tokens * (config.model.width + config.model.vocabulary_size)
+    embedding_bytes = layout.is_first * 4 * config.microbatch_tokens * config.model.width
+    return count * (1 if config.model.arithmetic == "int8" else 4) + embedding_bytes
 
 
 def get_kept_size_limit(layout: StageLayout) -> int:
     """The last stage recomputes nothing, and a large stage lends its only copy of the weights to audits."""
-    return 0 if layout.is_last or layout.is_large else layout.config.kept_activation_mib << 20
+    return 0 if layout.is_last or layout.is_large else layout.config.pipeline.kept_activation_mib << 20
 
 
 def count_parameters(config: RunConfig) -> int:
-    return sum(create_layout(config, stage_index).parameter_count for stage_index in range(config.stage_count))
+    return sum(create_layout(config, stage_index).parameter_count for stage_index in range(config.model.stage_count))
 
 
 def create_initial_weights(layout: StageLayout) -> Floats:
@@ -164,7 +166,7 @@ def create_initial_weights(layout: StageLayout) -> Floats:
     weights = np.empty(layout.parameter_count, np.float32)
     for tile in layout.tiles:
         matrix = layout.matrices[tile.matrix_index]
-        stream = blake3(f"swarmpipe initial weights v1 {layout.config.seed} {matrix.name}".encode())
+        stream = blake3(f"swarmpipe initial weights v1 {layout.config.model.seed} {matrix.name}".encode())
         integers = np.frombuffer(stream.digest(2 * tile.size, seek=2 * (tile.start - matrix.start)), "<i2")
         values = weights[tile.start : tile.stop]
         np.add(integers, np.float32(0.5), out=values)
@@ -178,36 +180,40 @@ def _count_rows(layout: StageLayout) -> int:
 
 
 def _count_head_columns(config: RunConfig) -> int:
-    return config.width + 2 * config.key_value_width
+    return config.model.width + 2 * config.model.key_value_width
 
 
 def _get_initial_rms(config: RunConfig, tile: Tile) -> float:
     if tile.kind == "embedding":
-        return config.initial_embedding_rms
-    block_scale = config.initial_residual_scale if tile.is_residual_output else config.initial_input_scale
-    scales = {"block": 1.0 if tile.is_query_or_key else block_scale, "head": config.initial_head_scale, "gain": 0.0}
+        return config.model.initial_embedding_rms
+    block_scale = config.model.initial_residual_scale if tile.is_residual_output else config.model.initial_input_scale
+    scales = {
+        "block": 1.0 if tile.is_query_or_key else block_scale,
+        "head": config.model.initial_head_scale,
+        "gain": 0.0,
+    }
     return scales[tile.kind] / math.sqrt(3 * tile.column_count)
 
 
 def _list_shapes(config: RunConfig, stage_index: int) -> list[tuple[str, int, int, MatrixKind]]:
-    width, hidden_width = config.width, config.feed_forward_width
+    width, hidden_width = config.model.width, config.model.feed_forward_width
     shapes: list[tuple[str, int, int, MatrixKind]] = []
     if stage_index == 0:
-        shapes.append(("model.embed_tokens.weight", config.vocabulary_size, width, "embedding"))
+        shapes.append(("model.embed_tokens.weight", config.model.vocabulary_size, width, "embedding"))
     for block_index in get_block_indices(config, stage_index):
         prefix = f"model.layers.{block_index}"
         for projection in "qkvo":
-            row_count = config.key_value_width if projection in "kv" else width
+            row_count = config.model.key_value_width if projection in "kv" else width
             shapes.append((f"{prefix}.self_attn.{projection}_proj.weight", row_count, width, "block"))
         shapes.append((f"{prefix}.mlp.gate_proj.weight", hidden_width, width, "block"))
         shapes.append((f"{prefix}.mlp.up_proj.weight", hidden_width, width, "block"))
         shapes.append((f"{prefix}.mlp.down_proj.weight", width, hidden_width, "block"))
-        if config.norm_gains:
+        if config.model.norm_gains:
             shapes += [(f"{prefix}.{name}_layernorm.weight", 1, width, "gain") for name in ("input", "post_attention")]
-        if config.query_key_norm:
-            shapes += [(f"{prefix}.self_attn.{name}_norm.weight", 1, config.head_width, "gain") for name in "qk"]
-    if stage_index == config.stage_count - 1:
-        if config.norm_gains:
+        if config.model.query_key_norm:
+            shapes += [(f"{prefix}.self_attn.{name}_norm.weight", 1, config.model.head_width, "gain") for name in "qk"]
+    if stage_index == config.model.stage_count - 1:
+        if config.model.norm_gains:
             shapes.append(("model.norm.weight", 1, width, "gain"))
-        shapes.append(("lm_head.weight", config.vocabulary_size, width, "head"))
+        shapes.append(("lm_head.weight", config.model.vocabulary_size, width, "head"))
     return shapes

@@ -10,7 +10,8 @@ from typing import TYPE_CHECKING, Any, Literal
 import msgspec
 import numpy as np
 
-from swarmpipe.config.run import RunConfig, create_config
+from swarmpipe.config.defaults import create_config
+from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Count
 from swarmpipe.data.manifest import BYTE_VOCABULARY_SIZE, TOKENIZER_NAME
 from swarmpipe.model.layout import StageLayout, count_parameters
@@ -170,8 +171,8 @@ def resolve_initial_weights(values: Mapping[str, Any], base_directory: Path) -> 
 
 def _select_step_interval(config: RunConfig) -> float:
     """The preset's interval suits the preset's shape. With larger stages, averaging would fill the uplinks."""
-    parameter_count = count_parameters(config) / config.stage_count
-    return max(config.step_interval_s, float(round(parameter_count / STAGE_PARAMETERS_PER_SECOND)))
+    parameter_count = count_parameters(config) / config.model.stage_count
+    return max(config.optimizer.step_interval_s, float(round(parameter_count / STAGE_PARAMETERS_PER_SECOND)))
 
 
 def _parse_vocabulary(tokenizer_json: str) -> dict[str, int]:

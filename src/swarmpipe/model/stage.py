@@ -44,15 +44,15 @@ class StageExecutor:
         self.precision = precision
         self.arithmetic = operations.arithmetic
         matrices = {matrix.name: matrix for matrix in layout.matrices}
-        table = create_rotary_table(config.sequence_length, config.head_width, config.rope_theta)
+        table = create_rotary_table(config.model.sequence_length, config.model.head_width, config.model.rope_theta)
         rotary, block_indices = operations.import_array(table), get_block_indices(config, layout.stage_index)
-        blocks = [Block(operations, config, rotary, matrices, index) for index in block_indices]
+        blocks = [Block(operations, config.model, rotary, matrices, index) for index in block_indices]
         layers: list[Layer] = [layer for block in blocks for layer in block.layers]
         embedding = head = None
         if layout.is_first:
             layers.append(embedding := Embedding(operations, layout.matrices[:1]))
         if layout.is_last:
-            norm = Norm(operations, matrices.get("model.norm.weight"), config.width, config.norm_epsilon)
+            norm = Norm(operations, matrices.get("model.norm.weight"), config.model.width, config.model.norm_epsilon)
             layers += (head := (norm, create_linear(operations, layout.matrices[-1:])))
         self.weight_bytes: int = sum(layer.count_weight_bytes() for layer in layers)
         self._layers = {matrix: layer for layer in layers for matrix in layer.matrices}

@@ -126,7 +126,7 @@ class StagePass:
         chunk, gradient = open_chunk.chunk, open_chunk.gradient
         if output_gradient is not None:
             gradient = model.operations.import_array(
-                output_gradient.reshape(chunk.row_count, model.layout.config.width)
+                output_gradient.reshape(chunk.row_count, model.layout.config.model.width)
             )
         for block, state in zip(reversed(model.blocks), reversed(self._states), strict=True):
             gradient = block.backward(open_chunk.traces.pop(), chunk, state, gradient, self._gradients)
@@ -171,8 +171,8 @@ class StagePass:
         start = latest.stop if latest else 0
         if (
             inputs.ndim < 2
-            or inputs.shape[2:] != (() if layout.is_first else (layout.config.width,))
-            or not start < start + inputs.shape[1] <= self._token_count <= layout.config.sequence_length
+            or inputs.shape[2:] != (() if layout.is_first else (layout.config.model.width,))
+            or not start < start + inputs.shape[1] <= self._token_count <= layout.config.model.sequence_length
             or (inputs.shape[1] < self._token_count and (inputs.shape[1] | self._token_count) % CHUNK_ALIGNMENT)
             or (latest and len(inputs) != latest.sequence_count)
         ):
@@ -181,10 +181,10 @@ class StagePass:
         return self._latest_chunk
 
     def _convert_tokens(self, tokens: Floats | Tokens) -> Indices:
-        indices, vocabulary_size = tokens.astype(np.int64, order="C"), self.layout.config.vocabulary_size
+        indices, vocabulary_size = tokens.astype(np.int64, order="C"), self.layout.config.model.vocabulary_size
         if not 0 <= indices.min() <= indices.max() < vocabulary_size:
             raise ValueError(f"a token is outside vocabulary_size={vocabulary_size}")
         return indices
 
     def _export_rows(self, rows: Array, sequence_count: int) -> Floats:
-        return self._model.operations.export_array(rows).reshape(sequence_count, -1, self.layout.config.width)
+        return self._model.operations.export_array(rows).reshape(sequence_count, -1, self.layout.config.model.width)

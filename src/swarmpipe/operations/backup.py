@@ -10,8 +10,6 @@ from collections.abc import Callable, Sequence
 from contextlib import closing
 from pathlib import Path
 
-import msgspec
-
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.ledger.statements import require_state
 from swarmpipe.operations.provisioning import create_output_directory, provision_lab
@@ -19,7 +17,7 @@ from swarmpipe.operations.run_file import RunFile
 from swarmpipe.operations.runs import LOG_CACHE_FILE_NAME, RunLocation
 from swarmpipe.operations.saved_steps import SavedStep
 from swarmpipe.operations.update import find_changes
-from swarmpipe.protocol.encoding import encode
+from swarmpipe.protocol.encoding import encode, encode_json
 from swarmpipe.replication.initial_step import list_owner_directories
 from swarmpipe.runlog.entries import RunRestored, StepSaved, decode_entry
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, DESCRIPTION_FILE_NAME
@@ -42,7 +40,7 @@ def back_up_run(location: RunLocation, output_directory: Path, report_progress: 
     with create_output_directory(output_directory) as directory:
         _copy_weights(saved_step, lambda stage_index: [directory], report_progress)
         _copy_log(archive, saved_step.state, directory / ARCHIVE_FILE_NAME)
-        write_durably(directory / DESCRIPTION_FILE_NAME, [msgspec.json.encode(location.load_description())])
+        write_durably(directory / DESCRIPTION_FILE_NAME, [encode_json(location.load_description())])
         origin = location.live.admin.path if location.live and not location.archive_paths else Path(location.name)
         write_durably(directory / ORIGIN_FILE_NAME, [os.fsencode(origin.resolve())])
     return saved_step.state.step
@@ -74,7 +72,7 @@ def restore_run(
     new_entries = [encode(restored), encode(create_rollback(archive, step))]
     with create_output_directory(output_directory) as directory:
         provision_lab(run_file, directory)
-        counts = state.config.stage_count, len(run_file.referees)
+        counts = state.config.model.stage_count, len(run_file.referees)
         _copy_weights(saved_step, functools.partial(list_owner_directories, directory, *counts), report_progress)
         for node_directory in directory.glob("coordinator-*"):
             _copy_log(archive, state, node_directory / ARCHIVE_FILE_NAME, new_entries)
@@ -90,8 +88,8 @@ def get_unused_step(state: RunState, unix_time: float) -> int:
     """Return a snapshot step that a lab with this log cannot have reached by unix_time."""
     assert state.last_saved is not None
     config, elapsed_s = state.config, max(0.0, unix_time - state.last_saved.unix_time)
-    step = state.next_step + math.ceil(STEP_RATE_MARGIN * elapsed_s / config.step_interval_s)
-    return (step // config.snapshot_steps + 1) * config.snapshot_steps
+    step = state.next_step + math.ceil(STEP_RATE_MARGIN * elapsed_s / config.optimizer.step_interval_s)
+    return (step // config.membership.snapshot_steps + 1) * config.membership.snapshot_steps
 
 
 def _select_log(backup: RunLocation, archive: Archive, log_directory: Path | None) -> tuple[Archive, bool]:
@@ -127,7 +125,7 @@ async def refill_log(coordinator_directory: Path, log: OrderedLog) -> None:
 def _copy_weights(
     saved_step: SavedStep, list_directories: Callable[[int], list[Path]], report_progress: Callable[[str], None]
 ) -> None:
-    stage_count = saved_step.state.config.stage_count
+    stage_count = saved_step.state.config.model.stage_count
     for stage_index in range(stage_count):
         for directory in list_directories(stage_index):
             saved_step.copy_checkpoints(stage_index, directory)

@@ -7,6 +7,7 @@ import msgspec
 
 from swarmpipe.operations.provisioning import create_output_directory, issue_credentials
 from swarmpipe.protocol.contact import REFEREE_IDS, Contact
+from swarmpipe.protocol.encoding import encode_json
 from swarmpipe.runlog.lab_directories import (
     ARCHIVE_FILE_NAME,
     DESCRIPTION_FILE_NAME,
@@ -40,11 +41,11 @@ def write_referee(coordinator_directory: Path, index: int, address: Address, out
     if address in [(other.host, other.port) for other in (*description.coordinators, *description.relays)]:
         raise UserError("the address is that of a coordinator or a relay")
     contact = Contact(REFEREE_IDS[index], *address)
-    if rejection := find_referee_rejection(read_referees(coordinator), description.config.stage_count, contact):
+    if rejection := find_referee_rejection(read_referees(coordinator), description.config.model.stage_count, contact):
         raise UserError(rejection)
     if contact not in description.referees:
         description = msgspec.structs.replace(description, added_referee=contact)
     with create_output_directory(output_directory) as directory:
         issue_credentials(coordinator, contact, "referee", directory)
-        write_durably(directory / DESCRIPTION_FILE_NAME, [msgspec.json.format(msgspec.json.encode(description))])
+        write_durably(directory / DESCRIPTION_FILE_NAME, [encode_json(description)])
         write_durably(directory / SECRET_FILE_NAME, [(coordinator.path / SECRET_FILE_NAME).read_bytes()], private=True)

@@ -27,6 +27,7 @@ from swarmpipe.protocol.contact import (
     Role,
     get_supervisor_host_id,
 )
+from swarmpipe.protocol.encoding import encode_json
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.replication.initial_step import store_initial_weights
 from swarmpipe.runlog.lab_directories import (
@@ -112,7 +113,7 @@ def add_supervisor_host(coordinator_directory: Path, index: int, address: Addres
     with create_output_directory(output_directory) as directory:
         issue_credentials(coordinator, contact, "coordinator", directory)
         description = msgspec.structs.replace(description, supervisor_host=contact)
-        write_durably(directory / DESCRIPTION_FILE_NAME, [msgspec.json.format(msgspec.json.encode(description))])
+        write_durably(directory / DESCRIPTION_FILE_NAME, [encode_json(description)])
         secret = (coordinator_directory / SECRET_FILE_NAME).read_bytes()
         write_durably(directory / SECRET_FILE_NAME, [secret], private=True)
 

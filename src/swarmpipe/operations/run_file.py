@@ -10,7 +10,8 @@ from typing import Annotated, Any
 import msgspec
 
 from swarmpipe.compression.activations import get_max_repair_size
-from swarmpipe.config.run import RunConfig, create_config
+from swarmpipe.config.defaults import create_config
+from swarmpipe.config.run import RunConfig
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.mixture import create_mix
 from swarmpipe.model.layout import create_layout
@@ -113,31 +114,38 @@ def resolve_dataset(location: str, base_directory: Path) -> str:
 
 def check_dataset(run_file: RunFile) -> None:
     dataset, config = Dataset.open(run_file.dataset), run_file.config
-    if dataset.vocabulary_size > config.vocabulary_size:
+    if dataset.vocabulary_size > config.model.vocabulary_size:
         raise UserError(
-            f"vocabulary_size={config.vocabulary_size} is below the {dataset.vocabulary_size} of dataset "
+            f"vocabulary_size={config.model.vocabulary_size} is below the {dataset.vocabulary_size} of dataset "
             f"{run_file.dataset}; set vocabulary_size = {dataset.vocabulary_size}"
         )
-    if config.initial_weights:
-        PretrainedModel(config.initial_weights).check_tokenizer(dataset.tokenizer_json)
+    if config.model.initial_weights:
+        PretrainedModel(config.model.initial_weights).check_tokenizer(dataset.tokenizer_json)
     dataset.count_batches(config)
     create_mix(dataset, run_file.weights, config)
 
 
 def check_config(config: RunConfig) -> None:
-    if config.probation_audit_rate < config.audit_rate:
-        raise UserError(f"probation_audit_rate={config.probation_audit_rate} is below audit_rate={config.audit_rate}")
-    if 0 < config.total_steps <= config.warmup_steps:
-        raise UserError(f"total_steps={config.total_steps} must exceed warmup_steps={config.warmup_steps}, or be 0")
+    if config.verification.probation_audit_rate < config.verification.audit_rate:
+        raise UserError(
+            f"probation_audit_rate={config.verification.probation_audit_rate} "
+            f"is below audit_rate={config.verification.audit_rate}"
+        )
+    if 0 < config.optimizer.total_steps <= config.optimizer.warmup_steps:
+        raise UserError(
+            f"total_steps={config.optimizer.total_steps} "
+            f"must exceed warmup_steps={config.optimizer.warmup_steps}, or be 0"
+        )
     if (repair_size := get_max_repair_size(config)) > MAX_REPAIR_BYTES:
         raise UserError(
-            f"microbatch_size={config.microbatch_size} and sequence_length={config.sequence_length} make an "
+            f"microbatch_size={config.pipeline.microbatch_size} "
+            f"and sequence_length={config.model.sequence_length} make an "
             f"activation and gradient of up to {repair_size:,} bytes; the limit is {MAX_REPAIR_BYTES:,}"
         )
     state_size = max(map(get_state_size, create_layout(config, 0).tiles))
     if state_size > MAX_PAYLOAD_BYTES:
         raise UserError(
-            f"tile_rows={config.tile_rows} makes an optimizer state of {state_size:,} bytes a tile; "
+            f"tile_rows={config.model.tile_rows} makes an optimizer state of {state_size:,} bytes a tile; "
             f"the limit is {MAX_PAYLOAD_BYTES:,}"
         )
 
@@ -151,10 +159,10 @@ def _check_addresses(run_file: RunFile) -> None:
     coordinator_count = len(run_file.coordinators)
     if coordinator_count not in (1, 3, 5):
         raise UserError(f"coordinators has {coordinator_count} addresses; a majority needs 1, 3 or 5")
-    if not 1 <= len(run_file.referees) <= (max_count := get_max_referee_count(run_file.config.stage_count)):
+    if not 1 <= len(run_file.referees) <= (max_count := get_max_referee_count(run_file.config.model.stage_count)):
         raise UserError(
             f"referee has {len(run_file.referees)} addresses; "
-            f"stage_count={run_file.config.stage_count} allows from 1 to {max_count}"
+            f"stage_count={run_file.config.model.stage_count} allows from 1 to {max_count}"
         )
     addresses = [*run_file.coordinators, *run_file.referees, *run_file.relays]
     offsets = (ETCD_CLIENT_PORT_OFFSET, ETCD_PEER_PORT_OFFSET, DASHBOARD_PORT_OFFSET)

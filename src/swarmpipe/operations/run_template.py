@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
-from swarmpipe.config.run import create_config
+from swarmpipe.config.defaults import create_config
 from swarmpipe.model.pretrained import resolve_initial_weights
 from swarmpipe.operations.run_file import RUN_FILE_VERSION
 
@@ -140,7 +140,7 @@ def render_run_file(
         lines += [f"## {group}", ""]
         for key, description in descriptions.items():
             prefix = "" if key in run_values else "# "
-            value = getattr(config, key)
+            value = config.get_values()[key]
             assignment = f"# {key} is unset." if value is None else f"{prefix}{key} = {_format_value(value)}"
             lines += [f"# {description}", assignment, ""]
     return "\n".join(lines)

@@ -9,6 +9,7 @@ import msgspec
 
 from swarmpipe.operations.client import AdminClient, LiveRun
 from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.encoding import decode_json
 from swarmpipe.runlog.lab_directories import (
     ARCHIVE_FILE_NAME,
     DESCRIPTION_FILE_NAME,
@@ -39,7 +40,7 @@ class RunLocation:
     def load_description(self) -> RunDescription:
         path = (self.live.admin.path if self.live else self.archive_paths[0].parent) / DESCRIPTION_FILE_NAME
         try:
-            return msgspec.json.decode(path.read_bytes(), type=RunDescription)
+            return decode_json(path.read_bytes(), RunDescription)
         except msgspec.DecodeError as error:
             raise UserError(f"{path} is damaged: {error}") from error
 

@@ -91,7 +91,9 @@ class OperatorService:
         if not await self._catch_up():
             raise UnavailableError(STALE_REASON)
         state = self._coordinator.state
-        values = state.pending_values | {"learning_rate": state.file_learning_rate or state.config.learning_rate}
+        values = state.pending_values | {
+            "learning_rate": state.file_learning_rate or state.config.optimizer.learning_rate
+        }
         return RunSettings(
             apply_changes(state.config, values),
             state.base_learning_rate,

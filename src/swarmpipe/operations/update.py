@@ -24,10 +24,10 @@ MAX_MEMORY_INCREASE_BYTES = 10**9
 
 def find_changes(run_file: RunFile, config: RunConfig, source: str = "run") -> dict[str, Any]:
     """Return the file's values that differ from config. Keys that it omits stay: another release has other defaults."""
-    values = {key: getattr(run_file.config, key) for key in sorted(run_file.written_keys)}
-    changes = {key: value for key, value in values.items() if value != getattr(config, key)}
+    values = {key: run_file.config.get_values()[key] for key in sorted(run_file.written_keys)}
+    changes = {key: value for key, value in values.items() if value != config.get_values()[key]}
     if fixed := [
-        f"{k}={changes[k]!r}; the {source} has {getattr(config, k)!r}" for k in changes if k not in CHANGEABLE_KEYS
+        f"{k}={changes[k]!r}; the {source} has {config.get_values()[k]!r}" for k in changes if k not in CHANGEABLE_KEYS
     ]:
         raise UserError(
             f"these keys cannot change during a run: {'. '.join(fixed)}. "
@@ -59,9 +59,9 @@ async def update_run(
     else:
         report("The file changes nothing.")
     for key, value in changes.items():
-        previous = settings.learning_rate if key == "learning_rate" else getattr(settings.config, key)
+        previous = settings.learning_rate if key == "learning_rate" else settings.config.get_values()[key]
         report(f"{key}: {previous} -> {value}" + (", once the next step is saved" if key in PASS_KEYS else ""))
-    if "learning_rate" not in changes and settings.learning_rate != config.learning_rate:
+    if "learning_rate" not in changes and settings.learning_rate != config.optimizer.learning_rate:
         report(f"learning_rate stays {settings.learning_rate:g}, as a command set it; the file's value is unchanged.")
     for record in datasets if is_mix_changed else ():
         report(f"{record.weight / sum(other.weight for other in datasets):6.1%} {record.location or lab.dataset}")

@@ -10,14 +10,14 @@ MIN_UNWHITENED_BITS = 2
 
 
 def is_whitened(config: RunConfig, tile: Tile) -> bool:
-    return config.whiten_contributions and tile.kind == "block"
+    return config.optimizer.whiten_contributions and tile.kind == "block"
 
 
 def get_contribution_bits(config: RunConfig, tile: Tile) -> int:
     """Adam updates the other kinds of tiles, so they are not whitened, and one bit costs them 0.04 nats."""
-    if config.whiten_contributions and tile.kind != "block":
-        return max(MIN_UNWHITENED_BITS, config.contribution_bits)
-    return config.contribution_bits
+    if config.optimizer.whiten_contributions and tile.kind != "block":
+        return max(MIN_UNWHITENED_BITS, config.optimizer.contribution_bits)
+    return config.optimizer.contribution_bits
 
 
 def get_code_size(config: RunConfig, tile: Tile) -> int:

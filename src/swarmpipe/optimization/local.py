@@ -45,7 +45,7 @@ def encode_update_tiles(
     for tile, sums in zip(matrix_tiles, tile_sums, strict=True):
         square_sums[tile.matrix_index] += sums
     scales = {index: _get_scale(sums, layout.matrices[index].column_count) for index, sums in square_sums.items()}
-    bits = layout.config.update_bits
+    bits = layout.config.optimizer.update_bits
     yield from map_tiles(lambda tile: encode_tile(get_rows(tile) * scales[tile.matrix_index], bits), tiles)
 
 
@@ -59,14 +59,14 @@ def _get_scale(square_sums: Sequence[float], column_count: int) -> np.float32:
 def sum_updates(config: RunConfig, tile: Tile, payloads: Sequence[Payload], hop_counts: Sequence[int]) -> Floats:
     """Return the weighted sum of one tile of several local updates."""
     terms = [Term(payload, get_update_weight(count)) for payload, count in zip(payloads, hop_counts, strict=True)]
-    return sum_tiles((tile.row_count, tile.column_count), None, terms, config.update_bits)
+    return sum_tiles((tile.row_count, tile.column_count), None, terms, config.optimizer.update_bits)
 
 
 def combine_updates(
     config: RunConfig, tile: Tile, payloads: Sequence[Payload], hop_counts: Sequence[int], bits: int
 ) -> bytes:
     """Quantize the weighted sum of one tile of several local updates, giving an offset."""
-    weighted_counts = [max(count, config.min_offset_hop_count) for count in hop_counts]
+    weighted_counts = [max(count, config.optimizer.min_offset_hop_count) for count in hop_counts]
     return encode_tile(sum_updates(config, tile, payloads, weighted_counts), bits)
 
 
@@ -79,4 +79,4 @@ def compute_local_tile(
 ) -> Floats:
     """Return the flat local weights of `tile`, as a new array: `saved` minus the local rate times the offset."""
     terms = [] if offset_payload is None else [Term(offset_payload, -get_local_rate(config, tile, rate_factor))]
-    return sum_tiles((tile.row_count, tile.column_count), saved, terms, config.offset_bits).reshape(-1)
+    return sum_tiles((tile.row_count, tile.column_count), saved, terms, config.optimizer.offset_bits).reshape(-1)

@@ -53,7 +53,7 @@ def aggregate_tile(
         return b"", encode_state(tile_state) if state is None else bytes(state)
     tile_state.step_count += 1
     _bound_state(config, tile, tile_state, total, contributions)
-    if config.outer_optimizer != "muon" and tile.kind != "embedding":  # which has no local steps to average
+    if config.optimizer.outer_optimizer != "muon" and tile.kind != "embedding":  # which has no local steps to average
         direction = _compute_averaging_direction(config, tile, total / np.float32(contribution_count), tile_state)
     elif tile.kind == "block":
         direction = orthogonalize_matrix(equilibrate_matrix(_update_momentum(config, total, tile_state)))
@@ -65,7 +65,7 @@ def aggregate_tile(
 def sum_contributions(config: RunConfig, tile: Tile, contributions: Sequence[Contribution]) -> tuple[Floats, int]:
     """Return the sum and the number of well-formed contributions, each clipped to the bound of its hop counts."""
     # Updates have unit RMS per matrix, and the frequent tokens of a vocabulary may all lie in one tile.
-    concentration = 1.0 if tile.kind in ("block", "gain") else math.sqrt(config.vocabulary_size / tile.row_count)
+    concentration = 1.0 if tile.kind in ("block", "gain") else math.sqrt(config.model.vocabulary_size / tile.row_count)
     total = np.zeros((tile.row_count, tile.column_count), np.float32)
     contribution_count = 0
     for payload, hop_counts in contributions:
@@ -112,8 +112,10 @@ def _bound_state(
     typical_rms = math.sqrt(math.fsum(weight * weight for weight in weights))
     max_rms = MAX_MOMENT_RATIO * max(measure_rms(total), typical_rms)
     state.residual = _clip_rms(state.residual, _get_limit_ratio(config) * MAX_PUBLISHED_RMS)
-    if config.outer_optimizer != "muon" and tile.kind != "embedding":  # its momentum sums changes of the weights
-        max_rms *= _get_change_scale(config, tile) / len(contributions) / (1 - config.momentum)
+    if (
+        config.optimizer.outer_optimizer != "muon" and tile.kind != "embedding"
+    ):  # its momentum sums changes of the weights
+        max_rms *= _get_change_scale(config, tile) / len(contributions) / (1 - config.optimizer.momentum)
     elif state.gradient_rms is not None:
         state.gradient_rms = _clip_rms(np.abs(state.gradient_rms), max_rms)
         limit = np.float32(MAX_MOMENT_RATIO) * state.gradient_rms
@@ -126,8 +128,8 @@ def _update_momentum(config: RunConfig, gradient: Floats, state: TileState) -> F
 
     The average starts as the plain mean of its first gradients, so it recovers sooner from a flag.
     """
-    state.momentum += np.float32(max(1 - config.momentum, 1 / state.step_count)) * (gradient - state.momentum)
-    return state.momentum + np.float32(config.gradient_weight) * (gradient - state.momentum)
+    state.momentum += np.float32(max(1 - config.optimizer.momentum, 1 / state.step_count)) * (gradient - state.momentum)
+    return state.momentum + np.float32(config.optimizer.gradient_weight) * (gradient - state.momentum)
 
 
 def _compute_adam_direction(config: RunConfig, gradient: Floats, state: TileState) -> Floats:
@@ -142,14 +144,14 @@ def _compute_adam_direction(config: RunConfig, gradient: Floats, state: TileStat
 
 def _get_change_scale(config: RunConfig, tile: Tile) -> float:
     """Express a replica's weight change in units of config.learning_rate, which therefore cancels."""
-    return get_local_rate(config, tile, 1.0) / (config.learning_rate * get_outer_rate_ratio(config, tile))
+    return get_local_rate(config, tile, 1.0) / (config.optimizer.learning_rate * get_outer_rate_ratio(config, tile))
 
 
 def _compute_averaging_direction(config: RunConfig, tile: Tile, mean_offset: Floats, state: TileState) -> Floats:
     change: Floats = mean_offset * np.float32(_get_change_scale(config, tile))
-    if config.outer_optimizer == "average":
+    if config.optimizer.outer_optimizer == "average":
         return change
-    decay = np.float32(config.momentum)
+    decay = np.float32(config.optimizer.momentum)
     state.momentum = decay * state.momentum + change
     return np.float32(NESTEROV_RATE) * (decay * state.momentum + change)
 
@@ -161,19 +163,19 @@ def _encode_direction(config: RunConfig, tile: Tile, direction: Floats, state: T
     iterate, and late gradients are evaluated nearer to the point at which they are applied.
     """
     pending, max_rms = direction + state.residual, _get_limit_ratio(config) * MAX_TARGET_RMS
-    target = _clip_rms(pending + np.float32(config.lookahead) * direction, max_rms)
-    target *= np.float32(LEAST_SQUARES_SCALES[config.published_bits])
-    payload = encode_tile(target, config.published_bits)
+    target = _clip_rms(pending + np.float32(config.optimizer.lookahead) * direction, max_rms)
+    target *= np.float32(LEAST_SQUARES_SCALES[config.optimizer.published_bits])
+    payload = encode_tile(target, config.optimizer.published_bits)
     rms = measure_published_rms(config, tile, payload)
     if rms > MAX_PUBLISHED_RMS:  # sparse rows gain norm under coarse quantization
-        payload = encode_tile(target * np.float32(MAX_TARGET_RMS / rms), config.published_bits)
-    published = decode_tile(payload, tile.row_count, tile.column_count, config.published_bits)
+        payload = encode_tile(target * np.float32(MAX_TARGET_RMS / rms), config.optimizer.published_bits)
+    published = decode_tile(payload, tile.row_count, tile.column_count, config.optimizer.published_bits)
     state.residual = _clip_rms(pending - published, max_rms)
     return payload
 
 
 def _get_limit_ratio(config: RunConfig) -> float:
-    return HALF_BIT_LIMIT_RATIO if config.published_bits < 1 else 1.0
+    return HALF_BIT_LIMIT_RATIO if config.optimizer.published_bits < 1 else 1.0
 
 
 def _scale_to_rms(values: Floats, rms: float) -> Floats:

@@ -19,7 +19,7 @@ FIXED_POINT_SCALE = 16
 
 def measure_published_rms(config: RunConfig, tile: Tile, payload: Payload) -> float:
     """Return the RMS of `payload` in fixed point. Sums of integers below 2**53 are exact in any order."""
-    values = decode_magnitudes(payload, tile.row_count, tile.column_count, config.published_bits).ravel()
+    values = decode_magnitudes(payload, tile.row_count, tile.column_count, config.optimizer.published_bits).ravel()
     integers = np.rint(np.multiply(values, FIXED_POINT_SCALE, dtype=np.float64))
     return math.sqrt(float(np.einsum("i,i->", integers, integers)) / values.size) / FIXED_POINT_SCALE
 
@@ -45,8 +45,8 @@ def compute_saved_tile(config: RunConfig, tile: Tile, base: Floats, updates: Ite
     """
     ratio = get_outer_rate_ratio(config, tile)
     terms = [
-        Term(payload, -(learning_rate * ratio), 1 / (1 + learning_rate * config.weight_decay))
+        Term(payload, -(learning_rate * ratio), 1 / (1 + learning_rate * config.optimizer.weight_decay))
         for payload, learning_rate in updates
         if len(payload)
     ]
-    return sum_tiles((tile.row_count, tile.column_count), base, terms, config.published_bits).reshape(-1)
+    return sum_tiles((tile.row_count, tile.column_count), base, terms, config.optimizer.published_bits).reshape(-1)

@@ -12,20 +12,22 @@ HEAD_RATE_EXPONENT = 0.75  # fitted at vocabulary sizes 256 and 1,024 only
 
 
 def get_warmup_factor(config: RunConfig, step: int) -> float:
-    return min(1.0, max(step, 1) / (config.warmup_steps + 1))
+    return min(1.0, max(step, 1) / (config.optimizer.warmup_steps + 1))
 
 
 def get_rate_factor(config: RunConfig, step: int, training_s: float = 0.0) -> float:
     """Return the fraction of the peak rate, in (0, 1], for the round that produces `step` after training_s."""
     factor = get_warmup_factor(config, step)
-    if config.total_steps:
-        decay_steps = config.decay_fraction * config.total_steps
-        if config.decay_start_step:
-            decay_steps = config.total_steps + 1 - config.decay_start_step
-        decay = (config.total_steps + 1 - step) / decay_steps
+    if config.optimizer.total_steps:
+        decay_steps = config.optimizer.decay_fraction * config.optimizer.total_steps
+        if config.optimizer.decay_start_step:
+            decay_steps = config.optimizer.total_steps + 1 - config.optimizer.decay_start_step
+        decay = (config.optimizer.total_steps + 1 - step) / decay_steps
         factor = min(factor, max(decay, MIN_RATE_FACTOR))
-    if config.total_seconds:
-        decay = (config.total_seconds - training_s) / (config.decay_fraction * config.total_seconds)
+    if config.optimizer.total_seconds:
+        decay = (config.optimizer.total_seconds - training_s) / (
+            config.optimizer.decay_fraction * config.optimizer.total_seconds
+        )
         factor = min(factor, max(decay, MIN_RATE_FACTOR))
     return factor
 
@@ -40,10 +42,12 @@ def get_local_rate(config: RunConfig, tile: Tile, rate_factor: float) -> float:
     """
     if tile.kind == "embedding":
         return 0.0
-    relative_delay = 1 - tile.stage_index / (config.stage_count - 1) * (1 - 1 / config.last_stage_rate_ratio)
-    rate = config.local_learning_rate / config.local_steps * math.sqrt(rate_factor)
+    relative_delay = 1 - tile.stage_index / (config.model.stage_count - 1) * (
+        1 - 1 / config.optimizer.last_stage_rate_ratio
+    )
+    rate = config.optimizer.local_learning_rate / config.optimizer.local_steps * math.sqrt(rate_factor)
     if tile.kind == "head":
-        rate *= min(1.0, HEAD_REFERENCE_VOCABULARY_SIZE / config.vocabulary_size) ** HEAD_RATE_EXPONENT
+        rate *= min(1.0, HEAD_REFERENCE_VOCABULARY_SIZE / config.model.vocabulary_size) ** HEAD_RATE_EXPONENT
     return rate * get_tile_rate_ratio(config, tile) / relative_delay
 
 
@@ -53,14 +57,16 @@ def get_outer_rate_ratio(config: RunConfig, tile: Tile) -> float:
     if tile.kind != "block":
         return ratio
     # Linear, since pow() may round differently on another platform. The mean over the stages is 1.
-    slope = (config.depth_rate_ratio - 1) / (config.depth_rate_ratio + 1)
-    return ratio * (1 + slope * (2 * tile.stage_index / (config.stage_count - 1) - 1))
+    slope = (config.optimizer.depth_rate_ratio - 1) / (config.optimizer.depth_rate_ratio + 1)
+    return ratio * (1 + slope * (2 * tile.stage_index / (config.model.stage_count - 1) - 1))
 
 
 def get_tile_rate_ratio(config: RunConfig, tile: Tile) -> float:
     """Return the local and outer rates of `tile` as a multiple of the configured rates."""
     if tile.is_query_or_key:
-        return config.query_key_rate_ratio
+        return config.optimizer.query_key_rate_ratio
     if tile.is_residual_output:
-        return config.residual_rate_ratio
-    return {"embedding": config.embedding_rate_ratio, "head": config.head_rate_ratio}.get(tile.kind, 1.0)
+        return config.optimizer.residual_rate_ratio
+    return {"embedding": config.optimizer.embedding_rate_ratio, "head": config.optimizer.head_rate_ratio}.get(
+        tile.kind, 1.0
+    )

@@ -40,7 +40,9 @@ def get_state_size(tile: Tile) -> int:
 def get_backup_steps(layout: StageLayout, replica_count: int) -> int:
     """Return the steps between those backups that take precedence over activations. 20b needs 1 from 64 replicas on."""
     state_bytes = sum(map(get_state_size, layout.tiles)) / replica_count
-    return layout.config.state_backup_steps or math.ceil(state_bytes / (MAX_BACKUP_FRACTION * _get_round_size(layout)))
+    return layout.config.membership.state_backup_steps or math.ceil(
+        state_bytes / (MAX_BACKUP_FRACTION * _get_round_size(layout))
+    )
 
 
 def get_transfer_steps(layout: StageLayout, state_bytes: int) -> int:
@@ -49,7 +51,11 @@ def get_transfer_steps(layout: StageLayout, state_bytes: int) -> int:
 
 
 def _get_round_size(layout: StageLayout) -> float:
-    return layout.parameter_count * (layout.config.contribution_bits + layout.config.published_bits) / 8
+    return (
+        layout.parameter_count
+        * (layout.config.optimizer.contribution_bits + layout.config.optimizer.published_bits)
+        / 8
+    )
 
 
 def encode_state(state: TileState) -> bytes:

@@ -16,6 +16,7 @@ from swarmpipe.planning.roofline import (
     estimate_step_overhead_s,
     get_screen_share,
 )
+from swarmpipe.protocol.encoding import decode_json
 from swarmpipe.runtime.errors import UserError
 
 WARMUP_FRACTION = 0.25  # of the run's duration; windows and step intervals are still adapting
@@ -54,11 +55,11 @@ class Calibration:
 
 def read_calibration(path: Path, planned_config: RunConfig) -> Calibration:
     try:
-        report = msgspec.json.decode(path.read_bytes(), type=Report)
+        report = decode_json(path.read_bytes(), Report)
     except (OSError, msgspec.DecodeError) as error:
         raise UserError(f"{path} is not a report.json of the testbed: {error}") from error
     for key in SHAPE_KEYS:
-        if (value := getattr(report.config, key)) != (expected := getattr(planned_config, key)):
+        if (value := report.config.get_values()[key]) != (expected := planned_config.get_values()[key]):
             raise UserError(f"{path} has {key}={value}; expected {expected}, since CPU costs depend on a stage's shape")
     steps = [step for step in report.steps if step.seconds >= WARMUP_FRACTION * report.duration_s]
     if len(steps) < MIN_STEP_COUNT or steps[-1].tokens <= steps[0].tokens:
@@ -72,12 +73,12 @@ def read_calibration(path: Path, planned_config: RunConfig) -> Calibration:
         raise UserError(f"{path} has no sample of the workers' CPU time after its warm-up; raise duration_s")
 
     config, elapsed_s = report.config, steps[-1].seconds - steps[0].seconds
-    layouts = [create_layout(config, index) for index in range(config.stage_count)]
+    layouts = [create_layout(config, index) for index in range(config.model.stage_count)]
     batch_rate = (steps[-1].tokens - steps[0].tokens) / config.microbatch_tokens / elapsed_s
     worker_count = statistics.fmean(sample.worker_count for sample in samples)
     # Each stage runs its hops and their audits, and each of its replicas one screen a step.
-    stage_step_rate = worker_count / config.stage_count * (len(steps) - 1) / elapsed_s
-    stage_hop_rate = batch_rate * (1 + config.audit_rate) + stage_step_rate * get_screen_share(config)
+    stage_step_rate = worker_count / config.model.stage_count * (len(steps) - 1) / elapsed_s
+    stage_hop_rate = batch_rate * (1 + config.verification.audit_rate) + stage_step_rate * get_screen_share(config)
     estimated_overhead_cores = sum(
         stage_hop_rate * estimate_hop_overhead_s(layout) + stage_step_rate * estimate_step_overhead_s(layout)
         for layout in layouts

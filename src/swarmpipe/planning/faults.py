@@ -20,9 +20,9 @@ def estimate_lost_fraction(
     """batch_rate is in microbatches a second. join_s is the time for which a joiner downloads instead of working."""
     churn_rate, unsaved_s = churn_per_hour / 3600, round_trip_s / 2 + interval_s
     # A crash loses the microbatches that wait on the node, in every stage, and its own unsaved updates.
-    crash_share = CRASH_FRACTION * churn_rate * (config.stage_count * round_trip_s / 2 + interval_s)
+    crash_share = CRASH_FRACTION * churn_rate * (config.model.stage_count * round_trip_s / 2 + interval_s)
     join_share = churn_rate / 2 * (join_s + unsaved_s)
     # A flag discards each unsaved update that has at least one hop on a path through the flagged node.
-    update_hop_count = max(1.0, batch_rate / replica_count * interval_s / config.local_steps)
+    update_hop_count = max(1.0, batch_rate / replica_count * interval_s / config.optimizer.local_steps)
     flag_share = flags_per_hour / 3600 * unsaved_s * (1 - (1 - 1 / replica_count) ** update_hop_count)
     return 1 - math.exp(-(crash_share + join_share + flag_share))

@@ -14,16 +14,18 @@ def find_operating_point(
 ) -> tuple[float, float]:
     """Return the utilization and a round trip's queueing time. path_s and service_s are sums over the stages."""
 
-    job_s = service_s / config.sequence_chunk_count / (2 if config.weight_gradient_slice_count else 1)
+    job_s = service_s / config.pipeline.sequence_chunk_count / (2 if config.pipeline.weight_gradient_slice_count else 1)
 
     def get_queue_s(utilization: float) -> float:
         return QUEUE_COEFFICIENT * job_s * utilization / (MAX_UTILIZATION - utilization)
 
     def get_target_s(utilization: float) -> float:
-        if config.queue_factor is not None:
-            return config.queue_factor * service_s
+        if config.pipeline.queue_factor is not None:
+            return config.pipeline.queue_factor * service_s
         share = get_queue_share(config, 1 - utilization, step_tokens, step_interval_s)
-        return max((path_s + max(save_s, config.step_interval_s)) * share / (1 - share), MIN_QUEUE_FACTOR * service_s)
+        return max(
+            (path_s + max(save_s, config.optimizer.step_interval_s)) * share / (1 - share), MIN_QUEUE_FACTOR * service_s
+        )
 
     low, high = 0.0, MAX_UTILIZATION
     for _ in range(BISECTION_COUNT):

@@ -20,14 +20,14 @@ TILE_RECORD_BYTES = 80
 
 
 def estimate_worker_requirements(config: RunConfig) -> Requirements:
-    return estimate_requirements(config, "bf16" if config.arithmetic == "inexact" else config.arithmetic)
+    return estimate_requirements(config, "bf16" if config.model.arithmetic == "inexact" else config.model.arithmetic)
 
 
 def render_plan(
     config: RunConfig, swarms: Mapping[str, Swarm], token_count: float | None, referee_count: int = 1
 ) -> str:
     """Return one column of estimates for each named swarm. No token_count selects TOKENS_PER_PARAMETER."""
-    layouts = [create_layout(config, index) for index in range(config.stage_count)]
+    layouts = [create_layout(config, index) for index in range(config.model.stage_count)]
     parameter_count = sum(layout.parameter_count for layout in layouts)
     token_count = token_count or TOKENS_PER_PARAMETER * parameter_count
     tile_count = sum(len(layout.tiles) for layout in layouts)
@@ -38,7 +38,7 @@ def render_plan(
     rows = [("", *swarms), *((label, *(column[label] for column in columns)) for label in columns[0])]
     needs = estimate_worker_requirements(config)
     referee = estimate_referee_requirements(config)
-    assignments = assign_stages(config.stage_count, referee_count)
+    assignments = assign_stages(config.model.stage_count, referee_count)
     share = max(sum(layouts[index].parameter_count for index in stages) for stages in assignments) / parameter_count
     fixed_rows = [
         ("Each worker needs", ""),
@@ -51,7 +51,7 @@ def render_plan(
         ("  download a step", format_bytes(share * referee.download_bytes)),
     ]
     heading = (
-        f"{config.model}: {parameter_count:,} parameters in {config.stage_count} stages, trained on "
+        f"{config.model.preset}: {parameter_count:,} parameters in {config.model.stage_count} stages, trained on "
         f"{token_count:,.0f} tokens. Every figure is projected."
     )
     return "\n\n".join([heading, format_table(rows, "<" + ">" * len(columns)), format_table(fixed_rows, "<<")])
@@ -67,8 +67,8 @@ def _describe_swarm(
     )
     upload_rate = estimate.hop_upload_rate + estimate.step_upload_rate
     batch_rate = goodput / config.microbatch_tokens
-    hop_rate = batch_rate * config.stage_count
-    update_rate = min(hop_rate, worker_count * config.local_steps / interval_s)
+    hop_rate = batch_rate * config.model.stage_count
+    update_rate = min(hop_rate, worker_count * config.optimizer.local_steps / interval_s)
     log_rate = (
         update_rate * UPDATE_RECORD_BYTES + hop_rate * HOP_RECORD_BYTES + tile_count * TILE_RECORD_BYTES / interval_s
     )

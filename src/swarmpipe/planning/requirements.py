@@ -22,7 +22,7 @@ class Requirements:
 
 def list_distinct_layouts(config: RunConfig) -> list[StageLayout]:
     """Return the first stage, a middle stage if there is one, and the last stage."""
-    return [create_layout(config, index) for index in sorted({0, 1, config.stage_count - 1})]
+    return [create_layout(config, index) for index in sorted({0, 1, config.model.stage_count - 1})]
 
 
 def get_activation_size(config: RunConfig) -> int:
@@ -43,7 +43,7 @@ def count_hop_operations(layout: StageLayout) -> float:
     """Return the FLOP of one hop."""
     config = layout.config
     multiplied_count = sum(matrix.stop - matrix.start for matrix in layout.matrices if matrix.kind != "embedding")
-    forward_count = 2 * multiplied_count + 2 * count_blocks(layout) * config.sequence_length * config.width
+    forward_count = 2 * multiplied_count + 2 * count_blocks(layout) * config.model.sequence_length * config.model.width
     return config.microbatch_tokens * forward_count * count_hop_passes(layout)
 
 
@@ -60,29 +60,36 @@ def estimate_requirements(config: RunConfig, precision: Precision) -> Requiremen
 def estimate_download_bytes(layout: StageLayout) -> float:
     """A joiner fetches a snapshot, and on average half of the updates up to the next one."""
     config = layout.config
-    return 4 * layout.parameter_count + config.snapshot_steps / 2 * get_quantized_size(layout, config.published_bits)
+    return 4 * layout.parameter_count + config.membership.snapshot_steps / 2 * get_quantized_size(
+        layout, config.optimizer.published_bits
+    )
 
 
 def estimate_referee_requirements(config: RunConfig) -> Requirements:
     """The referee holds the saved step of every stage, and replays one stage at a time in fp32 and fp64."""
-    layouts = [create_layout(config, index) for index in range(config.stage_count)]
+    layouts = [create_layout(config, index) for index in range(config.model.stage_count)]
     snapshot_bytes = 4 * sum(layout.parameter_count for layout in layouts)
-    published_bytes = sum(get_quantized_size(layout, config.published_bits) for layout in layouts)
-    segment_count = RETAINED_SEGMENT_COUNT + config.referee_retained_steps / config.snapshot_steps
+    published_bytes = sum(get_quantized_size(layout, config.optimizer.published_bits) for layout in layouts)
+    segment_count = RETAINED_SEGMENT_COUNT + config.referee_retained_steps / config.membership.snapshot_steps
     return Requirements(
         memory_bytes=PROCESS_BYTES
         + sum(map(get_resident_step_size, layouts))
         + 20 * max(layout.parameter_count for layout in layouts),
-        disk_bytes=segment_count * (snapshot_bytes + config.snapshot_steps * published_bytes),
+        disk_bytes=segment_count * (snapshot_bytes + config.membership.snapshot_steps * published_bytes),
         download_bytes=published_bytes,
     )
 
 
 def _estimate_stage(layout: StageLayout, precision: Precision) -> Requirements:
     config = layout.config
-    snapshot_bytes, published_bytes = 4 * layout.parameter_count, get_quantized_size(layout, config.published_bits)
-    checkpoint_bytes = RETAINED_SEGMENT_COUNT * (snapshot_bytes + config.snapshot_steps * published_bytes)
-    update_bytes = get_quantized_size(layout, config.update_bits) + get_quantized_size(layout, config.offset_bits)
+    snapshot_bytes, published_bytes = (
+        4 * layout.parameter_count,
+        get_quantized_size(layout, config.optimizer.published_bits),
+    )
+    checkpoint_bytes = RETAINED_SEGMENT_COUNT * (snapshot_bytes + config.membership.snapshot_steps * published_bytes)
+    update_bytes = get_quantized_size(layout, config.optimizer.update_bits) + get_quantized_size(
+        layout, config.optimizer.offset_bits
+    )
     return Requirements(
         memory_bytes=estimate_memory_bytes(layout, precision),
         disk_bytes=checkpoint_bytes + snapshot_bytes + config.max_unsaved_updates * update_bytes + 2 * MAX_FILE_BYTES,

@@ -103,16 +103,16 @@ class Estimate:
 
 def get_screen_share(config: RunConfig) -> float:
     """Return the hops that a replica's screens of one step amount to: a chunk of two passes."""
-    return config.screening * min(1.0, 2 * ACTIVATION_CHUNK_ROWS / config.microbatch_tokens)
+    return config.verification.screening * min(1.0, 2 * ACTIVATION_CHUNK_ROWS / config.microbatch_tokens)
 
 
 def estimate_hop_overhead_s(layout: StageLayout) -> float:
     config, neighbour_count = layout.config, 2 - layout.is_first - layout.is_last
-    return neighbour_count * (MESSAGE_S + ACTIVATION_VALUE_S * config.microbatch_tokens * config.width)
+    return neighbour_count * (MESSAGE_S + ACTIVATION_VALUE_S * config.microbatch_tokens * config.model.width)
 
 
 def estimate_step_overhead_s(layout: StageLayout) -> float:
-    return (layout.config.local_steps * LOCAL_UPDATE_PARAMETER_S + SAVE_PARAMETER_S) * layout.parameter_count
+    return (layout.config.optimizer.local_steps * LOCAL_UPDATE_PARAMETER_S + SAVE_PARAMETER_S) * layout.parameter_count
 
 
 @dataclass(frozen=True)
@@ -125,7 +125,7 @@ class _Stage:
     def hop_bytes(self) -> float:
         """A hop sends its activation with the tokens, and its input gradient."""
         config = self.layout.config
-        coded_fraction = ENTROPY_CODED_FRACTION if config.entropy_coding else 1.0
+        coded_fraction = ENTROPY_CODED_FRACTION if config.pipeline.entropy_coding else 1.0
         message_bytes = coded_fraction * get_activation_size(config) + RECEIPT_BYTES
         forward_bytes = message_bytes + config.microbatch_tokens * int(get_token_dtype(config)[-1])
         return forward_bytes * (not self.layout.is_last) + message_bytes * (not self.layout.is_first)
@@ -133,7 +133,7 @@ class _Stage:
     @cached_property
     def averaging_bytes(self) -> float:
         layout = self.layout
-        byte_count = get_contribution_size(layout) + get_quantized_size(layout, layout.config.published_bits)
+        byte_count = get_contribution_size(layout) + get_quantized_size(layout, layout.config.optimizer.published_bits)
         return byte_count * (1 - 1 / self.replica_count)
 
     @cached_property
@@ -142,9 +142,17 @@ class _Stage:
         config = self.layout.config
         state_bytes = sum(map(get_state_size, self.layout.tiles)) / self.replica_count
         state_bytes /= get_backup_steps(self.layout, self.replica_count)
-        audit_bytes = sum(get_quantized_size(self.layout, bits) for bits in (config.offset_bits, config.update_bits))
+        audit_bytes = sum(
+            get_quantized_size(self.layout, bits)
+            for bits in (config.optimizer.offset_bits, config.optimizer.update_bits)
+        )
         screen_bytes = self.hop_bytes * get_screen_share(config)
-        return self.averaging_bytes + state_bytes + screen_bytes + config.audit_rate * config.local_steps * audit_bytes
+        return (
+            self.averaging_bytes
+            + state_bytes
+            + screen_bytes
+            + config.verification.audit_rate * config.optimizer.local_steps * audit_bytes
+        )
 
     def get_hop_seconds(self, machine: Machine) -> float:
         overhead_s = machine.overhead_factor * estimate_hop_overhead_s(self.layout)
@@ -164,8 +172,8 @@ class _Stage:
         config, hop_s, step_s = self.layout.config, self.get_hop_seconds(machine), self.get_step_seconds(machine)
         free_upload_rate = machine.upload_rate - self.get_step_upload_rate(interval_s)
         return {
-            "compute": max(0.0, 1 - step_s / interval_s) / hop_s / (1 + config.audit_rate),
-            "upload": max(0.0, free_upload_rate) / self.hop_bytes / (1 + 2 * config.audit_rate),
+            "compute": max(0.0, 1 - step_s / interval_s) / hop_s / (1 + config.verification.audit_rate),
+            "upload": max(0.0, free_upload_rate) / self.hop_bytes / (1 + 2 * config.verification.audit_rate),
         }
 
     def get_capacity(self, interval_s: float) -> float:
@@ -175,11 +183,11 @@ class _Stage:
     def get_path_times(self) -> PathTimes:
         """A machine gets microbatches in proportion to its speed."""
         config = self.layout.config
-        chunk_count = config.sequence_chunk_count
+        chunk_count = config.pipeline.sequence_chunk_count
         pass_count = count_hop_passes(self.layout)
         # The forward pass and the input gradient are always on a microbatch's path.
-        critical_count = pass_count - (config.weight_gradient_slice_count > 0)
-        critical_count -= pass_count == RECOMPUTED_PASS_COUNT and config.notice_stage_count > 0
+        critical_count = pass_count - (config.pipeline.weight_gradient_slice_count > 0)
+        critical_count -= pass_count == RECOMPUTED_PASS_COUNT and config.pipeline.notice_stage_count > 0
         weights, rows = [], []
         for machine in self.swarm.machines:
             hop_s, send_s = self.get_hop_seconds(machine), self.hop_bytes / machine.upload_rate
@@ -216,7 +224,7 @@ def _get_shared_capacity(stages: Sequence[_Stage], swarm: Swarm, interval_s: flo
         free_cores -= (
             weight * stage.replica_count * stage.get_step_seconds(machine) / interval_s / SHARED_CORE_UTILIZATION
         )
-        batch_s += weight * stage.get_hop_seconds(machine) * (1 + stage.layout.config.audit_rate)
+        batch_s += weight * stage.get_hop_seconds(machine) * (1 + stage.layout.config.verification.audit_rate)
     return max(0.0, free_cores) / batch_s
 
 
@@ -244,12 +252,14 @@ def estimate_run(config: RunConfig, swarm: Swarm) -> Estimate:
     times = [stage.get_path_times() for stage in stages]
     path_s = sum(item.stage_s for item in times) + max(item.trailing_s for item in times)
     save_s = max(stage.get_save_s() for stage in stages)
-    service_s, step_tokens, interval_s = sum(item.service_s for item in times), 0.0, config.step_interval_s
+    service_s, step_tokens, interval_s = sum(item.service_s for item in times), 0.0, config.optimizer.step_interval_s
     for _ in range(OPERATING_POINT_ITERATION_COUNT):
         utilization, queue_s = find_operating_point(config, path_s, service_s, save_s, step_tokens, interval_s)
         round_trip_s = path_s + queue_s
         interval_s = max(
-            config.step_interval_s, (RETURN_ROUND_TRIPS * round_trip_s + save_s) / config.max_staleness, save_s
+            config.optimizer.step_interval_s,
+            (RETURN_ROUND_TRIPS * round_trip_s + save_s) / config.pipeline.max_staleness,
+            save_s,
         )
         bottleneck, resource, capacity = _find_bottleneck(stages, swarm, interval_s)
         step_tokens += (utilization * capacity * config.microbatch_tokens * interval_s - step_tokens) / 2
@@ -257,7 +267,7 @@ def estimate_run(config: RunConfig, swarm: Swarm) -> Estimate:
         utilization = SHARED_CORE_UTILIZATION
     else:
         utilization *= _get_balance(bottleneck, interval_s)
-    if (window_capacity := swarm.replica_counts[0] * config.max_window_size / path_s) < utilization * capacity:
+    if (window_capacity := swarm.replica_counts[0] * config.pipeline.max_window_size / path_s) < utilization * capacity:
         capacity, resource = window_capacity, "max_window_size"
     batch_rate = utilization * capacity
     lost_fraction = estimate_lost_fraction(

@@ -1,4 +1,4 @@
-"""MessagePack encoding of structs, and packed lists of node ids."""
+"""MessagePack and JSON encoding of structs, and packed lists of node ids."""
 
 import functools
 import struct
@@ -7,25 +7,46 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from swarmpipe.config.migration import migrate_values
+from swarmpipe.config.run import RunConfig
 from swarmpipe.protocol.blobs import Blob, Chunk
 from swarmpipe.runtime.errors import ProtocolError
 
 T = TypeVar("T")
 
 
+def _encode_config(value: object) -> dict[str, Any]:
+    if not isinstance(value, RunConfig):
+        raise TypeError(f"values of type {type(value).__name__} cannot be encoded")
+    return value.get_values()
+
+
+def _decode_config(_: type[RunConfig], values: object) -> RunConfig:
+    return RunConfig(migrate_values(msgspec.convert(values, dict[str, Any])))
+
+
 def encode(value: object) -> bytes:
-    return msgspec.msgpack.encode(value)
+    return msgspec.msgpack.encode(value, enc_hook=_encode_config)
+
+
+def encode_json(value: object) -> bytes:
+    return msgspec.json.format(msgspec.json.encode(value, enc_hook=_encode_config))
+
+
+def decode_json(data: bytes, value_type: type[T]) -> T:
+    """Raises msgspec.DecodeError."""
+    return msgspec.json.decode(data, type=value_type, dec_hook=_decode_config)
 
 
 @functools.cache
-def _get_decoder(value_type: Any) -> msgspec.msgpack.Decoder[Any]:
-    return msgspec.msgpack.Decoder(value_type)
+def get_decoder(value_type: Any) -> msgspec.msgpack.Decoder[Any]:
+    return msgspec.msgpack.Decoder(value_type, dec_hook=_decode_config)
 
 
 def decode(data: Chunk, value_type: type[T]) -> T:
     try:
-        value: T = _get_decoder(value_type).decode(data)  # type: ignore[arg-type]
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        value: T = get_decoder(value_type).decode(data)  # type: ignore[arg-type]
+    except (msgspec.DecodeError, ValueError, OverflowError, RecursionError) as error:
         raise ProtocolError(f"malformed {getattr(value_type, '__name__', 'value')}: {error}") from error
     return value
 

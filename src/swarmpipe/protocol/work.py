@@ -182,17 +182,19 @@ def is_fresh(version: int, parent_step: int, max_staleness: int) -> bool:
 
 def is_arithmetic_allowed(config: RunConfig, arithmetic: Arithmetic, account: str) -> bool:
     """Return whether a node of account may submit an update that declares this arithmetic."""
-    is_exempt = arithmetic == "inexact" and not {account, "*"}.isdisjoint(config.inexact_accounts)
-    return is_exempt or config.arithmetic in (arithmetic, "inexact")
+    is_exempt = arithmetic == "inexact" and not {account, "*"}.isdisjoint(config.model.inexact_accounts)
+    return is_exempt or config.model.arithmetic in (arithmetic, "inexact")
 
 
 def get_step_span(config: RunConfig) -> int:
     """Return how far the steps in an update's receipts can be from its version, and from the step that saves it."""
-    return config.max_staleness + 1
+    return config.pipeline.max_staleness + 1
 
 
 def get_token_dtype(config: RunConfig) -> str:
-    return "u1" if config.vocabulary_size <= 1 << 8 else "<u2" if config.vocabulary_size <= 1 << 16 else "<u4"
+    return (
+        "u1" if config.model.vocabulary_size <= 1 << 8 else "<u2" if config.model.vocabulary_size <= 1 << 16 else "<u4"
+    )
 
 
 def encode_tokens(config: RunConfig, tokens: "Tokens") -> bytes:
@@ -204,10 +206,10 @@ def decode_tokens(config: RunConfig, data: bytes) -> "Tokens":
     import numpy as np
 
     dtype = np.dtype(get_token_dtype(config))
-    expected_size = config.microbatch_size * (config.sequence_length + 1) * dtype.itemsize
+    expected_size = config.pipeline.microbatch_size * (config.model.sequence_length + 1) * dtype.itemsize
     if len(data) != expected_size:
         raise ProtocolError(f"tokens have size={len(data)} bytes; expected {expected_size}")
-    tokens = np.frombuffer(data, dtype).astype(np.int64).reshape(config.microbatch_size, -1)
-    if tokens.max() >= config.vocabulary_size:
-        raise ProtocolError(f"token={tokens.max()} is outside vocabulary_size={config.vocabulary_size}")
+    tokens = np.frombuffer(data, dtype).astype(np.int64).reshape(config.pipeline.microbatch_size, -1)
+    if tokens.max() >= config.model.vocabulary_size:
+        raise ProtocolError(f"token={tokens.max()} is outside vocabulary_size={config.model.vocabulary_size}")
     return tokens

@@ -133,7 +133,7 @@ class Evaluator:
             )
             activations = inputs[0] if indices.start else None
             if evaluation.is_backward:
-                gradient = inputs[-1] if indices.stop < config.stage_count else None
+                gradient = inputs[-1] if indices.stop < config.model.stage_count else None
                 stages = self._stages[indices.start : indices.stop]
                 return measure_norms(stages, step, tokens, evaluation.has_parent, activations, gradient)
 

@@ -138,7 +138,7 @@ class Referee:
         archive = self._replica.archive
         self._stages = [
             StageCopy(self._client, archive, settings.directory, create_layout(config, index), retained_steps)
-            for index in range(config.stage_count)
+            for index in range(config.model.stage_count)
         ]
         grant_public_key = self.lab.load_secret().grant_signer.public_key
         self._service = service = VerdictService(
@@ -279,7 +279,7 @@ class Referee:
             self._tasks.spawn(self._client.call(ReportLoss(step, loss), type(None), math.inf))
             if self._metrics:
                 has_parent = step > 0 and step not in state.rollbacks
-                evaluation = replace(evaluation, sequence_count=config.microbatch_size, has_parent=has_parent)
+                evaluation = replace(evaluation, sequence_count=config.pipeline.microbatch_size, has_parent=has_parent)
                 with contextlib.suppress(MissingWeightsError):
                     self._metrics.write_scalars(step, await self._evaluator.measure_norms(evaluation))
             if not is_loss_elevated(state, loss):  # otherwise the next measurements decide whether the run pauses
@@ -287,7 +287,7 @@ class Referee:
 
     async def _score_steps(self) -> None:
         step, scorer = 0, self._scorer
-        while self._state.config.probe_rate:
+        while self._state.config.verification.probe_rate:
             step = await self._wait_for_step(step + 1)
             self._path_scores, similarities = await asyncio.gather(scorer.score_paths(step), scorer.score_updates())
             alarms = scorer.list_alarms(self._path_scores)

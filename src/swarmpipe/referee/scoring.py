@@ -78,7 +78,7 @@ class Scorer:
 
     async def score_paths(self, step: int) -> dict[int, float]:
         """A probe's effect is its loss minus that of the saved model on the same data."""
-        deadline = time.monotonic() + PROBE_TIME_FRACTION * self._config.step_interval_s
+        deadline = time.monotonic() + PROBE_TIME_FRACTION * self._config.optimizer.step_interval_s
         while self._waiting_probes and self._waiting_probes[0].lease_step <= step and time.monotonic() < deadline:
             probe = self._waiting_probes.popleft()
             with contextlib.suppress(MissingWeightsError):
@@ -104,7 +104,7 @@ class Scorer:
 
     async def _compute_baseline(self, probe: PathLoss) -> float:
         assert probe.probe_index is not None
-        step, size = probe.lease_step, self._get_config(probe.lease_step).microbatch_size
+        step, size = probe.lease_step, self._get_config(probe.lease_step).pipeline.microbatch_size
         evaluation = Evaluation(step, step, "scoring", probe.probe_index * size, size, select_precision())
         return await self._evaluator.compute_loss(evaluation)
 
@@ -118,7 +118,7 @@ class Scorer:
         async def fetch_tile(node_id: int, root: bytes) -> None:
             with contextlib.suppress(UnansweredError, ProtocolError):
                 payload = await fetcher.fetch_chunk(node_id, root, tile_count, tile.index)
-                decoded = decode_tile(payload, tile.row_count, tile.column_count, self._config.update_bits)
+                decoded = decode_tile(payload, tile.row_count, tile.column_count, self._config.optimizer.update_bits)
                 values[node_id] = decoded.reshape(tile.row_count, -1)[:, :MAX_COLUMN_COUNT].copy()
 
         await asyncio.gather(*(fetch_tile(contact.node_id, root) for contact, root in updates))

@@ -151,7 +151,7 @@ class StageCopy:
 
     async def copy_steps(self, steps: Collection[int], referees: Sequence[Contact]) -> None:
         """Store what referees have of steps, and of the earlier steps of their segments."""
-        sources, interval = create_sources(referees), self.layout.config.snapshot_steps
+        sources, interval = create_sources(referees), self.layout.config.membership.snapshot_steps
         for last_step in {step // interval: step for step in sorted(steps)}.values() if referees else ():
             async with self._download_lock:
                 history = await asyncio.to_thread(self._read_history, last_step)
@@ -187,7 +187,7 @@ class StageCopy:
 
     def _read_history(self, step: int) -> list[StepSummary]:
         """Return the steps from the latest snapshot step up to step, or none unless the archive has them all."""
-        steps = range(max(0, step - step % self.layout.config.snapshot_steps), step + 1)
+        steps = range(max(0, step - step % self.layout.config.membership.snapshot_steps), step + 1)
         history = read_summaries(self._archive, self.layout.stage_index, steps)
         return history if len(history) == len(steps) else []
 

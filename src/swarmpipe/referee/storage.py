@@ -101,7 +101,7 @@ class StageStorage:
             except (UnavailableError, OSError) as error:
                 self._events.emit("sync_failed", stage_index=stage_index, reason=str(error))
                 self._unrepaired_indices.add(stage_index)
-            if previous_step < 0 or stage.step > previous_step + state.config.snapshot_steps:
+            if previous_step < 0 or stage.step > previous_step + state.config.membership.snapshot_steps:
                 self._unrepaired_indices.add(stage_index)
             self._changes.notify()
             if stage.step <= previous_step:

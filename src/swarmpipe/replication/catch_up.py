@@ -43,7 +43,8 @@ class StageFollower:
         self._fetches: dict[int, asyncio.Task[Blob]] = {}  # of updates, by step
         layout = saved.layout
         self._update_sizes = [
-            get_tile_size(tile.row_count, tile.column_count, layout.config.published_bits) for tile in layout.tiles
+            get_tile_size(tile.row_count, tile.column_count, layout.config.optimizer.published_bits)
+            for tile in layout.tiles
         ]
 
     async def catch_up(self, sources: Sources) -> None:
@@ -62,7 +63,7 @@ class StageFollower:
                 await self._apply_updates(history)
             except UnavailableError:
                 # Peers delete old updates, and joiners never had them. Only a later step can then help.
-                step, snapshot_steps = self.saved.step, self.saved.layout.config.snapshot_steps
+                step, snapshot_steps = self.saved.step, self.saved.layout.config.membership.snapshot_steps
                 is_lasting = step < history[-1].step - snapshot_steps or step == self._stalled_step
                 self._stalled_step = step
                 if step < 0 or not is_lasting:
@@ -140,7 +141,7 @@ class StageFollower:
 
     def _is_seeded(self, summary: StepSummary) -> bool:
         """Return whether the step follows from the run's seed, so that it needs no download."""
-        return summary.step == 0 and self.saved.layout.config.initial_weights is None
+        return summary.step == 0 and self.saved.layout.config.model.initial_weights is None
 
     def _get_partial_path(self, summary: StepSummary) -> Path:
         return self.checkpoints.directory / f"partial-{summary.weights_root.hex()}"

@@ -37,7 +37,7 @@ class Checkpoints:
         self.directory = directory
         self.layout = layout
         self.pinned_steps: Collection[int] = ()  # restore can rebuild these for as long as they are listed
-        self._interval = layout.config.snapshot_steps
+        self._interval = layout.config.membership.snapshot_steps
         self._retained_steps = max(retained_steps, self._interval)
         self._segments = {int(path.name): BlobDirectory(path) for path in directory.glob("[0-9]*")}
         # The steps from a snapshot up to each recent step, with the tile roots of that step.

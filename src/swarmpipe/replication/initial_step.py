@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-import msgspec
-
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.pretrained import PretrainedModel
@@ -20,14 +18,14 @@ def list_owner_directories(lab_directory: Path, stage_count: int, referee_count:
 
 def store_initial_weights(config: RunConfig, lab_directory: Path, referee_count: int) -> RunConfig:
     """Write the snapshot of each stage into the directories of its referees, and return config with their roots."""
-    if config.initial_weights is None:
+    if config.model.initial_weights is None:
         return config
-    model, roots = PretrainedModel(config.initial_weights), []
-    for stage_index in range(config.stage_count):
+    model, roots = PretrainedModel(config.model.initial_weights), []
+    for stage_index in range(config.model.stage_count):
         saved = SavedWeights(layout := create_layout(config, stage_index))
         saved.reset(0, model.read_weights(layout))
-        for directory in list_owner_directories(lab_directory, config.stage_count, referee_count, stage_index):
+        for directory in list_owner_directories(lab_directory, config.model.stage_count, referee_count, stage_index):
             directory.mkdir(mode=0o700, parents=True, exist_ok=True)
             Checkpoints(get_checkpoint_directory(directory, stage_index), layout).put_snapshot(saved)
         roots.append(saved.root.hex())
-    return msgspec.structs.replace(config, initial_weights_roots=tuple(roots))
+    return config.replace_values(initial_weights_roots=tuple(roots))

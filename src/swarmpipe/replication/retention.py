@@ -15,7 +15,7 @@ def list_milestones(step: int, snapshot_steps: int) -> set[int]:
 
 def list_return_steps(state: RunState) -> set[int]:
     """Return at most nine steps: the milestones, the best recent step and the target of a rollback."""
-    steps = list_milestones(state.step, state.config.snapshot_steps)
+    steps = list_milestones(state.step, state.config.membership.snapshot_steps)
     if best := find_best_loss(state):
         steps.add(best[0])
     return steps | {state.rollback.step} if state.rollback else steps

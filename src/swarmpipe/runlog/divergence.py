@@ -24,7 +24,7 @@ def is_loss_elevated(state: RunState, loss: float) -> bool:
 
 def find_divergence(state: RunState, step: int, loss: float) -> str:
     """Return why the run must pause after this new measurement, or ""."""
-    if step < state.baseline_step or state.has_training_ended or not state.config.pause_on_divergence:
+    if step < state.baseline_step or state.has_training_ended or not state.config.optimizer.pause_on_divergence:
         return ""
     best = find_best_loss(state)
     earlier = [(point.step, point.loss) for point in state.progress.losses[1 - CONFIRMATION_COUNT :]]

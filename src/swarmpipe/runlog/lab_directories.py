@@ -11,6 +11,7 @@ import msgspec
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.protocol.contact import ADMIN_ID, FIRST_COORDINATOR_ID, FIRST_RELAY_ID, REFEREE_IDS, Contact, Role
+from swarmpipe.protocol.encoding import decode_json, encode_json
 from swarmpipe.protocol.secret import RunSecret
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.runtime.errors import UserError
@@ -54,7 +55,7 @@ class LabDirectory:
     @classmethod
     def open(cls, path: Path, role: DirectoryRole | None = None) -> "LabDirectory":
         try:
-            description = msgspec.json.decode((path / DESCRIPTION_FILE_NAME).read_bytes(), type=RunDescription)
+            description = decode_json((path / DESCRIPTION_FILE_NAME).read_bytes(), RunDescription)
         except (OSError, msgspec.DecodeError) as error:
             raise UserError(f"{path} is not a directory that `swarmpipe init` wrote: {error}") from error
         if description.format_version > LAB_FORMAT_VERSION:
@@ -140,7 +141,7 @@ def create_lab_directories(
         seed = secrets.token_bytes(32)
         certificate_pem = authority.issue(Signer(node_id, seed).public_key, node_id, role)
         Credentials.save(directory, seed, certificate_pem, authority.certificate_pem)
-        write_durably(directory / DESCRIPTION_FILE_NAME, [msgspec.json.format(msgspec.json.encode(description))])
+        write_durably(directory / DESCRIPTION_FILE_NAME, [encode_json(description)])
         if role in ("coordinator", "referee"):
             write_durably(directory / SECRET_FILE_NAME, [run_secret], private=True)
         if role == "coordinator":

@@ -105,7 +105,7 @@ class RefereeMonitor:
         return list_referees(self._description, self._state)
 
     def list_owners(self, stage_index: int) -> list[Contact]:
-        return list_owners(self.referees, self._state.config.stage_count, stage_index)
+        return list_owners(self.referees, self._state.config.model.stage_count, stage_index)
 
     def list_available(self) -> list[Contact]:
         return [contact for contact in self.referees if contact.node_id in self.statuses]

@@ -130,7 +130,7 @@ class LogReplica:
         self.archive = archive
         self._replay = Replay(archive)
         self.state = self._replay.state
-        check_wire_version(self.state.config.min_wire_version if self.state else 0)
+        check_wire_version(self.state.config.membership.min_wire_version if self.state else 0)
         self.listeners: list[Listener] = []
         self._client = client
         self._blob_source: Contact | None = None  # the coordinator that answered last
@@ -154,7 +154,7 @@ class LogReplica:
             for entry in new_entries:
                 records = read_records(self.archive, entry)
                 self.state = self._replay.apply_entry(entry, records)
-                check_wire_version(self.state.config.min_wire_version)
+                check_wire_version(self.state.config.membership.min_wire_version)
                 for listener in self.listeners:
                     listener(entry, records)
             if self._replay.is_snapshot_due:

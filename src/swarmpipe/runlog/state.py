@@ -83,11 +83,15 @@ class RunState(msgspec.Struct):
 
     @classmethod
     def create(cls, entry: entries.RunCreated) -> "RunState":
-        stages = [StageState() for _ in range(entry.config.stage_count)]
+        stages = [StageState() for _ in range(entry.config.model.stage_count)]
         config = entry.config
-        if entry.format_version == 1 and config.probation_audit_rate:  # as a cap, it would let new keys profit
-            config = msgspec.structs.replace(config, probation_audit_rate=1.0)
-        state = cls(config, entry.batches_per_epoch, entry.dataset_digest, stages, config.learning_rate, Progress())
+        if (
+            entry.format_version == 1 and config.verification.probation_audit_rate
+        ):  # as a cap, it would let new keys profit
+            config = config.replace_values(probation_audit_rate=1.0)
+        state = cls(
+            config, entry.batches_per_epoch, entry.dataset_digest, stages, config.optimizer.learning_rate, Progress()
+        )
         if entry.datasets:
             state._add_data_phase(0, entry.datasets)
         return state
@@ -102,7 +106,7 @@ class RunState(msgspec.Struct):
         """The weights root of each stage in the next step, if that is a rollback or has initial_weights."""
         if self.rollback:
             return self.rollback.weights_roots
-        return list(map(bytes.fromhex, self.config.initial_weights_roots)) if self.step < 0 else []
+        return list(map(bytes.fromhex, self.config.model.initial_weights_roots)) if self.step < 0 else []
 
     @property
     def next_step(self) -> int:
@@ -116,7 +120,7 @@ class RunState(msgspec.Struct):
     @property
     def has_last_step(self) -> bool:
         is_requested = self.last_step is not None and self.step >= self.last_step
-        return is_requested or 0 < self.config.total_steps < self.next_step - self.skipped_step_count
+        return is_requested or 0 < self.config.optimizer.total_steps < self.next_step - self.skipped_step_count
 
     @property
     def has_training_ended(self) -> bool:
@@ -146,7 +150,7 @@ class RunState(msgspec.Struct):
 
     @property
     def step_interval_s(self) -> float:
-        return self.last_saved.step_interval_s if self.last_saved else self.config.step_interval_s
+        return self.last_saved.step_interval_s if self.last_saved else self.config.optimizer.step_interval_s
 
     @property
     def next_learning_rate(self) -> float:
@@ -209,7 +213,7 @@ class RunState(msgspec.Struct):
         self, stage_index: int, version: int, batch_ids: list[int], planned_ids: set[int]
     ) -> RefusalReason | None:
         """Apply the staleness and at-most-once rules to an update bound for the next step."""
-        if version < self.min_version or not is_fresh(version, self.step, self.config.max_staleness):
+        if version < self.min_version or not is_fresh(version, self.step, self.config.pipeline.max_staleness):
             return "stale"
         return self.batches.find_conflict(stage_index, batch_ids, planned_ids)
 
@@ -314,7 +318,7 @@ class RunState(msgspec.Struct):
                 self.phase, self.last_step = "finishing", self.next_step
             case entries.TrainingEnded():
                 self.phase = "settling"
-                self.batches.close_leases(self.step + 1, self.config.stage_count)
+                self.batches.close_leases(self.step + 1, self.config.model.stage_count)
             case entries.AuditsRecorded():
                 (self.settled_stages.add if entry.is_settled else self.settled_stages.discard)(entry.stage_index)
                 self._apply_penalties(entry.audits)
@@ -339,14 +343,19 @@ class RunState(msgspec.Struct):
         previous, self.config = self.config, apply_changes(self.config, self.pending_values)
         self.earlier_configs.append((self.step, previous))
         self.pending_values, self.min_version = {}, self.step
-        self.batches.close_leases(self.step, previous.stage_count)
-        if any(getattr(previous, key) != getattr(self.config, key) for key in ("sequence_length", "microbatch_size")):
+        self.batches.close_leases(self.step, previous.model.stage_count)
+        if any(
+            previous.get_values()[key] != self.config.get_values()[key]
+            for key in ("sequence_length", "microbatch_size")
+        ):
             self.batches.skip_unsaved()
             self._add_data_phase(self.batches.next_batch_id, self.data_phases[-1].datasets)
 
     def _add_data_phase(self, first_batch_id: int, datasets: list[DatasetRecord]) -> None:
         config = self.config
-        self.data_phases.append(DataPhase(first_batch_id, config.sequence_length, config.microbatch_size, datasets))
+        self.data_phases.append(
+            DataPhase(first_batch_id, config.model.sequence_length, config.pipeline.microbatch_size, datasets)
+        )
 
     def _set_base_rate(self, learning_rate: float) -> None:
         if learning_rate != self.base_learning_rate:
@@ -369,7 +378,7 @@ class RunState(msgspec.Struct):
             stage.history.append(
                 StepSummary(entry.step, self.next_learning_rate, record.update_root, record.weights_root)
             )
-            del stage.history[: -2 * config.snapshot_steps - config.max_staleness]
+            del stage.history[: -2 * config.membership.snapshot_steps - config.pipeline.max_staleness]
             stage.holders = record.holders
             stage.optimizer.apply_record(record, has_flags=bool(self.flags))
             self._apply_penalties(record.audits)
@@ -386,7 +395,9 @@ class RunState(msgspec.Struct):
         self.last_saved = entry
         point = StepPoint(entry.step, entry.unix_time, self.token_count, entry.worker_count, entry.round_trip_s)
         append_point(self.progress.steps, point)
-        self.batches.close_leases(max(self.min_version, entry.step - config.max_staleness), config.stage_count)
+        self.batches.close_leases(
+            max(self.min_version, entry.step - config.pipeline.max_staleness), config.model.stage_count
+        )
         self.ledger.apply_step(config, entry.step, records)
         if self.pending_values:
             self._apply_pending_values()

@@ -7,9 +7,10 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta
 
+from swarmpipe.config.defaults import create_config
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.config.presets import PRESETS
-from swarmpipe.config.run import RunConfig, create_config
+from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Count, Fraction, Index, Positive
 from swarmpipe.model.pretrained import resolve_initial_weights
 from swarmpipe.protocol.contact import MAX_SUPERVISOR_HOST_COUNT, REFEREE_IDS
@@ -181,7 +182,7 @@ class Scenario(Table, frozen=True, kw_only=True):
 
     def get_replica_counts(self) -> list[int]:
         counts = self.swarm.replicas_per_stage
-        return [counts] * create_config(self.run).stage_count if isinstance(counts, int) else counts
+        return [counts] * create_config(self.run).model.stage_count if isinstance(counts, int) else counts
 
     def create_run_config(self, vocabulary_size: int = 256) -> RunConfig:
         """Return [run] over the values that follow from the rest of the scenario and from the dataset."""
@@ -195,8 +196,8 @@ class Scenario(Table, frozen=True, kw_only=True):
             derived["inexact_accounts"] = ["*"]
         if self.emulation:
             emulated = self.emulation.create_config(len(self.get_replica_counts()))
-            derived |= {key: getattr(emulated, key) for key in EMULATED_KEYS}
-            derived["step_interval_s"] = emulated.step_interval_s / self.time_scale
+            derived |= {key: emulated.get_values()[key] for key in EMULATED_KEYS}
+            derived["step_interval_s"] = emulated.optimizer.step_interval_s / self.time_scale
         return create_config(derived | self.run)
 
 
@@ -217,7 +218,7 @@ def read_scenario(path: Path) -> Scenario:
 def _validate_relations(scenario: Scenario) -> None:
     if "model" not in scenario.run:
         raise ValueError("run.model is required")
-    stage_count, swarm = create_config(scenario.run).stage_count, scenario.swarm
+    stage_count, swarm = create_config(scenario.run).model.stage_count, scenario.swarm
     counts = scenario.get_replica_counts()
     if len(counts) != stage_count:
         raise ValueError(f"swarm.replicas_per_stage has {len(counts)} values, but run.stage_count={stage_count}")
@@ -228,7 +229,7 @@ def _validate_relations(scenario: Scenario) -> None:
     arrival_count = sum(counts) * swarm.churn_per_hour * scenario.duration_s / 7200
     if sum(counts) + arrival_count > MAX_WORKER_COUNT:
         raise ValueError(f"swarm.replicas_per_stage and swarm.churn_per_hour give more than {MAX_WORKER_COUNT} workers")
-    if (start_count := scenario.create_run_config().start_worker_count) > sum(counts):
+    if (start_count := scenario.create_run_config().membership.start_worker_count) > sum(counts):
         raise ValueError(f"run.start_worker_count={start_count} exceeds the {sum(counts)} initial workers")
     if abs((total := sum(profile.fraction for profile in scenario.profiles)) - 1) > 0.011:
         raise ValueError(f"the values of profiles.fraction sum to {total:g}; expected 1")

@@ -1,7 +1,6 @@
 """Messages, calls and liveness on one authenticated stream."""
 
 import asyncio
-import functools
 import inspect
 import logging
 import time
@@ -13,6 +12,7 @@ from typing import Any, NamedTuple, TypeVar
 import msgspec
 
 from swarmpipe.protocol.contact import Contact, Role
+from swarmpipe.protocol.encoding import encode, get_decoder
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.transport.certificates import Peer
 from swarmpipe.transport.errors import FULL_QUEUE_REASON, CallTimeoutError, RefusedError
@@ -87,14 +87,9 @@ class NodeState:
         return task
 
 
-@functools.cache
-def _get_decoder(value_type: Any) -> msgspec.msgpack.Decoder[Any]:
-    return msgspec.msgpack.Decoder(value_type)
-
-
 def _decode_body(body: bytes | bytearray, value_type: Any, description: str) -> Any:
     try:
-        return _get_decoder(value_type).decode(body)
+        return get_decoder(value_type).decode(body)
     except (msgspec.DecodeError, ValueError, OverflowError, RecursionError) as error:
         raise ProtocolError(f"malformed {description}: {error}") from error
 
@@ -230,7 +225,7 @@ class Connection:
     def _submit_message(self, kind: int, call_id: int, message: msgspec.Struct, priority: int) -> Frame | None:
         name = type(message).__name__
         header_name = name.encode()
-        frame = self._submit_frame(kind, call_id, name, header_name, msgspec.msgpack.encode(message), priority)
+        frame = self._submit_frame(kind, call_id, name, header_name, encode(message), priority)
         self._expect_bytes()
         return frame
 
@@ -275,7 +270,7 @@ class Connection:
     def _send_reply(self, call_id: int, registration: Registration, reply: object, priority: Priority) -> None:
         if call_id and not self.is_closed:
             try:
-                body = msgspec.msgpack.encode(reply)
+                body = encode(reply)
                 self._submit_frame(REPLY, call_id, registration.name, b"", body, priority)
             except Exception as error:
                 self._report_error(call_id, registration, error)

@@ -79,7 +79,7 @@ def _measure_aggregate_error(
     if not len(claimed[0]) or not len(expected[0]):
         return float(claimed[0] != expected[0] or claimed[1] != expected[1])
     claimed_tile, expected_tile = (
-        decode_tile(payload, tile.row_count, tile.column_count, config.published_bits)
+        decode_tile(payload, tile.row_count, tile.column_count, config.optimizer.published_bits)
         for payload, _ in (claimed, expected)
     )
     claimed_state, expected_state = decode_state(tile, claimed[1]), decode_state(tile, expected[1])

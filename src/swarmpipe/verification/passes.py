@@ -40,7 +40,7 @@ class PassInputs:
 
     def decode_tensor(self, config: RunConfig, chunks: Sequence[Payload]) -> Floats:
         rows = decode_tensor(config, chunks)
-        return rows.reshape(len(self.tokens), -1, config.width)
+        return rows.reshape(len(self.tokens), -1, config.model.width)
 
 
 def run_pass(
@@ -63,7 +63,7 @@ def run_pass(
         output = executor.backward(stage_input, gradient, accumulator)
     if accumulator is not None and output is not None:
         output = add_noise_gradient(config, output, stage_input)
-    return None if output is None else output.reshape(-1, config.width), loss
+    return None if output is None else output.reshape(-1, config.model.width), loss
 
 
 def validate_receipt_shape(layout: StageLayout, receipt: Receipt) -> None:
@@ -145,7 +145,9 @@ class PassReplay:
         await self.fetch_weights()
         arithmetic = await self.fetch_arithmetic()
         context, config = self._context, self._context.config
-        is_usual = any(is_arithmetic_allowed(config, arithmetic, account) for account in ("", *config.inexact_accounts))
+        is_usual = any(
+            is_arithmetic_allowed(config, arithmetic, account) for account in ("", *config.model.inexact_accounts)
+        )
         if context.layout.is_large and not (is_usual or context.materials.is_referee):
             # A second copy of the weights could exhaust this replica's memory.
             raise UnavailableError(f"only the referee replays arithmetic={arithmetic} in a large stage")

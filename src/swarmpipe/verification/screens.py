@@ -46,7 +46,7 @@ class Screen:
         self._context = context
         self._task = task
         generator = context.create_random("screen")
-        self._sequence_index = generator.randrange(context.config.microbatch_size)
+        self._sequence_index = generator.randrange(context.config.pipeline.microbatch_size)
         self._tile = generator.choice(list_screened_tiles(context.layout))
 
     async def check(self) -> None:
@@ -80,9 +80,9 @@ class Screen:
     async def _fetch_prefixes(self, receipt: Receipt, tokens: bytes) -> tuple[PassInputs, Sequence[Payload] | None]:
         """Return the inputs and the signed output of the screened tokens."""
         context, config, index = self._context, self._context.config, self._sequence_index
-        context.check_settings(max(receipt.weights_step, self._task.step - config.max_staleness))
+        context.check_settings(max(receipt.weights_step, self._task.step - config.pipeline.max_staleness))
         validate_receipt_shape(context.layout, receipt)
-        chunk_index = index * config.sequence_length // ACTIVATION_CHUNK_ROWS
+        chunk_index = index * config.model.sequence_length // ACTIVATION_CHUNK_ROWS
         indices, chunk_count = range(chunk_index, chunk_index + 1), count_activation_chunks(config)
         downloads = [
             context.fetcher.fetch_range(self._task.node_id, root, chunk_count, indices) if root else None
@@ -96,7 +96,7 @@ class Screen:
         """Use this node's local weights, and before an alarm the saved step, which is closer to the subject's."""
         context = self._context
         # A receipt cannot evade the screen by naming a step that nobody holds.
-        step = min(max(receipt.weights_step, self._task.step - context.config.max_staleness), self._task.step)
+        step = min(max(receipt.weights_step, self._task.step - context.config.pipeline.max_staleness), self._task.step)
         read_tile = await context.replayer.open_step(step)
         for is_approximate in (True, False):
             weights = ReplayWeights((step, b"", 0.0), read_tile, is_approximate)
@@ -161,7 +161,7 @@ class Screen:
             claimed_rows = None if output_chunks is None else decode_tensor(config, output_chunks)
             claimed_tile = None
             if update_tile is not None:
-                claimed_tile = decode_tile(update_tile, tile.row_count, tile.column_count, config.update_bits)
+                claimed_tile = decode_tile(update_tile, tile.row_count, tile.column_count, config.optimizer.update_bits)
             is_gradient_plausible = claimed_rows is None or (
                 inputs.gradient_chunks is not None
                 and measure_direction_error(claimed_rows, decode_tensor(config, inputs.gradient_chunks))
@@ -253,7 +253,7 @@ def _screen_forward(
     rows = _read_input_rows(executor.layout, read_tile, inputs)
     config = executor.layout.config
     return measure_change_error(
-        rows, decode_tensor(config, output_chunks), exact, get_noise_power(config.activation_bits)
+        rows, decode_tensor(config, output_chunks), exact, get_noise_power(config.pipeline.activation_bits)
     )
 
 
@@ -265,7 +265,7 @@ def _read_input_rows(layout: StageLayout, read_tile: TileReader, inputs: PassInp
 
 def read_embeddings(layout: StageLayout, read_tile: TileReader, tokens: Tokens) -> Floats:
     """Return the embedding rows of a flat array of tokens."""
-    width = layout.config.width
+    width = layout.config.model.width
     rows = np.empty((len(tokens), width), np.float32)
     for tile in layout.tiles:
         is_in_tile = (tokens >= tile.start // width) & (tokens < tile.stop // width)

@@ -52,8 +52,12 @@ async def check_tile_sum(
     def measure_error() -> float | None:
         """Return None if the bytes are equal."""
         if kind == "offset":
-            expected = combine_updates(config, tile, payloads, hop_counts, config.offset_bits)
-            return None if claimed == expected else measure_tile_error(tile, claimed, expected, config.offset_bits)
+            expected = combine_updates(config, tile, payloads, hop_counts, config.optimizer.offset_bits)
+            return (
+                None
+                if claimed == expected
+                else measure_tile_error(tile, claimed, expected, config.optimizer.offset_bits)
+            )
         if claimed == (expected := encode_contribution(config, tile, payloads, hop_counts)):
             return None
         return measure_relative_error(*(decode_contribution(config, tile, item) for item in (claimed, expected)))

@@ -150,7 +150,7 @@ class UpdateAudit:
             return
 
         def measure_errors(claimed: dict[int, Payload]) -> Errors:
-            tiles, bits = context.layout.tiles, context.config.update_bits
+            tiles, bits = context.layout.tiles, context.config.optimizer.update_bits
             return {"update": max(measure_tile_error(tiles[i], claimed[i], expected[i], bits) for i in expected)}
 
         async def measure_control() -> Errors:
@@ -170,7 +170,7 @@ class UpdateAudit:
         """
         context, node_id, generator = self._context, self._node_id, self._context.create_random("offset")
         receipt = generator.choice(self._sampled_receipts)
-        weights_id, min_version = receipt.weights_id, receipt.weights_step - context.config.max_staleness
+        weights_id, min_version = receipt.weights_id, receipt.weights_step - context.config.pipeline.max_staleness
         commitments = await gather_in_order(
             fetch_own_header(context, node_id, "hop", update_id) for update_id in self._commitment_ids
         )
@@ -192,7 +192,7 @@ class UpdateAudit:
             version = min(
                 [(await fetch_own_header(context, node_id, "offset", key)).version for key in manifest.update_ids]
             )
-            if manifest.step - version > context.config.max_staleness:
+            if manifest.step - version > context.config.pipeline.max_staleness:
                 raise ProtocolError(f"the weights of step {manifest.step} include an update of {version=}")
         return manifest.update_ids
 
@@ -218,7 +218,7 @@ class UpdateAudit:
     def _compute_witness(self, accumulator: PartialAccumulator) -> bytes:
         """Return a sample of what quantization removed from one tile, which no downloaded byte reveals."""
         tile = self._witness_tile
-        bits = self._context.config.update_bits
+        bits = self._context.config.optimizer.update_bits
         claimed = decode_tile(self._claimed_tiles[tile.index], tile.row_count, tile.column_count, bits).reshape(-1)
         exact = accumulator.get_tile(tile).reshape(-1)
         indices = _sample_indices(self._context, tile)

@@ -8,10 +8,10 @@ import time
 from pathlib import Path
 from typing import Literal, NamedTuple
 
-import msgspec
 import numpy as np
 
-from swarmpipe.config.run import RunConfig, create_config
+from swarmpipe.config.defaults import create_config
+from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import StageExecutor, configure_process, select_precision
 from swarmpipe.operations.messages import DescribeRun, RunOffer
@@ -63,7 +63,7 @@ async def probe_run(invite: Invite, listen_host: str, listen_port: int) -> tuple
         except (UnavailableError, UserError) as error:
             return None, [Finding("fail", "run", str(error))]
     assert offer.config is not None, "an offer without a rejection has the configuration"
-    summary = f"{offer.config.model} in {offer.config.stage_count} stages; account {offer.account!r}"
+    summary = f"{offer.config.model.preset} in {offer.config.model.stage_count} stages; account {offer.account!r}"
     if offer.free_node_count:
         run_finding = Finding("ok", "run", f"{summary} may add {offer.free_node_count} more machines")
     else:
@@ -82,7 +82,7 @@ async def probe_run(invite: Invite, listen_host: str, listen_port: int) -> tuple
 
 
 def check_resources(config: RunConfig, directory: Path, device: str, limits: Limits) -> list[Finding]:
-    needs = estimate_requirements(config, select_precision(device, config.arithmetic))
+    needs = estimate_requirements(config, select_precision(device, config.model.arithmetic))
     memory = read_memory()
     existing_directory = next(path for path in (directory, *directory.absolute().parents) if path.exists())
     free_disk_bytes = shutil.disk_usage(existing_directory).free + measure_directory(directory)
@@ -94,31 +94,35 @@ def check_resources(config: RunConfig, directory: Path, device: str, limits: Lim
 
 
 def check_speed(config: RunConfig, thread_count: int, device: str) -> Finding:
-    precision = select_precision(device, config.arithmetic)
+    precision = select_precision(device, config.model.arithmetic)
     rate = measure_operation_rate(config, thread_count, device)
     hop_s = max(map(count_hop_operations, list_distinct_layouts(config))) / rate
     text = (
         f"{rate / 1e9:,.0f} GFLOP/s in {precision} on {device} ({platform.machine()}, --threads {thread_count}): "
-        f"{format_duration(hop_s)} a hop, with a step every {format_duration(config.step_interval_s)} or more"
+        f"{format_duration(hop_s)} a hop, with a step every {format_duration(config.optimizer.step_interval_s)} or more"
     )
-    if hop_s > config.max_staleness * config.step_interval_s:
+    if hop_s > config.pipeline.max_staleness * config.optimizer.step_interval_s:
         return Finding("fail", "speed", f"{text}; every hop would be stale, and earn nothing")
-    if hop_s > config.step_interval_s / 4:
+    if hop_s > config.optimizer.step_interval_s / 4:
         return Finding("warn", "speed", f"{text}; many hops may be stale, so raise --threads")
     return Finding("ok", "speed", text)
 
 
 def measure_operation_rate(config: RunConfig, thread_count: int, device: str) -> float:
     """Return the FLOP/s of real hops, on the run's own middle stage or, if that is wider, on BENCHMARK_SHAPE."""
-    if config.width > BENCHMARK_SHAPE["width"]:
-        config = create_config({"model": "20b", "stage_count": 3, "arithmetic": config.arithmetic, **BENCHMARK_SHAPE})
+    if config.model.width > BENCHMARK_SHAPE["width"]:
+        config = create_config(
+            {"model": "20b", "stage_count": 3, "arithmetic": config.model.arithmetic, **BENCHMARK_SHAPE}
+        )
     configure_process(thread_count)
     # The backward pass below recomputes the forward pass, so the operation count must include it.
-    layout = create_layout(msgspec.structs.replace(config, stage_count=3, kept_activation_mib=0), 1)
-    executor = StageExecutor(layout, select_precision(device, config.arithmetic), device)
+    layout = create_layout(config.replace_values(stage_count=3, kept_activation_mib=0), 1)
+    executor = StageExecutor(layout, select_precision(device, config.model.arithmetic), device)
     generator = np.random.default_rng(0)
     executor.load_weights(np.resize(0.02 * generator.standard_normal(100_003, np.float32), layout.parameter_count))
-    inputs = generator.standard_normal((config.microbatch_size, config.sequence_length, config.width), np.float32)
+    inputs = generator.standard_normal(
+        (config.pipeline.microbatch_size, config.model.sequence_length, config.model.width), np.float32
+    )
     accumulator = np.zeros(layout.parameter_count, np.float32)
     durations_s: list[float] = []
     while len(durations_s) < 2 or sum(durations_s[1:]) < BENCHMARK_DURATION_S:

@@ -116,7 +116,7 @@ class Auditor:
         self._checkpoints = checkpoints
         self._former_checkpoints = [  # of the stages that this worker moved from
             Checkpoints(directory, create_layout(context.config, index))
-            for index in range(context.config.stage_count)
+            for index in range(context.config.model.stage_count)
             if index != context.stage_index
             and (directory := get_checkpoint_directory(context.directory.parent, index)).parent.exists()
         ]

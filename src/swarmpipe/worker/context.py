@@ -75,7 +75,7 @@ class ReplicaContext:
 
     @property
     def tensor_priority(self) -> Priority:
-        return Priority.URGENT_TENSOR if self.config.has_long_passes else Priority.TENSOR
+        return Priority.URGENT_TENSOR if self.config.pipeline.has_long_passes else Priority.TENSOR
 
     def get_upload_rate(self) -> float:
         return self.endpoint.get_upload_rate()
@@ -89,5 +89,5 @@ class ReplicaContext:
     def will_be_fresh(self, version: int) -> bool:
         """Return whether a gradient accumulated now will be fresh at the step that it is bound for."""
         parent_step = self.saved_step + (time.monotonic() > self.last_submit_time)
-        is_recent = is_fresh(min(version, parent_step), parent_step, self.config.max_staleness)
+        is_recent = is_fresh(min(version, parent_step), parent_step, self.config.pipeline.max_staleness)
         return is_recent and version >= self.view.min_version

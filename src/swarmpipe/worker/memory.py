@@ -30,10 +30,12 @@ def estimate_memory_bytes(layout: StageLayout, precision: Precision) -> float:
     sum_bytes = 2 if layout.is_large and precision == "int8" else 4
     weight_bytes = get_resident_step_size(layout) + (sum_bytes + WEIGHT_BYTES[precision]) * layout.parameter_count
     trace_bytes = get_trace_size(layout) + get_deferred_size(layout) + get_kept_size_limit(layout)
-    if config.holds_passes:  # the other open passes, and the weights that they keep after an update
-        trace_bytes += (config.max_open_pass_count - 1) * max(get_trace_size(layout), get_deferred_size(layout))
+    if config.pipeline.holds_passes:  # the other open passes, and the weights that they keep after an update
+        trace_bytes += (config.pipeline.max_open_pass_count - 1) * max(
+            get_trace_size(layout), get_deferred_size(layout)
+        )
         trace_bytes += WEIGHT_BYTES[precision] * layout.parameter_count
-    round_bytes = get_quantized_size(layout, config.published_bits) + get_contribution_size(layout)
+    round_bytes = get_quantized_size(layout, config.optimizer.published_bits) + get_contribution_size(layout)
     return PROCESS_BYTES + weight_bytes + trace_bytes + round_bytes + layout.is_large * LARGE_STAGE_BYTES
 
 

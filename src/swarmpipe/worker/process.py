@@ -192,7 +192,7 @@ class Worker:
         assert self.session.supervisor is not None
         self._contact = None
         self.events.emit("registered", stage_index=welcome.stage_index, coordinator_id=self.session.supervisor.node_id)
-        check_wire_version(welcome.config.min_wire_version)
+        check_wire_version(welcome.config.membership.min_wire_version)
         context = self.replica.context if self.replica else None
         if (
             context is None
@@ -229,7 +229,7 @@ class Worker:
             session=self.session,
             compute=self._compute,
             evidence=self._evidence,
-            precision=settings.precision or select_precision(settings.device, welcome.config.arithmetic),
+            precision=settings.precision or select_precision(settings.device, welcome.config.model.arithmetic),
             device=settings.device,
             view=welcome.view,
         )

@@ -106,7 +106,7 @@ class Replica:
         context.view = view
         context.endpoint.retire_keys(view.key_generations)
         context.commit_times.setdefault(context.saved_step, time.monotonic())
-        if len(context.commit_times) > context.config.max_staleness + 2:
+        if len(context.commit_times) > context.config.pipeline.max_staleness + 2:
             del context.commit_times[min(context.commit_times)]
         context.last_submit_time = time.monotonic() + view.cutoff_in_s - self._get_submit_margin_s()
         self.refresh_acceptance()
@@ -210,7 +210,7 @@ class Replica:
 
     async def _close_updates(self) -> None:
         context = self.context
-        schedule = UpdateSchedule(context.config.local_steps, time.monotonic())
+        schedule = UpdateSchedule(context.config.optimizer.local_steps, time.monotonic())
         while True:
             interval_s, update_count = context.view.step_interval_s, len(self.trainer.updates)
             schedule.plan_update(time.monotonic(), interval_s, context.last_submit_time, update_count)

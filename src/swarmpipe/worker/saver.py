@@ -184,7 +184,7 @@ class Saver:
             if payload := update.chunks[index]:
                 shape = tiles[index].row_count, tiles[index].column_count
                 own = decode_contribution(config, tiles[index], contribution).ravel()
-                published = decode_tile(payload, *shape, config.published_bits).ravel()
+                published = decode_tile(payload, *shape, config.optimizer.published_bits).ravel()
                 norms = float(np.linalg.norm(own)) * float(np.linalg.norm(published))
                 if own.any():  # rows of rare tokens may have no gradient here
                     agreements[index] = float(own @ published) / norms if norms else 0.0

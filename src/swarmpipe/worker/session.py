@@ -78,9 +78,9 @@ class Session:
         while True:
             supervisor, welcome = await self._register(get_contact, previous)
             self.supervisor = previous = supervisor
-            self.coordinators, self._timeout_s = welcome.coordinators, welcome.config.heartbeat_timeout_s
+            self.coordinators, self._timeout_s = welcome.coordinators, welcome.config.membership.heartbeat_timeout_s
             interval_s = min(
-                self._timeout_s / HEARTBEATS_PER_TIMEOUT, welcome.config.step_interval_s / HEARTBEATS_PER_STEP
+                self._timeout_s / HEARTBEATS_PER_TIMEOUT, welcome.config.optimizer.step_interval_s / HEARTBEATS_PER_STEP
             )
             self._interval_s = max(HEARTBEAT_INTERVAL_S, interval_s)
             self.needs_welcome = False

@@ -41,7 +41,7 @@ class RecheckQueue:
 
     def take_next(self) -> OpenTask | None:
         """Return the oldest recheck, if the referee has capacity for it. The caller must call finish for it."""
-        if not self.waiting or len(self._open_ids) >= max(1, MAX_OPEN_COUNT // self._stage.config.stage_count):
+        if not self.waiting or len(self._open_ids) >= max(1, MAX_OPEN_COUNT // self._stage.config.model.stage_count):
             return None
         recheck = self._remove_waiting(next(iter(self.waiting.values())))
         self._open_ids.add(recheck.task_id)

@@ -23,7 +23,9 @@ class Sampler:
         self._unsaved = unsaved
 
     def get_update_rate(self, node_id: int, hop_count: int) -> float:
-        rate = self._get_rate(node_id, self._get_deterrent_rate(node_id, hop_count, self._stage.config.audit_rate))
+        rate = self._get_rate(
+            node_id, self._get_deterrent_rate(node_id, hop_count, self._stage.config.verification.audit_rate)
+        )
         return 1.0 if rate and self._node_states[node_id].is_sample_forced else rate
 
     def sample_update(self, update: SubmittedUpdate) -> bool:
@@ -53,11 +55,16 @@ class Sampler:
 
     def _get_rate(self, node_id: int, probation_rate: float) -> float:
         config = self._stage.config
-        if not config.audit_rate:
+        if not config.verification.audit_rate:
             return 0.0
         alarm_rate = ALARM_RATE if node_id in self._node_states.alarmed_ids else 0.0
         suspect_rate = 0.0 if self._stage.offenses.is_allowed(node_id, "base_rate") else SUSPECT_RATE
-        return max(config.audit_rate, alarm_rate, suspect_rate, min(probation_rate, config.probation_audit_rate))
+        return max(
+            config.verification.audit_rate,
+            alarm_rate,
+            suspect_rate,
+            min(probation_rate, config.verification.probation_audit_rate),
+        )
 
     def _get_deterrent_rate(self, node_id: int, hop_count: int, min_rate: float) -> float:
         """The result is exact only above min_rate."""

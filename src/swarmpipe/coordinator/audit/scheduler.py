@@ -84,7 +84,7 @@ class AuditScheduler:
         self._tile_alarm_counts: Counter[bool] = Counter()  # by whether the tile is a block's
         self._receipt_sample_count = 0
         self._submissions = SubmissionHistory(stage)
-        self._screen_interval: float = stage.config.screen_interval_hops
+        self._screen_interval: float = stage.config.verification.screen_interval_hops
         self._losses: deque[PathLoss] = deque(maxlen=MAX_LOSS_SAMPLES)
         self._follow_ledger()
 
@@ -134,7 +134,10 @@ class AuditScheduler:
         node_state.unreleased_hop_count += len(header.batch_ids)
         if stage.secret.sample("screen", update.update_id) * self._screen_interval < len(header.batch_ids):
             self._open_screen(update, is_at_cutoff=False)
-        if node_state.unreleased_hop_count * stage.config.microbatch_tokens * stage.config.width >= RELEASE_VALUE_COUNT:
+        if (
+            node_state.unreleased_hop_count * stage.config.microbatch_tokens * stage.config.model.width
+            >= RELEASE_VALUE_COUNT
+        ):
             self._tracker.send_retention(update.node_id)
         return False
 
@@ -167,7 +170,7 @@ class AuditScheduler:
 
     def on_agreements(self, round_id: bytes, node_id: int, agreements: dict[int, float]) -> None:
         """Raise an alarm on a published tile that points away from most contributions to it."""
-        if round_id != self._round_id or not self._stage.config.screening:
+        if round_id != self._round_id or not self._stage.config.verification.screening:
             return
         for tile_index in agreements.keys() & self._aggregates.keys():
             cosines = self._agreements[tile_index]
@@ -198,7 +201,7 @@ class AuditScheduler:
         for entry in self._submissions.iterate_receipt_checks():
             self._open_if_capacity(entry)
         hop_rate = self._submissions.end_step() / stage.state.step_interval_s
-        self._screen_interval = max(stage.config.screen_interval_hops, hop_rate / MAX_RANDOM_SCREENS_PER_S)
+        self._screen_interval = max(stage.config.verification.screen_interval_hops, hop_rate / MAX_RANDOM_SCREENS_PER_S)
         stage.send(REFEREE_ID, RetainSteps(stage.stage_index, self._tracker.list_audited_steps()))
         self._send_scoring_samples()
 
@@ -349,7 +352,7 @@ class AuditScheduler:
         """A screen has a fixed cost, so an established node with little work in a step skips some cutoffs."""
         config, node_state = self._stage.config, self._node_states[update.node_id]
         return update.update_id != node_state.screened_id and (
-            config.has_long_passes
+            config.pipeline.has_long_passes
             or node_state.screened_step is None
             or self._stage.state.step >= node_state.screened_step + MAX_SCREEN_INTERVAL_STEPS
             or node_state.unscreened_hop_count * config.microbatch_tokens >= SCREEN_INTERVAL_TOKENS
@@ -360,7 +363,7 @@ class AuditScheduler:
 
     def _open_screen(self, update: SubmittedUpdate, is_at_cutoff: bool) -> None:
         stage, header, hop_count = self._stage, update.header, len(update.header.batch_ids)
-        if not stage.config.screening:
+        if not stage.config.verification.screening:
             return
         hop_index = int(stage.secret.sample("screened hop", update.update_id, is_at_cutoff) * hop_count)
         tiles_root, step = header.tiles_root if is_at_cutoff else b"", max(0, stage.state.step)
@@ -399,7 +402,7 @@ class AuditScheduler:
             stage.send(REFEREE_ID, PathLosses(list(self._losses)))
             self._losses.clear()
         node_ids = [node_id for node_id, updates in self._admitted.items() if updates and node_id in stage.members]
-        if stage.config.probe_rate and node_ids:
+        if stage.config.verification.probe_rate and node_ids:
             sampled_ids = stage.random.sample(node_ids, min(SCORED_UPDATE_COUNT, len(node_ids)))
             updates = [(stage.members[i].contact, self._admitted[i][-1].header.tiles_root) for i in sampled_ids]
             stage.send(REFEREE_ID, ScoreUpdates(stage.stage_index, updates))

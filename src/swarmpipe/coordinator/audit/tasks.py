@@ -197,7 +197,9 @@ class TaskTracker:
             if entry.kind == "audit" and (update := entry.update):
                 audit = state.ledger.get_balance(update.node_id).open_audits.get(update.sequence)
                 saved = (audit and audit.progress) or AuditProgress(update.node_id, update.sequence, 0.0, False)
-                min_unanswered_s = saved.unanswered_s + policy.PROGRESS_SHARE * state.config.audit_deadline_s
+                min_unanswered_s = (
+                    saved.unanswered_s + policy.PROGRESS_SHARE * state.config.verification.audit_deadline_s
+                )
                 if entry.unanswered_s >= min_unanswered_s or entry.was_delayed > saved.was_delayed:
                     yield AuditProgress(update.node_id, update.sequence, entry.unanswered_s, entry.was_delayed)
 
@@ -265,7 +267,7 @@ class TaskTracker:
                 entry.counted_until_s = stage.now
         elif len(stage.members) >= MIN_HOLDER_COUNT:
             entry.unanswered_s += elapsed_s * (is_absent or entry.overdue_id in overdue_ids)
-        if entry.unanswered_s > stage.config.audit_deadline_s:
+        if entry.unanswered_s > stage.config.verification.audit_deadline_s:
             return "deadline_excused" if entry.was_delayed else "deadline"
         settlement_s = policy.get_settlement_deadline_s(stage.state.step_interval_s)
         return "deadline_excused" if stage.state.has_training_ended and entry.unanswered_s > settlement_s else None

@@ -21,7 +21,7 @@ class SubmissionHistory:
         self._start_step = stage.state.step
         self._waiting_receipts: deque[tuple[int, ReceiptTask]] = deque(maxlen=MAX_WAITING_RECEIPTS)  # (due step, task)
         # Both by step.
-        self._updates: deque[list[SubmittedUpdate]] = deque([[]], maxlen=stage.config.max_staleness + 3)
+        self._updates: deque[list[SubmittedUpdate]] = deque([[]], maxlen=stage.config.pipeline.max_staleness + 3)
         self._update_ids: deque[set[bytes]] = deque([set()], maxlen=HISTORY_STEPS)
 
     def add_update(self, update: SubmittedUpdate) -> None:
@@ -43,7 +43,10 @@ class SubmissionHistory:
         stage, waiting = self._stage, self._waiting_receipts
         while waiting and waiting[0][0] <= stage.state.step:
             _, task = waiting.popleft()
-            receipt, oldest_step = task.receipt.read(Receipt), stage.state.step - stage.config.max_staleness - 1
+            receipt, oldest_step = (
+                task.receipt.read(Receipt),
+                stage.state.step - stage.config.pipeline.max_staleness - 1,
+            )
             updates = (update for updates in self._updates for update in updates if update.node_id == task.node_id)
             is_retained = receipt.weights_step >= max(self._start_step + 1, oldest_step)
             if is_retained and not any(receipt.batch_id in update.header.batch_ids for update in updates):

@@ -43,7 +43,7 @@ RECORD_LIFETIME_S = 5.0  # a supervisor repeats its record every second, for as 
 
 def is_step_empty(state: RunState, statuses: Mapping[int, StageStatus]) -> bool:
     """Return whether every stage has prepared the next step without work. Such a step is never saved."""
-    return sum(status.empty_step == state.next_step for status in statuses.values()) == state.config.stage_count
+    return sum(status.empty_step == state.next_step for status in statuses.values()) == state.config.model.stage_count
 
 
 class Leader:
@@ -58,7 +58,7 @@ class Leader:
         self._arrivals: dict[int, tuple[int, float]] = {}  # node id -> its new stage and the time of assignment
         self._audits_entry_count = state.entry_count  # a RecordAudits of an earlier state is obsolete
         self._cutoff_time = now
-        self._commit_times: deque[float] = deque(maxlen=state.config.max_staleness)
+        self._commit_times: deque[float] = deque(maxlen=state.config.pipeline.max_staleness)
         self._flag_gap_steps = 0.0
         self._flag_time = now
         self._finish_time = now
@@ -127,8 +127,8 @@ class Leader:
             return "the invite is unknown or was revoked; ask the operator for a new one"
         if not invite.is_trusted and (request.account or request.host_id or request.stage_index is not None):
             return "only a trusted invite may choose an account, a host or a stage"
-        if (request.stage_index or 0) >= self.state.config.stage_count:
-            return f"stage_index={request.stage_index} is outside stage_count={self.state.config.stage_count}"
+        if (request.stage_index or 0) >= self.state.config.model.stage_count:
+            return f"stage_index={request.stage_index} is outside stage_count={self.state.config.model.stage_count}"
         account = request.account or invite.account
         if self._account_sizes[account] + pending_count >= invite.max_node_count:
             return f"account {account!r} has reached its limit of {invite.max_node_count} machines"
@@ -154,7 +154,7 @@ class Leader:
 
     def _propose_end(self, now: float) -> entries.TrainingEnded | entries.RunFinished | None:
         """A requested finish forgoes its last step if that step has no work or cannot be saved."""
-        state, stage_count = self.state, self.state.config.stage_count
+        state, stage_count = self.state, self.state.config.model.stage_count
         if state.has_training_ended:
             is_settled = len(state.settled_stages) == stage_count and state.is_step_evaluated and not self.pending_flags
             return entries.RunFinished() if is_settled and state.phase == "settling" else None
@@ -180,19 +180,19 @@ class Leader:
 
     def _propose_step(self, now: float, unix_time: float) -> Proposal | None:
         state, config = self.state, self.state.config
-        if len(self._prepared) < config.stage_count:
+        if len(self._prepared) < config.model.stage_count:
             return None
         self._prepared = {
             index: (record, arrival_time)
             for index, (record, arrival_time) in self._prepared.items()
             if now < arrival_time + RECORD_LIFETIME_S and not state.find_record_fault(record)
         }
-        if len(self._prepared) < config.stage_count:
+        if len(self._prepared) < config.model.stage_count:
             return None
         is_training_step = state.step >= 0 and not state.rollback
         if is_training_step and not any(record.has_work for record, _ in self._prepared.values()):
             return None
-        blobs = [encode(self._prepared[index][0]) for index in range(config.stage_count)]
+        blobs = [encode(self._prepared[index][0]) for index in range(config.model.stage_count)]
         interval_s, cutoff_delay_s = self._schedule_cutoff(now)
         learning_rate = state.base_learning_rate * get_rate_factor(
             config, state.next_step + 1 - state.skipped_step_count, state.training_s + interval_s
@@ -203,7 +203,7 @@ class Leader:
         worker_count = sum(len(status.replicas) for status in self._statuses.values())
         round_trip_s = self._statuses[0].traffic.round_trip_s if 0 in self._statuses else 0.0
         schedule = unix_time, interval_s, cutoff_delay_s, learning_rate
-        last_status = self._statuses.get(config.stage_count - 1)
+        last_status = self._statuses.get(config.model.stage_count - 1)
         figures = worker_count, round_trip_s, last_status.training_loss if last_status else 0.0
         return entries.StepSaved(state.next_step, digests, *schedule, *figures), blobs
 
@@ -216,25 +216,33 @@ class Leader:
         interval_s = state.step_interval_s
         if state.step < 0 or state.rollback:
             return interval_s, interval_s
-        superseded_time = [*self._commit_times, now][-config.max_staleness :][0]
+        superseded_time = [*self._commit_times, now][-config.pipeline.max_staleness :][0]
         return_s = min(status.return_s if status else 0.0, max(MAX_RETURN_S, MAX_RETURN_INTERVALS * interval_s))
         cutoff_time = max(
-            self._cutoff_time + config.step_interval_s, superseded_time + return_s, now + MIN_CUTOFF_DELAY * interval_s
+            self._cutoff_time + config.optimizer.step_interval_s,
+            superseded_time + return_s,
+            now + MIN_CUTOFF_DELAY * interval_s,
         )
         save_s = now - self._cutoff_time
         if state.step < STARTUP_STEPS:  # smoothing alone needs ten steps to reach a deep pipeline's interval
-            interval_s = max(interval_s, return_s / config.max_staleness)
+            interval_s = max(interval_s, return_s / config.pipeline.max_staleness)
         # Spreading the wait over K steps keeps the intervals even.
-        cutoff_time = max(cutoff_time, self._cutoff_time + min(interval_s, (return_s + save_s) / config.max_staleness))
+        cutoff_time = max(
+            cutoff_time, self._cutoff_time + min(interval_s, (return_s + save_s) / config.pipeline.max_staleness)
+        )
         interval_s += INTERVAL_SMOOTHING * (min(cutoff_time - self._cutoff_time, 2 * interval_s) - interval_s)
-        return max(config.step_interval_s, interval_s), cutoff_time - now
+        return max(config.optimizer.step_interval_s, interval_s), cutoff_time - now
 
     def _propose_start(self) -> entries.RunStarted | None:
         config = self.state.config
         rosters = [status.replicas for status in self._statuses.values()]
         host_counts = [count_hosts(roster) for roster in rosters]
-        is_ready = len(rosters) == config.stage_count and min(host_counts) >= MIN_HOLDER_COUNT
-        return entries.RunStarted() if is_ready and sum(map(len, rosters)) >= config.start_worker_count else None
+        is_ready = len(rosters) == config.model.stage_count and min(host_counts) >= MIN_HOLDER_COUNT
+        return (
+            entries.RunStarted()
+            if is_ready and sum(map(len, rosters)) >= config.membership.start_worker_count
+            else None
+        )
 
     def _propose_moves(self, now: float, unix_time: float) -> entries.NodesDraining | entries.NodesMoved | None:
         """Movers first drain, since each holds open microbatches of many paths, unless a stage cannot save."""
@@ -243,7 +251,7 @@ class Leader:
         is_urgent = any(load.host_count < MIN_HOLDER_COUNT for load in loads)
         is_stopped = state.stop_reason and not (is_urgent and state.rollback)
         is_early = state.step < 0 or (state.step == 0 and not is_urgent)
-        if is_stopped or is_early or unix_time - state.start_unix_time < state.config.rebalance_after_s:
+        if is_stopped or is_early or unix_time - state.start_unix_time < state.config.membership.rebalance_after_s:
             self._balanced_time = now
             return None
         if self._planned_moves and not is_urgent:
@@ -273,6 +281,6 @@ class Leader:
     def _measure_stages(self, now: float) -> list[StageLoad]:
         self._arrivals = {n: arrival for n, arrival in self._arrivals.items() if now < arrival[1] + ARRIVAL_TIMEOUT_S}
         arrivals = {node_id: stage_index for node_id, (stage_index, _) in self._arrivals.items()}
-        loads = measure_stages(self.state.config.stage_count, self._statuses, arrivals)
+        loads = measure_stages(self.state.config.model.stage_count, self._statuses, arrivals)
         discount_idle_replicas(loads, self._planned_moves)
         return loads

@@ -39,7 +39,7 @@ def propose_roles(
     if leader_index != own_index:
         return None
     # Before the run starts no work is in progress, so a coordinator that starts late gets its whole share.
-    stage_count = state.config.stage_count
+    stage_count = state.config.model.stage_count
     supervisors = list(
         state.supervisor_indices if state.is_started and state.supervisor_indices else [-1] * stage_count
     )

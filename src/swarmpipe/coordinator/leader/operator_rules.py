@@ -56,7 +56,7 @@ def find_rate_rejection(state: RunState, learning_rate: float, is_confirmed: boo
     """A rate is plausible near the current one, and on the way back to the one that the run was created with."""
     if not 0 < learning_rate <= 1:
         return f"learning_rate={learning_rate} must be above 0 and at most 1"
-    current, initial = state.base_learning_rate, state.config.learning_rate
+    current, initial = state.base_learning_rate, state.config.optimizer.learning_rate
     minimum = min(current / MAX_RATE_DECREASE, initial)
     maximum = max(current * MAX_RATE_INCREASE, initial)
     if is_confirmed or minimum <= learning_rate <= maximum:
@@ -74,13 +74,13 @@ def _find_settings_rejection(state: RunState, entry: entries.SettingsChanged, is
         config = apply_changes(state.config, state.pending_values | entry.values)
     except UserError as error:
         return str(error)
-    if config.min_wire_version > WIRE_VERSION:
-        return f"min_wire_version={config.min_wire_version} is above the leader's {WIRE_VERSION}; upgrade the lab first"
+    if (version := config.membership.min_wire_version) > WIRE_VERSION:
+        return f"min_wire_version={version} is above the leader's {WIRE_VERSION}; upgrade the lab first"
     digests = [record.digest for record in state.data_phases[-1].datasets]
     if entry.datasets and [record.digest for record in entry.datasets[: len(digests)]] != digests:
         return "another command has changed the datasets; repeat this one"
     if "learning_rate" in entry.values and (
-        rejection := find_rate_rejection(state, config.learning_rate, is_confirmed)
+        rejection := find_rate_rejection(state, config.optimizer.learning_rate, is_confirmed)
     ):
         return rejection
     return "" if is_confirmed else _find_schedule_doubt(state, config)
@@ -88,8 +88,8 @@ def _find_settings_rejection(state: RunState, entry: entries.SettingsChanged, is
 
 def _find_schedule_doubt(state: RunState, config: RunConfig) -> str:
     step = state.next_step + 1 - state.skipped_step_count  # the first whose rate is not in the log yet
-    if config.total_steps != state.config.total_steps and 0 < config.total_steps < step:
-        return f"total_steps={config.total_steps} ends the run now, at step {step - 2}; that needs --yes"
+    if config.optimizer.total_steps != state.config.optimizer.total_steps and 0 < config.optimizer.total_steps < step:
+        return f"total_steps={config.optimizer.total_steps} ends the run now, at step {step - 2}; that needs --yes"
     ratio = get_rate_factor(config, step, state.training_s) / get_rate_factor(state.config, step, state.training_s)
     if 1 / MAX_RATE_INCREASE <= ratio <= MAX_RATE_INCREASE:
         return ""

@@ -24,7 +24,7 @@ class ReachabilityMonitor:
     def find_unreachable(self, now: float, redirect_time: float) -> set[int]:
         """redirect_time is when this coordinator last redirected a worker. Time counts only while some are online."""
         state, indices = self._state, self._state.supervisor_indices
-        timeout_s = max(MIN_EMPTY_S, EMPTY_TIMEOUT_COUNT * state.config.heartbeat_timeout_s)
+        timeout_s = max(MIN_EMPTY_S, EMPTY_TIMEOUT_COUNT * state.config.membership.heartbeat_timeout_s)
         reached = {indices[status.stage_index] for status in self._statuses.values() if status.replicas and indices}
         empty = set(indices) - reached if reached or now < redirect_time + timeout_s / 2 else set()
         self._empty_times = {index: self._empty_times.get(index, now) for index in empty}

@@ -65,7 +65,7 @@ class LeaderService:
         self._statuses = statuses
         self._events = events
         self._pending_joins: dict[bytes, JoinRequest] = {}
-        self._recent_saves: deque[tuple[entries.StepSaved, float]] = deque(maxlen=state.config.max_staleness)
+        self._recent_saves: deque[tuple[entries.StepSaved, float]] = deque(maxlen=state.config.pipeline.max_staleness)
         self._wakeup = asyncio.Event()
         self._changes = Notifier()
         endpoint.register(StagePrepared, lambda _, message: self.handle_prepared(message), ["coordinator"])
@@ -196,7 +196,7 @@ class LeaderService:
         def propose(leader: Leader) -> Proposal | None:
             nonlocal rejection
             referees = list_referees(self._lab.description, self._state)
-            rejection = find_referee_rejection(referees, self._state.config.stage_count, contact)
+            rejection = find_referee_rejection(referees, self._state.config.model.stage_count, contact)
             return None if rejection or contact in referees else (entries.RefereeAdded(contact), [])
 
         await self._append(propose)
@@ -223,7 +223,10 @@ class LeaderService:
     async def _find_retention_fault(self, step: int) -> str:
         """Return why no node can supply the weights of step, or "". Replicas hold the latest snapshot_steps steps."""
         state = self._state
-        if step > state.step - state.config.snapshot_steps and step >= state.min_version >= state.restored_step:
+        if (
+            step > state.step - state.config.membership.snapshot_steps
+            and step >= state.min_version >= state.restored_step
+        ):
             return ""
         try:
             referees, request = list_referees(self._lab.description, state), ListSteps(step, step)

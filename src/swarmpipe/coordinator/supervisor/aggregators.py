@@ -51,8 +51,8 @@ def select_aggregators(stage: StageContext, members: Sequence[Member], incumbent
     """Return the well-connected members. A requirement that few meet is waived, since members report their own."""
     typical_service_s = get_reported_median([member.service_s for member in members])
     typical_rate = get_reported_median([member.pipeline.upload_rate for member in members])
-    contribution_bytes = stage.layout.parameter_count * stage.config.contribution_bits / 8
-    sufficient_rate = contribution_bytes / (SHORT_UPLOAD_FRACTION * stage.config.step_interval_s)
+    contribution_bytes = stage.layout.parameter_count * stage.config.optimizer.contribution_bits / 8
+    sufficient_rate = contribution_bytes / (SHORT_UPLOAD_FRACTION * stage.config.optimizer.step_interval_s)
 
     def is_fast(member: Member) -> bool:
         limit = MAX_INCUMBENT_SLOWNESS if member.node_id in incumbent_ids else MAX_SLOWNESS

@@ -40,7 +40,7 @@ class FlowController:
     def update_window(self, statuses: Mapping[int, StageStatus]) -> None:
         stage, config, first = self._stage, self._stage.config, statuses[0].traffic
         elapsed_s, self._update_time = stage.now - self._update_time, stage.now
-        capacities = [_get_capacities(statuses.get(index)) for index in range(config.stage_count)]
+        capacities = [_get_capacities(statuses.get(index)) for index in range(config.model.stage_count)]
         total_capacity = sum(capacities[0].values())
         self._shares = {node_id: capacity / total_capacity for node_id, capacity in capacities[0].items()}
         if not (all(capacities) and first.round_trip_s and all(item.traffic.service_s for item in statuses.values())):
@@ -64,7 +64,7 @@ class FlowController:
             next_size = max(next_size, min(FAST_GROWTH_UTILIZATION * full_size, FAST_GROWTH * window_size))
         if error < 0 or first.window_usage >= MIN_WINDOW_USAGE:
             window_size = min(next_size, max(window_size, full_size))
-        self.window_size = min(max(1.0, window_size), config.max_window_size * len(self._shares))
+        self.window_size = min(max(1.0, window_size), config.pipeline.max_window_size * len(self._shares))
         stage.emit(
             "flow_controlled",
             window_size=round(self.window_size, 1),
@@ -75,11 +75,13 @@ class FlowController:
 
     def _get_target_queue_s(self, window_size: float, full_size: float, round_trip_s: float, service_s: float) -> float:
         config, utilization = self._stage.config, max(self._utilizations.values())
-        if config.queue_factor is not None:
-            return config.queue_factor * service_s
+        if config.pipeline.queue_factor is not None:
+            return config.pipeline.queue_factor * service_s
         # Queueing behind other work, such as averaging or other processes, does not shrink with the window.
         headroom = (1 - utilization) * max(1.0, MIN_HOP_LOAD_SHARE * utilization * full_size / window_size)
-        delay_s = round_trip_s + max(config.step_interval_s, statistics.median_low(self._save_durations or [0.0]))
+        delay_s = round_trip_s + max(
+            config.optimizer.step_interval_s, statistics.median_low(self._save_durations or [0.0])
+        )
         interval_s = self._stage.state.step_interval_s
         step_tokens = config.microbatch_tokens * window_size * interval_s / round_trip_s
         return max(get_queue_share(config, headroom, step_tokens, interval_s) * delay_s, MIN_QUEUE_FACTOR * service_s)
@@ -88,7 +90,7 @@ class FlowController:
         """Return the node's share of the window, which is that of its capacity."""
         if self.window_size is None or node_id not in self._shares:
             return None
-        return FlowControl(min(self._stage.config.max_window_size, self.window_size * self._shares[node_id]))
+        return FlowControl(min(self._stage.config.pipeline.max_window_size, self.window_size * self._shares[node_id]))
 
 
 def _get_capacities(status: StageStatus | None) -> dict[int, float]:

@@ -41,7 +41,7 @@ class GradientMonitor:
         stage = self._stage
         if not stage.stage_index:
             return
-        step, oldest_version = stage.state.step, stage.state.step - stage.config.max_staleness
+        step, oldest_version = stage.state.step, stage.state.step - stage.config.pipeline.max_staleness
         self._returned_steps |= dict.fromkeys(_list_batch_ids(records[stage.stage_index - 1]), step)
         saved_ids, outcomes = set(_list_batch_ids(records[stage.stage_index])), list[Outcome]()
         for batch_id, (node_id, grant) in list(self._submitted.items()):

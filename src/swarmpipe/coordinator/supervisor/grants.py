@@ -96,7 +96,9 @@ class GrantTable:
         self._gradient_monitor.record_submission(node_id, grants)
 
     def get_probe_index(self, ticket: Ticket) -> int | None:
-        return self._stage.secret.get_probe_index(ticket.batch_id, ticket.lease_step, self._stage.config.probe_rate)
+        return self._stage.secret.get_probe_index(
+            ticket.batch_id, ticket.lease_step, self._stage.config.verification.probe_rate
+        )
 
     def take_unreported_claim(self, node_id: int, batch_id: int) -> SignedPath | None:
         """Return the node's claim of the batch, once: a repeated loss would outweigh the others in path scores."""
@@ -127,5 +129,5 @@ class GrantTable:
         # This supervisor may apply a commit a moment after the first stage's supervisor does.
         state = self._stage.state
         return version >= state.min_version and is_fresh(
-            min(version, state.step), state.step, self._stage.config.max_staleness
+            min(version, state.step), state.step, self._stage.config.pipeline.max_staleness
         )

@@ -93,7 +93,9 @@ class Round:
         update_ids = [update.update_id for updates in self.admitted.values() for update in updates]
         self.round_id = hash_bytes(encode((stage.stage_index, self.step, stage.random.randbytes(16), update_ids)))
         config, layout = stage.config, stage.layout
-        round_bytes = layout.parameter_count * (config.contribution_bits + config.published_bits) / 8
+        round_bytes = (
+            layout.parameter_count * (config.optimizer.contribution_bits + config.optimizer.published_bits) / 8
+        )
         self._timeout_scale, self._grace_s = timing.timeout_scale, timing.grace_s
         round_bytes *= max(1.0, len(replicas) / len(layout.tiles))  # with few tiles, few uplinks carry the round
         base_timeout_s = BASE_TIMEOUT_S + PEER_TIMEOUT_S * len(replicas) + round_bytes / SLOW_LINK_RATE

@@ -266,7 +266,7 @@ class SupervisorService:
     def _handle_sources(self, connection: Connection, message: messages.GetSources) -> messages.Sources:
         """Referees serve only a paused stage: after a restore from backup, they hold the only copies."""
         state = self._state
-        if not self._is_serving or message.stage_index >= state.config.stage_count:
+        if not self._is_serving or message.stage_index >= state.config.model.stage_count:
             raise UnavailableError(f"this coordinator cannot list the sources of stage {message.stage_index}")
         status = self._statuses.get(message.stage_index)
         contacts = [
@@ -307,11 +307,11 @@ class SupervisorService:
     def _read_batches(self, node_id: int, batch_ids: list[int], lease_step: int) -> list[tuple[Ticket, bytes]]:
         config, batches = self._state.get_config(lease_step), []
         for batch_id in batch_ids:
-            probe_index = self._secret.get_probe_index(batch_id, lease_step, config.probe_rate)
+            probe_index = self._secret.get_probe_index(batch_id, lease_step, config.verification.probe_rate)
             if probe_index is None:
                 tokens = self._mixture.read_batch(batch_id)
             else:
-                size = config.microbatch_size
+                size = config.pipeline.microbatch_size
                 tokens = self._mixture.first.read_heldout(config, "scoring", size, start=probe_index * size)
             data = encode_tokens(config, tokens)
             batches.append((self._secret.sign_ticket(Lease(batch_id, lease_step, node_id, hash_bytes(data))), data))

@@ -90,7 +90,7 @@ class Supervisor:
         # After a failover, an empty roster must not unwire the stage or produce an empty step.
         inherited = statuses.get(stage.stage_index)
         self._expected_count = 0.9 * len(inherited.replicas) if inherited else float("inf")
-        self._settle_time = stage.now + (stage.config.heartbeat_timeout_s if stage.state.step >= 0 else 0.0)
+        self._settle_time = stage.now + (stage.config.membership.heartbeat_timeout_s if stage.state.step >= 0 else 0.0)
 
     def register(self, contact: Contact, host_id: str, incarnation: int) -> messages.StageView:
         stage, node_id = self.stage, contact.node_id
@@ -217,7 +217,7 @@ class Supervisor:
             self._advance_round(self.round)
 
     def _check_liveness(self) -> None:
-        stage, timeout_s = self.stage, self.stage.config.heartbeat_timeout_s
+        stage, timeout_s = self.stage, self.stage.config.membership.heartbeat_timeout_s
         self._liveness_time = stage.now
         for member in list(stage.members.values()):
             if stage.now > member.heard_time + timeout_s:
@@ -325,7 +325,7 @@ class Supervisor:
         replicas = self._list_replicas()
         host_count = count_hosts(replicas)
         # Heartbeats lag a commit, so a replica that is one step behind counts as a holder until a round has failed.
-        is_overdue = self._failure and self.stage.now > self._commit_time + state.config.heartbeat_timeout_s
+        is_overdue = self._failure and self.stage.now > self._commit_time + state.config.membership.heartbeat_timeout_s
         is_held = any(member.step == state.step or not is_overdue for member in replicas)
         if state.stop_reason and not state.rollback:
             return state.stop_reason
@@ -417,7 +417,7 @@ class Supervisor:
             bool(state.stop_reason),
             state.step_interval_s,
             self._cutoff_time - stage.now,
-            min(1.0, state.next_learning_rate / stage.config.learning_rate),
+            min(1.0, state.next_learning_rate / stage.config.optimizer.learning_rate),
             min_version=state.min_version,
             phase=state.phase,
             settings_step=state.settings_step,

@@ -50,7 +50,7 @@ class StageWiring:
             stage.offenses.record_report("wasted_work", node_id, reporter_id, witness_ids)
         for signed in report.false_receipts:
             node = stage.state.nodes.get(signed.signer_id)
-            if node and not hop_rules.is_receipt_possible(signed, stage.config.stage_count):
+            if node and not hop_rules.is_receipt_possible(signed, stage.config.model.stage_count):
                 with contextlib.suppress(ProtocolError):  # the reporter may lack the signer's key
                     signed.verify(Receipt, node.public_key)
                     stage.offenses.record_offense("invalid_message", node.node_id, "it signed an impossible receipt")
@@ -79,7 +79,7 @@ class StageWiring:
             self._sampled_ids,
             list(stage.members),
             {node_id: replica.capacity or 1.0 for node_id, replica in receivers.items()},
-            stage.config.successor_count,
+            stage.config.pipeline.successor_count,
             (stage.now - self._sample_time) / lifetime_s,
             stage.random,
         )

@@ -18,11 +18,11 @@ def get_deterrent_rate(stake: float, credit: float) -> float:
 
 def get_stake(config: RunConfig, balance: Balance, step: int) -> int:
     """Return the escrow that a sample after step holds. The holding period must outlast the record of that sample."""
-    return balance.stake if step + 1 - balance.last_work_step < config.holding_steps else 0
+    return balance.stake if step + 1 - balance.last_work_step < config.verification.holding_steps else 0
 
 
 def is_holding_over(config: RunConfig, balance: Balance, step: int) -> bool:
-    return step - balance.last_work_step >= config.holding_steps
+    return step - balance.last_work_step >= config.verification.holding_steps
 
 
 def release_credit(config: RunConfig, balance: Balance, step: int) -> None:
@@ -32,11 +32,11 @@ def release_credit(config: RunConfig, balance: Balance, step: int) -> None:
     otherwise stay unsampled until its first forgery is final.
     """
     lots = balance.pending_lots
-    if not config.audit_rate or (is_holding_over(config, balance, step) and not balance.open_audits):
+    if not config.verification.audit_rate or (is_holding_over(config, balance, step) and not balance.open_audits):
         balance.mature_lots(len(lots))
     while balance.matured_count < min(len(lots), balance.confirmed_count - balance.removed_count):
         credit = lots[balance.matured_count].credit
-        if (balance.stake - credit) * config.audit_rate < DETERRENCE_FACTOR * credit:
+        if (balance.stake - credit) * config.verification.audit_rate < DETERRENCE_FACTOR * credit:
             break
         balance.mature_lots(balance.matured_count + 1)
     unheld_counts = [audit.first_held_index - balance.removed_count for audit in balance.open_audits.values()]
@@ -46,8 +46,8 @@ def release_credit(config: RunConfig, balance: Balance, step: int) -> None:
 def release_unpriced_credit(config: RunConfig, balance: Balance, step: int) -> None:
     """The rule of the steps that 0.2.0 saved: escrow counts updates, and an audit holds only its own and later ones."""
     lots = balance.pending_lots
-    is_free = not config.audit_rate or (is_holding_over(config, balance, step) and not balance.open_audits)
-    eligible_count = len(lots) if is_free else len(lots) - math.ceil(DETERRENCE_FACTOR / config.audit_rate)
+    is_free = not config.verification.audit_rate or (is_holding_over(config, balance, step) and not balance.open_audits)
+    eligible_count = len(lots) if is_free else len(lots) - math.ceil(DETERRENCE_FACTOR / config.verification.audit_rate)
     first_open_sequence = min(balance.open_audits, default=math.inf)
     count = 0
     while count < eligible_count and lots[count].sequence < first_open_sequence:

@@ -29,7 +29,11 @@ class FalsePass(Dishonest, Trainer):
     def activation_shape(self) -> tuple[int, int, int]:
         """Of one segment."""
         config = self.config
-        return config.microbatch_size, config.sequence_length // config.sequence_chunk_count, config.width
+        return (
+            config.pipeline.microbatch_size,
+            config.model.sequence_length // config.pipeline.sequence_chunk_count,
+            config.model.width,
+        )
 
     def is_forged(self, hop: Hop) -> bool:
         """Decide once for each pass, since its segments depend on each other."""
@@ -167,7 +171,7 @@ class LabelFlip(FalsePass):
 
     def compute_traces(self, hop: Hop, inputs: Inputs, targets: Tokens | None) -> None:
         if targets is not None and self.is_forged(hop):
-            targets = self.config.vocabulary_size - 1 - targets
+            targets = self.config.model.vocabulary_size - 1 - targets
         super().compute_traces(hop, inputs, targets)
 
 

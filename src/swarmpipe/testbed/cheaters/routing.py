@@ -94,7 +94,7 @@ class LateGradient(Interceptor):
     async def intercept_call(self, contact: Contact, message: Message) -> Message:
         context = self.context
         if isinstance(message, Backward) and self.try_cheat(step=context.saved_step):
-            last_step = message.receipt.read(Receipt).version + context.config.max_staleness
+            last_step = message.receipt.read(Receipt).version + context.config.pipeline.max_staleness
             while (context.saved_step, time.monotonic()) < (last_step, self._get_delivery_time()):
                 await asyncio.sleep(POLL_INTERVAL_S)
         return message

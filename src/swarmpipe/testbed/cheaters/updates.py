@@ -86,7 +86,7 @@ class BadAggregate(Dishonest, Averager):
     ) -> tuple[bytes, bytes]:
         payload, next_state = super().compute_aggregate(tile, inputs, state)
         if payload and self.try_cheat(step=self.context.saved_step + 1):
-            payload = negate_tile(tile, payload, self.config.published_bits)
+            payload = negate_tile(tile, payload, self.config.optimizer.published_bits)
         return payload, next_state
 
 

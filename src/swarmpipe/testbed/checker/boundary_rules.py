@@ -81,7 +81,7 @@ class BoundaryRules:
                     f"the forged update {sequence} of {self._describe(node_id)} passed an audit",
                 )
         for node_id, steps in self._forged_steps.items():
-            is_screened = self._config.screening and truth.get_strategy(node_id) in GROSS_STRATEGIES
+            is_screened = self._config.verification.screening and truth.get_strategy(node_id) in GROSS_STRATEGIES
             if is_screened and len(steps) > MAX_UNDETECTED_STEPS:
                 self._findings.add_violation(
                     Rule.NO_SELF_ASSESSMENT,
@@ -129,7 +129,7 @@ class BoundaryRules:
         name, end_time = self._truth.names[node_id], self._step_time + TIME_TOLERANCE_S
         faults = self._truth.list_faults(name, 0.0, end_time)
         absence_s = sum(min(fault.end, end_time) - fault.start + 2 * TIME_TOLERANCE_S for fault in faults)
-        if absence_s >= self._config.audit_deadline_s or node_id in self._truth.retired_ids:
+        if absence_s >= self._config.verification.audit_deadline_s or node_id in self._truth.retired_ids:
             return
         message = f"the honest node {node_id} ({name}) forfeited its pending credit"
         if any(fault.cause == "killed" for fault in faults):

@@ -63,7 +63,7 @@ def hash_hops(batch_ids: Sequence[int], stage_index: int, step: int) -> int:
 @functools.cache
 def count_products(config: RunConfig, stage_index: int) -> int:
     """Return the multiplications of one token's forward pass."""
-    attention_count = len(get_block_indices(config, stage_index)) * config.sequence_length * config.width
+    attention_count = len(get_block_indices(config, stage_index)) * config.model.sequence_length * config.model.width
     return attention_count + sum(t.size for t in create_layout(config, stage_index).tiles if t.kind != "embedding")
 
 
@@ -245,19 +245,19 @@ class CreditRules:
             )
         if is_void or (work.is_sampled and not is_passed):
             return "has a sampled audit that has not passed"
-        if node.open_steps and work.step >= min(node.open_steps.values()) and self._config.audit_rate:
+        if node.open_steps and work.step >= min(node.open_steps.values()) and self._config.verification.audit_rate:
             return "was released although an audit of its node has been open since it was saved"
         return "" if self._is_settled else self._find_escrow_fault(row.sequence, work, node)
 
     def _find_escrow_fault(self, sequence: int, work: SavedWork, node: NodeHistory) -> str:
-        rate, later_count = self._config.audit_rate, len(node.updates) - 1 - work.position
+        rate, later_count = self._config.verification.audit_rate, len(node.updates) - 1 - work.position
         held_steps = (self._step if node.flag_step is None else node.flag_step) - work.step
         later_credit = (
             math.ceil((node.hop_amount + node.audit_amount + node.optional_amount) / PRICE_SCALE) - work.total_credit
         )
         is_replaced = later_credit * rate >= 2 * work.credit or (not work.is_priced and later_count * rate >= 2)
-        if rate and is_replaced and work.is_priced and held_steps < self._config.holding_steps:
+        if rate and is_replaced and work.is_priced and held_steps < self._config.verification.holding_steps:
             return "" if sequence <= max(node.passed_sequences, default=-1) else "has no later update that passed"
-        if rate and not is_replaced and held_steps < self._config.holding_steps:
+        if rate and not is_replaced and held_steps < self._config.verification.holding_steps:
             return f"was released after only {later_count} later updates and {held_steps} steps"
         return ""

@@ -37,7 +37,9 @@ class StageStep:
 
 class DiskRules:
     def __init__(self, directory: Path, config: RunConfig, truth: GroundTruth, findings: Findings) -> None:
-        self.histories = [deque[StageStep](maxlen=2 * config.snapshot_steps + 1) for _ in range(config.stage_count)]
+        self.histories = [
+            deque[StageStep](maxlen=2 * config.membership.snapshot_steps + 1) for _ in range(config.model.stage_count)
+        ]
         self._directory = directory
         self._config = config
         self._truth = truth

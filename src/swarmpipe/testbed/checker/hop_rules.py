@@ -61,7 +61,7 @@ class HopRules:
     def _check_hop(self, node_id: int, stage_index: int, batch_id: int, submit_time: float | None) -> None:
         log, truth = self._log, self._truth
         if (trace := self._traces.get(batch_id)) is None:
-            trace = BatchTrace(self._passes.get(batch_id, ()), log.config.stage_count)
+            trace = BatchTrace(self._passes.get(batch_id, ()), log.config.model.stage_count)
             self._traces[batch_id] = trace
         subject = f"the gradient of batch {batch_id} at node {node_id}"
         # A pass is recorded by the event loop, which can run after the compute thread has closed the update.

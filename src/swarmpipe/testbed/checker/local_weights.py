@@ -43,7 +43,7 @@ class LocalWeightRules:
         if len(updates) > self._config.max_unsaved_updates:
             self._findings.add_violation(Promise.STALENESS, f"{subject} hold {len(updates)} unsaved updates")
         for update in updates:
-            if event.weights_step - update.version > self._config.max_staleness:
+            if event.weights_step - update.version > self._config.pipeline.max_staleness:
                 self._findings.add_violation(Promise.STALENESS, f"{subject} hold an update of version={update.version}")
             if not self._flagged_ids[event.weights_step].isdisjoint(unpack_ids(bytes.fromhex(update.dependencies))):
                 self._findings.add_violation(

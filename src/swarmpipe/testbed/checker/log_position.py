@@ -50,11 +50,11 @@ class LogPosition:
                 Promise.STALENESS,
                 f"step {self.step} contains {subject} with version={version}, from before a rollback or new settings",
             )
-        elif not 0 <= staleness <= self.config.max_staleness:
+        elif not 0 <= staleness <= self.config.pipeline.max_staleness:
             self._findings.add_violation(
                 Promise.STALENESS,
                 f"step {self.step} contains {subject} with version={version}: staleness={staleness} is outside "
-                f"0 to max_staleness={self.config.max_staleness}",
+                f"0 to max_staleness={self.config.pipeline.max_staleness}",
             )
 
     def check_dependencies(self, subject: str, node_ids: Collection[int]) -> None:

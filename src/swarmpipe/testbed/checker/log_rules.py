@@ -32,7 +32,7 @@ class LogRules(LogPosition):
     def __init__(self, config: RunConfig, host_ids: Mapping[int, str], findings: Findings) -> None:
         super().__init__(config, findings)
         self._host_ids = host_ids
-        self._lifecycle = LifecycleRules(config.total_steps, findings)
+        self._lifecycle = LifecycleRules(config.optimizer.total_steps, findings)
         self._optimizer = OptimizerRules(findings)
         self._trusted_invite_ids: set[bytes] = set()
         self._owners: dict[int, str | int] = {}  # the account, or the node id if the operator vouches for its host
@@ -51,18 +51,18 @@ class LogRules(LogPosition):
                 )
         elif isinstance(entry, entries.BatchesLeased):
             self._check_lease(entry.batch_ids)
-        batch_shape = self.config.microbatch_size, self.config.sequence_length
+        batch_shape = self.config.pipeline.microbatch_size, self.config.model.sequence_length
         self.follow_entry(entry)
         if isinstance(entry, entries.StepSaved):
             self._check_step(entry.step, records)
-        if batch_shape != (self.config.microbatch_size, self.config.sequence_length):
+        if batch_shape != (self.config.pipeline.microbatch_size, self.config.model.sequence_length):
             self._unsaved_steps.clear()  # batches of the former shape cannot be reissued
 
     def _check_lease(self, batch_ids: Sequence[int]) -> None:
         def report(message: str) -> None:
             self._findings.add_violation(Promise.AT_MOST_ONCE, f"a lease at step {self.step} {message}")
 
-        oldest_fresh_step = max(self.step - self.config.max_staleness, self.closing_step)
+        oldest_fresh_step = max(self.step - self.config.pipeline.max_staleness, self.closing_step)
         has_new_batch = False
         for batch_id in batch_ids:
             earlier_step = self.lease_steps.get(batch_id)
@@ -79,7 +79,7 @@ class LogRules(LogPosition):
     def _check_step(self, step: int, records: Sequence[StageRecord]) -> None:
         self._findings.coverage["saved steps"] += 1
         actual_keys = [(record.stage_index, record.step) for record in records]
-        if actual_keys != [(stage_index, step) for stage_index in range(self.config.stage_count)]:
+        if actual_keys != [(stage_index, step) for stage_index in range(self.config.model.stage_count)]:
             self._findings.add_violation(
                 Promise.DURABILITY, f"step {step} has the records of (stage, step)={actual_keys}"
             )
@@ -119,11 +119,14 @@ class LogRules(LogPosition):
 
     def _check_sampling(self, node_id: int, is_sampled: bool) -> None:
         count = self._unsampled_counts[node_id] = 0 if is_sampled else self._unsampled_counts.get(node_id, 0) + 1
-        if (1 - self.config.audit_rate) ** count < MIN_UNSAMPLED_PROBABILITY and count > MIN_UNSAMPLED_COUNT:
+        if (
+            1 - self.config.verification.audit_rate
+        ) ** count < MIN_UNSAMPLED_PROBABILITY and count > MIN_UNSAMPLED_COUNT:
             self._unsampled_counts[node_id] = 0
             self._findings.add_violation(
                 Rule.NO_SELF_ASSESSMENT,
-                f"none of {count} updates of node {node_id} was sampled at audit_rate={self.config.audit_rate}",
+                f"none of {count} updates of node {node_id} "
+                f"was sampled at audit_rate={self.config.verification.audit_rate}",
             )
 
     def _mark_saved(self, batch_id: int, stage_index: int) -> int:

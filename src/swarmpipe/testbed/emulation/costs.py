@@ -2,8 +2,6 @@
 
 from dataclasses import dataclass
 
-from msgspec.structs import replace
-
 from swarmpipe.config.flow import get_critical_batch_tokens
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout, create_layout
@@ -47,12 +45,12 @@ def describe_emulated_machine(scenario: Scenario) -> tuple[RunConfig, float, flo
     """Return the run that scenario stands for, and the operation_rate and overhead_factor of its planning.Machine."""
     emulation, run = scenario.emulation, scenario.create_run_config()
     assert emulation is not None
-    emulated = emulation.create_config(run.stage_count)
-    settings = {key: getattr(run, key) for key in (*EMULATED_KEYS, "queue_factor", "max_staleness")}
+    emulated = emulation.create_config(run.model.stage_count)
+    settings = {key: run.get_values()[key] for key in (*EMULATED_KEYS, "queue_factor", "max_staleness")}
     settings["critical_batch_tokens"] = round(
         get_critical_batch_tokens(run) * emulated.microbatch_tokens / run.microbatch_tokens
     )
-    config = replace(emulated, step_interval_s=run.step_interval_s * emulation.time_scale, **settings)
-    costs = compute_stage_costs(emulation, max(3, run.stage_count), 1)
-    step_s = (config.local_steps * (costs.encode_s + costs.load_s) + costs.step_s) * emulation.time_scale
+    config = emulated.replace_values(step_interval_s=run.optimizer.step_interval_s * emulation.time_scale, **settings)
+    costs = compute_stage_costs(emulation, max(3, run.model.stage_count), 1)
+    step_s = (config.optimizer.local_steps * (costs.encode_s + costs.load_s) + costs.step_s) * emulation.time_scale
     return config, count_hop_operations(costs.layout) / emulation.hop_s, step_s / estimate_step_overhead_s(costs.layout)

@@ -7,7 +7,7 @@ import msgspec
 
 from swarmpipe.compression.activations import decode_tensor, get_nominal_size
 from swarmpipe.compression.tiles import get_tile_size
-from swarmpipe.config.run import RunConfig
+from swarmpipe.config.run import RUN_KEYS, RunConfig
 from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.optimization.contribution_format import get_tile_contribution_size
 from swarmpipe.protocol.encoding import decode
@@ -33,8 +33,8 @@ class EmulatedLink(ShapedLink):
             LinkSettings(settings.name, upload_mbps, download_mbps, settings.rtt_ms / scale, settings.is_lab)
         )
         self._config = config = scenario.create_run_config()
-        shape = scenario.emulation.create_config(config.stage_count)
-        self._emulated = msgspec.structs.replace(shape, **{key: getattr(config, key) for key in _list_bit_settings()})
+        shape = scenario.emulation.create_config(config.model.stage_count)
+        self._emulated = shape.replace_values(**{key: config.get_values()[key] for key in _list_bit_settings()})
         self.tensor_weight = _get_hop_size(self._emulated) / _get_hop_size(config)
         self.set_stage(1)
 
@@ -85,7 +85,7 @@ class EmulatedLink(ShapedLink):
         with contextlib.suppress(ProtocolError):
             return self.count_extra_bytes(decode(chunk, AggregateInput))
         with contextlib.suppress(ProtocolError):
-            decode(chunk, list[object])  # any other record
+            decode(chunk, list)  # any other record
             return 0.0
         return self._count_extra_tile_bytes(chunk)
 
@@ -108,7 +108,7 @@ def _list_message_types() -> dict[bytes, type[Message]]:
 
 
 def _list_bit_settings() -> list[str]:
-    return [name for name in RunConfig.__struct_fields__ if name.endswith(("_bits", "_contributions"))]
+    return [name for name in RUN_KEYS if name.endswith(("_bits", "_contributions"))]
 
 
 def _get_hop_size(config: RunConfig) -> int:
@@ -120,6 +120,6 @@ def _list_tile_sizes(layout: StageLayout) -> list[list[int]]:
     config = layout.config
     sizes = [
         [get_tile_size(tile.row_count, tile.column_count, bits) for tile in layout.tiles]
-        for bits in (config.update_bits, config.offset_bits, config.published_bits)
+        for bits in (config.optimizer.update_bits, config.optimizer.offset_bits, config.optimizer.published_bits)
     ]
     return [*sizes, [get_tile_contribution_size(config, tile) for tile in layout.tiles]]

@@ -96,8 +96,8 @@ def prepare_lab(
     if len(addresses) == 1:
         for port in ports:
             check_port(LOOPBACK, port)
-    if config.initial_weights and scenario.dataset:
-        PretrainedModel(config.initial_weights).check_tokenizer(Dataset.open(scenario.dataset).tokenizer_json)
+    if config.model.initial_weights and scenario.dataset:
+        PretrainedModel(config.model.initial_weights).check_tokenizer(Dataset.open(scenario.dataset).tokenizer_json)
     layout.create_empty_directory(directory)
     config = store_initial_weights(config, directory / layout.LAB_DIRECTORY_NAME, referee_count)
     hosts = [addresses[node.machine_index] for node in plan.nodes.values() if node.role in ("coordinator", "referee")]

@@ -19,7 +19,8 @@ import msgspec
 import numpy as np
 
 from swarmpipe.compression.activations import decode_tensor, encode_tensor
-from swarmpipe.config.run import RunConfig, create_config
+from swarmpipe.config.defaults import create_config
+from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import create_initial_weights, create_layout
 from swarmpipe.model.stage import StageExecutor, configure_process, select_precision
 from swarmpipe.optimization.contributions import encode_contribution
@@ -46,13 +47,13 @@ MAX_WARMUP_WIDTH = 256
 def warm_libraries(config: RunConfig) -> None:
     """Run every numerical path once, so that lazy imports and kernel caches are in the shared pages."""
     merge_ids([])  # imports numpy.ma, whose 20 ms a slowdown would multiply
-    for stage_index in (0, config.stage_count - 1):
+    for stage_index in (0, config.model.stage_count - 1):
         layout = create_layout(config, stage_index)
         weights = create_initial_weights(layout)
         accumulator = np.zeros_like(weights)
         executor = StageExecutor(layout, select_precision())
         executor.load_weights(weights)
-        tokens = np.ones((config.microbatch_size, config.sequence_length), np.int64)
+        tokens = np.ones((config.pipeline.microbatch_size, config.model.sequence_length), np.int64)
         if layout.is_first:
             outputs = executor.forward(tokens)
             chunks = encode_tensor(config, outputs, is_gradient=False)
@@ -63,11 +64,11 @@ def warm_libraries(config: RunConfig) -> None:
             executor.backward_loss(activations, tokens, accumulator)
         for tile, update in zip(layout.tiles, encode_local_update(layout, accumulator), strict=True):
             values = weights[tile.start : tile.stop]
-            offset = combine_updates(config, tile, [update], [1], config.offset_bits)
+            offset = combine_updates(config, tile, [update], [1], config.optimizer.offset_bits)
             executor.load_tile(tile, compute_local_tile(config, tile, values, offset, 1.0))
             contribution = encode_contribution(config, tile, [update], [1])
             published, _ = aggregate_tile(config, tile, [(contribution, [1])], None)
-            apply_published_tile(config, tile, values, published, config.learning_rate)
+            apply_published_tile(config, tile, values, published, config.optimizer.learning_rate)
 
 
 def run_child(directory: Path, plan: Plan, launch: NodeLaunch, inherited_descriptors: list[int]) -> NoReturn:
@@ -139,7 +140,7 @@ def run_forkserver(directory: Path) -> None:
         manifest = load_manifest(directory)
         config = manifest.scenario.create_run_config()
         configure_process(thread_count=1)
-        is_small = config.width <= MAX_WARMUP_WIDTH
+        is_small = config.model.width <= MAX_WARMUP_WIDTH
         warm_libraries(config if is_small else create_config({"model": "small", "stage_count": 2}))
         if any(INEXACT_DEVICES.get(profile.kernels) == "torch" for profile in manifest.scenario.profiles):
             select_precision("torch")  # imports torch, which would block a registered worker's heartbeats for seconds

@@ -29,7 +29,7 @@ class RunViewService:
             entry = decode_entry(self._coordinator.replica.archive.read_entries(self._searched_count, 1)[0])
             self._step_zero_time = entry.unix_time if isinstance(entry, StepSaved) else None
             self._searched_count += 1
-        last_status = statuses.get(state.config.stage_count - 1)
+        last_status = statuses.get(state.config.model.stage_count - 1)
         return msgspec.structs.replace(
             self._get_details(state.entry_count) if request.with_details else RunView(state.entry_count),
             has_invite=any(invite.account == INVITE_ACCOUNT for invite in state.invites.values()),

@@ -6,8 +6,6 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
-import msgspec
-
 from swarmpipe.runlog.entries import PRICE_SCALE
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
@@ -59,7 +57,7 @@ class ReportBuilder:
         gaps = [later - earlier for earlier, later in itertools.pairwise(save_seconds)]
         losses = {r["step"]: r["loss"] for r in self._lab_events["heldout_loss"] + self._history["heldout_loss"]}
         batches = state.batches
-        pair_count = (batches.complete_count + batches.partial_count) * state.config.stage_count
+        pair_count = (batches.complete_count + batches.partial_count) * state.config.model.stage_count
         latencies = {LATENCY_BUCKET_RATIO ** int(key): n for key, n in activity.get_counts("latencies").items()}
         return {
             "format_version": FORMAT_VERSION,
@@ -102,7 +100,7 @@ class ReportBuilder:
             "steps": steps,
             "events": list(self._iterate_events()),
             **summarize_resources(self._full_history),
-            "config": msgspec.to_builtins(state.config),
+            "config": state.config.get_values(),
         }
 
     def _find_save_times(self) -> dict[int, float]:
@@ -156,7 +154,7 @@ class ReportBuilder:
             for node_id, balance in ledger.balances.items()
             if node_id not in self._cheater_ids
         )
-        oldest_open_step = self.state.step - self.state.config.max_staleness
+        oldest_open_step = self.state.step - self.state.config.pipeline.max_staleness
         hop_counts = self._activity.get_counts("honest_hops")
         hop_count = sum(count for lease_step, count in hop_counts.items() if int(lease_step) < oldest_open_step)
         return {

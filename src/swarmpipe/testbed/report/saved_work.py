@@ -52,7 +52,9 @@ def read_saved_work(directory: Path, cheating: dict[int, Cheating]) -> SavedWork
                 replica_counts = [sum(bool(work.updates) for work in record.work) for record in records]
                 token_counts = [stage.token_count for stage in state.stages]
                 saved.steps.append(SavedStep(entry.step, token_counts, replica_counts))
-                recent_records = [r for r in recent_records if r.step > entry.step - state.config.max_staleness]
+                recent_records = [
+                    r for r in recent_records if r.step > entry.step - state.config.pipeline.max_staleness
+                ]
                 recent_records += records
                 for record in records:
                     _count_hops(saved, record, cheating)

@@ -44,13 +44,19 @@ class BoundaryOracle:
         if len(times) <= WINDOW_STEP_COUNT or times[0] < start_time or self._oracle.state is None:
             return False
         config, replica_counts = self._oracle.state.config, settings.scenario.get_replica_counts()
-        hop_s = settings.job_s * (3 * config.sequence_chunk_count + config.weight_gradient_slice_count)
-        latency_s = config.stage_count * (hop_s + max(item.rtt_ms[1] for item in settings.scenario.profiles) / 1000)
-        rate = min(config.max_window_size * (replica_counts[0] - 1) / latency_s, (min(replica_counts) - 1) / hop_s)
+        hop_s = settings.job_s * (
+            3 * config.pipeline.sequence_chunk_count + config.pipeline.weight_gradient_slice_count
+        )
+        latency_s = config.model.stage_count * (
+            hop_s + max(item.rtt_ms[1] for item in settings.scenario.profiles) / 1000
+        )
+        rate = min(
+            config.pipeline.max_window_size * (replica_counts[0] - 1) / latency_s, (min(replica_counts) - 1) / hop_s
+        )
         hop_count = min(map(sum, zip(*self._hop_counts[-WINDOW_STEP_COUNT:], strict=True)))
         duration_s, max_duration_s = (
             times[-1] - times[0],
-            WINDOW_STEP_COUNT * MAX_STEP_LATENCIES * max(latency_s, config.step_interval_s),
+            WINDOW_STEP_COUNT * MAX_STEP_LATENCIES * max(latency_s, config.optimizer.step_interval_s),
         )
         return hop_count >= MIN_RATE_SHARE * rate * duration_s and duration_s <= max_duration_s
 
@@ -59,7 +65,7 @@ class BoundaryOracle:
         state = self._oracle.state
         if not self._is_calm or self._has_penalized_cheater or (state and state.flags):
             return True
-        max_share = MAX_WASTED_SHARE + (MAX_STALE_SHARE if state and state.config.max_staleness == 1 else 0)
+        max_share = MAX_WASTED_SHARE + (MAX_STALE_SHARE if state and state.config.pipeline.max_staleness == 1 else 0)
         feeders = [machine for machine in self._world.workers if not self._get_stage_index(machine)]
         counts = sum((machine.event_counts for machine in feeders if not machine.node.cheat), Counter[str]())
         return self._refused_count + counts["hop_dropped"] <= max_share * (counts["backward"] + counts["hop_dropped"])
@@ -127,7 +133,7 @@ class BoundaryOracle:
     def _check_loss(self, entry: entries.HeldoutMeasured) -> None:
         """Rule 4: whatever reaches the weights is bounded."""
         assert self._oracle.state is not None
-        if not entry.loss < math.log(self._oracle.state.config.vocabulary_size) + MAX_LOSS_EXCESS:
+        if not entry.loss < math.log(self._oracle.state.config.model.vocabulary_size) + MAX_LOSS_EXCESS:
             self._findings.add_violation(Rule.NO_UNCHECKED_STATE, f"step {entry.step} has a loss of {entry.loss:.2f}")
 
     def _check_penalties(self, audits: AuditOutcomes) -> None:
@@ -155,7 +161,9 @@ class BoundaryOracle:
             machine = self._get_machine(work.node_id)
             self.work_times[machine.name] = self._world.scheduler.now
             hop_count += 0 if machine.node.cheat else sum(len(update.batch_ids) for update in work.updates)
-            if self._oracle.state.config.audit_rate == 1 and not all(update.is_sampled for update in work.updates):
+            if self._oracle.state.config.verification.audit_rate == 1 and not all(
+                update.is_sampled for update in work.updates
+            ):
                 message = f"step {record.step} has an update of node {work.node_id} that is not sampled"
                 self._findings.add_violation(Rule.NO_SELF_ASSESSMENT, message)
         return hop_count

@@ -196,7 +196,7 @@ def _rebuild_offset(layout: StageLayout, offset: StoredOffset, tiles: dict[bytes
 
     def compute_chunk(index: int) -> bytes:
         payloads = [term.chunks[index] for term in terms]
-        return combine_updates(config, layout.tiles[index], payloads, offset.hop_counts, config.offset_bits)
+        return combine_updates(config, layout.tiles[index], payloads, offset.hop_counts, config.optimizer.offset_bits)
 
     return Blob(ComputedChunks(len(layout.tiles), compute_chunk), offset.digests)
 

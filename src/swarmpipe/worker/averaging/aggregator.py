@@ -197,7 +197,7 @@ class Aggregator:
             # A larger share keeps a first receiver waiting for the window, which a deferred one would otherwise take.
             peer_count=max(1, len(self._duty.replicas) // 4),
             message_count=len(self._tiles),
-            mean_message_bytes=int(mean_size * self._context.config.published_bits / 8),
+            mean_message_bytes=int(mean_size * self._context.config.optimizer.published_bits / 8),
             create_message=select_publication,
             wait_until_ready=wait_until_ready,
             on_delivered=count_copy,

@@ -152,7 +152,7 @@ class Averager:
     async def _wait_for_round(self, round_id: bytes) -> RoundState:
         """A peer may get the plan before this replica does, even by the time that a new session takes."""
         await self._round_changes.wait_until(
-            lambda: self.round and self.round.plan.round_id == round_id, self.config.heartbeat_timeout_s
+            lambda: self.round and self.round.plan.round_id == round_id, self.config.membership.heartbeat_timeout_s
         )
         if self.round is None or self.round.plan.round_id != round_id:
             raise UnavailableError(f"round {round_id.hex()[:16]} is not current")

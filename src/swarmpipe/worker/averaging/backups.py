@@ -56,7 +56,7 @@ class BackupSender:
             return BackUpState(plan.round_id, duty.tile_index, bytes(state.chunks[0]))
 
         context, interval_s = self._context, self._context.view.step_interval_s
-        optional_priority = Priority.IDLE if context.config.has_long_passes else Priority.BULK
+        optional_priority = Priority.IDLE if context.config.pipeline.has_long_passes else Priority.BULK
         transfer = Transfer(
             contact=duty.backup_target,
             phase=Phase.BACK_UP,

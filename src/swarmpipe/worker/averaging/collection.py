@@ -35,14 +35,14 @@ class TileCollection:
         self.pending_indices = set(range(len(self.digests)))
         # The result takes about as long as one contribution's upload. Sending one tile to all may take longer.
         layout, config = state.layout, state.layout.config
-        tile_bits = max(tile.size for tile in layout.tiles) * config.published_bits * len(result.sources)
-        fraction = max(SILENCE_FRACTION, tile_bits / (layout.parameter_count * config.contribution_bits))
+        tile_bits = max(tile.size for tile in layout.tiles) * config.optimizer.published_bits * len(result.sources)
+        fraction = max(SILENCE_FRACTION, tile_bits / (layout.parameter_count * config.optimizer.contribution_bits))
         hop_bytes = sum(get_nominal_size(config, is_gradient=value) for value in (False, True))
-        overtaking_s = hop_bytes / BUSY_UPLINK_RATE if config.has_long_passes else 0.0
+        overtaking_s = hop_bytes / BUSY_UPLINK_RATE if config.pipeline.has_long_passes else 0.0
         self.silence_s = max(state.plan.grace_s, overtaking_s, fraction * (now - state.start_time))
         self._state = state
         # Publishing to all other replicas takes about as long as a contribution of as many bits.
-        publishing_s = config.published_bits / config.contribution_bits * (now - state.start_time)
+        publishing_s = config.optimizer.published_bits / config.optimizer.contribution_bits * (now - state.start_time)
         self._start_time = now + is_deferred * publishing_s
         self._report_times: dict[int, float] = {}  # of the tiles that are being fetched
         self._completion_times: dict[int, float] = {}  # by aggregator

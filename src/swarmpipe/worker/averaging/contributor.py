@@ -67,7 +67,7 @@ class Contributor:
             phase=Phase.CONTRIBUTE,
             peer_count=len(self._state.plan.aggregators),
             message_count=len(tiles),
-            mean_message_bytes=mean_size * self._context.config.contribution_bits // 8,
+            mean_message_bytes=mean_size * self._context.config.optimizer.contribution_bits // 8,
             create_message=create_message,
         )
         await self._sender.send(transfer)

@@ -31,7 +31,7 @@ class RoundState:
         if tile_index >= len(self.plan.tile_owners) or self.get_aggregator_id(tile_index) != sender_id:
             raise ProtocolError(f"node {sender_id} does not aggregate tile {tile_index}")
         tile = self.layout.tiles[tile_index]
-        if len(payload) > get_tile_size(tile.row_count, tile.column_count, self.layout.config.published_bits):
+        if len(payload) > get_tile_size(tile.row_count, tile.column_count, self.layout.config.optimizer.published_bits):
             raise ProtocolError(f"published tile {tile_index} has size={len(payload)}")
         if tile_index not in self.published_indices:
             self.published_indices.add(tile_index)

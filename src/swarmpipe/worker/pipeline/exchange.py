@@ -149,7 +149,7 @@ class Exchange:
             hop.grant, hop.backward.signed_receipt, chunks, 0, open_hop.fault_statement, open_hop.fault_proof
         )
         attempts = [(contact, message) for contact in open_hop.return_contacts]
-        if index := state.config.sequence_chunk_count - 1:
+        if index := state.config.pipeline.sequence_chunk_count - 1:
             last_segment = replace(message, chunks=get_segment(state.config, chunks, 0), segment_index=index)
             attempts.insert(0, (open_hop.return_contacts[0], last_segment))
         self._send_gradient(open_hop, attempts)
@@ -174,7 +174,7 @@ class Exchange:
     def _extend_deadline(self, open_hop: OpenHop) -> None:
         """Giving up on a gradient that could still be fresh would turn a burst of queueing into lost work."""
         state = self._state
-        fresh_s = state.config.max_staleness * state.replica.view.step_interval_s
+        fresh_s = state.config.pipeline.max_staleness * state.replica.view.step_interval_s
         open_hop.deadline = state.now + max(self._router.gradient_timeout_s, fresh_s)
         state.request_tick(open_hop.deadline)
 
@@ -190,7 +190,7 @@ class Exchange:
         config, hop, result = self._state.config, open_hop.hop, open_hop.hop.forward
         assert result is not None and result.output is not None
         self._state.statistics.activation_size.add(result.output.byte_count)
-        index = config.sequence_chunk_count - 1 if open_hop.stream_permit else 0
+        index = config.pipeline.sequence_chunk_count - 1 if open_hop.stream_permit else 0
         chunks = list(map(bytes, get_segment(config, result.output.chunks, index) if index else result.output.chunks))
         path = hop_rules.extend_path(result.receipt.path, open_hop.successors[-1].contact.node_id)
         signatures = hop_rules.sign_path_link(self._state.replica.signer, open_hop.ticket, path, hop.path_signatures)

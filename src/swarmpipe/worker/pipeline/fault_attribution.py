@@ -63,7 +63,7 @@ class FaultAttribution:
         state, successor = self._state, open_hop.successors[-1]
         fault = self._read_proof(abort.proof, successor, open_hop.ticket, state.get_min_version(open_hop))
         is_counted = False
-        if open_hop.hop.version <= state.replica.saved_step - state.config.max_staleness:
+        if open_hop.hop.version <= state.replica.saved_step - state.config.pipeline.max_staleness:
             self._router.record_late_drop(successor, state.now - open_hop.send_time - (fault.delay_s if fault else 0.0))
         elif not open_hop.is_repaired:
             self._router.record_loss(successor)

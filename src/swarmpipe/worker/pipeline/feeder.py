@@ -32,8 +32,8 @@ MAX_STAGE_RATIO = 3.0  # of a successor's reported service time to this replica'
 
 class Feeder:
     def __init__(self, state: PipelineState, hops: HopLifeCycle) -> None:
-        initial_size = state.config.stage_count / (2 if state.config.has_long_passes else 1) + 2
-        self.window_size = float(min(state.config.max_window_size, initial_size))
+        initial_size = state.config.model.stage_count / (2 if state.config.pipeline.has_long_passes else 1) + 2
+        self.window_size = float(min(state.config.pipeline.max_window_size, initial_size))
         self.round_trip = MovingAverage(0.0, 0.15)
         self._state = state
         self._hops = hops
@@ -122,7 +122,7 @@ class Feeder:
         """
         replica = self._state.replica
         is_slow = 3 * replica.supervisor_round_trip_s > MIN_BUFFER_STEPS * replica.view.step_interval_s
-        if is_slow and not self._state.config.has_long_passes:
+        if is_slow and not self._state.config.pipeline.has_long_passes:
             return self._leases
         return deque(item for item in self._leases if item[0].lease_step >= replica.saved_step)
 

@@ -72,9 +72,11 @@ def validate_segment(
 ) -> None:
     """Only the signed message may bring the last segment, and only the last."""
     is_gradient, is_signed = isinstance(message, Backward | BackwardSegment), isinstance(message, Forward | Backward)
-    if is_signed != (index == config.sequence_chunk_count - 1):
-        raise ProtocolError(f"{type(message).__name__} cannot carry segment {index} of {config.sequence_chunk_count}")
-    _validate_size(config, message.chunks, is_gradient, config.sequence_chunk_count)
+    if is_signed != (index == config.pipeline.sequence_chunk_count - 1):
+        raise ProtocolError(
+            f"{type(message).__name__} cannot carry segment {index} of {config.pipeline.sequence_chunk_count}"
+        )
+    _validate_size(config, message.chunks, is_gradient, config.pipeline.sequence_chunk_count)
 
 
 def _create_hop(

@@ -155,7 +155,7 @@ class HopLifeCycle:
             self._add_output(kind, open_hop, progress, result)
 
     def forget_stale_batches(self) -> None:
-        oldest_step = self._state.replica.saved_step - self._state.config.max_staleness
+        oldest_step = self._state.replica.saved_step - self._state.config.pipeline.max_staleness
         self._lease_steps = {batch_id: step for batch_id, step in self._lease_steps.items() if step >= oldest_step}
 
     def _read_permits(self, sender_id: int, message: Forward | ForwardSegment) -> list[Contact]:
@@ -186,7 +186,7 @@ class HopLifeCycle:
             self._claim_batch(open_hop)
 
     def _record_activation(self, open_hop: OpenHop) -> None:
-        open_hop.forward.inputs, open_hop.forward.input_count = [], self._state.config.sequence_chunk_count
+        open_hop.forward.inputs, open_hop.forward.input_count = [], self._state.config.pipeline.sequence_chunk_count
         self._lease_steps[open_hop.batch_id] = open_hop.ticket.lease_step
         for contact in open_hop.return_contacts[:1]:
             self.streams.record_activation(contact.node_id, is_abandoned=False)
@@ -251,7 +251,7 @@ class HopLifeCycle:
 
     def _start_backward(self, open_hop: OpenHop) -> None:
         self._state.set_phase(open_hop, Phase.BACKWARD)
-        open_hop.backward.inputs, open_hop.backward.input_count = [], self._state.config.sequence_chunk_count
+        open_hop.backward.inputs, open_hop.backward.input_count = [], self._state.config.pipeline.sequence_chunk_count
 
     def _fail_job(self, open_hop: OpenHop, error: Exception) -> None:
         """A substitute decodes the tensors of two nodes at once, and from a third, so it blames none."""
@@ -272,7 +272,7 @@ class HopLifeCycle:
             ready_time = progress.ready_time if kind == "forward" else open_hop.gradient_time
             open_hop.queue_s += max(0.0, state.now - ready_time - result.cpu_s)
         progress.outputs.append(result.output.chunks)
-        if len(progress.outputs) == state.config.sequence_chunk_count:
+        if len(progress.outputs) == state.config.pipeline.sequence_chunk_count:
             progress.outputs = []
             self._scheduler.remove_hop(open_hop)
             (self._finish_forward if kind == "forward" else self._finish_backward)(open_hop, result)

@@ -132,7 +132,7 @@ class PipelineMachine:
         for part in (message.forward, message.backward) if isinstance(message, Repair) else (message,):
             signed = part.receipt
             if signed.signer_id == sender_id and not hop_rules.is_receipt_possible(
-                signed, self.state.config.stage_count
+                signed, self.state.config.model.stage_count
             ):
                 self._rejections.add_false_receipt(signed)
 

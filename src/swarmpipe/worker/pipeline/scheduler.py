@@ -70,7 +70,7 @@ class Scheduler:
 
     def estimate_wait_s(self) -> float:
         """Return the time of the work that is known to compete with a new microbatch."""
-        count, pass_count = self._config.sequence_chunk_count, 3.0 * self.has_other_job
+        count, pass_count = self._config.pipeline.sequence_chunk_count, 3.0 * self.has_other_job
         for open_hop in self._hops:
             if open_hop.phase is Phase.FORWARD:
                 pass_count += 1 - len(open_hop.forward.outputs) / count
@@ -91,7 +91,7 @@ class Scheduler:
         )
 
     def _start_next_job(self) -> bool:
-        holds_passes = self._config.holds_passes or self._state.has_long_passes
+        holds_passes = self._config.pipeline.holds_passes or self._state.has_long_passes
         candidates = filter(None, map(self._find_candidate, self._hops))
         for candidate in sorted(candidates, key=lambda candidate: candidate[:2]):
             open_hop = candidate.open_hop
@@ -99,7 +99,7 @@ class Scheduler:
                 if candidate.kind == "forward":
                     if self._count_forward_passes() >= MAX_FORWARD_PASS_COUNT:
                         continue
-                elif self._count_buffers() >= self._config.max_open_pass_count and holds_passes:
+                elif self._count_buffers() >= self._config.pipeline.max_open_pass_count and holds_passes:
                     if self._deferred_job_count:
                         return self._start_accumulation()
                     if candidate.urgency != CRITICAL or not self._evict_early_pass():
@@ -109,7 +109,7 @@ class Scheduler:
         return not self._job_count and self._start_accumulation()
 
     def _find_candidate(self, open_hop: OpenHop) -> Candidate | None:
-        forward, backward, count = open_hop.forward, open_hop.backward, self._config.sequence_chunk_count
+        forward, backward, count = open_hop.forward, open_hop.backward, self._config.pipeline.sequence_chunk_count
         if open_hop.has_job:
             return None
         if open_hop.phase is Phase.FORWARD:
@@ -150,7 +150,7 @@ class Scheduler:
     def _start_pass_job(self, kind: JobKind, open_hop: OpenHop) -> None:
         progress: PassProgress = open_hop.backward if kind == "backward" else open_hop.forward
         position = open_hop.recomputed_count if kind == "recompute" else len(progress.outputs)
-        index = self._config.sequence_chunk_count - 1 - position if kind == "backward" else position
+        index = self._config.pipeline.sequence_chunk_count - 1 - position if kind == "backward" else position
         chunks = progress.inputs[position] if position < len(progress.inputs) else None
         open_hop.has_job = True
         self._job_count += 1

@@ -60,12 +60,13 @@ class PipelineState:
         self.open_hops: dict[int, OpenHop] = {}  # by batch id
         self.queued_hops: set[OpenHop] = set()
         self.is_accepting = False
-        self.has_long_passes = config.has_long_passes  # or as measured
+        self.has_long_passes = config.pipeline.has_long_passes  # or as measured
         self.statistics = HopStatistics(self.layout, now)
-        self.initial_latency_s = max(0.6, config.step_interval_s / 20)
-        remaining_stage_count = config.stage_count - 1 - self.layout.stage_index
+        self.initial_latency_s = max(0.6, config.optimizer.step_interval_s / 20)
+        remaining_stage_count = config.model.stage_count - 1 - self.layout.stage_index
         initial_round_trip_s = max(
-            (3 if config.has_long_passes else 1) * config.step_interval_s, 0.4 * remaining_stage_count
+            (3 if config.pipeline.has_long_passes else 1) * config.optimizer.step_interval_s,
+            0.4 * remaining_stage_count,
         )
         self.router = Router(generator, self.initial_latency_s, initial_round_trip_s)
         self.on_close: list[Callable[[OpenHop, bool], None]] = []  # with whether a node's failure lost the hop
@@ -93,8 +94,8 @@ class PipelineState:
     @property
     def slice_count(self) -> int:
         """The jobs in which idle time adds a weight gradient, or 0. No result depends on it."""
-        is_measured = self.has_long_passes and not self.config.has_long_passes
-        return LONG_HOP_SLICE_COUNT if is_measured else self.config.weight_gradient_slice_count
+        is_measured = self.has_long_passes and not self.config.pipeline.has_long_passes
+        return LONG_HOP_SLICE_COUNT if is_measured else self.config.pipeline.weight_gradient_slice_count
 
     def classify_passes(self) -> None:
         """A large stage has no memory for deferred gradients, unless the run's settings reserve it."""
@@ -103,7 +104,7 @@ class PipelineState:
         )
         threshold_s = max(MIN_LONG_HOP_S, link_s) / (LONG_HOP_HYSTERESIS if self.has_long_passes else 1.0)
         is_long = self.statistics.cpu_time.value > threshold_s and not self.layout.is_large
-        self.has_long_passes = self.config.has_long_passes or is_long
+        self.has_long_passes = self.config.pipeline.has_long_passes or is_long
 
     def get_min_version(self, open_hop: OpenHop) -> int:
         """A later stage's weights are one step older than the hop only just after that step's commit."""

@@ -96,7 +96,7 @@ class Streams:
         else:
             open_hop.gradient_time = self._state.now
             # Notices from every stage would cost notice_stage_count messages a hop. These cost two.
-            if self._state.layout.stage_index % max(1, self._state.config.notice_stage_count // 2) == 0:
+            if self._state.layout.stage_index % max(1, self._state.config.pipeline.notice_stage_count // 2) == 0:
                 self.send_notice(open_hop, 1)
         open_hop.backward = PassProgress(self._state.now)
         self._scheduler.add_hop(open_hop)
@@ -110,7 +110,7 @@ class Streams:
 
     def send_notice(self, open_hop: OpenHop, stage_count: int) -> None:
         """Tell the predecessor that its gradient is stage_count stages away, unless it knows of a nearer one."""
-        max_count = min(self._state.config.notice_stage_count, open_hop.notice_stage_count - 1)
+        max_count = min(self._state.config.pipeline.notice_stage_count, open_hop.notice_stage_count - 1)
         if open_hop.return_contacts and stage_count <= max_count:
             open_hop.notice_stage_count = stage_count
             self._state.effects.append(
@@ -118,7 +118,7 @@ class Streams:
             )
 
     def is_notice_false(self, open_hop: OpenHop) -> bool:
-        timeout_s = NOTICE_TIMEOUT_HOPS * self._state.config.notice_stage_count * self._state.service_s
+        timeout_s = NOTICE_TIMEOUT_HOPS * self._state.config.pipeline.notice_stage_count * self._state.service_s
         timeout_s = timeout_s and max(timeout_s, 0.6 * self._state.router.round_trip.value)
         return open_hop.notice_time is not None and 0 < timeout_s < open_hop.gradient_time - open_hop.notice_time
 

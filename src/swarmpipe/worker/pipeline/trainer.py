@@ -76,7 +76,7 @@ class Trainer:
         self.weights: LocalWeights | None = None
         self._update_hops: dict[int, list[Hop]] = {}  # of updates, by sequence, without their backward passes
         self._uncommitted: list[weakref.ref[LocalWeights]] = []  # of a large stage; their terms occupy memory
-        self.slice_count = self.config.weight_gradient_slice_count  # the pipeline may change it between jobs
+        self.slice_count = self.config.pipeline.weight_gradient_slice_count  # the pipeline may change it between jobs
         self._sequences = sequences
         self._passes: dict[int, OpenPass] = {}  # by id(hop)
         self._deferred_jobs: deque[list[GradientSlice]] = deque()
@@ -107,8 +107,8 @@ class Trainer:
         current.is_streaming = True
         output = self.compute_forward(hop, self.decode_inputs(hop, index, chunks))
         current.outputs.append(encoded := encode_tensor(self.config, output, is_gradient=False))
-        is_kept = current.keeps_traces and current.traced_count == self.config.sequence_chunk_count
-        if len(current.outputs) == self.config.sequence_chunk_count:
+        is_kept = current.keeps_traces and current.traced_count == self.config.pipeline.sequence_chunk_count
+        if len(current.outputs) == self.config.pipeline.sequence_chunk_count:
             hop.input = self._register_input(hop.input)
             hop.forward = self._sign_pass(hop, current.weights, current.outputs, is_backward=False)
             self.release_pass(hop)
@@ -143,8 +143,8 @@ class Trainer:
             raise UnavailableError("flagged_dependency")
         if len(self.hops) >= MAX_UPDATE_HOPS:
             raise UnavailableError("too_many_unsaved")
-        if begun is None and index == config.sequence_chunk_count - 1:
-            for recomputed_index in range(config.sequence_chunk_count):
+        if begun is None and index == config.pipeline.sequence_chunk_count - 1:
+            for recomputed_index in range(config.pipeline.sequence_chunk_count):
                 self.run_recompute(hop, recomputed_index)
         current, gradient = self.get_pass(hop), None
         if not self.layout.is_last:
@@ -163,7 +163,7 @@ class Trainer:
             return
         hop = self.salvaged_hops.popleft()
         try:
-            for index in reversed(range(self.config.sequence_chunk_count)):
+            for index in reversed(range(self.config.pipeline.sequence_chunk_count)):
                 self.run_backward(hop, index)
         except (UnavailableError, FloatingPointError, OSError) as error:
             self.release_pass(hop)
@@ -174,7 +174,9 @@ class Trainer:
     def run_probe(self, hop: Hop) -> float:
         self._get_weights()
         self.release_pass(hop)
-        inputs = np.hstack([self.decode_inputs(hop, index) for index in range(self.config.sequence_chunk_count)])
+        inputs = np.hstack(
+            [self.decode_inputs(hop, index) for index in range(self.config.pipeline.sequence_chunk_count)]
+        )
         return float(self.executor.compute_loss(cast(Floats, inputs), self.decode_targets(hop)).mean())
 
     def add_weight_gradients(self, job_count: int) -> None:
@@ -192,7 +194,7 @@ class Trainer:
         """Make room for the traces of one more pass, unless that would lose work that cannot simply be recomputed."""
         self.add_weight_gradients(self.deferred_job_count)
         traced = [item for item in self._passes.copy().values() if item.keeps_traces]
-        if len(traced) < self.config.max_open_pass_count:
+        if len(traced) < self.config.pipeline.max_open_pass_count:
             return True
         early = [item for item in traced if not (item.is_streaming or self.layout.is_last)]
         if early:
@@ -241,7 +243,7 @@ class Trainer:
         register = self.context.evidence.register
         budget = self.context.evidence.heap_budget
         if self._list_old_passes():  # otherwise the update takes the memory of their weights until the next load
-            budget.spill_excess(get_quantized_size(self.layout, self.config.update_bits))
+            budget.spill_excess(get_quantized_size(self.layout, self.config.optimizer.update_bits))
         try:
             tiles = register(budget.create_blob(self.encode_update()))
         except FloatingPointError:
@@ -286,7 +288,7 @@ class Trainer:
         def find_refusal(version: int, dependencies: bytes) -> str:
             if self.context.depends_on_flagged(dependencies):
                 return "flagged_dependency"
-            is_recent = is_fresh(min(version, step), step, self.config.max_staleness)
+            is_recent = is_fresh(min(version, step), step, self.config.pipeline.max_staleness)
             return "" if is_recent and version >= self.context.view.min_version else "stale"
 
         kept_updates, dropped_hops = [], list(self.salvaged_hops)
@@ -339,7 +341,7 @@ class Trainer:
     def encode_offset_tile(self, tile: Tile, updates: Sequence[LocalUpdate]) -> bytes:
         payloads = [update.tiles.chunks[tile.index] for update in updates]
         hop_counts = [len(update.header.batch_ids) for update in updates]
-        return combine_updates(self.config, tile, payloads, hop_counts, self.config.offset_bits)
+        return combine_updates(self.config, tile, payloads, hop_counts, self.config.optimizer.offset_bits)
 
     def load_executor(self, step: int, offset: Blob | None, rate_factor: float) -> None:
         def compute_tile(tile: Tile) -> Floats:
@@ -385,10 +387,10 @@ class Trainer:
     def _decode_segment(self, blob: Blob | None, index: int, chunks: Chunks) -> Floats:
         config = self.config
         values = decode_tensor(config, chunks or get_segment(config, cast(Blob, blob).chunks, index))
-        return values.reshape(config.microbatch_size, -1, config.width)
+        return values.reshape(config.pipeline.microbatch_size, -1, config.model.width)
 
     def _open_pass(self, hop: Hop, keeps_traces: bool) -> None:
-        stage_pass = self.executor.start_pass(self.config.sequence_length, keeps_traces=keeps_traces)
+        stage_pass = self.executor.start_pass(self.config.model.sequence_length, keeps_traces=keeps_traces)
         self._passes[id(hop)] = OpenPass(hop, self.executor, stage_pass, self._get_weights(), keeps_traces)
 
     def _finish_backward(self, hop: Hop, current: OpenPass) -> None:

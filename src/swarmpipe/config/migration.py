@@ -1,0 +1,24 @@
+"""Converts the run keys that an earlier release stored to those of this release."""
+
+from collections.abc import Mapping
+from typing import Any
+
+# For each key that 0.1.0 lacked and whose default now differs, the value that describes a run stored without it.
+IMPLIED_VALUES: dict[str, Any] = {
+    "initial_embedding_rms": 0.6,
+    "initial_input_scale": 1.0,
+    "initial_residual_scale": 1.0,
+    "initial_head_scale": 1.0,
+    "arithmetic": "inexact",
+    "gradient_bits": 8.0,
+    "entropy_coding": False,
+    "noise_gradient_gain": 0.0,
+    "min_offset_hop_count": 1,
+    "residual_rate_ratio": 1.0,
+    "depth_rate_ratio": 1.0,
+}
+
+
+def migrate_values(values: Mapping[str, Any]) -> dict[str, Any]:
+    """The values of this release pass unchanged."""
+    return {**IMPLIED_VALUES, **values}

@@ -1,3 +1,5 @@
+import re
+
 import pytest
 
 from swarmpipe.operations.invite_table import read_invite_table
@@ -53,3 +55,23 @@ def test_other_encoding_needs_the_option(tmp_path):
 def test_invalid_table_names_its_line(tmp_path, content, message):
     with pytest.raises(UserError, match=message):
         read_rows(tmp_path, content)
+
+
+@pytest.mark.parametrize(
+    "account",
+    ["1.23457E+17", "1,23457E+17", "123456789012345000", "#NAME?", "#N/A", "#DIV/0!", "1-Mar", "1/2/2027", "TRUE"],
+)
+def test_account_that_a_spreadsheet_converted_is_refused_unless_it_is_escaped(tmp_path, account):
+    with pytest.raises(UserError, match=f"line 3: account='{re.escape(account)}' looks like .* a spreadsheet saved"):
+        read_rows(tmp_path, f'account\nada\n"{account}"\n')
+    assert read_rows(tmp_path, f'account\n"\'{account}"\n') == [(account, 4)]
+
+
+def test_output_cells_escape_the_accounts_that_a_spreadsheet_would_convert(tmp_path):
+    (path := tmp_path / "table.csv").write_text("account\n123456789012345678\n007\n#team\nada\n")
+    assert [(row.account, *row.cells) for row in read_invite_table(path, "utf-8", 4).rows] == [
+        ("123456789012345678", "'123456789012345678"),
+        ("007", "'007"),
+        ("#team", "'#team"),
+        ("ada", "ada"),
+    ]

@@ -1,7 +1,9 @@
 """The `ledger` commands."""
 
 import argparse
+import io
 import sys
+from collections.abc import Sequence
 from datetime import UTC, datetime
 from typing import TYPE_CHECKING
 
@@ -17,7 +19,10 @@ from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.garbage_collection import suspend_garbage_collection
 
 if TYPE_CHECKING:
-    from swarmpipe.ledger.statements import Period, Statements
+    from swarmpipe.ledger.statements import AccountRow, NodeRow, Period, Statements
+    from swarmpipe.ledger.unverified import UnverifiedRow
+
+    Row = AccountRow | NodeRow | UnverifiedRow
 
 EXPLAINED_STEP_COUNT = 200
 
@@ -26,7 +31,7 @@ def add_commands(subparsers: Subparsers) -> None:
     commands = add_command_group(subparsers, "ledger", "export or explain credit")
     parser = add_command(commands, "export", "print credit per account and node")
     add_run_arguments(parser)
-    parser.add_argument("--format", choices=["csv", "jsonl"], default="csv", help="(default: csv)")
+    add_format_argument(parser)
     rows = parser.add_mutually_exclusive_group()
     rows.add_argument("--accounts", action="store_true", help="print one row per account")
     rows.add_argument("--hops", action="store_true", help="print one row per credited hop")
@@ -41,7 +46,7 @@ def add_commands(subparsers: Subparsers) -> None:
 
     parser = add_command(commands, "unverified", "list the credit that the lab could not verify, and did not pay")
     add_run_arguments(parser)
-    parser.add_argument("--format", choices=["csv", "jsonl"], default="csv", help="(default: csv)")
+    add_format_argument(parser)
     parser.set_defaults(run=run_unverified)
 
 
@@ -51,6 +56,15 @@ def add_compensate_command(commands: Subparsers) -> None:
     add_owner_arguments(parser).add_argument("--all", action="store_true", help="every listed node")
     parser.add_argument("--reason", metavar="TEXT", required=True, help="kept in the log")
     parser.set_defaults(run=run_compensate)
+
+
+def add_format_argument(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--format",
+        choices=["csv", "excel", "jsonl"],
+        default="csv",
+        help="excel is CSV whose account names survive a spreadsheet (default: csv)",
+    )
 
 
 def add_owner_arguments(parser: argparse.ArgumentParser) -> argparse._MutuallyExclusiveGroup:
@@ -90,6 +104,16 @@ def get_period(arguments: argparse.Namespace, statements: "Statements") -> "Peri
     return Period(first_step, last_step)
 
 
+def print_rows(rows: "Sequence[Row]", row_type: "type[Row]", row_format: str) -> None:
+    from swarmpipe.ledger.formats import is_csv_lossless, write_rows
+
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(encoding="utf-8")  # The locale's encoding may lack characters of a name.
+    write_rows(rows, row_type, row_format, sys.stdout)
+    if row_format == "csv" and (account := next((row.account for row in rows if not is_csv_lossless(row.account)), "")):
+        print(f"swarmpipe: a spreadsheet would change {account=}; use --format excel for one", file=sys.stderr)
+
+
 @suspend_garbage_collection()  # collections would take three quarters of the time to load the state
 def run_export(arguments: argparse.Namespace) -> None:
     from swarmpipe.ledger.formats import write_rows
@@ -102,9 +126,9 @@ def run_export(arguments: argparse.Namespace) -> None:
     if arguments.hops:
         write_rows(iterate_hops(archive, period), HopRow, arguments.format, sys.stdout)
     elif arguments.accounts:
-        write_rows(sum_by_account(statements.compute_node_rows(period)), AccountRow, arguments.format, sys.stdout)
+        print_rows(sum_by_account(statements.compute_node_rows(period)), AccountRow, arguments.format)
     else:
-        write_rows(statements.compute_node_rows(period), NodeRow, arguments.format, sys.stdout)
+        print_rows(statements.compute_node_rows(period), NodeRow, arguments.format)
 
 
 @suspend_garbage_collection()
@@ -125,12 +149,11 @@ def run_explain(arguments: argparse.Namespace) -> None:
 
 @suspend_garbage_collection()
 def run_unverified(arguments: argparse.Namespace) -> None:
-    from swarmpipe.ledger.formats import write_rows
     from swarmpipe.ledger.statements import require_state
     from swarmpipe.ledger.unverified import UnverifiedRow, list_unverified_rows
 
     rows = list_unverified_rows(require_state(get_run_location(arguments).open_archive()))
-    write_rows(rows, UnverifiedRow, arguments.format, sys.stdout)
+    print_rows(rows, UnverifiedRow, arguments.format)
 
 
 def run_compensate(arguments: argparse.Namespace) -> None:

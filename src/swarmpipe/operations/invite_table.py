@@ -7,19 +7,28 @@ import unicodedata
 from dataclasses import dataclass
 from pathlib import Path
 
+from swarmpipe.ledger.formats import escape_value
 from swarmpipe.operations.invites import check_account
 from swarmpipe.runtime.errors import UserError
 
 DELIMITERS = ",;\t"
 MAX_NODE_COUNT = 1 << 30
 NON_ACCOUNT_PATTERN = re.compile(r"\W+|(grand |sub)?totals?:?|sum:?", re.IGNORECASE)
+MONTH_PATTERN = "(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)"
+# What a spreadsheet saves in place of a cell that it did not keep as text. It rounds numbers to 15 digits.
+CONVERTED_PATTERNS = {
+    "a rounded number": r"-?\d([.,]\d+)?E[+-]\d+|\d{15}0+",
+    "the error of a formula": r"#[A-Z\W\d]+[?!]|#N/[A-Z]|#NV|Err:\d+",
+    "a date": rf"\d\d?-{MONTH_PATTERN}|{MONTH_PATTERN}-\d\d|\d{{1,4}}[-/.]\d\d?[-/.]\d{{2,4}}",
+    "a boolean": "TRUE|FALSE",
+}
 
 
 @dataclass(frozen=True)
 class InviteRow:
     account: str
     max_node_count: int
-    cells: list[str]  # one for each column of the header
+    cells: list[str]  # For the output file: one for each column of the header, with the account escaped.
 
 
 @dataclass(frozen=True)
@@ -87,15 +96,26 @@ def _parse_row(names: list[str], cells: list[str], default_node_count: int) -> I
     cells = (cells + [""] * len(names))[: len(names)]
     values = dict(zip(names, cells, strict=True))
     account = unicodedata.normalize("NFC", values["account"].replace("\N{NO-BREAK SPACE}", " "))
-    check_account(account)
-    if NON_ACCOUNT_PATTERN.fullmatch(account):
-        raise UserError(
-            f"account={account!r} looks like a total or a separator; delete the row, or use `invite create`"
-        )
+    if not account.startswith("'"):
+        _check_unescaped_account(account)
+    check_account(account := account.removeprefix("'"))
+    cells[names.index("account")] = escape_value(account)
     limit = values.get("maxnodes") or str(default_node_count)
     if not (match := re.fullmatch(r"\+?(\d{1,10})([.,]00?)?", limit)) or not 0 < int(match[1]) <= MAX_NODE_COUNT:
         raise UserError(f"max_nodes={limit!r} is not a positive integer without separators")
     return InviteRow(account, int(match[1]), cells)
+
+
+def _check_unescaped_account(account: str) -> None:
+    hint = "if it is the real name, write an apostrophe before it"
+    if NON_ACCOUNT_PATTERN.fullmatch(account):
+        raise UserError(f"{account=} looks like a total or a separator; delete the row, or, {hint}")
+    for description, pattern in CONVERTED_PATTERNS.items():
+        if re.fullmatch(pattern, account):
+            raise UserError(
+                f"{account=} looks like {description} that a spreadsheet saved in place of the name; "
+                f"format the column as text and enter the name again, or, {hint}"
+            )
 
 
 def _normalize_name(cell: str) -> str:

@@ -18,6 +18,8 @@ PRICE_SCALE = 100  # a hop price of this value is one credit
 RefusalReason = Literal[
     "stale", "duplicate_batch", "unleased_batch", "flagged_dependency", "wrong_arithmetic", "forfeited", "mismatch"
 ]
+# "expired": the node did not serve the evidence. "unverified": the lab cannot judge it. Both void the node's escrow.
+CheckOutcome = Literal["passed", "cancelled", "expired", "unverified"]
 Duty = Literal["aggregate", "hold", "audit", "wire", "base_rate"]  # a node without "base_rate" is audited more often
 
 
@@ -108,6 +110,38 @@ class AuditMismatch(Record, frozen=True):
     update_id: bytes
 
 
+class CheckOpened(Record, frozen=True, tag=0):
+    """A check of one signed statement. Until it is closed, it holds the escrow of the signer, node_id."""
+
+    check_id: bytes
+    node_id: int
+    step: int  # The latest saved step when the statement was admitted.
+    sequence: int  # The update that the statement commits to, or -1 for another statement.
+    task: bytes  # What a new supervisor needs to assign the check; the ledger does not read it.
+
+
+class CheckProgress(Record, frozen=True, tag=1):
+    """Replaces the state from which a new supervisor continues an open check; the ledger does not read it."""
+
+    check_id: bytes
+    node_id: int
+    state: bytes
+
+
+class CheckClosed(Record, frozen=True, tag=2):
+    """Counts only while its check is open. A failed check has no such record: the flag closes it."""
+
+    check_id: bytes
+    node_id: int
+    outcome: CheckOutcome
+    auditor_ids: list[int] = []
+    audit_amount: int = 0  # What each auditor of a passed check earns, in units of 1 / PRICE_SCALE.
+    last_sequence: int = -1  # If the escrow is voided, so are the unsaved updates up to this sequence.
+
+
+CheckEvent = CheckOpened | CheckProgress | CheckClosed
+
+
 class Penalty(Record, frozen=True):
     """The duties that an offense costs its node, and the nodes of its account from first_covered_id on."""
 
@@ -130,6 +164,7 @@ class AuditOutcomes(Record, frozen=True):
     unverified_ids: list[int] = []  # nodes with an audit that the lab can never verify: their pending credit is void
     last_sequences: dict[int, int] = {}  # of expired and unverified nodes; unsaved updates up to it are void too
     hop_price: int = 0  # of this stage, in units of 1 / PRICE_SCALE; 0 selects the price and the escrow of 0.2.0
+    checks: list[CheckEvent] = []  # In order. Repeating an event changes nothing.
 
 
 class StageRecord(Record, frozen=True):
@@ -171,6 +206,7 @@ class Flag(Record, frozen=True):
     node_id: int
     reason: str
     evidence_id: bytes
+    entry_count: int = 0  # The log's length when the failed check was assigned. A later overturn invalidates the flag.
 
 
 class BaseEntry(msgspec.Struct, frozen=True, tag=True):

@@ -14,6 +14,7 @@ from swarmpipe.runlog.credit.balance import (
     EarlyResult,
     Lot,
     OpenAudit,
+    OpenCheck,
     VoidReason,
     sum_credit,
 )
@@ -25,6 +26,10 @@ from swarmpipe.runlog.entries import (
     AuditPass,
     AuditSample,
     AuditWaiver,
+    CheckClosed,
+    CheckEvent,
+    CheckOpened,
+    CheckProgress,
     NodeWork,
     StageRecord,
 )
@@ -68,7 +73,12 @@ class Ledger(msgspec.Struct, forbid_unknown_fields=True):
         for node_id in self.last_step_ids:
             balance = self.balances[node_id]
             release(config, balance, step)
-            (self.audited_ids.add if balance.open_audits else self.audited_ids.discard)(node_id)
+            (self.audited_ids.add if balance.held_indices else self.audited_ids.discard)(node_id)
+            if balance.closed_checks:
+                min_step = step - config.revertible_step_count
+                balance.closed_checks = {
+                    key: value for key, value in balance.closed_checks.items() if value >= min_step
+                }
 
     def apply_outcomes(self, step: int, stage_index: int, audits: AuditOutcomes) -> None:
         for audit_pass in audits.passes:
@@ -86,10 +96,13 @@ class Ledger(msgspec.Struct, forbid_unknown_fields=True):
         for progress in audits.progress:
             if audit := self.get_balance(progress.node_id).open_audits.get(progress.sequence):
                 audit.progress = progress
+        for event in audits.checks:
+            self._apply_check_event(step, stage_index, event)
 
     def apply_flag(self, step: int, unix_time: float, node_id: int) -> None:
         balance = self._open_balance(node_id)
         balance.is_flagged, balance.flag_step, balance.flag_unix_time = True, step, unix_time
+        balance.close_checks(step)
         lots = balance.take_pending_lots()
         balance.void_lots.setdefault("flagged", []).extend(lots)
         balance.add_notice(step, "flagged", sum_credit(lots))
@@ -112,7 +125,7 @@ class Ledger(msgspec.Struct, forbid_unknown_fields=True):
     def apply_restore(self, step: int, covers_payouts: bool) -> None:
         """No audit survives a restore. Unless covers_payouts, the former lab may have paid any pending credit."""
         for node_id, balance in self.balances.items():
-            if not balance.is_flagged and (balance.open_audits or (balance.pending_lots and not covers_payouts)):
+            if not balance.is_flagged and (balance.held_indices or (balance.pending_lots and not covers_payouts)):
                 self._forfeit_credit(step, node_id, "restored")
 
     def apply_settlement(self, step: int) -> None:
@@ -132,7 +145,7 @@ class Ledger(msgspec.Struct, forbid_unknown_fields=True):
             pending=sum_credit(balance.pending_lots),
             void=balance.sum_void_credit(),
             refused=dict(balance.refused_hops),
-            open_audit_count=len(self.get_open_audits(node_id)),
+            open_audit_count=len(self.get_open_audits(node_id)) + len(balance.open_checks),
         )
 
     def get_unverified_credit(self, node_id: int) -> int:
@@ -149,9 +162,14 @@ class Ledger(msgspec.Struct, forbid_unknown_fields=True):
             if not (balance := self.balances[node_id]).is_flagged:
                 yield from balance.open_audits.values()
 
+    def iterate_open_checks(self) -> Iterator[OpenCheck]:
+        for node_id in sorted(self.audited_ids):
+            yield from self.balances[node_id].open_checks.values()
+
     def list_audited_steps(self, stage_index: int) -> set[int]:
-        """Return the steps at which this stage's updates with an open audit were submitted."""
-        return {audit.sample.step for audit in self.iterate_open_audits() if audit.stage_index == stage_index}
+        """Return the steps at which this stage's statements with an open check were admitted."""
+        steps = {audit.sample.step for audit in self.iterate_open_audits() if audit.stage_index == stage_index}
+        return steps | {check.opened.step for check in self.iterate_open_checks() if check.stage_index == stage_index}
 
     def _open_balance(self, node_id: int) -> Balance:
         if node_id not in self.balances:
@@ -178,18 +196,43 @@ class Ledger(msgspec.Struct, forbid_unknown_fields=True):
         balance = self._open_balance(audit_pass.node_id)
         if audit_pass.sequence in balance.early_results:
             return
-        balance.pass_count += 1
-        balance.last_pass_step = step
-        earlier_count = sum(lot.sequence <= audit_pass.sequence for lot in balance.pending_lots)
-        balance.confirmed_count = max(balance.confirmed_count, balance.removed_count + earlier_count)
+        balance.confirm_lots(step, audit_pass.sequence)
         balance.open_audits.pop(audit_pass.sequence, None)
         if audit_pass.sequence > balance.resolved_sequence:
             balance.early_results[audit_pass.sequence] = EarlyResult(audit_pass.update_id, is_passed=True)
-        if audit_pass.auditor_id >= FIRST_WORKER_ID:
-            auditor = self._restart_holding(step, audit_pass.auditor_id)
-            credit, auditor.audit_remainder = divmod(
-                auditor.audit_remainder + audit_pass.hop_count * price, PRICE_SCALE
-            )
+        self._pay_auditor(step, audit_pass.auditor_id, audit_pass.hop_count * price)
+
+    def _apply_check_event(self, step: int, stage_index: int, event: CheckEvent) -> None:
+        balance = self._open_balance(event.node_id)
+        check = balance.open_checks.get(event.check_id)
+        match event:
+            case CheckOpened() if not (check or balance.is_flagged or event.check_id in balance.closed_checks):
+                first_held_index = balance.removed_count + balance.matured_count
+                balance.open_checks[event.check_id] = OpenCheck(event, stage_index, first_held_index)
+                self.audited_ids.add(event.node_id)
+            case CheckProgress() if check:
+                check.state = event.state
+            case CheckClosed() if check:
+                self._close_check(step, balance, event)
+
+    def _close_check(self, step: int, balance: Balance, closed: CheckClosed) -> None:
+        sequence = balance.open_checks.pop(closed.check_id).opened.sequence
+        balance.closed_checks[closed.check_id] = step
+        match closed.outcome:
+            case "passed":
+                if sequence >= 0:
+                    balance.confirm_lots(step, sequence)
+                for auditor_id in closed.auditor_ids:
+                    self._pay_auditor(step, auditor_id, closed.audit_amount)
+            case "expired" | "unverified" as reason:
+                balance.needs_pass |= reason == "expired"
+                sequences = [sequence, *(check.opened.sequence for check in balance.open_checks.values())]
+                self._forfeit_credit(step, closed.node_id, reason, max(closed.last_sequence, *sequences))
+
+    def _pay_auditor(self, step: int, auditor_id: int, amount: int) -> None:
+        if auditor_id >= FIRST_WORKER_ID:
+            auditor = self._restart_holding(step, auditor_id)
+            credit, auditor.audit_remainder = divmod(auditor.audit_remainder + amount, PRICE_SCALE)
             auditor.add_audit_credit(credit)
 
     def _apply_waiver(self, waiver: AuditWaiver) -> None:
@@ -214,12 +257,13 @@ class Ledger(msgspec.Struct, forbid_unknown_fields=True):
         balance.void_lots.setdefault(reason, []).extend(lots)
         balance.add_notice(step, reason, sum_credit(lots))
         balance.open_audits = {}
+        balance.close_checks(step)
         if last_sequence is not None:
             balance.forfeiture = max(last_sequence, balance.forfeiture[0] if balance.forfeiture else -1), reason
 
     def _settle_balance(self, step: int, node_id: int) -> None:
         balance = self._open_balance(node_id)
-        if balance.open_audits:
+        if balance.held_indices:
             self._forfeit_credit(step, node_id, "unverified")
         balance.release_lots(len(balance.pending_lots))
 

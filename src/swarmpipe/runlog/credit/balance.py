@@ -5,7 +5,7 @@ from typing import Literal
 
 import msgspec
 
-from swarmpipe.runlog.entries import AuditProgress, AuditSample
+from swarmpipe.runlog.entries import AuditProgress, AuditSample, CheckOpened
 
 MAX_NOTICE_COUNT = 16
 
@@ -34,6 +34,13 @@ class OpenAudit(msgspec.Struct, array_like=True):
     stage_index: int
     first_held_index: int  # of the node's lots, counted from its first: the oldest that was in escrow at the sample
     progress: AuditProgress | None = None
+
+
+class OpenCheck(msgspec.Struct, array_like=True):
+    opened: CheckOpened
+    stage_index: int  # The stage whose supervisor opened it, even if the node has moved since.
+    first_held_index: int  # The oldest lot that was in escrow at the opening, counted from the node's first lot.
+    state: bytes = b""  # From the latest CheckProgress.
 
 
 class EarlyResult(msgspec.Struct, frozen=True, array_like=True):
@@ -80,6 +87,26 @@ class Balance(msgspec.Struct, array_like=True):
     flag_unix_time: float = 0.0  # of that step
     notices: list[Notice] = []  # the latest
     confirmed_count: int = 0  # of the lots, counted from its first: those up to the latest update that passed an audit
+    open_checks: dict[bytes, OpenCheck] = {}  # By check id.
+    closed_checks: dict[bytes, int] = {}  # The closing step by check id, for as long as the checked work can be fresh.
+    needs_pass: bool = False  # A check has expired, and no update has passed one since.
+
+    @property
+    def held_indices(self) -> list[int]:
+        """The first lot that each open check holds."""
+        indices = [audit.first_held_index for audit in self.open_audits.values()]
+        return indices + [check.first_held_index for check in self.open_checks.values()]
+
+    def close_checks(self, step: int) -> None:
+        self.closed_checks.update(dict.fromkeys(self.open_checks, step))
+        self.open_checks = {}
+
+    def confirm_lots(self, step: int, sequence: int) -> None:
+        """Record that the update with this sequence has passed a check."""
+        self.pass_count += 1
+        self.last_pass_step, self.needs_pass = step, False
+        earlier_count = sum(lot.sequence <= sequence for lot in self.pending_lots)
+        self.confirmed_count = max(self.confirmed_count, self.removed_count + earlier_count)
 
     def add_lot(self, lot: Lot, void_reason: VoidReason | None = None) -> None:
         if reason := void_reason or ("flagged" if self.is_flagged else None):

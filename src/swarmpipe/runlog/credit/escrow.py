@@ -32,14 +32,14 @@ def release_credit(config: RunConfig, balance: Balance, step: int) -> None:
     otherwise stay unsampled until its first forgery is final.
     """
     lots = balance.pending_lots
-    if not config.verification.audit_rate or (is_holding_over(config, balance, step) and not balance.open_audits):
+    if not config.verification.audit_rate or (is_holding_over(config, balance, step) and not balance.held_indices):
         balance.mature_lots(len(lots))
     while balance.matured_count < min(len(lots), balance.confirmed_count - balance.removed_count):
         credit = lots[balance.matured_count].credit
         if (balance.stake - credit) * config.verification.audit_rate < DETERRENCE_FACTOR * credit:
             break
         balance.mature_lots(balance.matured_count + 1)
-    unheld_counts = [audit.first_held_index - balance.removed_count for audit in balance.open_audits.values()]
+    unheld_counts = [index - balance.removed_count for index in balance.held_indices]
     balance.release_lots(max(0, min([balance.matured_count, *unheld_counts])))
 
 

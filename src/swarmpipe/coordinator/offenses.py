@@ -5,11 +5,17 @@ from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 from typing import Literal, cast
 
+from swarmpipe.coordinator.outcome_table import OutcomeTable, Pair
 from swarmpipe.runlog.entries import Duty, Penalty
 from swarmpipe.runlog.penalties import PenaltyHistory, PenaltyTable
 from swarmpipe.runlog.state import RunState
 
+Activity = Literal[
+    "sending", "receiving", "contributing", "aggregating", "storing", "auditing", "registering", "serving_evidence"
+]
 OffenseKind = Literal[
+    "proven",
+    Activity,
     "invalid_message",
     "wasted_work",
     "repeated_restart",
@@ -47,6 +53,15 @@ class OffenseRule:
 
 
 OFFENSE_RULES: dict[OffenseKind, OffenseRule] = {
+    "proven": OffenseRule(ALL_DUTIES, 16, account_level=2),
+    "sending": OffenseRule(("wire",), 2),
+    "receiving": OffenseRule(("wire",), 2),
+    "contributing": OffenseRule(("wire",), 2),
+    "aggregating": OffenseRule(("aggregate",), 10),
+    "storing": OffenseRule(("hold",), 10),
+    "auditing": OffenseRule(("audit",), 10),
+    "registering": OffenseRule(("aggregate", "hold", "wire"), 2),
+    "serving_evidence": OffenseRule(ALL_DUTIES, 2, account_level=2),
     "invalid_message": OffenseRule(ALL_DUTIES, 4, account_level=2),  # it signed or sent what a validity rule refuses
     "wasted_work": OffenseRule(("wire",), 2),  # dropped or late microbatches, or a false notice
     "repeated_restart": OffenseRule(("aggregate", "hold", "wire"), 2),
@@ -81,6 +96,7 @@ class OffenseTracker:
         self._state = state
         self._emit = emit
         self._unsaved_table = PenaltyTable()
+        self._outcomes: defaultdict[Activity, OutcomeTable] = defaultdict(OutcomeTable)
         self._report_steps: defaultdict[tuple[OffenseKind, int], dict[str, int]] = defaultdict(dict)  # by account
 
     def is_allowed(self, node_id: int, duty: Duty) -> bool:
@@ -112,6 +128,31 @@ class OffenseTracker:
         histories = (table.nodes.get(node_id) for table in (self._state.penalties, self._unsaved_table))
         penalties = (history.latest.get(kind) for history in histories if history)
         return any(_get_offense_step(penalty) >= first_step for penalty in penalties if penalty)
+
+    def penalize_node(self, node_id: int, reason: str) -> None:
+        """Bar a node from all duties for a statement or message that no correct node can produce."""
+        self.record_offense("proven", node_id, reason)
+
+    def suspend_node(self, activity: Activity, node_id: int, reason: str) -> None:
+        """Give the duties of an activity to other nodes, without any claim that this one is dishonest."""
+        self.record_offense(activity, node_id, reason)
+
+    def record_outcome(
+        self, activity: Activity, node_id: int, has_failed: bool, partner_id: int | None = None, count: int = 1
+    ) -> None:
+        """partner_id is the other party or the reporter, which may lie. None means that the supervisor observed it."""
+        self._outcomes[activity].add_outcomes((node_id, partner_id), count, count * has_failed)
+
+    def list_failing_pairs(self, activity: Activity) -> set[Pair]:
+        return self._outcomes[activity].list_failing_pairs()
+
+    def handle_step_saved(self) -> None:
+        state = self._state
+        for activity, table in self._outcomes.items():
+            table.close_step(state.step)
+            for node_id in table.list_unreliable_ids(lambda partner_id: state.nodes[partner_id].account):
+                table.remove_node(node_id)
+                self.suspend_node(activity, node_id, "it failed more often than the other nodes")
 
     def record_offense(self, kind: OffenseKind, node_id: int, reason: str = "") -> None:
         """Penalize what the supervisor observed or verified itself. One kind counts once a step for each node."""

@@ -154,6 +154,7 @@ class Supervisor:
             if entry.step:
                 self.flow.record_save(stage.now - self._cutoff_time)
             self._commit_time, self._cutoff_time = stage.now, stage.now + entry.cutoff_delay_s
+            stage.offenses.handle_step_saved()
             self.claims.handle_step_saved(records)
             self._duty_monitor.handle_step_saved()
         if isinstance(entry, entries.NodesDraining):

@@ -1,0 +1,70 @@
+"""The statistical test for failures that nobody can prove."""
+
+import itertools
+import random
+from collections.abc import Callable, Iterable
+
+from swarmpipe.coordinator.outcome_table import RETENTION_STEPS, OutcomeTable, Pair
+
+NODE_IDS, PARTNER_IDS = range(12), range(100, 106)
+OBSERVED_PAIRS: list[Pair] = [(node_id, None) for node_id in NODE_IDS]
+REPORTED_PAIRS: list[Pair] = list(itertools.product(NODE_IDS, PARTNER_IDS))
+
+
+def run_steps(table: OutcomeTable, steps: Iterable[int], pairs: list[Pair], has_failed: Callable[..., bool]) -> None:
+    for step in steps:
+        for pair in pairs:
+            table.add_outcomes(pair, 1, has_failed(*pair))
+        table.close_step(step)
+
+
+def test_third_failed_step_marks_node_despite_long_history() -> None:
+    table = OutcomeTable()
+    run_steps(table, range(100), OBSERVED_PAIRS, lambda *_: False)
+    run_steps(table, range(100, 102), OBSERVED_PAIRS, lambda node_id, _: node_id == 3)
+    assert table.list_unreliable_ids(str) == []
+    run_steps(table, [102], OBSERVED_PAIRS, lambda node_id, _: node_id == 3)
+    assert table.list_unreliable_ids(str) == [3]
+
+
+def test_many_failures_in_one_step_count_once() -> None:
+    table = OutcomeTable()
+    table.add_outcomes((3, None), 1000, 1000)
+    table.close_step(0)
+    assert table.list_failing_pairs() == set()
+
+
+def test_outage_marks_no_node() -> None:
+    table = OutcomeTable()
+    run_steps(table, range(100), OBSERVED_PAIRS, lambda *_: True)
+    assert table.list_unreliable_ids(str) == []
+
+
+def test_random_failures_mark_no_node() -> None:
+    table, generator = OutcomeTable(), random.Random(0)
+    for step in range(2000):
+        run_steps(table, [step], REPORTED_PAIRS, lambda *_: generator.random() < 0.02)
+        assert table.list_unreliable_ids(str) == []
+
+
+def test_half_of_partners_cannot_frame_node() -> None:
+    table = OutcomeTable()
+    run_steps(table, range(100), REPORTED_PAIRS, lambda node_id, partner_id: node_id == 3 and partner_id < 103)
+    assert table.list_failing_pairs() == {(3, 100), (3, 101), (3, 102)}
+    assert table.list_unreliable_ids(str) == []
+
+
+def test_partners_of_one_account_count_once() -> None:
+    table = OutcomeTable()
+    run_steps(table, range(3), REPORTED_PAIRS, lambda node_id, partner_id: node_id == 3 and partner_id < 104)
+    assert table.list_unreliable_ids(str) == [3]
+    assert table.list_unreliable_ids(lambda partner_id: max(103, partner_id)) == []
+
+
+def test_pair_without_outcomes_is_forgotten() -> None:
+    table = OutcomeTable()
+    run_steps(table, range(3), REPORTED_PAIRS, lambda *pair: pair == (3, 100))
+    table.close_step(1 + RETENTION_STEPS)
+    assert table.list_failing_pairs() == {(3, 100)}
+    table.close_step(2 + RETENTION_STEPS)
+    assert table.list_failing_pairs() == set()

@@ -50,12 +50,27 @@ Action = Literal[
     "restart_empty",
     "join",
     "partition",
+    "cut_links",
     "throttle",
     "fill_disk",
+    "slow_disk",
     "power_cut",
     "clock_skew",
     "rollback",
+    "pause_run",
+    "update",
+    "finish",
 ]
+OPERATOR_ACTIONS = ("rollback", "pause_run", "update", "finish")
+LINK_ACTIONS = ("partition", "cut_links")
+REQUIRED_KEYS = {
+    "throttle": "upload_mbps",
+    "rollback": "step",
+    "clock_skew": "offset_s",
+    "cut_links": "peer_target",
+    "slow_disk": "delay_s",
+    "update": "values",
+}
 Target = Literal["workers", "hosts", "leader", "coordinators", "supervisors", "checkpoint_holders", "referee", "all"]
 Direction = Literal["both", "inbound", "outbound"]
 Phase = Literal[
@@ -69,6 +84,7 @@ Phase = Literal[
     "committed",
     "step_saved",
     "step_applied",
+    "operation_committed",
 ]
 
 
@@ -146,19 +162,19 @@ class Event(Table, frozen=True, kw_only=True):
     duration_s: NonNegative | None = None  # None: restarts have no downtime, and other faults last until the end
     upload_mbps: Positive | None = None
     coordinator_count: Index = 0
-    direction: Direction = "both"  # the partition's dropped traffic, as seen from the targets
+    direction: Direction = "both"  # the traffic that partition or cut_links drops, as seen from the targets
     step: Index | None = None  # of a rollback, which also waits until this step is saved
     offset_s: Annotated[float, Meta(ge=-1e9, le=1e9)] | None = None
+    peer_target: Target | None = None  # the other ends of the links that cut_links cuts
+    peer_count: Annotated[int, Meta(ge=0, le=MAX_WORKER_COUNT)] | None = None
+    delay_s: Annotated[float, Meta(gt=0, le=3600)] | None = None  # of each synced write to a slow disk
+    values: dict[str, Any] | None = None  # the run keys that an update changes
 
     def __post_init__(self) -> None:
         if self.count is not None and self.fraction is not None:
             raise ValueError(f"count={self.count} and fraction={self.fraction} exclude each other")
-        if self.action == "throttle" and self.upload_mbps is None:
-            raise ValueError("action='throttle' needs upload_mbps")
-        if self.action == "rollback" and self.step is None:
-            raise ValueError("action='rollback' needs step")
-        if self.action == "clock_skew" and self.offset_s is None:
-            raise ValueError("action='clock_skew' needs offset_s")
+        if (key := REQUIRED_KEYS.get(self.action)) and getattr(self, key) is None:
+            raise ValueError(f"action={self.action!r} needs {key}")
         if self.action == "join" and self.target != "workers":
             raise ValueError(f"action='join' needs target='workers', got target={self.target!r}")
         if self.stage is not None and self.target in ("leader", "coordinators", "supervisors", "referee", "all"):
@@ -249,7 +265,7 @@ def _validate_relations(scenario: Scenario) -> None:
                 f"events[{index}].coordinator_count={event.coordinator_count} exceeds "
                 f"swarm.coordinator_count={swarm.coordinator_count}"
             )
-        if event.action in ("partition", "throttle") and not swarm.shape_links:
+        if event.action in (*LINK_ACTIONS, "throttle") and not swarm.shape_links:
             raise ValueError(f"events[{index}].action={event.action!r} needs swarm.shape_links=true")
         if event.target == "supervisors" and not swarm.supervisor_count:
             raise ValueError(f"events[{index}].target='supervisors' needs swarm.supervisor_count above 0")

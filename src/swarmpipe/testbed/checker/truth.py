@@ -13,7 +13,7 @@ from swarmpipe.testbed.plan import create_plan
 
 # An injected fault takes effect shortly after its record, and the clocks of two test machines differ slightly.
 TIME_TOLERANCE_S = 1.5
-CONDITION_ACTIONS = ("partition", "throttle", "fill_disk")
+CONDITION_ACTIONS = ("partition", "cut_links", "throttle", "fill_disk", "slow_disk")
 INTERVAL_ENDS = {"started": ("killed", "paused"), "resumed": ("paused",)}
 
 

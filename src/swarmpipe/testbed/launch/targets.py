@@ -2,18 +2,30 @@
 
 from collections.abc import Collection, Iterable
 
+from msgspec.structs import replace
+
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.testbed.node.run_view import RunView
 from swarmpipe.testbed.plan import Plan, PlannedEvent, count_selected, get_coordinator_name
-from swarmpipe.testbed.scenario import Event
+from swarmpipe.testbed.scenario import LINK_ACTIONS, Event
 
 
 def needs_view(event: Event) -> bool:
     """Return whether the selection depends on the leader, the holders or the workers' current stages."""
     if event.action == "join":
         return False
-    has_leader = event.target == "leader" or (event.action == "partition" and event.coordinator_count > 0)
-    return has_leader or event.target == "checkpoint_holders" or event.stage is not None
+    targets = {event.target, event.peer_target}
+    has_leader = "leader" in targets or (event.action == "partition" and event.coordinator_count > 0)
+    return has_leader or "checkpoint_holders" in targets or event.stage is not None
+
+
+def select_peers(plan: Plan, planned: PlannedEvent, other_names: Collection[str], view: RunView) -> set[str]:
+    """Return those of other_names whose links to the targets of a cut_links event are cut."""
+    assert planned.event.peer_target is not None
+    event = replace(
+        planned.event, target=planned.event.peer_target, count=planned.event.peer_count, fraction=None, stage=None
+    )
+    return {name for group in select_targets(plan, replace(planned, event=event), other_names, view) for name in group}
 
 
 def select_targets(plan: Plan, planned: PlannedEvent, present_names: Collection[str], view: RunView) -> list[list[str]]:
@@ -45,7 +57,7 @@ def select_targets(plan: Plan, planned: PlannedEvent, present_names: Collection[
             names_by_host: dict[str, list[str]] = {plan.nodes[name].host_id: [] for name in worker_names}
             for name, node in plan.nodes.items():
                 # A partition also cuts off the workers that arrive on the host while it lasts.
-                is_member = name in present_names or (event.action == "partition" and not node.is_initial)
+                is_member = name in present_names or (event.action in LINK_ACTIONS and not node.is_initial)
                 if is_member and node.host_id in names_by_host:
                     names_by_host[node.host_id].append(name)
             groups = [names_by_host[host_id] for host_id in sort_names(names_by_host)]

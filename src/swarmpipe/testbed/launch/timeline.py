@@ -4,16 +4,17 @@ import asyncio
 import math
 import time
 
+from swarmpipe.runlog import entries
 from swarmpipe.runlog.client import CoordinatorClient
-from swarmpipe.runlog.entries import RollbackRequested
 from swarmpipe.runlog.messages import Operate, OperateReply
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.testbed.history import append_history
 from swarmpipe.testbed.launch.machine import Machine
-from swarmpipe.testbed.launch.targets import needs_view, select_targets
+from swarmpipe.testbed.launch.targets import needs_view, select_peers, select_targets
 from swarmpipe.testbed.node.conditions import Fault
 from swarmpipe.testbed.node.run_view import RunObserver, RunView
 from swarmpipe.testbed.plan import Plan, PlannedEvent, get_coordinator_name
+from swarmpipe.testbed.scenario import LINK_ACTIONS, OPERATOR_ACTIONS
 
 STEP_POLL_INTERVAL_S = 0.1
 MEMBERSHIP_ACTIONS = ("join", "leave", "kill")
@@ -65,8 +66,8 @@ class Timeline:
     async def _start_event(self, planned: PlannedEvent, view: RunView | None = None) -> None:
         """Select the targets and inject the first batch. Later batches and all recoveries run in the background."""
         event = planned.event
-        if event.action == "rollback":
-            self._tasks.create_task(self._request_rollback(planned))
+        if event.action in OPERATOR_ACTIONS:
+            self._tasks.create_task(self._operate_run(planned))
             return
         if view is None:
             view = await self._observer.fetch_view(with_details=True) if needs_view(event) else RunView()
@@ -74,6 +75,9 @@ class Timeline:
         names = [name for group in groups for name in group]
         if event.action in ("kill", "leave"):
             self._present_names.difference_update(names)
+        if event.action == "cut_links":
+            peer_names = select_peers(self._plan, planned, self._present_names.difference(names), view)
+            self._machine.conditions.faults[planned.index] = Fault(event, set(), peer_names)
         if planned.index < len(self._plan.scenario.events):
             self._machine.print_notice(f"{event.action}: {_describe_names(names)}")
         start_s = self.get_seconds()
@@ -90,19 +94,30 @@ class Timeline:
         for index, batch in enumerate(batches[1:], 1):
             self._tasks.create_task(inject_batch(batch, event.over_s * index / len(batches)))
 
-    async def _request_rollback(self, planned: PlannedEvent) -> None:
+    async def _operate_run(self, planned: PlannedEvent) -> None:
         """The machine of the first coordinator acts as the operator."""
-        step, observer = planned.event.step, self._observer
-        assert step is not None
-        while (await observer.fetch_view()).step < step:
-            await asyncio.sleep(STEP_POLL_INTERVAL_S)
-        if get_coordinator_name(0) in self._machine.nodes:
-            self._machine.print_notice(f"rollback: to step {step}")
-            client = CoordinatorClient(observer.endpoint, observer.coordinators)
-            reply = await client.call(Operate(RollbackRequested(step)), OperateReply, math.inf)
-            if reply.rejection:
-                raise UserError(f"the rollback of events[{planned.index}] was refused: {reply.rejection}")
+        event, observer = planned.event, self._observer
+
+        async def commit_entry(entry: entries.OperatorEntry) -> None:
+            if get_coordinator_name(0) in self._machine.nodes:
+                self._machine.print_notice(f"{event.action}: {entry}")
+                client = CoordinatorClient(observer.endpoint, observer.coordinators)
+                if rejection := (await client.call(Operate(entry, True), OperateReply, math.inf)).rejection:
+                    raise UserError(f"the {event.action} of events[{planned.index}] was refused: {rejection}")
+
+        if event.action == "rollback":
+            assert event.step is not None
+            while (await observer.fetch_view()).step < event.step:
+                await asyncio.sleep(STEP_POLL_INTERVAL_S)
+            await commit_entry(entries.RollbackRequested(event.step))
+        elif event.action == "update":
+            await commit_entry(entries.SettingsChanged(event.values or {}))
+        else:
+            await commit_entry(entries.FinishRequested() if event.action == "finish" else entries.PauseChanged(True))
         self._record_event("event_started", planned, [])
+        if event.action == "pause_run" and event.duration_s is not None:
+            await asyncio.sleep(event.duration_s)
+            await commit_entry(entries.PauseChanged(False))
 
     async def _inject_fault(self, planned: PlannedEvent, names: list[str]) -> None:
         machine, event = self._machine, planned.event
@@ -123,7 +138,7 @@ class Timeline:
                 machine.cut_power(names)
         else:
             machine.conditions.faults.setdefault(planned.index, Fault(event, set())).names.update(names)
-            machine.publish_conditions(None if event.action == "partition" else names)
+            machine.publish_conditions(None if event.action in LINK_ACTIONS else names)
 
     async def _end_fault(self, planned: PlannedEvent, names: list[str]) -> None:
         machine, event = self._machine, planned.event
@@ -139,7 +154,7 @@ class Timeline:
             machine.resume_nodes(names)
         else:
             machine.conditions.faults[planned.index].names.difference_update(names)
-            machine.publish_conditions(None if event.action == "partition" else names)
+            machine.publish_conditions(None if event.action in LINK_ACTIONS else names)
 
     def _start_nodes(self, names: list[str]) -> None:
         for name in names:

@@ -8,7 +8,7 @@ import msgspec
 
 from swarmpipe.storage.files import write_atomically
 from swarmpipe.testbed.layout import CONDITIONS_FILE_NAME
-from swarmpipe.testbed.scenario import Event, Phase
+from swarmpipe.testbed.scenario import LINK_ACTIONS, Event, Phase
 
 RELOAD_SIGNAL = signal.SIGUSR1
 
@@ -16,6 +16,7 @@ RELOAD_SIGNAL = signal.SIGUSR1
 class Fault(msgspec.Struct):
     event: Event
     names: set[str]
+    peer_names: set[str] | None = None  # the other ends of the links that are cut; None means every other node
 
 
 class Conditions(msgspec.Struct):
@@ -32,9 +33,10 @@ class Conditions(msgspec.Struct):
         inbound: set[str] = set()
         outbound: set[str] = set()
         for fault in self.faults.values():
-            if fault.event.action == "partition":
+            if fault.event.action in LINK_ACTIONS:
                 is_target = name in fault.names
-                other_side = set(all_names) - fault.names if is_target else fault.names
+                peer_names = set(all_names if fault.peer_names is None else fault.peer_names) - fault.names
+                other_side = peer_names if is_target else fault.names if name in peer_names else set()
                 if fault.event.direction != ("outbound" if is_target else "inbound"):
                     inbound |= other_side
                 if fault.event.direction != ("inbound" if is_target else "outbound"):

@@ -15,7 +15,7 @@ from unittest import mock
 
 from swarmpipe.protocol.blobs import Chunk
 from swarmpipe.runlog import lab_directories as lab
-from swarmpipe.runlog.entries import StepSaved, decode_entry
+from swarmpipe.runlog.entries import OperatorEntry, StepSaved, decode_entry
 from swarmpipe.runtime import events
 from swarmpipe.storage import files
 from swarmpipe.storage.archive import Archive
@@ -29,6 +29,7 @@ from swarmpipe.transport.endpoint import Endpoint
 # The sticky bit has no effect on a regular file, and a later durable write replaces it together with the file.
 UNSYNCED_MODE_BIT = stat.S_ISVTX
 PHASES_BY_MESSAGE = {"TilesAggregated": "aggregated", "StorageProof": "storage_proven"}
+ENTRY_TYPES_BY_PHASE: dict[str | None, Any] = {"committed": StepSaved, "operation_committed": OperatorEntry}
 
 
 class Injector:
@@ -40,13 +41,14 @@ class Injector:
         self._name = name
         self._node_id = 0
         self._is_disk_full = False
-        self._clock_offset_s = 0.0
+        self._clock_offset_s = self._sync_delay_s = 0.0
         self._armed_phase: str | None = None
 
     def apply_conditions(self, conditions: Conditions) -> None:
         self.conditions = conditions
         self._is_disk_full = bool(conditions.find_events("fill_disk", self._name))
         self._clock_offset_s = sum(event.offset_s or 0 for event in conditions.find_events("clock_skew", self._name))
+        self._sync_delay_s = sum(event.delay_s or 0 for event in conditions.find_events("slow_disk", self._name))
         self._armed_phase = None if self._name.startswith(REFEREE_NAME) else conditions.armed_phase
 
     def install_hooks(self) -> contextlib.ExitStack:
@@ -56,18 +58,19 @@ class Injector:
         register, put_blobs, append_entries = Endpoint.register, Archive.put_blobs, Archive.append_entries
 
         def write_marked_file(path: Path, chunks: Iterable[Chunk], *, durable: bool, private: bool) -> None:
-            self._check_disk_space(path)
+            self._start_write(path, durable)
             write_file(path, chunks, durable=durable, private=private)
             if not durable:
                 with contextlib.suppress(FileNotFoundError):
                     path.chmod(path.stat().st_mode | UNSYNCED_MODE_BIT)
 
         def sync_marked_file(path: Path) -> None:
+            self._wait_for_disk()
             sync_file(path)
             path.chmod(path.stat().st_mode & ~UNSYNCED_MODE_BIT)
 
         def begin_checked_write(database: Database, *, durable: bool = True) -> object:
-            self._check_disk_space(get_node_directory(self._directory, self._name))
+            self._start_write(get_node_directory(self._directory, self._name), durable)
             return begin_write(database, durable=durable)
 
         def emit_observed(log: events.EventLog, event: str, **fields: object) -> None:
@@ -90,8 +93,9 @@ class Injector:
             self._hold_at_phase("records_stored")
 
         def append_observed_entries(archive: Archive, start: int, entries: Sequence[bytes]) -> None:
-            if self._armed_phase and any(isinstance(decode_entry(entry), StepSaved) for entry in entries):
-                self._hold_at_phase("committed")
+            entry_type = ENTRY_TYPES_BY_PHASE.get(phase := self._armed_phase)
+            if phase and entry_type and any(isinstance(decode_entry(entry), entry_type) for entry in entries):
+                self._hold_at_phase(phase)
             append_entries(archive, start, entries)
 
         replacements: list[tuple[object, str, object]] = [
@@ -110,9 +114,15 @@ class Injector:
             stack.enter_context(mock.patch.object(owner, attribute, replacement))
         return stack
 
-    def _check_disk_space(self, path: Path) -> None:
+    def _start_write(self, path: Path, is_durable: bool) -> None:
         if self._is_disk_full:
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(path))
+        if is_durable:
+            self._wait_for_disk()
+
+    def _wait_for_disk(self) -> None:
+        if self._sync_delay_s:
+            time.sleep(self._sync_delay_s)
 
     def _hold_at_phase(self, phase: str) -> None:
         """Stop the process. The launcher sees the stop, performs the armed event and then continues the process."""

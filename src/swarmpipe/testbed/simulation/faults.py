@@ -3,7 +3,7 @@
 import functools
 import itertools
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
@@ -12,7 +12,7 @@ from swarmpipe.testbed.history import append_history
 from swarmpipe.testbed.node.conditions import Fault
 from swarmpipe.testbed.node.injection import drop_unsynced_writes
 from swarmpipe.testbed.plan import PlannedEvent
-from swarmpipe.testbed.scenario import Event
+from swarmpipe.testbed.scenario import Action, Direction, Event
 from swarmpipe.testbed.simulation.network import Partition
 from swarmpipe.testbed.simulation.nodes import operate_run
 from swarmpipe.testbed.simulation.oracle import Oracle
@@ -54,6 +54,11 @@ SETTINGS_CHANGES: list[dict[str, Any]] = [{"microbatch_size": 2}, {"arithmetic":
 SAMPLE_SYNC_S = 0.5  # from a submission until the evidence of a sampled update is durable
 DURATIONS_S = (0.2, 1.0, 2.0, 4.0, 10.0)
 PHASE_TIMEOUT_S = 4.0  # a fault whose phase does not occur is then injected anyway
+SYNC_DELAYS_S = (0.1, 1.0, 4.0)
+MAX_CLOCK_JUMP_S = 1e7
+DIRECTIONS: tuple[Direction, ...] = ("both", "both", "inbound", "outbound")
+
+Recovery = Callable[[], object]
 
 
 class FaultInjector:
@@ -69,7 +74,7 @@ class FaultInjector:
         self.affected_names: set[str] = set()  # of the machines whose process or link had a fault
         self._fault_count = 0
         self._is_active = False
-        self._recoveries: list[Callable[[], object]] = []
+        self._recoveries: list[Recovery] = []
         self._fault_indices = itertools.count()
         self._lost_count = sum(group.count for group in world.settings.scenario.cheaters)  # of workers' copies
         self.actions: dict[str, Callable[[NodeMachine], None]] = {
@@ -82,12 +87,22 @@ class FaultInjector:
             "power_cut": lambda machine: self._crash_machines(list(world.machines.values()), is_power_cut=True),
             "local_power_cut": lambda machine: self._crash_machines([self._choose_target(machine)], is_power_cut=True),
             "empty_disk": self._wipe_disk,
-            "full_disk": lambda machine: self._set_condition(machine, Event(action="fill_disk")),
-            "clock_skew": self._skew_clock,
+            "full_disk": lambda machine: self._schedule_recovery(
+                self.set_condition(self._choose_target(machine), Event(action="fill_disk"))
+            ),
+            "slow_disk": lambda machine: self._slow_disk(self._choose_target(machine)),
+            "slow_leader_disk": lambda machine: self._slow_disk(self._get_leader()),
+            "clock_skew": lambda machine: self._skew_clock(self._choose_target(machine)),
+            "leader_clock_skew": lambda machine: self._skew_clock(self._get_leader()),
             "freeze": lambda machine: self._freeze_machine(self._choose_target(machine)),
             "freeze_leader": lambda machine: self._freeze_machine(self._get_leader()),
             "partition": lambda machine: self._partition_network(self._choose_target(machine)),
             "partition_leader": lambda machine: self._partition_network(self._get_leader()),
+            "cut_link": lambda machine: self._cut_link(self._choose_target(machine), list(world.machines.values())),
+            "cut_leader_link": lambda machine: self._cut_link(
+                self._get_leader(), [other for other in world.machines.values() if other.node.role != "worker"]
+            ),
+            "partition_workers": self._partition_workers,
             "stop_worker": self._stop_worker,
             "change_settings": self._change_settings,
             "rollback": self._request_rollback,
@@ -158,7 +173,7 @@ class FaultInjector:
         self._environment.call_later(PHASE_TIMEOUT_S, handle_timeout)
         self._schedule_fault()
 
-    def _schedule_recovery(self, recover: Callable[[], object]) -> None:
+    def _schedule_recovery(self, recover: Recovery) -> None:
         def run_recovery() -> None:
             if recover in self._recoveries:
                 self._recoveries.remove(recover)
@@ -238,11 +253,17 @@ class FaultInjector:
 
         self._schedule_recovery(lambda: self._environment.create_task(resume_run()))
 
-    def _skew_clock(self, machine: NodeMachine) -> None:
-        self._set_condition(machine, Event(action="clock_skew", offset_s=self._random.uniform(-1e5, 1e5)))
+    def _skew_clock(self, target: NodeMachine) -> None:
+        offset_s = self._random.choice([-1, 1]) * MAX_CLOCK_JUMP_S ** self._random.random()
+        self._schedule_recovery(self.set_condition(target, Event(action="clock_skew", offset_s=offset_s)))
 
-    def _set_condition(self, machine: NodeMachine, event: Event) -> None:
-        target, conditions, index = self._choose_target(machine), self._world.conditions, next(self._fault_indices)
+    def _slow_disk(self, target: NodeMachine) -> None:
+        event = Event(action="slow_disk", delay_s=self._random.choice(SYNC_DELAYS_S))
+        self._schedule_recovery(self.set_condition(target, event))
+
+    def set_condition(self, target: NodeMachine, event: Event) -> Recovery:
+        """Give target a full disk, a slow disk or a wrong clock, until the returned function is called."""
+        conditions, index = self._world.conditions, next(self._fault_indices)
 
         def apply_conditions(kind: str) -> None:
             target.injector.apply_conditions(conditions)
@@ -255,7 +276,7 @@ class FaultInjector:
         self.affected_names.add(target.name)
         conditions.faults[index] = Fault(event, {target.name})
         apply_conditions("event_started")
-        self._schedule_recovery(remove_condition)
+        return remove_condition
 
     def _partition_network(self, target: NodeMachine) -> None:
         """Isolate target with some other machines, in one direction or in both."""
@@ -263,21 +284,41 @@ class FaultInjector:
         inside = [target, *(worker for worker in world.workers if self._random.random() < share)]
         inside += [machine for machine in world.coordinators if self._random.random() < share / 4]
         outside = [machine for machine in world.machines.values() if machine not in inside]
-        cuts = [Partition(inside, outside), Partition(outside, inside)]
-        cuts = self._random.sample(cuts, self._random.choice([1, 2]))
+        self._schedule_recovery(self.cut_links(inside, outside, self._random.choice(DIRECTIONS), "partition"))
+
+    def _cut_link(self, target: NodeMachine, machines: Sequence[NodeMachine]) -> None:
+        peer = self._random.choice([machine for machine in machines if machine is not target])
+        self._schedule_recovery(self.cut_links([target], [peer], self._random.choice(DIRECTIONS)))
+
+    def _partition_workers(self, machine: NodeMachine) -> None:
+        """Both sides still reach the lab."""
+        workers = self._random.sample(self._world.workers, len(self._world.workers))
+        count = self._random.randint(1, len(workers) // 2)
+        self._schedule_recovery(self.cut_links(workers[:count], workers[count:], self._random.choice(DIRECTIONS)))
+
+    def cut_links(
+        self,
+        targets: Sequence[NodeMachine],
+        peers: Sequence[NodeMachine],
+        direction: Direction = "both",
+        action: Action = "cut_links",
+    ) -> Recovery:
+        """Drop the traffic between targets and peers, until the returned function is called."""
+        world = self._world
+        cuts = [Partition(targets, peers)] if direction != "inbound" else []
+        cuts += [Partition(peers, targets)] if direction != "outbound" else []
         world.network.partitions += cuts
-        self.affected_names.update(machine.name for machine in inside)
-        names, index = [machine.name for machine in inside], next(self._fault_indices)
-        direction = "both" if len(cuts) == 2 else "outbound" if cuts[0].senders is inside else "inbound"
-        fields = {"event_index": index, "action": "partition", "names": names, "direction": direction}
+        names = [machine.name for machine in (targets if action == "partition" else (*targets, *peers))]
+        self.affected_names.update(names)
+        fields = {"event_index": next(self._fault_indices), "action": action, "names": names, "direction": direction}
         append_history(world.directory, "event_started", **fields)
 
-        def heal_partition() -> None:
+        def restore_links() -> None:
             append_history(world.directory, "event_ended", **fields)
             for cut in cuts:
                 world.network.partitions.remove(cut)
 
-        self._schedule_recovery(heal_partition)
+        return restore_links
 
     def _wipe_disk(self, machine: NodeMachine) -> None:
         coordinators, target = self._world.coordinators, self._choose_target(machine)

@@ -50,6 +50,7 @@ class Machine:
     def __init__(self, name: str) -> None:
         self.name = name
         self.process: Process | None = None
+        self.disk_delay_s = 0.0  # the sum over all writes to a slow disk
 
     @property
     def is_running(self) -> bool:
@@ -222,10 +223,16 @@ class Process:
         def run_function(is_started: bool) -> None:
             if future.done() and not is_started:  # cancelling does not stop a function that a thread has begun
                 return
+            earlier_delay_s = self.machine.disk_delay_s
             try:
-                complete_future(future.set_result, function(*arguments))
+                result = function(*arguments)
             except Exception as error:
                 complete_future(future.set_exception, error)
+                return
+            if disk_delay_s := self.machine.disk_delay_s - earlier_delay_s:
+                self.call_later(disk_delay_s, complete_future, future.set_result, result)
+            else:
+                complete_future(future.set_result, result)
 
         delay_s = scheduler.random.uniform(*THREAD_LATENCY_S) / scheduler.time_scale
         if executor is not None:

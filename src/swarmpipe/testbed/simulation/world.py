@@ -25,14 +25,18 @@ RESTART_DELAY_S = 2.0  # of the service manager
 
 
 class PhaseInjector(Injector):
-    """Reports each phase instead of stopping the process at one."""
+    """Reports each phase and each delay of the disk, instead of blocking the process."""
 
-    def __init__(self, directory: Path, name: str, reach_phase: Callable[[str], None]) -> None:
-        super().__init__(directory, name)
+    def __init__(self, directory: Path, machine: Machine, reach_phase: Callable[[str], None]) -> None:
+        super().__init__(directory, machine.name)
+        self._machine = machine
         self._reach_phase = reach_phase
 
     def _hold_at_phase(self, phase: str) -> None:
         self._reach_phase(phase)
+
+    def _wait_for_disk(self) -> None:
+        self._machine.disk_delay_s += self._sync_delay_s
 
 
 class NodeMachine(Machine):
@@ -41,7 +45,7 @@ class NodeMachine(Machine):
         self.node = node
         self.slowdown = node.slowdown
         self.directory = get_node_directory(world.directory, node.name)
-        self.injector = PhaseInjector(world.directory, node.name, self._reach_phase)
+        self.injector = PhaseInjector(world.directory, self, self._reach_phase)
         self.injector.apply_conditions(world.conditions)
         self.worker: Worker | None = None
         self.has_departed = not node.is_initial
@@ -101,7 +105,7 @@ class World:
         self.workers = [self.machines[name] for name in self.plan.get_names("worker")]
         self.log = ModelLog(self.network, self.coordinators)
         self._run_node = run_node
-        self._admin_injector = PhaseInjector(directory, ADMIN_NAME, self.reach_phase)
+        self._admin_injector = PhaseInjector(directory, Machine(ADMIN_NAME), self.reach_phase)
         self.network.interfaces[self.scheduler.environment.machine] = Interface(
             address="10.0.0.1", uplink=Uplink(self.scheduler), round_trip_s=0.002, upload_rate=math.inf
         )

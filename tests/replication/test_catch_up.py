@@ -186,7 +186,7 @@ def test_downloaded_step_is_durable_only_once_its_snapshot_is_written(tmp_path):
         sources = Sources(history, [(await start_holder(network, 100, tmp_path / "holder", history))[0]])
         joiner = await create_follower(network, 101, tmp_path / "joiner")
         with (
-            mock.patch.object(Checkpoints, "put_snapshot", side_effect=OSError("full")),
+            mock.patch.object(Checkpoints, "store_snapshot", side_effect=OSError("full")),
             pytest.raises(OSError, match="full"),
         ):
             await joiner.catch_up(sources)

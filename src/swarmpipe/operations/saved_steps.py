@@ -40,7 +40,7 @@ class SavedStep:
             if (weights := self._restore_weights(stage_index, node_directory)) is not None:
                 return weights
         with tempfile.TemporaryDirectory(prefix=".download-", dir=scratch_directory) as directory:
-            return self._download_weights(stage_index, Path(directory))
+            return self._download_weights(stage_index, Path(directory)).read_weights(self.state.step)
 
     def copy_checkpoints(self, stage_index: int, target_directory: Path) -> None:
         """Store the stage durably under target_directory, as a replica would. Every copy is verified."""
@@ -72,14 +72,14 @@ class SavedStep:
             target.put_update(summary.step, update)
         return saved.root == history[-1].weights_root
 
-    def _download_weights(self, stage_index: int, target_directory: Path) -> Floats:
+    def _download_weights(self, stage_index: int, target_directory: Path) -> SavedWeights:
         subject = f"stage {stage_index} at step {self.state.step}"
         hint = "nodes keep only their latest snapshots and the steps since"
         if (live := self.location.live) is None:
             raise UserError(f"{self.location.name} holds no intact copy of {subject}; {hint}")
         checkpoints = self._open_checkpoints(stage_index, target_directory)
 
-        async def download(client: AdminClient) -> Floats:
+        async def download(client: AdminClient) -> SavedWeights:
             follower = StageFollower(client.endpoint, SavedWeights(checkpoints.layout), checkpoints)
             for _ in range(DOWNLOAD_ATTEMPT_COUNT):  # Each attempt resumes the previous one, with current sources.
                 try:
@@ -93,7 +93,7 @@ class SavedStep:
                 except UnavailableError as error:
                     failure = f"{error}; its holders may be offline, and {hint}"
                 else:
-                    return follower.saved.take_weights()
+                    return follower.saved
             raise UserError(f"cannot download {subject}: {failure}")
 
         return live.execute(download)

@@ -52,7 +52,7 @@ class AccountedThread:
 
 
 class StageCopy:
-    """The latest saved step in memory, and on disk retained_steps earlier ones and those that open audits need."""
+    """The latest saved step, retained_steps earlier ones, and those that open audits need."""
 
     def __init__(
         self, client: CoordinatorClient, archive: Archive, directory: Path, layout: StageLayout, retained_steps: int
@@ -121,10 +121,10 @@ class StageCopy:
         try:
             return self.saved.read_weights(step)
         except UnavailableError:
-            return self._rebuild_step(step).take_weights()
+            return self._rebuild_step(step).read_weights(step)
 
     def open_step(self, step: int) -> TileReader:
-        """Return a reader of a saved step. That of a large stage occupies no memory. Blocking."""
+        """Return a reader of a saved step, which occupies no memory. Blocking."""
         try:
             return self.saved.open_step(step)
         except UnavailableError:
@@ -172,9 +172,7 @@ class StageCopy:
 
     def prepare_rollback(self, step: int, next_step: int) -> None:
         """Store the exact weights of step as the snapshot of next_step, where replicas can download them. Blocking."""
-        saved = SavedWeights(self.layout)
-        saved.reset(next_step, self._rebuild_step(step).take_weights())
-        self.checkpoints.put_candidate(next_step, saved.get_snapshot())
+        self.checkpoints.put_candidate(next_step, self._rebuild_step(step).get_snapshot())
 
     def list_held_steps(self, first_step: int, last_step: int) -> set[int]:
         """Blocking."""

@@ -150,9 +150,9 @@ class StageFollower:
         path = self._get_partial_path(summary)
         download = SnapshotDownload(self.endpoint, self._sources, self.saved.layout, summary.weights_root, path)
         snapshot = await download.fetch_snapshot(lambda fraction: setattr(self, "download_fraction", fraction))
+        snapshot = await asyncio.to_thread(self.checkpoints.store_snapshot, summary.step, snapshot)
         self.durable_step = -1
-        await asyncio.to_thread(self.saved.load_snapshot, summary.step, snapshot)
-        await asyncio.to_thread(self.checkpoints.put_snapshot, self.saved)
+        await asyncio.to_thread(self.saved.load_snapshot, summary.step, snapshot.chunks)
         delete_file(path)
 
     async def fetch_update(self, summary: StepSummary, sources: Sequence[Source]) -> Blob:
@@ -171,6 +171,5 @@ class StageFollower:
         await download.fetch_chunks(set(range(len(self._update_sizes))) - chunks.keys(), store_chunk)
         update = Blob([chunks[index] for index in range(len(chunks))], download.digests)
         await asyncio.to_thread(self.checkpoints.put_update, summary.step, update)
-        if self.saved.layout.is_large:  # it is held until the next snapshot, so the mapped file replaces it
-            return await asyncio.to_thread(self.checkpoints.get_update, summary) or update
-        return update
+        # The update is held until the next snapshot, so its file replaces it.
+        return await asyncio.to_thread(self.checkpoints.get_update, summary) or update

@@ -67,19 +67,23 @@ class Checkpoints:
         return segment.get_verified(summary.update_root) if segment else None
 
     def put_snapshot(self, saved: SavedWeights) -> None:
-        """Persist the held step, and delete the segments that it makes obsolete."""
-        segment = self._open_segment(saved.step)
-        segment.put(saved.get_snapshot(), chunk_sizes=[4 * tile.size for tile in self.layout.tiles])
-        if self.layout.is_large:
-            saved.attach_snapshot(segment.get(saved.root))
-        oldest_step = saved.step - self._retained_steps
+        """Persist the held step, which saved then reads from its file."""
+        saved.attach_snapshot(self.store_snapshot(saved.step, saved.get_snapshot()))
+
+    def store_snapshot(self, step: int, snapshot: Blob) -> Blob:
+        """Persist a saved step, delete the segments that it makes obsolete, and return a view of its file."""
+        self.put_candidate(step, snapshot)
+        oldest_step = step - self._retained_steps
         unpinned_steps = set(self._segments.copy()) - set(map(self._get_segment_step, self.pinned_steps))
-        for step in [step for step in unpinned_steps if step + self._interval <= oldest_step]:
-            delete_directory(self._segments.pop(step).directory)
+        for old_step in [old_step for old_step in unpinned_steps if old_step + self._interval <= oldest_step]:
+            delete_directory(self._segments.pop(old_step).directory)
+        if (stored := self._open_segment(step).get(snapshot.root)) is None:
+            raise FileNotFoundError(f"the snapshot of step {step} was deleted from {self.directory}")
+        return stored
 
     def put_candidate(self, step: int, snapshot: Blob) -> None:
         """Persist the weights of a rollback that is not committed yet. Unlike put_snapshot, it deletes nothing."""
-        self._open_segment(step).put(snapshot)
+        self._open_segment(step).put(snapshot, chunk_sizes=[4 * tile.size for tile in self.layout.tiles])
 
     def list_segments(self) -> list[range]:
         """Return the steps that each directory can hold."""
@@ -110,17 +114,15 @@ class Checkpoints:
             blob = segment.get(summary.weights_root) if segment else None
             if blob is None or list(map(len, blob.chunks)) != [4 * tile.size for tile in self.layout.tiles]:
                 continue
-            saved.load_snapshot(summary.step, blob)
+            saved.load_snapshot(summary.step, blob.chunks)
             if saved.root == summary.weights_root:
-                if self.layout.is_large:
-                    saved.attach_snapshot(blob)
                 return True
             saved.reset()
         return False
 
     def restore(self, history: Sequence[StepSummary]) -> Floats | None:
         saved = self.rebuild_step(history)
-        return saved.take_weights() if saved else None
+        return saved.read_weights(saved.step) if saved else None
 
     def rebuild_step(self, history: Sequence[StepSummary]) -> SavedWeights | None:
         """Rebuild the last step of history, a run of consecutive steps. Return None unless its hash matches."""

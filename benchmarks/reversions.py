@@ -87,6 +87,7 @@ def trust_reported_step(original, scheduler, update, *arguments):
 def check_only_dependencies(original, table, node_id, header, encoded_grants):
     if not set(unpack_ids(header.dependencies)) <= table._stage.state.nodes.keys():
         raise ProtocolError("the update names an unknown node")
+    return []
 
 
 def tolerate_update_errors(original, task, node_id, subject, errors):
@@ -152,7 +153,7 @@ REVERSIONS: dict[str, list[Patch]] = {
         (hop_inputs, "attach_gradient", adopt_path_of_receipt),
     ],
     "false_heartbeat": [(AuditScheduler, "on_submitted", trust_reported_step)],
-    "padded_update": [(GrantTable, "check_submission", check_only_dependencies)],
+    "padded_update": [(GrantTable, "read_submission", check_only_dependencies)],
     "escrow_counts_updates": [
         (accounting, "release_credit", lambda _, *values: escrow.release_unpriced_credit(*values))
     ],

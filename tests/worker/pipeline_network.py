@@ -119,7 +119,7 @@ class Node:
         if (closed := self.trainer.close_update()) is None:
             return []
         update, network = closed[0], self.network
-        network.grant_tables[self.layout.stage_index].check_submission(self.node_id, update.header, update.grants)
+        network.grant_tables[self.layout.stage_index].read_submission(self.node_id, update.header, update.grants)
 
         async def request_chunks(holder_id, request):
             blob = self.evidence.get(request.root)

@@ -248,8 +248,8 @@ def test_submission_must_follow_from_grants(tmp_path):
     ]
     for node_id, candidate, grants, expected in cases:
         with pytest.raises(ProtocolError, match=expected):
-            table.check_submission(node_id, candidate, grants)
-    table.check_submission(100, header, update.grants)
+            table.read_submission(node_id, candidate, grants)
+    table.read_submission(100, header, update.grants)
 
 
 def test_first_microbatches_enter_at_half_the_capacity(tmp_path):

@@ -15,6 +15,7 @@ from swarmpipe.protocol.hosts import HostKey
 from swarmpipe.protocol.secret import RunSecret
 from swarmpipe.protocol.session_messages import PipelineReport
 from swarmpipe.protocol.work import UpdateHeader
+from swarmpipe.runlog.entries import RefusalReason
 from swarmpipe.runlog.state import RunState
 
 
@@ -27,6 +28,7 @@ class SubmittedUpdate:
     node_id: int
     update_id: bytes
     header: UpdateHeader
+    refusal: RefusalReason | None = None  # It is set if the update was refused at its submission.
     is_sampled: bool = False
     is_mismatched: bool = False  # the referee's replay differed
 

@@ -1,10 +1,11 @@
 """Grants: claims at the last stage's supervisor, substitutions at any stage's, and their check at submission."""
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import msgspec
 
-from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
 from swarmpipe.coordinator.supervisor.gradient_monitor import GradientMonitor
 from swarmpipe.coordinator.supervisor.path_monitor import PathMonitor, SignedPath
 from swarmpipe.protocol import hop_rules
@@ -16,6 +17,14 @@ from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 
 
+class Owner(NamedTuple):
+    """The node that has submitted a batch in this stage, or is its substitute."""
+
+    node_id: int
+    version: int  # This is the version of the grant.
+    update: SubmittedUpdate | None = None
+
+
 class GrantTable:
     """The first claim of a lease wins. Admission enforces at most once even if a failover loses this table."""
 
@@ -25,8 +34,7 @@ class GrantTable:
         self._unreported_ids: set[int] = set()  # the claimed batches whose loss is not reported yet
         self._monitor = PathMonitor(stage)
         self._gradient_monitor = GradientMonitor(stage)
-        # Batch id -> the node that has submitted it or is its substitute in this stage, and the grant's version.
-        self._owners: dict[int, tuple[int, int]] = {}
+        self._owners: dict[int, Owner] = {}  # by batch id
 
     def handle_claim(self, node_id: int, claim: Claim) -> ClaimReply:
         stage, ticket = self._stage, claim.ticket
@@ -67,12 +75,12 @@ class GrantTable:
             or stage.state.find_refusal(stage_index, min(grant.version, stage.state.step), [grant.batch_id], set())
         ):
             return ClaimReply()
-        self._owners[grant.batch_id] = node_id, grant.version
+        self._owners[grant.batch_id] = Owner(node_id, grant.version)
         path, substitute_stages = hop_rules.extend_path(grant.path, node_id), [*substitute_stages, stage_index]
         grant = msgspec.structs.replace(grant, path=path, substitute_stages=substitute_stages)
         return ClaimReply(stage.secret.sign_grant(grant))
 
-    def check_submission(self, node_id: int, header: UpdateHeader, encoded_grants: Sequence[bytes]) -> None:
+    def read_submission(self, node_id: int, header: UpdateHeader, encoded_grants: Sequence[bytes]) -> list[Grant]:
         """Raise ProtocolError unless the header's batches, version and dependencies follow from grants to node_id."""
         stage = self._stage
         if header.stage_index != stage.stage_index:
@@ -90,10 +98,15 @@ class GrantTable:
             raise ProtocolError(f"update {header.sequence} has other dependencies than the paths of its grants")
         if not dependency_ids <= stage.state.nodes.keys():
             raise UnavailableError(f"update {header.sequence} depends on a node that is not in this coordinator's log")
-        if any(self._owners.get(batch_id, (node_id,))[0] != node_id for batch_id in header.batch_ids):
-            raise UnavailableError(f"update {header.sequence} has a batch that another replica has taken over")
-        self._owners.update({grant.batch_id: (node_id, grant.version) for grant in grants})
-        self._gradient_monitor.record_submission(node_id, grants)
+        return grants
+
+    def consume_grants(self, update: SubmittedUpdate, grants: Sequence[Grant]) -> bool:
+        """Return False if an earlier submission or a substitute has taken one of the grants."""
+        if not all(self._may_consume(update, grant.batch_id) for grant in grants):
+            return False
+        self._owners.update({grant.batch_id: Owner(update.node_id, grant.version, update) for grant in grants})
+        self._gradient_monitor.record_submission(update.node_id, grants)
+        return True
 
     def get_probe_index(self, ticket: Ticket) -> int | None:
         return self._stage.secret.get_probe_index(
@@ -112,7 +125,17 @@ class GrantTable:
         self._monitor.handle_step_saved()
         self._claims = {key: claim for key, claim in self._claims.items() if self._is_fresh(claim.ticket.lease_step)}
         self._unreported_ids &= self._claims.keys()
-        self._owners = {key: owner for key, owner in self._owners.items() if self._is_fresh(owner[1])}
+        self._owners = {key: owner for key, owner in self._owners.items() if self._is_fresh(owner.version)}
+
+    def _may_consume(self, update: SubmittedUpdate, batch_id: int) -> bool:
+        """An update that can no longer be saved returns its grants, so that its node can salvage the valid hops."""
+        owner = self._owners.get(batch_id) or Owner(update.node_id, 0)
+        return owner.node_id == update.node_id and (
+            (earlier := owner.update) is None
+            or earlier.update_id == update.update_id
+            or not self._is_fresh(earlier.header.version)
+            or self._stage.state.depends_on_flagged(earlier.header.dependencies)
+        )
 
     def _read_grant(self, encoded_grant: bytes) -> Grant:
         grant = decode(encoded_grant, Grant)

@@ -6,8 +6,8 @@ from typing import Any
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.coordinator.leader.decisions import is_step_empty
-from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
-from swarmpipe.coordinator.supervisor.admission import admit_updates
+from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.coordinator.supervisor.admission import AdmissionControl
 from swarmpipe.coordinator.supervisor.duty_monitor import DutyMonitor
 from swarmpipe.coordinator.supervisor.flow_control import FlowController
 from swarmpipe.coordinator.supervisor.grants import GrantTable
@@ -26,12 +26,11 @@ from swarmpipe.coordinator.supervisor.training_loss import TrainingLoss
 from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Contact
-from swarmpipe.protocol.encoding import encode_blob, pack_ids
-from swarmpipe.protocol.work import UpdateHeader
+from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.runlog.messages import StagePrepared, StageStatus
-from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+from swarmpipe.runtime.errors import UnavailableError
 
 STATUS_INTERVAL_S = 1.0
 MIN_STATUS_INTERVAL_S = 0.1
@@ -71,6 +70,7 @@ class Supervisor:
         self.stage = stage
         self.audits = self.audits_class(stage)
         self.claims = GrantTable(stage)
+        self.admission = AdmissionControl(stage, self.claims, self.audits)
         self.flow = FlowController(stage)
         self.round: Round | None = None
         self._recorder = OutcomeRecorder(stage, self.audits)
@@ -125,7 +125,7 @@ class Supervisor:
         if isinstance(message, messages.Heartbeat):
             self._handle_heartbeat(member, message)
         elif isinstance(message, messages.SubmitUpdate):
-            self._handle_submission(member, message)
+            self.admission.handle_submission(member, message)
         elif isinstance(message, messages.StatesHeld):
             member.state_roots = set(message.roots)
             member.state_sizes = dict(zip(message.roots, message.sizes, strict=False))
@@ -250,20 +250,6 @@ class Supervisor:
                 self._training_loss.add_loss(member.node_id, loss, self.stage.state.step)
                 self.audits.on_loss(claim.ticket, claim.path, loss, self.claims.get_probe_index(claim.ticket))
 
-    def _handle_submission(self, member: Member, message: messages.SubmitUpdate) -> None:
-        stage, node_id = self.stage, member.node_id
-        header = message.header.verify(UpdateHeader, stage.state.nodes[node_id].public_key)
-        if header.sequence in member.submitted or header.sequence <= stage.state.resolved_sequences.get(node_id, -1):
-            return
-        if message.header.signer_id != node_id:
-            raise ProtocolError(f"node {node_id} submitted an update of node {message.header.signer_id}")
-        self.claims.check_submission(node_id, header, message.grants)
-        if len(member.submitted) >= 2 * stage.config.max_unsaved_updates:
-            del member.submitted[min(member.submitted)]  # an honest replica has dropped it as stale
-        update = SubmittedUpdate(node_id, encode_blob(message.header).root, header)
-        update.is_sampled = self.audits.on_submitted(update, message.clearance)
-        member.submitted[header.sequence] = update
-
     def _handle_round_message(self, current: Round, node_id: int, message: Any) -> None:
         if isinstance(message, messages.TilesAggregated):
             if statements := current.handle_aggregates(node_id, message):
@@ -289,8 +275,7 @@ class Supervisor:
         return self._record is not None and not self._record.has_work and state.step >= 0 and not state.rollback
 
     def _has_admissible_work(self) -> bool:
-        eligible = [member for member in self._list_replicas() if member.node_id not in self.audits.excluded_ids]
-        admissions = admit_updates(self.stage.state, self.stage.stage_index, eligible)
+        admissions = self.admission.select_updates(self._list_replicas())
         return any(admission.admitted for admission in admissions.values())
 
     def _is_working(self, member: Member) -> bool:

@@ -1,0 +1,46 @@
+"""A grant is consumed by its first submission, and only admitted updates are sampled."""
+
+import pytest
+
+from swarmpipe.protocol.audit_messages import AuditAssignment
+from swarmpipe.protocol.encoding import pack_ids
+from swarmpipe.protocol.session_messages import SubmitUpdate
+from swarmpipe.protocol.work import Grant, UpdateHeader
+from swarmpipe.runlog import entries
+from tests.coordinator.test_supervisor import CONFIG, Stage
+
+
+@pytest.fixture
+def stage():
+    """Node 100 has submitted batch 0 under sequence 1."""
+    stage = Stage()
+    stage.commit_first_step()
+    stage.state.batches.open_lease(0, [1, 2])
+    return stage
+
+
+def submit_update(stage, sequence, paths):
+    """Submit an update of node 100 with the given path for each batch id, and return its refusal."""
+    dependencies = pack_ids(sorted({node_id for path in paths.values() for node_id in path}))
+    header = UpdateHeader(0, sequence, 0, list(paths), dependencies, b"", b"", CONFIG.model.arithmetic)
+    grants = [stage.context.secret.sign_grant(Grant(key, 0, pack_ids(path), b"")).body for key, path in paths.items()]
+    stage.supervisor.handle(100, SubmitUpdate(stage.signers[100].sign(header), grants))
+    return stage.context.members[100].submitted[sequence].refusal
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_copies_of_an_update_are_refused_and_cause_no_check(stage, is_saved):
+    if is_saved:
+        stage.state.batches.mark_saved(0, [0])
+    stage.sent.clear()
+    assert {submit_update(stage, sequence, {0: [100]}) for sequence in range(2, 200)} == {"duplicate_batch"}
+    assert not stage.take_messages(AuditAssignment)
+
+
+def test_valid_hop_is_admitted_again_only_after_its_update_is_lost(stage):
+    assert submit_update(stage, 2, {1: [100, 103], 2: [100]}) is None
+    assert submit_update(stage, 3, {2: [100]}) == "duplicate_batch"
+    stage.state.apply_entry(entries.NodesFlagged([entries.Flag(103, "", b"")]))
+    assert submit_update(stage, 4, {1: [100, 103]}) == "flagged_dependency"
+    assert submit_update(stage, 5, {2: [100]}) is None
+    assert submit_update(stage, 6, {2: [100]}) == "duplicate_batch"

@@ -1,6 +1,8 @@
-"""Prepares the two corpora: standard-library bytes, and English text with a small BPE vocabulary.
+"""Prepares three corpora: "stdlib" as bytes, and "text" (English) and "go" (source code) with small BPE vocabularies.
 
-apt-get download dict-gcide dict-wn linux-doc-6.1 python3.11-doc
+Never tune a setting on "go". It shows whether a result holds on new data.
+
+apt-get download dict-gcide dict-wn linux-doc-6.1 python3.11-doc golang-1.19-src
 for package in *.deb; do dpkg -x $package packages; done
 python -m benchmarks.convergence.corpora packages DATA_DIRECTORY
 """
@@ -19,13 +21,13 @@ from swarmpipe.data.writer import write_dataset
 
 VOCABULARY_SIZE = 1024
 DOCUMENT_LENGTH = 16_384  # characters
-TEXT_PATTERNS = ("*.dict.dz", "*.rst.txt")
+FILE_PATTERNS = {"text": ("*.dict.dz", "*.rst.txt"), "go": ("*.go",)}
 
 
-def read_documents(package_directory: Path) -> list[str]:
+def read_documents(package_directory: Path, patterns: tuple[str, ...]) -> list[str]:
     documents = []
-    for path in sorted(path for pattern in TEXT_PATTERNS for path in package_directory.rglob(pattern)):
-        if "translations" in path.parts:
+    for path in sorted(path for pattern in patterns for path in package_directory.rglob(pattern)):
+        if "translations" in path.parts or not path.is_file():
             continue
         content = gzip.decompress(path.read_bytes()) if path.suffix == ".dz" else path.read_bytes()
         text = re.sub(r"[ \t]+", " ", content.decode(errors="ignore"))
@@ -33,8 +35,7 @@ def read_documents(package_directory: Path) -> list[str]:
     return documents
 
 
-def prepare_text_corpus(package_directory: Path, output_directory: Path) -> None:
-    documents = read_documents(package_directory)
+def prepare_bpe_corpus(documents: list[str], output_directory: Path) -> None:
     tokenizer = ByteLevelBPETokenizer()
     tokenizer.train_from_iterator(documents[::8], vocab_size=VOCABULARY_SIZE, show_progress=False)
     encodings = (
@@ -58,7 +59,8 @@ def main() -> None:
     parser.add_argument("data_directory", type=Path)
     arguments = parser.parse_args()
     prepare_stdlib_corpus(arguments.data_directory / "stdlib")
-    prepare_text_corpus(arguments.package_directory, arguments.data_directory / "text")
+    for name, patterns in FILE_PATTERNS.items():
+        prepare_bpe_corpus(read_documents(arguments.package_directory, patterns), arguments.data_directory / name)
 
 
 if __name__ == "__main__":

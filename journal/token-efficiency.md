@@ -105,6 +105,8 @@ sequences, which reads about 0.03 higher.
 
 ## Reproducing the convergence results
 
+These short runs need release 0.3.0, whose run keys they contain.
+
 ```sh
 apt-get download dict-gcide dict-wn linux-doc-6.1 python3.11-doc
 for package in *.deb; do dpkg -x $package packages; done

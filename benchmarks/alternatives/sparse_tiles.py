@@ -15,7 +15,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from benchmarks.convergence import swarm
+from benchmarks.convergence import stage
 from benchmarks.convergence.experiment import Experiment
 from benchmarks.convergence.run import run_experiment
 from swarmpipe.compression.tiles import decode_tile, encode_tile
@@ -56,17 +56,18 @@ def find_leading_vectors(values, fraction):
 
 
 def patch_contributions(arguments):
-    combine_tile, aggregate_tile, residuals, histories = swarm.Replica.combine_tile, outer.aggregate_tile, {}, {}
+    create_contributions, residuals, histories = stage.Replica.create_contributions, {}, {}
 
-    def combine_other_tile(replica, tile, step=None):
-        payload, hop_counts = combine_tile(replica, tile, step)
-        if step is None or payload is None:
-            return payload, hop_counts
+    def create_other_contributions(replica, layout, step):
+        contributions = create_contributions(replica, layout, step)
+        return [quantize_again(replica, tile, *item) for tile, item in zip(layout.tiles, contributions, strict=False)]
+
+    def quantize_again(replica, tile, payload, hop_counts):
         exact = decode_tile(payload, tile.row_count, tile.column_count, 8)
         if tile.kind != "block":
             return encode_tile(quantize_rows(exact, "bits:2", is_unbiased=True), 8), hop_counts
         if GENERATOR.random() < arguments.omitted_fraction:
-            return None, []
+            return b"", []
         values = (equalize_singular_values(exact) if arguments.whiten else exact) + residuals.get(
             (replica, tile.index), 0
         )
@@ -80,13 +81,13 @@ def patch_contributions(arguments):
         return encode_tile(result, 8), hop_counts
 
     def aggregate_and_record(config, tile, contributions, state):
-        payload, state = aggregate_tile(config, tile, contributions, state)
+        payload, state = outer.aggregate_tile(config, tile, contributions, state)
         if payload:
             published = decode_tile(payload, tile.row_count, tile.column_count, config.optimizer.published_bits)
             histories[tile] = published + 0.8 * histories.get(tile, 0)
         return payload, state
 
-    swarm.Replica.combine_tile, swarm.aggregate_tile = combine_other_tile, aggregate_and_record
+    stage.Replica.create_contributions, stage.aggregate_tile = create_other_contributions, aggregate_and_record
 
 
 def main():

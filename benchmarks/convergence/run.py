@@ -31,12 +31,12 @@ def run_experiment(experiment: Experiment, data_directory: Path) -> dict[str, An
     return {**result, "wall_s": round(time.monotonic() - started_s), "experiment": msgspec.to_builtins(resolved)}
 
 
-def main() -> None:
+def main(command_line: list[str] | None = None) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("plan", type=Path, help='lines of the form {"experiment": {"name": ..., "run": {...}}}')
     parser.add_argument("data_directory", type=Path, help="the output of benchmarks.convergence.corpora")
     parser.add_argument("--name", default="*", help="glob pattern that selects experiments")
-    arguments = parser.parse_args()
+    arguments = parser.parse_args(command_line)
     for line in arguments.plan.read_text().splitlines():
         experiment = msgspec.convert(json.loads(line)["experiment"], Experiment)
         if fnmatch.fnmatch(experiment.name, arguments.name):

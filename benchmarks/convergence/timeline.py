@@ -1,5 +1,6 @@
 """The order of events in an emulated swarm. It depends on the seed and the delays, never on tensor values."""
 
+from collections.abc import Iterator
 from typing import Literal, NamedTuple
 
 import numpy as np
@@ -17,32 +18,30 @@ class Event(NamedTuple):
     is_final: bool = False  # forward: this stage runs no backward hop; backward: no earlier stage does
 
 
-def create_timeline(experiment: Experiment, config: RunConfig) -> list[Event]:
-    """Return all events by time. Backward hops that exceed max_staleness or follow the last cut are omitted."""
-    events = []
-    for step in range(1, config.optimizer.total_steps + 1):
-        cutoff_s = step * config.optimizer.step_interval_s
-        for remaining_count in reversed(range(config.optimizer.local_steps)):
-            events.append(
-                Event(
-                    cutoff_s - remaining_count * config.optimizer.step_interval_s / config.optimizer.local_steps,
-                    "update",
-                    step,
-                )
-            )
-        events += [Event(cutoff_s, "cut", step), Event(cutoff_s + experiment.averaging_delay_s, "save", step)]
-
-    generator = np.random.default_rng(config.model.seed)
+def generate_timeline(experiment: Experiment, config: RunConfig) -> Iterator[Event]:
+    """Yield all events by time. Backward hops that exceed max_staleness or follow the last cut are omitted."""
+    optimizer, generator = config.optimizer, np.random.default_rng(config.model.seed)
     capacities = np.ones(experiment.replica_count)
     capacities[: round(experiment.slow_fraction * experiment.replica_count)] = 0.25
     batch_interval_s = config.microbatch_tokens / experiment.tokens_per_s
-    for batch_id in range(int(config.optimizer.total_steps * config.optimizer.step_interval_s / batch_interval_s)):
-        path = generator.choice(experiment.replica_count, config.model.stage_count, p=capacities / capacities.sum())
-        link_count = 2 * (config.model.stage_count - 1)
-        delays_s = generator.uniform(0.5, 1.5, link_count) * experiment.round_trip_s / link_count
-        times_s = batch_id * batch_interval_s + np.concatenate([[0], np.cumsum(delays_s)])
-        events += _create_hops(experiment, config, batch_id, tuple(path.tolist()), times_s.tolist())
-    return sorted(events, key=lambda event: event.time_s)
+    link_count = 2 * (config.model.stage_count - 1)
+    events: list[Event] = []
+    batch_id = 0
+    for step in range(1, optimizer.total_steps + 1):
+        cutoff_s = step * optimizer.step_interval_s
+        update_times_s = np.linspace(cutoff_s - optimizer.step_interval_s, cutoff_s, optimizer.local_steps + 1)
+        events += [Event(time_s, "update", step) for time_s in update_times_s[1:].tolist()]
+        events += [Event(cutoff_s, "cut", step), Event(cutoff_s + experiment.averaging_delay_s, "save", step)]
+        while (start_s := batch_id * batch_interval_s) < cutoff_s:
+            path = generator.choice(experiment.replica_count, config.model.stage_count, p=capacities / capacities.sum())
+            delays_s = generator.uniform(0.5, 1.5, link_count) * experiment.round_trip_s / link_count
+            times_s = start_s + np.concatenate([[0], np.cumsum(delays_s)])
+            events += _create_hops(experiment, config, batch_id, tuple(path.tolist()), times_s.tolist())
+            batch_id += 1
+        events.sort(key=lambda event: event.time_s)
+        yield from (event for event in events if event.time_s <= cutoff_s)
+        events = [event for event in events if event.time_s > cutoff_s]
+    yield from events
 
 
 def _create_hops(

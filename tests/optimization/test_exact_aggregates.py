@@ -19,7 +19,7 @@ def hash_outer_steps():
     """Return a digest of three steps of every tile. The last contribution of each step is clipped."""
     generator, outputs = np.random.default_rng(0), []
     whitened = {"whiten_contributions": True, "contribution_bits": 1, "published_bits": 0.5}
-    for settings in ({}, {"outer_optimizer": "nesterov"}, whitened):
+    for settings in ({}, whitened):
         config = create_config({"model": "tiny", "stage_count": 2, "norm_gains": True, **settings})
         for tile in (tile for index in range(2) for tile in create_layout(config, index).tiles):
             state = None

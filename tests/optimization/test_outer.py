@@ -4,7 +4,6 @@ import pytest
 from swarmpipe.compression.tiles import decode_tile, encode_tile
 from swarmpipe.config.defaults import create_config
 from swarmpipe.model.layout import create_layout
-from swarmpipe.optimization.local import compute_local_tile
 from swarmpipe.optimization.outer import aggregate_tile, equilibrate_matrix, orthogonalize_matrix, sum_contributions
 from swarmpipe.optimization.published import (
     MAX_PUBLISHED_RMS,
@@ -47,10 +46,9 @@ def test_orthogonalization_approximates_the_polar_factor(shape):
 
 
 @pytest.mark.parametrize("kind", ["block", "embedding", "head"])
-@pytest.mark.parametrize("outer_optimizer", ["muon", "nesterov", "average"])
-def test_optimizer_minimizes_a_quadratic(kind, outer_optimizer):
+def test_optimizer_minimizes_a_quadratic(kind):
     rates = {"learning_rate": 0.04, "local_learning_rate": 0.16, "embedding_rate_ratio": 1, "head_rate_ratio": 1}
-    config, tile = create_tile(kind, outer_optimizer=outer_optimizer, weight_decay=0, **rates)
+    config, tile = create_tile(kind, weight_decay=0, **rates)
     values, state = create_values(tile, 0), None
     for step in range(200):
         contribution = encode_tile(values / np.float32(measure_rms(values)), config.optimizer.contribution_bits)
@@ -143,23 +141,10 @@ def test_only_an_empty_payload_changes_nothing():
     assert measure_rms(values - original) > 0.01
 
 
-def test_plain_averaging_saves_the_mean_of_the_local_weights():
-    bits = {"offset_bits": 8, "contribution_bits": 8, "published_bits": 8}
-    config, tile = create_tile("head", outer_optimizer="average", weight_decay=0, **bits)
-    contributions = [create_contribution(config, tile, seed) for seed in range(3)]
-    values = np.zeros(tile.size, np.float32)
-    expected = np.mean([compute_local_tile(config, tile, values, payload, 1.0) for payload, _ in contributions], axis=0)
-    apply_published_tile(
-        config, tile, values, aggregate_tile(config, tile, contributions, None)[0], config.optimizer.learning_rate
-    )
-    assert measure_rms(values - expected) < 0.02 * measure_rms(expected)
-
-
 @pytest.mark.parametrize("kind", ["block", "embedding", "head"])
-@pytest.mark.parametrize("outer_optimizer", ["muon", "nesterov"])
 @pytest.mark.parametrize("field_name", ["momentum", "residual", "gradient_rms"])
-def test_forged_state_fades(kind, outer_optimizer, field_name):
-    config, tile = create_tile(kind, outer_optimizer=outer_optimizer, published_bits=4)
+def test_forged_state_fades(kind, field_name):
+    config, tile = create_tile(kind, published_bits=4)
     contributions = [create_contribution(config, tile, 0)]
     _, state = aggregate_tile(config, tile, contributions, None)
     forged = decode_state(tile, state)
@@ -169,7 +154,7 @@ def test_forged_state_fades(kind, outer_optimizer, field_name):
     honest.step_count = 1000
     results = []
     for state in map(encode_state, (honest, forged)):
-        for _ in range(60 if outer_optimizer == "nesterov" else 40):
+        for _ in range(40):
             payload, state = aggregate_tile(config, tile, contributions, state)
         results.append(decode_published(config, tile, payload))
     assert measure_rms(results[1] - results[0]) < 0.35 * measure_rms(results[0])

@@ -1,6 +1,6 @@
 """The settings of the local and the outer optimizer."""
 
-from typing import Annotated, Literal
+from typing import Annotated
 
 import msgspec
 from msgspec import Meta
@@ -16,8 +16,6 @@ class OptimizerConfig(msgspec.Struct, frozen=True, kw_only=True):
     local_learning_rate: Fraction  # of a step; each local update takes 1 / local_steps of it
     # An update of fewer hops moves the local weights as far as one of this many; journal/delay-and-compression.md.
     min_offset_hop_count: Annotated[int, Meta(ge=1, le=4)] = 1
-    # nesterov and average save the orthogonalization, but end 0.6 nats or more behind; journal/optimizer.md.
-    outer_optimizer: Literal["muon", "nesterov", "average"] = "muon"
     learning_rate: Positive
     embedding_rate_ratio: Positive = 4.0  # multiplies learning_rate
     head_rate_ratio: Positive = 2.0  # multiplies both learning rates, as does the next

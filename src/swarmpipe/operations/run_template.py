@@ -58,7 +58,6 @@ KEY_DESCRIPTIONS = {
         "local_steps": "Local updates a step; 1 averages synchronously.",
         "local_learning_rate": "Learning rate of the local updates of one step, shared equally among them.",
         "min_offset_hop_count": "A local update of fewer hops moves the local weights as far as one of this many.",
-        "outer_optimizer": "muon, nesterov or average.",
         "learning_rate": "Outer learning rate. `swarmpipe admin learning-rate` changes it during the run.",
         "embedding_rate_ratio": "Multiplies the outer learning rate of the embedding, which takes no local steps.",
         "query_key_rate_ratio": "Multiplies both learning rates of the query and key projections.",

@@ -30,7 +30,11 @@ MIN_WHITENED_RMS = 1e-15  # the squares of smaller values are inexact
 
 def encode_contribution(config: RunConfig, tile: Tile, payloads: Sequence[Payload], hop_counts: Sequence[int]) -> bytes:
     """payloads are one tile of several local updates. Raises ProtocolError if one is malformed."""
-    values, factor_payload = sum_updates(config, tile, payloads, hop_counts), b""
+    return quantize_contribution(config, tile, sum_updates(config, tile, payloads, hop_counts))
+
+
+def quantize_contribution(config: RunConfig, tile: Tile, values: Floats) -> bytes:
+    factor_payload = b""
     if is_whitened(config, tile):
         values, factor_payload = whiten_matrix(values)
     return encode_tile(values, get_contribution_bits(config, tile)) + factor_payload

@@ -17,7 +17,6 @@ from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.contributions import decode_contribution
 from swarmpipe.optimization.local import get_update_weight
 from swarmpipe.optimization.published import MAX_PUBLISHED_RMS, measure_published_rms
-from swarmpipe.optimization.schedule import get_local_rate, get_outer_rate_ratio
 from swarmpipe.optimization.state import TileState, decode_state, encode_state
 from swarmpipe.runtime.arrays import Floats, Payload
 from swarmpipe.runtime.errors import ProtocolError
@@ -27,7 +26,6 @@ Contribution = tuple[Payload, Sequence[int]]
 NEWTON_SCHULZ_COEFFICIENTS = ((3.4445, -4.775, 2.0315),) * 5
 ADAM_SECOND_MOMENT_DECAY = 0.9
 MAX_BIAS_CORRECTION_STEPS = 400  # the correction then rounds to 1
-NESTEROV_RATE = 0.7
 # An honest contribution exceeds the sum of its update weights only by quantization noise and uneven rows.
 CONTRIBUTION_RMS_MARGIN = 1.5
 # encode_tile preserves the projection onto its input. Error feedback needs the least-squares scale, which is smaller.
@@ -51,15 +49,17 @@ def aggregate_tile(
     total, contribution_count = sum_contributions(config, tile, contributions)
     if not contribution_count:
         return b"", encode_state(tile_state) if state is None else bytes(state)
-    tile_state.step_count += 1
     _bound_state(config, tile, tile_state, total, contributions)
-    if config.optimizer.outer_optimizer != "muon" and tile.kind != "embedding":  # which has no local steps to average
-        direction = _compute_averaging_direction(config, tile, total / np.float32(contribution_count), tile_state)
-    elif tile.kind == "block":
-        direction = orthogonalize_matrix(equilibrate_matrix(_update_momentum(config, total, tile_state)))
-    else:
-        direction = _compute_adam_direction(config, total, tile_state)
-    return _encode_direction(config, tile, direction, tile_state), encode_state(tile_state)
+    direction = compute_direction(config, tile, total, tile_state)
+    return encode_direction(config, tile, direction, tile_state), encode_state(tile_state)
+
+
+def compute_direction(config: RunConfig, tile: Tile, gradient: Floats, state: TileState) -> Floats:
+    """Advance `state`, and return the step before quantization: Muon's for a block tile, and otherwise Adam's."""
+    state.step_count += 1
+    if tile.kind == "block":
+        return orthogonalize_matrix(equilibrate_matrix(_update_momentum(config, gradient, state)))
+    return _compute_adam_direction(config, gradient, state)
 
 
 def sum_contributions(config: RunConfig, tile: Tile, contributions: Sequence[Contribution]) -> tuple[Floats, int]:
@@ -112,11 +112,7 @@ def _bound_state(
     typical_rms = math.sqrt(math.fsum(weight * weight for weight in weights))
     max_rms = MAX_MOMENT_RATIO * max(measure_rms(total), typical_rms)
     state.residual = _clip_rms(state.residual, _get_limit_ratio(config) * MAX_PUBLISHED_RMS)
-    if (
-        config.optimizer.outer_optimizer != "muon" and tile.kind != "embedding"
-    ):  # its momentum sums changes of the weights
-        max_rms *= _get_change_scale(config, tile) / len(contributions) / (1 - config.optimizer.momentum)
-    elif state.gradient_rms is not None:
+    if state.gradient_rms is not None:
         state.gradient_rms = _clip_rms(np.abs(state.gradient_rms), max_rms)
         limit = np.float32(MAX_MOMENT_RATIO) * state.gradient_rms
         state.momentum = np.clip(state.momentum, -limit, limit)
@@ -142,21 +138,7 @@ def _compute_adam_direction(config: RunConfig, gradient: Floats, state: TileStat
     return direction
 
 
-def _get_change_scale(config: RunConfig, tile: Tile) -> float:
-    """Express a replica's weight change in units of config.learning_rate, which therefore cancels."""
-    return get_local_rate(config, tile, 1.0) / (config.optimizer.learning_rate * get_outer_rate_ratio(config, tile))
-
-
-def _compute_averaging_direction(config: RunConfig, tile: Tile, mean_offset: Floats, state: TileState) -> Floats:
-    change: Floats = mean_offset * np.float32(_get_change_scale(config, tile))
-    if config.optimizer.outer_optimizer == "average":
-        return change
-    decay = np.float32(config.optimizer.momentum)
-    state.momentum = decay * state.momentum + change
-    return np.float32(NESTEROV_RATE) * (decay * state.momentum + change)
-
-
-def _encode_direction(config: RunConfig, tile: Tile, direction: Floats, state: TileState) -> bytes:
+def encode_direction(config: RunConfig, tile: Tile, direction: Floats, state: TileState) -> bytes:
     """Quantize `direction` with error feedback, overshooting by config.lookahead steps.
 
     The overshoot stays in the residual, so the next step retracts it. Saved weights thus lead the optimizer's

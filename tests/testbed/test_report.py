@@ -80,7 +80,8 @@ def report(tmp_path):
     honest_events += [("routed", seconds, {"successor_id": FAILED_ID}) for seconds in (2, 3.5, 4.25, 12)]
     honest_events += [("usage", s, {"compute_s": {"forward": 0.9 * s, "audit": 0.1 * s}}) for s in (5, 10)]
     write_records(tmp_path / "workers/worker-0/events.jsonl", honest_events)
-    cheats = [("cheated", 1 + index, {"node_id": CHEATER_ID, "batch_id": index}) for index in (2, 3)]
+    forgery = {"node_id": CHEATER_ID, "stage_index": 1, "saved_step": 0, "value": "activation"}
+    cheats = [("cheated", 1 + index, forgery | {"batch_id": index}) for index in (2, 3)]
     write_records(tmp_path / "workers/worker-1/events.jsonl", cheats)
     write_records(tmp_path / "workers/worker-3/events.jsonl", [create_hop("backward", 8.5, 9, lease_step=2)])
     lab_events = [("step_saved", seconds, {"step": step}) for step, seconds in enumerate((0, 4, 7))]
@@ -101,7 +102,7 @@ def test_progress_figures(report):
 def test_cheating_and_credit_figures(report):
     (cheater,) = report["cheaters"]
     assert (cheater["dishonest_operation_count"], cheater["first_cheat_s"], cheater["flagged_s"]) == (2, 3, 8)
-    assert report["honest_flagged_count"] == 1
+    assert report["honest_flagged_count"] == report["falsified_saved_hop_count"] == 1
     assert report["dishonest_credit_fraction"] == pytest.approx(1 / 9, abs=1e-6)
     assert report["honest_unpaid_fraction"] == 1 / 5
     assert report["audit_compute_fraction"] == pytest.approx(0.1)

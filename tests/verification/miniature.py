@@ -54,6 +54,7 @@ class Miniature:
             layout=layout,
             precision=precision,
             device=self.device,
+            saved_step=0,
             view=SimpleNamespace(rate_factor=1.0),
             signer=self.signers[NODE_IDS[stage_index]],
             evidence=EvidenceStore(self.directory / f"evidence-{stage_index}"),

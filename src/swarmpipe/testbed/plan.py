@@ -11,7 +11,7 @@ from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.runlog.lab_directories import get_referee_name
 from swarmpipe.runlog.referees import get_max_referee_count
 from swarmpipe.runtime.errors import UserError
-from swarmpipe.testbed.cheaters.names import get_eligible_stages
+from swarmpipe.testbed.cheaters.names import ADJACENT_STRATEGIES, get_eligible_stages
 from swarmpipe.testbed.scenario import CheaterGroup, Event, Profile, Scenario
 
 REFEREE_NAME = get_referee_name(0)  # and the prefix of the others
@@ -195,8 +195,7 @@ def _place_cheaters(scenario: Scenario, replica_counts: list[int]) -> dict[int, 
     honest_indices = [generator.sample(range(start, stop), stop - start) for start, stop in itertools.pairwise(starts)]
     cheats = {}
     for group_index, group in sorted(enumerate(scenario.cheaters), key=lambda item: item[1].stage is None):
-        is_coalition = group.strategy == "collude_adjacent"
-        if is_coalition:
+        if group.strategy in ADJACENT_STRATEGIES:
             first_stage = generator.randrange(len(replica_counts) - 1) if group.stage is None else group.stage
             stages = [first_stage + index % 2 for index in range(group.count)]
         elif group.stage is not None:
@@ -208,5 +207,5 @@ def _place_cheaters(scenario: Scenario, replica_counts: list[int]) -> dict[int, 
         if len(stages) < group.count or any(n > len(honest_indices[s]) for s, n in Counter(stages).items()):
             raise UserError(f"cheaters[{group_index}].count={group.count} exceeds the replicas that are available")
         indices = [honest_indices[stage].pop() for stage in stages]
-        cheats.update(dict.fromkeys(indices, (group, indices if is_coalition else [])))
+        cheats.update(dict.fromkeys(indices, (group, indices)))
     return cheats

@@ -15,7 +15,7 @@ from swarmpipe.config.types import Count, Fraction, Index, Positive
 from swarmpipe.model.pretrained import resolve_initial_weights
 from swarmpipe.protocol.contact import MAX_SUPERVISOR_HOST_COUNT, REFEREE_IDS
 from swarmpipe.runtime.errors import UserError
-from swarmpipe.testbed.cheaters.names import STRATEGIES
+from swarmpipe.testbed.cheaters.names import ADJACENT_STRATEGIES, STRATEGIES
 
 DEMO_PATH = Path(__file__).with_name("demo.toml")
 MAX_WORKER_COUNT = 100_000
@@ -252,7 +252,7 @@ def _validate_relations(scenario: Scenario) -> None:
     if scenario.emulation and not swarm.shape_links:
         raise ValueError("the emulation table needs swarm.shape_links=true")
     for index, group in enumerate(scenario.cheaters):
-        limit = stage_count - 1 if group.strategy == "collude_adjacent" else stage_count
+        limit = stage_count - 1 if group.strategy in ADJACENT_STRATEGIES else stage_count
         if group.stage is not None and group.stage >= limit:
             raise ValueError(f"cheaters[{index}].stage={group.stage} must be below {limit}; stages count from 0")
     for index, event in enumerate(scenario.events):

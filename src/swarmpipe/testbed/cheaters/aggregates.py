@@ -27,6 +27,7 @@ FALSE_SERVICE_RATIO = 10
 class ForgedMomentum(Dishonest, Averager):
     """In one step, publishes correct tiles but commits to states with a momentum of FORGED_MOMENTUM_RMS."""
 
+    forged_value = "aggregate"
     forged_step: int | None = None
 
     def compute_aggregate(
@@ -42,10 +43,7 @@ class ForgedMomentum(Dishonest, Averager):
 
 
 class DeferredRandomUpdate(RandomUpdate):
-    is_enabled = False
-
-    def sample_cheat(self) -> bool:
-        return self.is_enabled
+    is_deferred = True
 
 
 class MomentumHandover(Interceptor):
@@ -57,7 +55,7 @@ class MomentumHandover(Interceptor):
     async def intercept_call(self, contact: Contact, message: Message) -> Message:
         if not isinstance(message, Heartbeat) or (forged_step := self.averager.forged_step) is None:
             return message
-        self.trainer.is_enabled = self.context.saved_step >= forged_step + HANDOVER_STEP_COUNT
+        self.trainer.is_deferred = self.context.saved_step < forged_step + HANDOVER_STEP_COUNT
         return msgspec.structs.replace(message, service_s=FALSE_SERVICE_RATIO * message.service_s)
 
 

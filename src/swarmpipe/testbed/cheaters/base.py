@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from swarmpipe.runtime.arrays import Floats
+from swarmpipe.testbed.forgeries import ForgedValue
 from swarmpipe.worker.context import ReplicaContext
 
 
@@ -24,13 +25,22 @@ class Dishonest:
     plan: CheatPlan
     generator: np.random.Generator
     context: ReplicaContext
+    forged_value: ForgedValue | None = None  # what its cheats falsify, of the values that reach the weights
+    is_gross = False  # the forged value is unrelated to the true one
+    is_deferred = False  # it is honest until another component resets this
 
     def sample_cheat(self) -> bool:
-        return self.plan.is_active() and self.generator.random() < self.plan.probability
+        return not self.is_deferred and self.plan.is_active() and self.generator.random() < self.plan.probability
 
     def record_cheat(self, **identity: int) -> None:
         """identity is batch_id, sequence or step."""
-        self.context.events.emit("cheated", kind=self.plan.strategy, **identity)
+        self.record_forgery(self.forged_value, **identity)
+
+    def record_forgery(self, value: ForgedValue | None, **identity: int) -> None:
+        """Emit the fields of a Forgery, from which the checker judges any strategy."""
+        context = self.context
+        fields = {"stage_index": context.layout.stage_index, "saved_step": context.saved_step, **identity}
+        context.events.emit("cheated", kind=self.plan.strategy, value=value, is_gross=self.is_gross, **fields)
 
     def try_cheat(self, **identity: int) -> bool:
         """Return whether to cheat on this operation, and record it if so."""

@@ -5,15 +5,18 @@ import numpy as np
 from swarmpipe.testbed.cheaters import (
     aggregates,
     duties,
+    equivocation,
     mutating,
     passes,
     reports,
+    resubmission,
     rounds,
     routing,
     sessions,
     updates,
     waste,
     weight_gradients,
+    withholding,
 )
 from swarmpipe.testbed.cheaters.base import CheatPlan, Dishonest
 from swarmpipe.worker.process import Worker
@@ -24,7 +27,7 @@ __all__ = ["COMPONENTS", "CheatPlan", "create_cheater_class"]
 COMPONENT_ATTRIBUTES = ("trainer_class", "pipeline_class", "averager_class", "saver_class", "auditor_class")
 
 COMPONENTS: dict[str, tuple[type[Dishonest], ...]] = {
-    "zero_activation": (passes.FalseForward,),
+    "zero_activation": (passes.ZeroActivation,),
     "noise_activation": (passes.NoiseActivation,),
     "scaled_activation": (passes.ScaledActivation,),
     "skip_layers": (passes.SkipLayers,),
@@ -65,6 +68,14 @@ COMPONENTS: dict[str, tuple[type[Dishonest], ...]] = {
     "abort_and_reconnect": (duties.BlackHole, sessions.Reconnect),
     "omit_contribution": (sessions.OmitContribution,),
     "slow_evidence": (sessions.SlowEvidence,),
+    "equivocated_gradient": (equivocation.EquivocatedGradient,),
+    "zero_gradient_pay": (equivocation.SkippedZeroGradient, equivocation.ZeroGradientToPartner),
+    "withheld_contribution": (withholding.PatternContribution, withholding.WithholdFromTileChecks),
+    "resubmitted_update": (resubmission.ResubmittedUpdate,),
+    "audit_flood": (passes.DeferredNoiseActivation, resubmission.AuditFlood),
+    "audit_capture": (resubmission.DeferredSkipLayers, resubmission.FalseAlarmSubject, resubmission.ApprovingAuditor),
+    "returning_cheater": (updates.ReturningCheater,),
+    "memory_fault": (updates.MemoryFault,),
     "mutate_messages": (mutating.MutateMessages,),
     "mutate_and_forge": (updates.RandomUpdate, mutating.MutateMessages),
     "hoard_window": (reports.HoardWindow,),

@@ -62,11 +62,21 @@ STRATEGIES = (
     "abort_and_reconnect",
     "omit_contribution",
     "slow_evidence",
+    "equivocated_gradient",
+    "zero_gradient_pay",
+    "withheld_contribution",
+    "resubmitted_update",
+    "audit_flood",
+    "audit_capture",
+    "returning_cheater",
+    "memory_fault",
     "mutate_messages",
     "mutate_and_forge",
     *TWIN_STRATEGIES,
 )
 
+# These split their count between a stage and the next one.
+ADJACENT_STRATEGIES = ("collude_adjacent", "zero_gradient_pay")
 # These falsify the forward pass, which the last stage does not have.
 FORWARD_STRATEGIES = (
     "zero_activation",
@@ -83,6 +93,7 @@ FORWARD_STRATEGIES = (
     "duplicate_segments",
 )
 BACKWARD_STRATEGIES = (
+    "equivocated_gradient",
     "flip_gradient",
     "black_hole",
     "unknown_path_node",
@@ -103,6 +114,6 @@ def get_eligible_stages(strategy: str, stage_count: int) -> range:
         return range(2, stage_count)
     if strategy == "oversized_repair":  # the last stage has no substitutes
         return range(max(stage_count - 2, 1))
-    if strategy in FORWARD_STRATEGIES:
+    if strategy in FORWARD_STRATEGIES + ADJACENT_STRATEGIES:
         return range(stage_count - 1)
     return range(1 if strategy in BACKWARD_STRATEGIES else 0, stage_count)

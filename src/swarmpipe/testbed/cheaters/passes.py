@@ -12,6 +12,7 @@ from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.runtime.arrays import Floats, Tokens
 from swarmpipe.testbed.cheaters.base import Dishonest
+from swarmpipe.testbed.forgeries import ForgedValue
 from swarmpipe.verification.screens import read_embeddings
 from swarmpipe.verification.tolerances import TOLERANCES
 from swarmpipe.worker.pipeline.trainer import Trainer
@@ -21,6 +22,8 @@ Inputs = Floats | Tokens
 
 
 class FalsePass(Dishonest, Trainer):
+    forged_value: ForgedValue = "activation"
+
     def __init__(self, *arguments: Any) -> None:
         super().__init__(*arguments)
         self._decisions: WeakKeyDictionary[StagePass, bool] = WeakKeyDictionary()
@@ -48,12 +51,25 @@ class FalseForward(FalsePass):
         return self.forge_output(hop, inputs) if self.is_forged(hop) else super().compute_forward(hop, inputs)
 
     def forge_output(self, hop: Hop, inputs: Inputs) -> Floats:
+        raise NotImplementedError
+
+
+class ZeroActivation(FalseForward):
+    is_gross = True
+
+    def forge_output(self, hop: Hop, inputs: Inputs) -> Floats:
         return np.zeros(self.activation_shape, np.float32)
 
 
 class NoiseActivation(FalseForward):
+    is_gross = True
+
     def forge_output(self, hop: Hop, inputs: Inputs) -> Floats:
         return self.create_noise(self.activation_shape)
+
+
+class DeferredNoiseActivation(NoiseActivation):
+    is_deferred = True
 
 
 class ScaledActivation(FalseForward):
@@ -110,6 +126,8 @@ class CachedOutput(FalsePass):
 class SkipLayers(FalseForward):
     """An identity stage. A last stage has no identity, so it returns a zero gradient."""
 
+    is_gross = True
+
     def forge_output(self, hop: Hop, inputs: Inputs) -> Floats:
         if not self.layout.is_first:
             return np.asarray(inputs, np.float32)
@@ -156,6 +174,8 @@ class CollusionPartner(FalsePass):
 
 
 class FlipGradient(FalsePass):
+    forged_value = "gradient"
+
     def compute_backward(self, hop: Hop, gradient: Floats | None) -> Floats | None:
         if not self.is_forged(hop):
             return super().compute_backward(hop, gradient)
@@ -176,20 +196,24 @@ class LabelFlip(FalsePass):
 
 
 class FalseLoss(FalsePass):
+    forged_value = "hop"
+
     def finish_pass(self, hop: Hop, stage_pass: StagePass) -> tuple[list[GradientSlice], float]:
         slices, loss = super().finish_pass(hop, stage_pass)
         return slices, 0.9 * loss if self.layout.is_last and self.is_forged(hop) else loss
 
 
 class StaleWeights(Dishonest, Trainer):
-    """Keeps the weights in its executor while its receipts name newer ones."""
+    """Computes with the oldest step that it holds, while its receipts name the latest."""
 
+    forged_value = "activation"
     _loaded_step = -1
 
     def load_executor(self, step: int, offset: Blob | None, rate_factor: float) -> None:
         if self._loaded_step in (-1, step) or not self.sample_cheat():
             self._loaded_step = step
-            super().load_executor(step, offset, rate_factor)
+        self._loaded_step = max(self._loaded_step, self.saved.oldest_step)
+        super().load_executor(self._loaded_step, offset, rate_factor)
 
     def finish_pass(self, hop: Hop, stage_pass: StagePass) -> tuple[list[GradientSlice], float]:
         if self.weights is not None and self.weights.step != self._loaded_step:

@@ -53,6 +53,7 @@ class FalseHeartbeat(Interceptor):
 class PaddedHeader(Dishonest, Trainer):
     """Pads a header to MAX_UPDATE_HOPS with leased batches that it never computes."""
 
+    forged_value = "update"
     padding: tuple[int, list[int]] | None = None  # the oldest lease step and the batch ids
     padded_sequence = -1
 

@@ -2,6 +2,7 @@
 
 import dataclasses
 from collections.abc import Iterator, Sequence
+from typing import Any, cast
 
 import msgspec
 import numpy as np
@@ -22,10 +23,14 @@ from swarmpipe.worker.pipeline.trainer import Trainer
 from swarmpipe.worker.replica import Replica
 from swarmpipe.worker.work_items import Hop, LocalUpdate
 
+HONEST_STEP_COUNT = 2
+FAULT_MARKER_NAME = "memory-fault"
+
 
 class FalseUpdate(Dishonest, Trainer):
     """Computes its passes honestly, and submits zeros."""
 
+    forged_value = "update"
     _is_forged = False
 
     def forge_update(self) -> Floats:
@@ -43,8 +48,35 @@ class FalseUpdate(Dishonest, Trainer):
 
 
 class RandomUpdate(FalseUpdate):
+    is_gross = True
+
     def forge_update(self) -> Floats:
         return self.create_noise(self.accumulator.shape)
+
+
+class ReturningCheater(RandomUpdate):
+    """Works for HONEST_STEP_COUNT steps under each key, so that its flag discards the most work of other nodes."""
+
+    _first_step: int | None = None
+
+    def sample_cheat(self) -> bool:
+        if self._first_step is None:
+            self._first_step = self.context.saved_step
+        return self.context.saved_step >= self._first_step + HONEST_STEP_COUNT and super().sample_cheat()
+
+
+class MemoryFault(FalseUpdate):
+    """An honest volunteer whose memory flips the sign of one sum in each matrix, in one update."""
+
+    def sample_cheat(self) -> bool:
+        return not (self.context.directory / FAULT_MARKER_NAME).exists() and super().sample_cheat()
+
+    def forge_update(self) -> Floats:
+        (self.context.directory / FAULT_MARKER_NAME).touch()
+        sums: Any = self.accumulator.copy()
+        for matrix in self.layout.matrices:
+            sums[matrix.start + np.abs(sums[matrix.start : matrix.stop]).argmax()] *= -1
+        return cast(Floats, sums)
 
 
 class CopyUpdate(FalseUpdate):
@@ -58,6 +90,8 @@ class CopyUpdate(FalseUpdate):
 
 class DuplicateClaim(Dishonest, Replica):
     """Submits each update a second time under a new sequence, to be paid twice for its batches."""
+
+    forged_value = "update"
 
     def submit_update(self, update: LocalUpdate) -> None:
         super().submit_update(update)
@@ -81,6 +115,8 @@ def negate_contribution(config: RunConfig, tile: Tile, payload: bytes) -> bytes:
 
 
 class BadAggregate(Dishonest, Averager):
+    forged_value = "aggregate"
+
     def compute_aggregate(
         self, tile: Tile, inputs: Sequence[AggregateInput], state: Blob | None
     ) -> tuple[bytes, bytes]:
@@ -92,6 +128,8 @@ class BadAggregate(Dishonest, Averager):
 
 class BadContribution(Dishonest, Averager):
     """Submits honest updates, and contributes their opposite."""
+
+    forged_value = "contribution"
 
     def encode_contribution(self, tile: Tile, updates: Sequence[LocalUpdate]) -> bytes:
         payload = super().encode_contribution(tile, updates)

@@ -23,6 +23,7 @@ class PartialWeightGradient(Dishonest, Trainer):
     The terms of an int8 product are mixed by a rotation, so there it omits every second slice of the weight gradient.
     """
 
+    forged_value = "hop"
     _is_skipping = False
 
     def finish_pass(self, hop: Hop, stage_pass: StagePass) -> tuple[list[GradientSlice], float]:

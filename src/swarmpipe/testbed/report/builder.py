@@ -72,6 +72,7 @@ class ReportBuilder:
                 if r["is_crash"]
             ],
             "honest_flagged_count": len(self._saved.flag_steps.keys() - self._cheater_ids),
+            "falsified_saved_hop_count": self._saved.falsified_hop_count,
             **self._summarize_credit(),
             **self._summarize_compute(),
             "reroute_s": describe_values(self._iterate_reroute_times()),

@@ -13,6 +13,7 @@ from swarmpipe.runlog.replica import apply_entry, iterate_entries
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.archive import Archive
+from swarmpipe.testbed.forgeries import ForgeryTracker, SavedForgery, count_hops
 from swarmpipe.testbed.layout import LAB_DIRECTORY_NAME
 from swarmpipe.testbed.results.activity import Cheating
 
@@ -31,6 +32,7 @@ class SavedWork:
     flag_steps: dict[int, int] = field(default_factory=dict)  # the latest saved step at the flag, by node id
     refused_hops: Counter[str] = field(default_factory=Counter)
     dishonest_amounts: Counter[tuple[int, int]] = field(default_factory=Counter)  # at PRICE_SCALE, by node and sequence
+    falsified_hop_count: int = 0
     open_hops: Counter[int] = field(default_factory=Counter)  # credited hops of the still open leases, by node id
 
 
@@ -46,8 +48,11 @@ def read_saved_work(directory: Path, cheating: dict[int, Cheating]) -> SavedWork
         entries = iterate_entries(archive)
         saved = SavedWork(state := apply_entry(None, *next(entries)))
         recent_records: list[StageRecord] = []
+        tracker = ForgeryTracker(forgery for item in cheating.values() for forgery in item.forgeries)
         for entry, records in entries:
             state.apply_entry(entry, records)
+            saved_forgeries = tracker.follow_entry(entry, records)
+            saved.falsified_hop_count += count_hops(saved_forgeries)
             if isinstance(entry, StepSaved):
                 replica_counts = [sum(bool(work.updates) for work in record.work) for record in records]
                 token_counts = [stage.token_count for stage in state.stages]
@@ -57,7 +62,7 @@ def read_saved_work(directory: Path, cheating: dict[int, Cheating]) -> SavedWork
                 ]
                 recent_records += records
                 for record in records:
-                    _count_hops(saved, record, cheating)
+                    _count_hops(saved, record, saved_forgeries)
             elif isinstance(entry, NodesFlagged):
                 for flag in entry.flags:
                     saved.flag_steps.setdefault(flag.node_id, state.step)
@@ -68,15 +73,14 @@ def read_saved_work(directory: Path, cheating: dict[int, Cheating]) -> SavedWork
     return saved
 
 
-def _count_hops(saved: SavedWork, record: StageRecord, cheating: dict[int, Cheating]) -> None:
+def _count_hops(saved: SavedWork, record: StageRecord, saved_forgeries: list[SavedForgery]) -> None:
+    forged_hops = {(item.node_id, item.batch_id) for item in saved_forgeries if item.node_id == item.forgery.node_id}
     for work in record.work:
         saved.refused_hops.update(work.refused_hops)
         if not is_delivered(work):
             saved.refused_hops["undelivered"] += sum(len(update.batch_ids) for update in work.updates)
-        elif cheats := cheating.get(work.node_id):
+        elif forged_hops:
+            price = record.audits.hop_price or PRICE_SCALE
             for update in work.updates:
-                is_forged = update.sequence in cheats.sequences
-                hop_count = len(update.batch_ids if is_forged else cheats.batch_ids.intersection(update.batch_ids))
-                saved.dishonest_amounts[work.node_id, update.sequence] += hop_count * (
-                    record.audits.hop_price or PRICE_SCALE
-                )
+                if hop_count := sum((work.node_id, batch_id) in forged_hops for batch_id in update.batch_ids):
+                    saved.dishonest_amounts[work.node_id, update.sequence] += hop_count * price

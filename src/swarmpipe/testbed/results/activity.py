@@ -10,6 +10,7 @@ from pathlib import Path
 import msgspec
 
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
+from swarmpipe.testbed.forgeries import Forgery
 from swarmpipe.testbed.history import Record, iterate_records
 from swarmpipe.testbed.layout import get_node_directory
 from swarmpipe.testbed.parallel import map_in_parallel
@@ -21,8 +22,7 @@ MIN_NODES_PER_PROCESS = 16
 class Cheating(msgspec.Struct):
     operation_count: int = 0
     first_time: float | None = None
-    batch_ids: set[int] = set()
-    sequences: set[int] = set()
+    forgeries: set[Forgery] = set()
 
 
 class Activity(msgspec.Struct):
@@ -117,10 +117,8 @@ def generalize_reason(reason: str) -> str:
 
 def _record_cheat(cheating: Cheating, record: Record) -> None:
     cheating.operation_count += 1
-    if record.get("batch_id") is not None:
-        cheating.batch_ids.add(record["batch_id"])
-    if record.get("sequence") is not None:
-        cheating.sequences.add(record["sequence"])
+    if record.get("value"):
+        cheating.forgeries.add(msgspec.convert(record, Forgery))
 
 
 def summarize_machine(directory: Path, history: Sequence[Record]) -> Activity:

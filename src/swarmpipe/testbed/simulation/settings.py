@@ -4,7 +4,7 @@ import random
 from dataclasses import dataclass, field
 from typing import cast
 
-from swarmpipe.testbed.cheaters.names import STRATEGIES, TWIN_STRATEGIES, get_eligible_stages
+from swarmpipe.testbed.cheaters.names import ADJACENT_STRATEGIES, STRATEGIES, TWIN_STRATEGIES, get_eligible_stages
 from swarmpipe.testbed.scenario import CheaterGroup, Scenario, SwarmTable
 
 # The smallest model that the production arithmetic accepts. Its passes, codecs and replays are all real.
@@ -106,7 +106,8 @@ def list_strategies(settings: SimulationSettings) -> list[str]:
 
 def _sample_cheaters(generator: random.Random, stage_count: int) -> list[CheaterGroup]:
     """Return none, a scripted cheater, or mutating ones. Two of those in one stage are a quarter of it."""
-    scripted = [name for name in STRATEGIES if name not in ("collude_adjacent", *TWIN_STRATEGIES)]
+    scripted = [name for name in STRATEGIES if name not in ADJACENT_STRATEGIES + TWIN_STRATEGIES]
+    del scripted[scripted.index("equivocated_gradient") : scripted.index("mutate_messages")]
     scripted += 3 * scripted[scripted.index("oversized_repair") : scripted.index("mutate_messages")]  # on the protocol
     strategy = generator.choices(
         ["", generator.choice(scripted), "mutate_messages", "mutate_and_forge"], [5, 3, 10, 2]

@@ -69,7 +69,8 @@ class NodeMachine(Machine):
         append_history(world.directory, "exited", name=self.name, reason=repr(error), is_crash=False)
         world.kill_machine(self, is_silent=False)
         is_refused = isinstance(error, UserError) and not is_disk_error
-        if is_refused and world.random.random() < 0.5:
+        always_returns = self.node.cheat and self.node.cheat.strategy == "returning_cheater"
+        if is_refused and not always_returns and world.random.random() < 0.5:
             return
         if is_refused:  # it returns under a new key
             self.wipe_disk()

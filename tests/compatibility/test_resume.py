@@ -1,44 +1,47 @@
-"""A run that 0.2.0 (commit 894b915) stored must open whole, and resume with its weights and final credit unchanged.
+"""Runs that 0.2.0 and 0.3.0 stored must open whole, and resume with their weights and final credit unchanged.
 
-The archive holds the complete output of `swarmpipe local`: two stages at width=16, seven workers with optimizer state,
-and one flagged cheater. That commit also wrote model/ and the two ledger exports. Its keys belong to no other run.
-Never regenerate it; add an archive for a later format instead.
+Each archive holds the complete output of `swarmpipe local`, and that release's export of the model: two stages at
+width=16, pending credit and one flagged cheater. That of 0.3.0 also has open audits, penalties and expired credit.
 """
 
 import contextlib
-import csv
-import io
 import json
-import tarfile
-from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import pytest
 
-from swarmpipe.model.layout import create_layout
 from swarmpipe.operations.runs import open_archive
-from swarmpipe.optimization.state import decode_state
-from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.invite import format_invite, parse_invite
 from swarmpipe.referee.verdicts import get_evidence_path
-from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.runlog.replica import load_state
-from swarmpipe.storage.blob_directory import BlobDirectory
 from swarmpipe.testbed.launch.preparation import find_free_ports
 from swarmpipe.verification.evidence import replay_evidence
 from tests.cli.commands import run_command
+from tests.compatibility.archives import assert_exports_unchanged, extract_archive, parse_rows
 from tests.testbed import local_runs
 
-LAST_STEP = 10
-CHEATER_ID = 104
 HOP_KEYS = ("epoch", "batch_index", "stage_index", "node_id", "step")
 
 
+class StoredRun(NamedTuple):
+    archive_name: str
+    last_step: int
+    cheater_id: int
+    cheater_credit: int
+
+
+STORED_RUNS = {"0.2.0": StoredRun("run-894b915", 10, 104, 2), "0.3.0": StoredRun("run-ae0f47b", 11, 107, 3)}
+
+
+@pytest.fixture(params=STORED_RUNS)
+def run(request):
+    return STORED_RUNS[request.param]
+
+
 @pytest.fixture
-def directory(tmp_path):
-    with tarfile.open(Path(__file__).with_name("run-894b915.tar.xz")) as file:
-        file.extractall(tmp_path / "run", filter="data")
-    return tmp_path / "run"
+def directory(run, tmp_path):
+    return extract_archive(run.archive_name, tmp_path / "run")
 
 
 def read_state(directory):
@@ -46,16 +49,12 @@ def read_state(directory):
         return load_state(archive)
 
 
-def parse_rows(text):
-    return list(csv.DictReader(io.StringIO(text)))
-
-
 def list_final_hops(text):
     return {tuple(row[key] for key in HOP_KEYS) for row in parse_rows(text) if row["state"] == "final"}
 
 
-def assert_weights_unchanged(directory):
-    run_command("export", directory, "--step", LAST_STEP, "--output-directory", directory / "export")
+def assert_weights_unchanged(run, directory):
+    run_command("export", directory, "--step", run.last_step, "--output-directory", directory / "export")
     expected_paths = list((directory / "model").glob("*.safetensors"))
     assert len(expected_paths) == 2
     for path in expected_paths:
@@ -74,49 +73,30 @@ def assign_free_ports(directory):
     path.write_text(format_invite(msgspec.structs.replace(invite, coordinators=[contact])))
 
 
-def test_stored_run_keeps_its_promises_and_weights(directory):
+def test_stored_run_keeps_its_promises_and_weights(run, directory):
     assert "VIOLATED" not in run_command("check", directory)
-    assert_weights_unchanged(directory)
+    assert_weights_unchanged(run, directory)
 
 
-@pytest.mark.parametrize(("name", "options"), [("ledger.csv", []), ("hops.csv", ["--hops"])])
-def test_ledger_export_keeps_its_columns(directory, name, options):
-    expected_rows = parse_rows((directory / name).read_text())
-    rows = parse_rows(run_command("ledger", "export", directory, *options))
-    assert [{key: row[key] for key in expected_rows[0]} for row in rows] == expected_rows
+def test_ledger_exports_are_unchanged(directory):
+    assert_exports_unchanged(directory)
 
 
-def test_flag_evidence_replays(directory):
-    replay = replay_evidence(get_evidence_path(directory / "lab/referee", CHEATER_ID))
-    assert replay.is_confirmed and replay.evidence_id == read_state(directory).flags[CHEATER_ID].evidence_id
-
-
-def test_optimizer_state_opens_and_is_discarded_for_its_flagged_work(directory):
-    state = read_state(directory)
-    assert not any(stage.optimizer.tiles for stage in state.stages)
-    for stage_index, digest in enumerate(state.last_saved.record_digests):
-        with contextlib.closing(open_archive(str(directory))) as archive:
-            records = decode(archive.get_blob(digest), StageRecord).tiles
-        for tile, record in zip(create_layout(state.config, stage_index).tiles, records, strict=True):
-            blob = find_blob(directory, stage_index, record.state_root)
-            assert decode_state(tile, blob.chunks[0]).momentum.any()
-
-
-def find_blob(directory, stage_index, root):
-    paths = directory.glob(f"workers/*/stage-{stage_index}/optimizer")
-    return next(filter(None, (BlobDirectory(path).get(root) for path in paths)), None)
+def test_flag_evidence_replays(run, directory):
+    replay = replay_evidence(get_evidence_path(directory / "lab/referee", run.cheater_id))
+    assert replay.is_confirmed and replay.evidence_id == read_state(directory).flags[run.cheater_id].evidence_id
 
 
 @pytest.mark.swarm
-def test_run_resumes_with_its_weights_and_final_credit(directory):
+def test_run_resumes_with_its_weights_and_final_credit(run, directory):
     assign_free_ports(directory)
     local_runs.run_command("local", "--resume", "--output-directory", directory)
     report, state = local_runs.read_report(directory), read_state(directory)
-    assert state.step > LAST_STEP and set(state.flags) == {CHEATER_ID}
-    assert report["crashes"] == []
+    assert state.step > run.last_step and set(state.flags) == {run.cheater_id}
+    assert report["crashes"] == [] and not state.needs_upgrade
     losses = {item["step"]: item["loss"] for item in report["heldout_loss"]}
-    assert losses[state.step] < losses[LAST_STEP]
-    assert_weights_unchanged(directory)
+    assert losses[state.step] < losses[run.last_step]
+    assert_weights_unchanged(run, directory)
     final_hops = list_final_hops(run_command("ledger", "export", directory, "--hops"))
     assert final_hops >= list_final_hops((directory / "hops.csv").read_text()) != set()
     final_credits = {
@@ -124,4 +104,4 @@ def test_run_resumes_with_its_weights_and_final_credit(directory):
     }
     for row in parse_rows((directory / "ledger.csv").read_text()):
         assert final_credits[row["node_id"]] >= int(row["final"])
-    assert final_credits[str(CHEATER_ID)] == 2
+    assert final_credits[str(run.cheater_id)] == run.cheater_credit

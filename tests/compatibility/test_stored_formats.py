@@ -2,15 +2,10 @@
 
 The archive holds a stopped local run of two stages at width=16, with one flagged cheater: the coordinator, one
 worker of stage 0, and the referee's evidence and stage 1. That commit also wrote run.toml and the two ledger exports.
-Its keys belong to no other run. Never regenerate it; add an archive for a later format instead.
 """
 
 import asyncio
 import contextlib
-import csv
-import io
-import tarfile
-from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -32,7 +27,7 @@ from swarmpipe.verification.verifier import verify_task
 from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.identity import open_identity
 from swarmpipe.worker.settings import WorkerSettings
-from tests.cli.commands import run_command
+from tests.compatibility.archives import assert_exports_unchanged, extract_archive
 
 LAST_STEP = 6
 CHEATER_ID = 101
@@ -42,8 +37,7 @@ AUTHORITY_FINGERPRINT = bytes.fromhex("c536fece06c199ef658b99b3f892e28faa81aaa4e
 
 @pytest.fixture
 def run(tmp_path):
-    with tarfile.open(Path(__file__).with_name("run-1b5e7c7.tar.xz")) as file:
-        file.extractall(tmp_path, filter="data")
+    extract_archive("run-1b5e7c7", tmp_path)
     lab = LabDirectory.open(tmp_path / "lab/coordinator-0")
     with contextlib.closing(Archive(lab.path / ARCHIVE_FILE_NAME)) as archive:
         yield SimpleNamespace(
@@ -86,15 +80,8 @@ def test_run_keeps_its_tensor_format_and_rates(run):
     assert load_run_file(run.directory / "run.toml").config.model.stage_count == 2
 
 
-@pytest.mark.parametrize(("name", "options"), [("ledger.csv", []), ("hops.csv", ["--hops"])])
-def test_ledger_export_is_unchanged(run, name, options):
-    expected_rows = list(csv.DictReader(io.StringIO((run.directory / name).read_text())))
-    rows = csv.DictReader(io.StringIO(run_command("ledger", "export", run.directory, *options)))
-    assert [dict(list(row.items())[: len(expected_rows[0])]) for row in rows] == expected_rows  # new columns come last
-    for node_id in run.state.nodes if name == "ledger.csv" else ():
-        (row,) = (row for row in expected_rows if row["node_id"] == str(node_id))
-        credit = run.state.ledger.get_credit(node_id)
-        assert [credit.final, credit.pending, credit.void] == [int(row[key]) for key in ("final", "pending", "void")]
+def test_ledger_exports_are_unchanged(run):
+    assert_exports_unchanged(run.directory)
 
 
 def test_checkpoints_rebuild_the_saved_steps(run):

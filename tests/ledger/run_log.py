@@ -11,6 +11,18 @@ START_TIME = 1_800_000_000  # 2027-01-15T08:00Z
 BATCHES_PER_EPOCH = 10
 
 
+def open_check(node_id, sequence, step=0):
+    return entries.CheckOpened(b"check %d" % sequence, node_id, step, sequence, b"task")
+
+
+def close_check(node_id, sequence, outcome="passed", **fields):
+    return entries.CheckClosed(b"check %d" % sequence, node_id, outcome, **fields)
+
+
+def complete_check(node_id, sequence, outcome="passed", **fields):
+    return [open_check(node_id, sequence), close_check(node_id, sequence, outcome, **fields)]
+
+
 class RunLog:
     """Node 100 + i belongs to accounts[i] and to stage i % stage_count. One step is saved a day."""
 
@@ -37,6 +49,9 @@ class RunLog:
     def flag_node(self, node_id, reason="forward mismatch"):
         self.append_entry(entries.NodesFlagged([entries.Flag(node_id, reason, bytes(32))]))
 
+    def record_checks(self, *events):
+        self.append_entry(entries.AuditsRecorded(0, entries.AuditOutcomes(checks=list(events)), is_settled=False))
+
     def create_work(self, node_id, hop_counts, sampled_sequences=(), delivered_share=1.0, refused_hops=None):
         """Return one update a hop count, on new batches. A node's sequences count from 1."""
         updates = []
@@ -49,7 +64,7 @@ class RunLog:
         return entries.NodeWork(node_id, self.sequences.get(node_id, 0), updates, delivered_share, refused_hops or {})
 
     def save_step(self, *work, unix_time=None, weights_roots=None, **fields):
-        """fields are of stage 0's outcomes or of the entry. Without a hop_price, the step has the rules of 0.2.0."""
+        """fields are of stage 0's outcomes or of the entry."""
         outcomes = {name: fields.pop(name) for name in entries.AuditOutcomes.__struct_fields__ if name in fields}
         step = self.state.next_step
         records = []

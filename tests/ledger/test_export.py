@@ -9,20 +9,24 @@ import sys
 import pytest
 
 from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
+from swarmpipe.ledger.unverified import compute_compensation
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.runlog import entries
 from swarmpipe.runlog import ledger_index as index
-from swarmpipe.runlog.entries import AuditPass, CreditCompensated, FlagOverturned
+from swarmpipe.runlog.entries import CreditCompensated, FlagOverturned
 from swarmpipe.runlog.replica import Replay
 from tests.cli.commands import get_error, run_command
-from tests.ledger.run_log import START_TIME, RunLog
+from tests.ledger.run_log import START_TIME, RunLog, complete_check, open_check
+
+NODE_IDS = (100, 101, 102)
 
 
 @pytest.fixture
 def log(tmp_path):
     log = RunLog(tmp_path, ["ada", "bob", "ada"], audit_rate=1.0, holding_steps=3)
     for step in range(1, 7):
-        log.save_step(*(log.create_work(node_id, [step, 1]) for node_id in (100, 101, 102)))
+        checks = [event for node_id in NODE_IDS for event in complete_check(node_id, 2 * step - 2)]
+        log.save_step(*(log.create_work(node_id, [step, 1]) for node_id in NODE_IDS), checks=checks)
     return log
 
 
@@ -33,14 +37,14 @@ def export_rows(log, *options):
 
 def test_rows_by_node_and_account(log):
     assert [(row["account"], row["node_id"], row["final"], row["pending"]) for row in export_rows(log)] == [
-        ("ada", 100, 20, 7),
-        ("ada", 102, 20, 7),
-        ("bob", 101, 20, 7),
+        ("ada", 100, 14, 13),
+        ("ada", 102, 14, 13),
+        ("bob", 101, 14, 13),
     ]
     assert run_command("ledger", "export", log.directory, "--accounts").splitlines() == [
         "account,node_count,payable,final,pending,void,refused,unverified,compensation",
-        "ada,2,40,40,14,0,0,0,0",
-        "bob,1,20,20,7,0,0,0,0",
+        "ada,2,28,28,26,0,0,0,0",
+        "bob,1,14,14,13,0,0,0,0",
     ]
 
 
@@ -48,14 +52,14 @@ def test_hop_rows_name_each_batch_once(log):
     rows = export_rows(log, "--hops")
     assert [row["epoch"] * 10 + row["batch_index"] for row in rows if row["node_id"] == 101][:4] == [2, 3, 9, 10]
     assert len({(row["epoch"], row["batch_index"], row["stage_index"]) for row in rows}) == len(rows) == 81
-    period_rows = export_rows(log, "--hops", "--from-step", 2, "--to-step", 3)
-    assert {(row["step"], row["state"]) for row in period_rows} == {(2, "final"), (3, "pending")}
+    period_rows = export_rows(log, "--hops", "--from-step", 2, "--to-step", 4)
+    assert {(row["step"], row["state"]) for row in period_rows} == {(2, "final"), (3, "final"), (4, "pending")}
 
 
 def test_periods_sum_to_the_total_and_later_entries_do_not_change_them(log):
     periods = [("--to-step", 2), ("--from-step", 3, "--to-step", 4), ("--from-step", 5, "--to-step", 6)]
     expected = [export_rows(log, *period) for period in periods]
-    assert [rows[0]["payable"] for rows in expected] == [2, 7, 11]
+    assert [rows[0]["payable"] for rows in expected] == [2, 7, 5]
     log.flag_node(100)
     log.save_step(log.create_work(101, [4, 4]))
     assert [export_rows(log, *period) for period in periods] == expected
@@ -104,16 +108,18 @@ def test_excel_format_has_a_byte_order_mark_and_escapes_what_a_spreadsheet_would
 
 
 def test_explanation_accounts_for_every_change(log):
-    log.save_step(log.create_work(101, [2], [13], refused_hops={"stale": 5}), passes=[AuditPass(100, 12, 101, 3)])
+    checks = complete_check(100, 12, auditor_ids=[101], audit_amount=300)
+    log.save_step(log.create_work(101, [2], refused_hops={"stale": 5}), checks=checks)
     log.flag_node(101)
     log.append_entry(FlagOverturned(101))
+    log.record_checks(open_check(101, 13))
     output = run_command("ledger", "explain", log.directory, "--account", "bob")
     for expected in [
         "5 refused, 5 earned, 6 became final",
-        "6 voided by a flag",
-        "6 restored by an overturn",
-        "26 final, 6 pending, 0 void",
-        "audits are open for updates 13",
+        "12 voided by a flag",
+        "12 restored by an overturn",
+        "20 final, 12 pending, 0 void",
+        "open audits: 1",
         "final at step 10",
         "5 hops refused (stale): too many steps old",
     ]:
@@ -142,30 +148,41 @@ def test_index_gives_the_statements_of_a_replay_without_reading_old_records(log,
 
 
 def test_unverified_credit_is_listed_and_its_compensation_has_its_own_column(log):
-    log.save_step(unverified_ids=[101])
-    assert run_command("ledger", "unverified", log.directory).splitlines()[1:] == ["bob,101,7,0,unverified,7,0,False"]
-    assert "has 7 unverified" in find_operator_rejection(log.state, CreditCompensated({101: 8}, "outage"), False)
+    log.save_step(checks=complete_check(101, 12, "unverified"))
+    assert run_command("ledger", "unverified", log.directory).splitlines()[1:] == ["bob,101,13,0,unverified,7,6,False"]
+    assert "has 13 unverified" in find_operator_rejection(log.state, CreditCompensated({101: 14}, "outage"), False)
     assert "has 0 unverified" in find_operator_rejection(log.state, CreditCompensated({100: 1}, "outage"), False)
     for _ in range(2):
-        log.append_entry(CreditCompensated({101: 7}, "outage"))
+        log.append_entry(CreditCompensated({101: 13}, "outage"))
         log.save_step()
     rows = [export_rows(log, "--from-step", step, "--to-step", step)[2] for step in (7, 8, 9)]
     assert [(row["payable"], row["final"], row["unverified"], row["compensation"]) for row in rows] == [
-        (0, 20, 7, 0),
-        (0, 20, 7, 7),
-        (0, 20, 7, 0),
+        (0, 14, 13, 0),
+        (0, 14, 13, 13),
+        (0, 14, 13, 0),
     ]
     assert {row["void_reason"] for row in export_rows(log, "--hops") if row["state"] == "void"} == {"unverified"}
 
 
+def test_expired_credit_is_compensated_only_for_excused_nodes(log):
+    log.save_step(checks=complete_check(100, 12, "expired") + complete_check(101, 12, "expired"))
+    totals = compute_compensation(log.state, NODE_IDS, excused_ids=[101])
+    assert totals == {101: 13} and not find_operator_rejection(log.state, CreditCompensated(totals, "appeal"), False)
+    log.append_entry(CreditCompensated(totals, "appeal"))
+    log.save_step(log.create_work(101, [2]))
+    log.save_step(checks=complete_check(101, 13, "unverified"))
+    assert compute_compensation(log.state, NODE_IDS, excused_ids=[]) == {101: 15}
+    assert [row["compensation"] for row in export_rows(log, "--accounts")] == [0, 13]
+
+
 def test_period_of_the_last_step_closes_with_the_settlement(log):
     log.append_entry(entries.FinishRequested())
-    log.save_step(log.create_work(100, [1], sampled_sequences=[13]))
+    log.save_step(log.create_work(100, [1]), checks=[open_check(100, 13)])
     log.append_entry(entries.TrainingEnded())
     assert "closes when the audits are settled" in get_error("ledger", "export", log.directory, "--to-step", 7)
     log.append_entry(entries.RunFinished())
     rows = export_rows(log, "--since", "2027-01-22", "--before", "2028-01-01")
-    assert [(row["payable"], row["pending"], row["unverified"]) for row in rows] == [(6, 0, 2), (7, 0, 0), (7, 0, 0)]
+    assert [(row["payable"], row["pending"], row["unverified"]) for row in rows] == [(0, 0, 14), (13, 0, 0), (13, 0, 0)]
 
 
 @pytest.mark.parametrize("covers_payouts", [False, True])
@@ -176,4 +193,4 @@ def test_restore_changes_no_closed_period_and_never_pays_twice(log, covers_payou
     assert export_rows(log, "--to-step", 6) == expected
     assert "skipped by a restore" in get_error("ledger", "export", log.directory, "--to-step", 50)
     rows = export_rows(log, "--from-step", 100)
-    assert {(row["payable"], row["unverified"]) for row in rows} == {(7, 0) if covers_payouts else (0, 7)}
+    assert {(row["payable"], row["unverified"]) for row in rows} == {(13, 0) if covers_payouts else (0, 13)}

@@ -5,6 +5,7 @@ from swarmpipe.config.defaults import create_config
 from swarmpipe.coordinator.leader.election import propose_roles
 from swarmpipe.protocol.encoding import decode, encode, pack_ids
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.migration import decode_entry
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 
@@ -80,7 +81,7 @@ def test_snapshot_round_trips(state):
 def test_newer_log_format_is_refused():
     created = entries.RunCreated(entries.LOG_FORMAT_VERSION, CONFIG, 1, b"")
     with pytest.raises(UserError, match="upgrade swarmpipe"):
-        entries.decode_entry(encode(msgspec.structs.replace(created, format_version=99)))
+        decode_entry(encode(msgspec.structs.replace(created, format_version=99)))
 
 
 def test_first_live_coordinator_replaces_a_dead_leader_and_keeps_live_supervisors(state):

@@ -20,6 +20,7 @@ from swarmpipe.testbed.scenario import Scenario
 
 LEARNING_RATE = 0.01
 STEP_INTERVAL_S = 10
+HOP_PRICES = (100, 150)
 COORDINATOR_NAMES = ["coordinator-0", "coordinator-1", "coordinator-2"]
 SCENARIO = {
     "duration_s": 100,
@@ -53,7 +54,10 @@ class SyntheticRun:
             for node_id, node in self.nodes.items()
         ]
         self.events = {name: [] for name in COORDINATOR_NAMES + [node.name for node in workers]}
-        self.log = [entries.RunCreated(1, self.config, 4, b""), entries.RolesAssigned(0, [0, 0])]
+        self.log = [
+            entries.RunCreated(entries.LOG_FORMAT_VERSION, self.config, 4, b""),
+            entries.RolesAssigned(0, [0, 0]),
+        ]
         records = [entries.NodeRecord(i, b"", n.name, b"", n.host_id, n.stage_index) for i, n in self.nodes.items()]
         self.log.append(entries.NodesAdmitted(records))
         self.records = {}  # by step and stage; write_files computes their digests
@@ -112,6 +116,10 @@ class SyntheticRun:
             self.submit_update(node_id, batch_id, is_sampled=is_sampled)
         self.save_step()
 
+    def advance_step(self):
+        """Save a step with a batch that no test names."""
+        self.train_batch(1000 + self.step)
+
     def flag_node(self, node_id):
         self.emit(self.cheater_id, "cheated")
         self.log.append(entries.NodesFlagged([entries.Flag(node_id, "forward mismatch", b"evidence")]))
@@ -145,7 +153,7 @@ class SyntheticRun:
                 work,
                 b"",
                 [],
-                entries.AuditOutcomes(),
+                entries.AuditOutcomes(hop_price=HOP_PRICES[stage_index]),
             )
         self.log.append(entries.StepSaved(step, [], 0.0, 1.0, 1.0, LEARNING_RATE))
         for event in ("step_proposed", "step_saved"):

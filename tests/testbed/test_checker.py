@@ -164,7 +164,7 @@ def test_staleness_limit(run, source, staleness):
     """Only `source` is old: in the last two cases, the update's header claims the current step."""
     run.lease_batches(4)
     for _ in range(staleness if source == "lease" else 0):
-        run.save_step()
+        run.advance_step()
     old_step = run.step - staleness
     run.compute_batch(4, forward_step=old_step if source == "forward_pass" else None)
     run.submit_update(run.path[1], 4, version=old_step if source == "header" else None)
@@ -209,7 +209,7 @@ def test_batch_saved_without_a_lease(run):
 def test_reissue_of_an_unsaved_batch(run, step_count, batch_id, expected):
     run.lease_batches(4)
     for _ in range(step_count):
-        run.save_step()
+        run.advance_step()
     run.train_batch(batch_id)
     if expected:
         assert_violation(run, Promise.AT_MOST_ONCE, expected)
@@ -294,29 +294,10 @@ def test_ledger_that_ignores_an_open_audit(run, monkeypatch):
     def apply_work_without_audits(ledger, step, stage_index, price, work):
         apply_work(ledger, step, stage_index, price, work)
         ledger.balances[work.node_id].open_audits.clear()
+        ledger.balances[work.node_id].confirm_lots(step, work.resolved_sequence)
 
     monkeypatch.setattr(accounting.Ledger, "_apply_work", apply_work_without_audits)
     assert_violation(run, Promise.CREDIT_AND_EXCLUSION, "has a sampled audit that has not passed")
-
-
-@pytest.mark.parametrize(
-    ("is_sampled", "expected"), [(True, "has a waived audit"), (False, "but its saved work earns")]
-)
-def test_ledger_that_misapplies_a_waiver(run, monkeypatch, is_sampled, expected):
-    """The planted ledger keeps a sampled update's hops credited, and compensates an update that was not sampled."""
-    for batch_id in range(4, 6):
-        run.train_batch(batch_id, is_sampled=is_sampled and batch_id == 4)
-    sequence = run.records[run.step - 1, 0].work[0].updates[0].sequence
-    run.edit_record(run.step, 0, audits=entries.AuditOutcomes(waivers=[entries.AuditWaiver(run.path[0], sequence)]))
-    assert list_violations(run) == []
-
-    def apply_waiver_without_voiding(ledger, waiver):
-        ledger.balances[waiver.node_id].open_audits.pop(waiver.sequence, None)
-        ledger.balances[waiver.node_id].pending_lots[-1].audit_credit += 1
-        ledger.balances[waiver.node_id].stake += 1
-
-    monkeypatch.setattr(accounting.Ledger, "_apply_waiver", apply_waiver_without_voiding)
-    assert_violation(run, Promise.CREDIT_AND_EXCLUSION, expected)
 
 
 def test_ledger_that_ignores_a_flag(run, monkeypatch):

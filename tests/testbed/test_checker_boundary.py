@@ -111,7 +111,7 @@ def test_partial_weight_gradient_that_passes_its_audit(tmp_path):
 @pytest.mark.parametrize("fault", [None, "fill_disk", "crash", "departure"])
 def test_honest_credit_that_expires(run, fault):
     name = run.nodes[run.path[0]].name
-    run.save_step()
+    run.advance_step()
     run.edit_record(run.step, 0, audits=replace(run.records[run.step, 0].audits, expired_ids=[run.path[0]]))
     if fault == "departure":
         run.history.append({"event": "killed", "time": -run.config.verification.audit_deadline_s, "name": name})
@@ -136,11 +136,6 @@ def test_price_that_ignores_the_cost_of_a_stage(run):
     assert_clean(run)
     set_prices(run, [100, 100])
     assert_violation(run, Promise.CREDIT_AND_EXCLUSION, "do not follow the costs")
-
-
-def test_unverified_work_that_is_paid(run):
-    set_prices(run, [100, 150], waivers=[entries.AuditWaiver(run.path[0], 1)])
-    assert_violation(run, Rule.LAB_FAILURES_COST_NO_PAY, "its audit was waived")
 
 
 def test_honest_update_with_a_mismatch(run):
@@ -260,7 +255,7 @@ def test_local_weights_that_keep_a_refused_update(run, cause, promise):
     if promise is Promise.CREDIT_AND_EXCLUSION:
         run.flag_node(run.cheater_id)
     for _ in range(3 if promise is Promise.STALENESS else 1):
-        run.save_step()
+        run.advance_step()
     run.lease_batches(1)
     run.compute_batch(1, [run.path[0], node_id])
     assert_violation(run, promise, cause)

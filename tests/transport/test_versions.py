@@ -10,6 +10,7 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.protocol import session_messages, versions
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.migration import decode_entry
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.transport import stream
 from tests.transport.network import Echo
@@ -50,12 +51,12 @@ def test_added_fields_are_ignored_in_messages_entries_and_the_configuration():
     view = session_messages.StageView([], 0, b"", False, 1.0, 1.0, 1.0)
     assert decode(encode([*msgspec.structs.astuple(view), "added"]), session_messages.StageView) == view
     entry = entries.PauseChanged(True)
-    assert entries.decode_entry(encode(msgspec.to_builtins(entry) | {"added": 1})) == entry
+    assert decode_entry(encode(msgspec.to_builtins(entry) | {"added": 1})) == entry
 
 
 def test_what_a_release_cannot_ignore_asks_for_an_upgrade():
     with pytest.raises(UserError, match="upgrade swarmpipe"):
-        entries.decode_entry(encode({"type": "AddedEntry"}))
+        decode_entry(encode({"type": "AddedEntry"}))
     versions.check_wire_version(versions.WIRE_VERSION)
     with pytest.raises(UserError, match=r"min_wire_version=.* upgrade swarmpipe"):
         versions.check_wire_version(versions.WIRE_VERSION + 1)

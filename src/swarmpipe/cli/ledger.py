@@ -51,9 +51,9 @@ def add_commands(subparsers: Subparsers) -> None:
 
 
 def add_compensate_command(commands: Subparsers) -> None:
-    parser = add_command(commands, "compensate", "record the decision to pay for credit that the lab could not verify")
+    parser = add_command(commands, "compensate", "record the decision to pay for unverified or expired credit")
     add_run_arguments(parser)
-    add_owner_arguments(parser).add_argument("--all", action="store_true", help="every listed node")
+    add_owner_arguments(parser).add_argument("--all", action="store_true", help="all unverified credit, but no expired")
     parser.add_argument("--reason", metavar="TEXT", required=True, help="kept in the log")
     parser.set_defaults(run=run_compensate)
 
@@ -159,18 +159,18 @@ def run_unverified(arguments: argparse.Namespace) -> None:
 def run_compensate(arguments: argparse.Namespace) -> None:
     from swarmpipe.ledger.explanation import select_node_ids
     from swarmpipe.ledger.statements import require_state
-    from swarmpipe.ledger.unverified import list_unverified_rows
+    from swarmpipe.ledger.unverified import compute_compensation
     from swarmpipe.runlog.entries import CreditCompensated
 
     location = get_run_location(arguments)
     live, state = location.require_live(), require_state(location.open_archive())
-    node_ids = set(state.nodes if arguments.all else select_node_ids(state, arguments.account, arguments.node))
-    rows = [row for row in list_unverified_rows(state) if row.node_id in node_ids and row.compensation < row.unverified]
-    if not rows:
+    node_ids = list(state.nodes) if arguments.all else select_node_ids(state, arguments.account, arguments.node)
+    totals = compute_compensation(state, node_ids, [] if arguments.all else {arguments.node, *state.appeals})
+    if not totals:
         raise UserError(
-            "no unverified credit of these nodes is without compensation; see `swarmpipe ledger unverified`"
+            "no unverified credit of these nodes is without compensation; see `swarmpipe ledger unverified`. "
+            "Expired credit needs --node, or --account and an appeal"
         )
-    entry = CreditCompensated({row.node_id: row.unverified for row in rows}, arguments.reason)
-    live.execute(lambda client: client.commit_entry(entry))
-    amount = sum(row.unverified - row.compensation for row in rows)
-    print(f"Recorded {amount:,} credits for {len(rows)} nodes. The ledger shows them in its column `compensation`.")
+    live.execute(lambda client: client.commit_entry(CreditCompensated(totals, arguments.reason)))
+    amount = sum(total - state.ledger.get_balance(node_id).compensation for node_id, total in totals.items())
+    print(f"Recorded {amount:,} credits for {len(totals)} nodes. The ledger shows them in its column `compensation`.")

@@ -65,9 +65,8 @@ def describe_node(state: RunState, node_id: int) -> list[str]:
 def list_balance_reasons(state: RunState, node_id: int) -> list[str]:
     balance, credit = state.ledger.get_balance(node_id), state.ledger.get_credit(node_id)
     lines = [] if node_id in state.flags else list(filter(None, [state.get_rejection(node_id)]))
-    if open_audits := state.ledger.get_open_audits(node_id):
-        sequences = ", ".join(str(sequence) for sequence, _ in open_audits)
-        lines.append(f"audits are open for updates {sequences}; the escrow stays pending until they pass")
+    if credit.open_audit_count:
+        lines.append(f"open audits: {credit.open_audit_count}; the escrow stays pending until they pass")
     if credit.pending:
         lines.append(
             f"the latest {balance.stake:,} are in escrow while the node works; if it stops now and no audit is open, "

@@ -7,9 +7,9 @@ from typing import Literal
 import msgspec
 
 from swarmpipe.ledger.statements import WHOLE_RUN, Period, Statements, require_period
-from swarmpipe.runlog.credit.accounting import get_record_price, is_delivered
+from swarmpipe.runlog.credit.accounting import is_delivered
 from swarmpipe.runlog.credit.balance import CreditState
-from swarmpipe.runlog.entries import PRICE_SCALE, AuditsRecorded
+from swarmpipe.runlog.entries import PRICE_SCALE, AuditsRecorded, CheckClosed, CheckOpened
 from swarmpipe.runlog.replica import apply_entry, iterate_entries
 from swarmpipe.runlog.state import RunState
 from swarmpipe.storage.archive import Archive
@@ -35,11 +35,19 @@ def iterate_hops(archive: Archive, period: Period = WHOLE_RUN) -> Iterator[HopRo
     """
     state: RunState | None = None
     passes: set[tuple[int, int]] = set()
+    open_sequences: dict[tuple[int, bytes], int] = {}
     entry_count = None if period == WHOLE_RUN else Statements(archive).find_entries(period).stop
     for entry, records in islice(iterate_entries(archive), entry_count):
         state = apply_entry(state, entry, records)
         outcomes = [entry.audits] if isinstance(entry, AuditsRecorded) else [record.audits for record in records]
         passes.update((item.node_id, item.sequence) for audits in outcomes for item in audits.passes)
+        for event in (event for audits in outcomes for event in audits.checks):
+            if isinstance(event, CheckOpened):
+                open_sequences[event.node_id, event.check_id] = event.sequence
+            elif isinstance(event, CheckClosed):
+                sequence = open_sequences.pop((event.node_id, event.check_id), -1)
+                if event.outcome == "passed":
+                    passes.add((event.node_id, sequence))
     state = require_period(state, period)
     states = {node_id: balance.get_unfinalized_states() for node_id, balance in state.ledger.balances.items()}
     reasons = {node_id: balance.get_void_reasons() for node_id, balance in state.ledger.balances.items()}
@@ -58,6 +66,6 @@ def iterate_hops(archive: Archive, period: Period = WHOLE_RUN) -> Iterator[HopRo
                             credit_state,
                             "replayed" if is_replayed else "sampled",
                             update.sequence,
-                            get_record_price(record.audits) / PRICE_SCALE,
+                            record.audits.hop_price / PRICE_SCALE,
                             reasons[work.node_id].get(update.sequence, ""),
                         )

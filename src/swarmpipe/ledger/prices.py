@@ -1,22 +1,37 @@
-"""The price of a hop, which follows the arithmetic of its stage. Each stage record states the price that it pays."""
+"""The price of a hop, which follows its tokens and its stage's arithmetic. Each stage record states its price."""
 
-from swarmpipe.model.layout import StageLayout, get_block_indices
+import functools
+
+from swarmpipe.config.run import RunConfig
+from swarmpipe.model.layout import create_layout, get_block_indices
 from swarmpipe.runlog.entries import PRICE_SCALE
+from swarmpipe.runlog.state import RunState
 
-LAST_STAGE_SHARE = 0.75  # of its four products a matrix, the last stage saves the recomputed forward pass
+LAST_STAGE_SHARE = 0.75  # Of the four products for each matrix, the last stage saves the recomputed forward pass.
 
 
-def compute_hop_price(layout: StageLayout) -> int:
-    """Return the price in units of 1 / PRICE_SCALE. A hop of a stage with blocks_per_stage blocks earns one credit."""
-    config, block_count = layout.config, len(get_block_indices(layout.config, layout.stage_index))
-    vocabulary_products = (
-        config.model.vocabulary_size * config.model.width
-    )  # for each token; the embedding is only a lookup
-    block_parameters = layout.parameter_count - vocabulary_products * (layout.is_first or layout.is_last)
-    block_products = (
-        block_parameters / block_count + config.model.sequence_length * config.model.width
-    )  # with causal attention
-    products = block_count * block_products
+def compute_hop_price(state: RunState, stage_index: int, version: int | None = None) -> int:
+    """Return the price of a hop with the weights of step version, by default the latest, in units of 1 / PRICE_SCALE.
+
+    One credit is a hop through blocks_per_stage blocks, with the microbatch that the run was created with.
+    """
+    config = state.config if version is None else state.get_config(version)
+    return _compute_price(config, state.get_config(-1), stage_index)
+
+
+@functools.cache
+def _compute_price(config: RunConfig, initial_config: RunConfig, stage_index: int) -> int:
+    layout, block_count = create_layout(config, stage_index), len(get_block_indices(config, stage_index))
+    head_products = config.model.vocabulary_size * config.model.width  # For each token; the embedding is a lookup.
+    block_parameters = (layout.parameter_count - head_products * (layout.is_first or layout.is_last)) / block_count
+
+    def count_block_products(config: RunConfig) -> float:
+        attention_products = config.model.sequence_length * config.model.width  # Attention is causal.
+        return config.microbatch_tokens * (block_parameters + attention_products)
+
+    products = block_count * count_block_products(config)
     if layout.is_last:
-        products = LAST_STAGE_SHARE * (products + vocabulary_products)
-    return max(1, round(PRICE_SCALE * products / (config.model.blocks_per_stage * block_products)))
+        products = LAST_STAGE_SHARE * (products + config.microbatch_tokens * head_products)
+    return max(
+        1, round(PRICE_SCALE * products / (config.model.blocks_per_stage * count_block_products(initial_config)))
+    )

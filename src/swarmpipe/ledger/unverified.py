@@ -1,5 +1,7 @@
 """The credit that the lab could not verify, for the operator's decision."""
 
+from collections.abc import Container, Iterable
+
 import msgspec
 
 from swarmpipe.runlog.credit.balance import UNVERIFIED_REASONS
@@ -26,3 +28,13 @@ def list_unverified_rows(state: RunState) -> list[UnverifiedRow]:
             details = balance.compensation, reasons, step, balance.pass_count, balance.is_flagged
             rows.append(UnverifiedRow(state.nodes[node_id].account, node_id, amount, *details))
     return sorted(rows, key=lambda row: (row.account, row.node_id))
+
+
+def compute_compensation(state: RunState, node_ids: Iterable[int], excused_ids: Container[int]) -> dict[int, int]:
+    """Return the totals of a CreditCompensated for node_ids. Only excused_ids are paid their expired credit too."""
+    totals = {}
+    for node_id in node_ids:
+        balance = state.ledger.get_balance(node_id)
+        if (total := balance.sum_compensable_credit(node_id in excused_ids)) > balance.compensation:
+            totals[node_id] = total
+    return totals

@@ -19,8 +19,9 @@ from swarmpipe.operations.saved_steps import SavedStep
 from swarmpipe.operations.update import find_changes
 from swarmpipe.protocol.encoding import encode, encode_json
 from swarmpipe.replication.initial_step import list_owner_directories
-from swarmpipe.runlog.entries import RunRestored, StepSaved, decode_entry
+from swarmpipe.runlog.entries import RunRestored, StepSaved
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, DESCRIPTION_FILE_NAME
+from swarmpipe.runlog.migration import decode_entry
 from swarmpipe.runlog.replica import READ_LIMIT, create_rollback
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError

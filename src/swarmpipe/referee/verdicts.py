@@ -243,12 +243,12 @@ class VerdictService:
         async with self._flag_lock:
             if node_id in self.state.flags:
                 return verdict, None
-            if node_id not in self._flags:
+            if node_id not in self._flags or not self.state.accepts_flag(self._flags[node_id]):
                 path = get_evidence_path(self._directory, node_id)
                 evidence_id = await asyncio.to_thread(
                     write_evidence, path, assignment.task, assignment.seed, verdict, materials, replayer.steps
                 )
-                flag = Flag(node_id, verdict.reason, evidence_id)
+                flag = Flag(node_id, verdict.reason, evidence_id, assignment.entry_count)
                 await asyncio.to_thread(retain_evidence, self._directory, flag)
                 self._flags[node_id] = flag
                 self._events.emit("convicted", flagged_id=node_id, reason=verdict.reason, evidence_id=evidence_id)

@@ -3,7 +3,7 @@
 import msgspec
 
 MAX_APPEAL_LENGTH = 2000  # characters of a message or an answer
-OVERTURN_ANSWER = "The flag was overturned. `swarmpipe join` works again."
+OVERTURN_ANSWER = "The flag was overturned. The pending credit is restored, and `swarmpipe join` works again."
 
 
 class Appeal(msgspec.Struct, frozen=True):
@@ -18,8 +18,8 @@ class Appeal(msgspec.Struct, frozen=True):
 
 
 def answer_appeal(appeals: dict[int, Appeal], node_id: int, answer: str) -> None:
-    """Close the node's appeal, if it has an open one."""
-    if (appeal := appeals.get(node_id)) and not appeal.answer:
+    """Close the node's appeal, or replace its earlier answer."""
+    if appeal := appeals.get(node_id):
         appeals[node_id] = msgspec.structs.replace(appeal, answer=answer)
 
 

@@ -1,18 +1,16 @@
-"""Log entries and the stage records that StepSaved names. This is a stored format: add fields only with defaults."""
+"""Log entries and the stage records that StepSaved names. runlog/migration.py decodes them."""
 
 from itertools import dropwhile
-from typing import Any, Literal
+from typing import Any, ClassVar, Literal
 
 import msgspec
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.mix_records import DatasetRecord
 from swarmpipe.protocol.contact import Contact
-from swarmpipe.protocol.encoding import decode
 from swarmpipe.runlog.appeals import Appeal
-from swarmpipe.runtime.errors import ProtocolError, UserError
 
-LOG_FORMAT_VERSION = 2  # in 1, probation_audit_rate was a new node's rate, and not a cap
+LOG_FORMAT_VERSION = 3
 PRICE_SCALE = 100  # a hop price of this value is one credit
 
 RefusalReason = Literal[
@@ -52,7 +50,7 @@ class TileRecord(Record, frozen=True):
     backup_root: bytes = b""  # an earlier state
     backup_holder_id: int = 0  # 0 until a replica has confirmed that state
     is_state_reset: bool = False  # this step restarted the optimizer state from zero, because every copy was lost
-    parent_state_root: bytes | None = None  # what state_root was computed from; None before 0.3.0
+    parent_state_root: bytes = b""  # what state_root was computed from
     pending_root: bytes = b""  # a state between backup_root and state_root, whose backup is in transit
     second_backup_root: bytes = b""  # a state before backup_root that a third replica holds
 
@@ -72,14 +70,7 @@ class AuditPass(Record, frozen=True):
     sequence: int  # the update may be saved before, with or after this record
     auditor_id: int
     hop_count: int
-    update_id: bytes = b""  # empty in the logs of earlier releases
-
-
-class AuditWaiver(Record, frozen=True):
-    """Only in steps of 0.2.0, which paid the hops of an update that it could not verify as audit credit."""
-
-    node_id: int
-    sequence: int
+    update_id: bytes = b""
 
 
 class AuditSample(Record, frozen=True):
@@ -153,17 +144,19 @@ class Penalty(Record, frozen=True):
     first_covered_id: int
 
 
-class AuditOutcomes(Record, frozen=True):
+class AuditOutcomes(Record, frozen=True, tag=LOG_FORMAT_VERSION):
+    """Because of the tag, no entry or record that has the outcomes of another format decodes without a conversion."""
+
+    is_migrated: ClassVar[bool] = False  # Whether an earlier release stored them.
     passes: list[AuditPass] = []
     expired_ids: list[int] = []  # nodes that withheld evidence or missed audit_deadline_s: pending credit is void
-    waivers: list[AuditWaiver] = []
     penalties: list[Penalty] = []
     samples: list[AuditSample] = []
     progress: list[AuditProgress] = []
     mismatches: list[AuditMismatch] = []
     unverified_ids: list[int] = []  # nodes with an audit that the lab can never verify: their pending credit is void
     last_sequences: dict[int, int] = {}  # of expired and unverified nodes; unsaved updates up to it are void too
-    hop_price: int = 0  # of this stage, in units of 1 / PRICE_SCALE; 0 selects the price and the escrow of 0.2.0
+    hop_price: int = PRICE_SCALE  # What a hop of this stage earns, in units of 1 / PRICE_SCALE.
     checks: list[CheckEvent] = []  # In order. Repeating an event changes nothing.
 
 
@@ -221,6 +214,12 @@ class RunCreated(BaseEntry, frozen=True):
     datasets: list[DatasetRecord] = []  # the mix; none means the first dataset alone
 
 
+class LogUpgraded(BaseEntry, frozen=True):
+    """The first leader of this release appends it to an earlier release's log. Today's rules apply from here on."""
+
+    format_version: int
+
+
 class RolesAssigned(BaseEntry, frozen=True):
     """Elects the leader and the supervisors. The previous leader's next append fails, because this took its index."""
 
@@ -242,7 +241,7 @@ class NodesDraining(BaseEntry, frozen=True):
 
     node_ids: list[int]
     until_step: int
-    stage_indices: list[int] = []  # the next stage of each node, for a later leader; empty before 0.3.0
+    stage_indices: list[int] = []  # the next stage of each node, for a later leader
     move_step: int = 0
 
 
@@ -396,6 +395,7 @@ OperatorEntry = (
 )
 Entry = (
     RunCreated
+    | LogUpgraded
     | RolesAssigned
     | RunStarted
     | NodesAdmitted
@@ -414,16 +414,3 @@ Entry = (
     | OperatorEntry
 )
 Proposal = tuple[Entry, list[bytes]]  # with the blobs that must be durable on a majority first
-
-
-def decode_entry(data: bytes) -> Entry:
-    try:
-        entry: Entry = decode(data, Entry)  # type: ignore[arg-type]
-    except ProtocolError as error:
-        raise UserError(f"the log has an entry that this release cannot read ({error}); upgrade swarmpipe") from error
-    if isinstance(entry, RunCreated) and entry.format_version > LOG_FORMAT_VERSION:
-        raise UserError(
-            f"the log has format_version={entry.format_version}, but this release reads up to {LOG_FORMAT_VERSION}; "
-            "upgrade swarmpipe"
-        )
-    return entry

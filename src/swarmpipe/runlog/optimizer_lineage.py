@@ -38,17 +38,15 @@ class OptimizerLineage(msgspec.Struct):
             self.discard_count += 1
             self._discard_states()
 
-    def apply_record(self, record: StageRecord, has_flags: bool) -> None:
+    def apply_record(self, record: StageRecord) -> None:
         for tile, previous in zip(record.tiles, self.list_tiles(len(record.tiles)), strict=False):
             self.reset_count += tile.is_state_reset
-            self.rollback_count += tile.parent_state_root not in (None, b"", previous.state_root)
+            self.rollback_count += tile.parent_state_root not in (b"", previous.state_root)
         self.tiles = record.tiles
         self.participant_ids.update(work.node_id for work in record.work if work.updates)
         self.participant_ids.update(tile.aggregator_id for tile in record.tiles)
         self.participant_ids.update(tile.backup_holder_id for tile in record.tiles)
-        # Releases before 0.3.0 kept their states after a flag.
-        is_tainted = has_flags and any(tile.aggregator_id and tile.parent_state_root is None for tile in record.tiles)
-        if is_tainted or not any(tile.state_root for tile in record.tiles):
+        if not any(tile.state_root for tile in record.tiles):
             self._discard_states()
 
     def _discard_states(self) -> None:

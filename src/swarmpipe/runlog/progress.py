@@ -13,7 +13,7 @@ class StepPoint(msgspec.Struct, frozen=True, array_like=True, gc=False):
     step: int
     unix_time: float
     token_count: float  # saved so far
-    worker_count: int  # 0 in the logs of 0.2.0, like round_trip_s
+    worker_count: int  # 0 if the log lacks it, like round_trip_s
     round_trip_s: float
 
 

@@ -12,9 +12,10 @@ from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.protocol.versions import check_wire_version
 from swarmpipe.runlog.client import CoordinatorClient
-from swarmpipe.runlog.entries import Entry, RollbackRequested, RunCreated, StageRecord, StepSaved, decode_entry
+from swarmpipe.runlog.entries import Entry, RollbackRequested, RunCreated, StageRecord, StepSaved
 from swarmpipe.runlog.ledger_index import LedgerIndex, create_frame
 from swarmpipe.runlog.messages import Blobs, GetBlobs, ReadLog
+from swarmpipe.runlog.migration import decode_entry, decode_record
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
 from swarmpipe.storage.archive import Archive
@@ -35,7 +36,7 @@ def read_records(archive: Archive, entry: Entry) -> list[StageRecord]:
 def _read_record(archive: Archive, digest: bytes) -> StageRecord:
     if (data := archive.get_blob(digest)) is None:
         raise UserError(f"the archive lacks stage record {digest.hex()[:16]}; restore it from another coordinator")
-    return decode(data, StageRecord)
+    return decode_record(data)
 
 
 def iterate_entries(archive: Archive, start: int = 0) -> Iterator[tuple[Entry, list[StageRecord]]]:

@@ -19,6 +19,7 @@ from swarmpipe.runlog.appeals import OVERTURN_ANSWER, Appeal, answer_appeal
 from swarmpipe.runlog.batches import BatchTable
 from swarmpipe.runlog.credit.accounting import Ledger
 from swarmpipe.runlog.entries import Flag, Holder, InviteRecord, NodeRecord, RefusalReason, StageRecord
+from swarmpipe.runlog.migration import MigratedLedger, create_ledger
 from swarmpipe.runlog.optimizer_lineage import OptimizerLineage
 from swarmpipe.runlog.penalties import PenaltyTable
 from swarmpipe.runlog.progress import RECENT_LOSS_COUNT, LossPoint, Progress, StepPoint, append_point
@@ -40,6 +41,7 @@ class RunState(msgspec.Struct):
     stages: list[StageState]
     base_learning_rate: float
     progress: Progress
+    ledger: Ledger | MigratedLedger
     entry_count: int = 1
     leader_index: int = -1
     supervisor_indices: list[int] = []
@@ -57,7 +59,6 @@ class RunState(msgspec.Struct):
     invites: dict[bytes, InviteRecord] = {}
     revoked_invite_ids: set[bytes] = set()
     batches: BatchTable = msgspec.field(default_factory=BatchTable)
-    ledger: Ledger = msgspec.field(default_factory=Ledger)
     penalties: PenaltyTable = msgspec.field(default_factory=PenaltyTable)
     phase: RunPhase = "training"
     last_step: int | None = None  # after FinishRequested
@@ -83,15 +84,10 @@ class RunState(msgspec.Struct):
 
     @classmethod
     def create(cls, entry: entries.RunCreated) -> "RunState":
-        stages = [StageState() for _ in range(entry.config.model.stage_count)]
         config = entry.config
-        if (
-            entry.format_version == 1 and config.verification.probation_audit_rate
-        ):  # as a cap, it would let new keys profit
-            config = config.replace_values(probation_audit_rate=1.0)
-        state = cls(
-            config, entry.batches_per_epoch, entry.dataset_digest, stages, config.optimizer.learning_rate, Progress()
-        )
+        stages = [StageState() for _ in range(config.model.stage_count)]
+        rate, ledger = config.optimizer.learning_rate, create_ledger(entry.format_version)
+        state = cls(config, entry.batches_per_epoch, entry.dataset_digest, stages, rate, Progress(), ledger)
         if entry.datasets:
             state._add_data_phase(0, entry.datasets)
         return state
@@ -100,6 +96,11 @@ class RunState(msgspec.Struct):
     def step(self) -> int:
         """The latest saved step, or -1."""
         return self.last_saved.step if self.last_saved else -1
+
+    @property
+    def needs_upgrade(self) -> bool:
+        """Whether an earlier release created the log, and no LogUpgraded has followed."""
+        return isinstance(self.ledger, MigratedLedger)
 
     @property
     def imposed_roots(self) -> list[bytes]:
@@ -192,6 +193,11 @@ class RunState(msgspec.Struct):
             return f"the invite of node {node_id} was revoked"
         return ""
 
+    def accepts_flag(self, flag: Flag) -> bool:
+        """Return False if the node is flagged, or if the operator has overturned a flag since this check began."""
+        balance = self.ledger.get_balance(flag.node_id)
+        return not balance.is_flagged and flag.entry_count >= balance.overturn_entry_count
+
     def get_holder_account(self, node_id: int) -> str:
         """Return the account that two holders may not share, or "" if the operator vouches for the node's host."""
         if (node := self.nodes.get(node_id)) is None or node.host_id:
@@ -249,6 +255,8 @@ class RunState(msgspec.Struct):
         """Apply the entry at index entry_count. records are those that a StepSaved names."""
         self.ledger.entry_ids.clear()
         match entry:
+            case entries.LogUpgraded() if isinstance(self.ledger, MigratedLedger):
+                self.ledger = self.ledger.upgrade(self.step)
             case entries.RolesAssigned():
                 self.leader_index, self.supervisor_indices = entry.leader_index, entry.supervisor_indices
                 self.supervisor_hosts = entry.supervisor_hosts
@@ -276,7 +284,7 @@ class RunState(msgspec.Struct):
             case entries.FlagOverturned():
                 del self.flags[entry.node_id]
                 answer_appeal(self.appeals, entry.node_id, OVERTURN_ANSWER)
-                self.ledger.apply_overturn(self.step, entry.node_id)
+                self.ledger.apply_overturn(self.step, self.entry_count + 1, entry.node_id)
             case entries.CreditCompensated():
                 for node_id, total in entry.totals.items():
                     self.ledger.apply_compensation(self.step, node_id, total)
@@ -380,7 +388,7 @@ class RunState(msgspec.Struct):
             )
             del stage.history[: -2 * config.membership.snapshot_steps - config.pipeline.max_staleness]
             stage.holders = record.holders
-            stage.optimizer.apply_record(record, has_flags=bool(self.flags))
+            stage.optimizer.apply_record(record)
             self._apply_penalties(record.audits)
             for work in record.work:
                 batch_ids = [batch_id for update in work.updates for batch_id in update.batch_ids]

@@ -45,7 +45,7 @@ def describe_progress(
         refused_count = sum(credit.refused.values())
         lines.append(
             f"credit   {credit.final:,} final, {credit.pending:,} pending, {refused_count:,} refused"
-            + (f", {credit.void:,} void (flag, or expired or waived audit)" if credit.void else "")
+            + (f", {credit.void:,} void (`swarmpipe volunteer ledger` says why)" if credit.void else "")
         )
         if credit.pending and not credit.final:
             lines.append("         later work, or a holding period, makes pending credit final")

@@ -17,10 +17,13 @@ CLEARANCE_SIZE = 16
 
 class Sampler:
     def __init__(self, stage: StageContext, node_states: NodeStates, unsaved: UnsavedOutcomes) -> None:
-        self.hop_price = compute_hop_price(stage.layout)
         self._stage = stage
         self._node_states = node_states
         self._unsaved = unsaved
+
+    @property
+    def hop_price(self) -> int:
+        return compute_hop_price(self._stage.state, self._stage.stage_index)
 
     def get_update_rate(self, node_id: int, hop_count: int) -> float:
         rate = self._get_rate(

@@ -101,6 +101,8 @@ class Leader:
             self._balanced_time = now
 
     def propose_entry(self, now: float, unix_time: float) -> Proposal | None:
+        if self.state.needs_upgrade:
+            return entries.LogUpgraded(entries.LOG_FORMAT_VERSION), []
         if flags := self._propose_flags(now):
             return flags, []
         if proposal := self._propose_step(now, unix_time):
@@ -172,7 +174,7 @@ class Leader:
 
     def _propose_flags(self, now: float) -> entries.NodesFlagged | None:
         """Each flag can force a redo. The gap between flags doubles within a step, until a round fits into it."""
-        self.pending_flags = {n: flag for n, flag in self.pending_flags.items() if n not in self.state.flags}
+        self.pending_flags = {n: flag for n, flag in self.pending_flags.items() if self.state.accepts_flag(flag)}
         is_deferred = now < self._flag_time + self._flag_gap_steps * self.state.step_interval_s
         return (
             entries.NodesFlagged(list(self.pending_flags.values())) if self.pending_flags and not is_deferred else None

@@ -47,8 +47,8 @@ def find_operator_rejection(state: RunState, entry: entries.OperatorEntry, is_co
 
 def find_compensation_rejection(state: RunState, entry: entries.CreditCompensated) -> str:
     for node_id, total in entry.totals.items():
-        if not 0 < total <= (unverified_credit := state.ledger.get_unverified_credit(node_id)):
-            return f"node {node_id} has {unverified_credit} unverified credits, so it cannot be compensated for {total}"
+        if not 0 < total <= (credit := state.ledger.get_balance(node_id).sum_compensable_credit(includes_expired=True)):
+            return f"node {node_id} has {credit} unverified or expired credits, so it cannot be compensated for {total}"
     return "" if entry.reason.strip() else "the reason is empty"
 
 

@@ -18,14 +18,13 @@ from swarmpipe.runlog.credit.balance import (
     VoidReason,
     sum_credit,
 )
-from swarmpipe.runlog.credit.escrow import is_holding_over, release_credit, release_unpriced_credit
+from swarmpipe.runlog.credit.escrow import is_holding_over, release_credit
 from swarmpipe.runlog.entries import (
     PRICE_SCALE,
     AuditMismatch,
     AuditOutcomes,
     AuditPass,
     AuditSample,
-    AuditWaiver,
     CheckClosed,
     CheckEvent,
     CheckOpened,
@@ -42,11 +41,7 @@ def is_delivered(work: NodeWork) -> bool:
     return work.delivered_share >= MIN_DELIVERED_SHARE
 
 
-def get_record_price(audits: AuditOutcomes) -> int:
-    return audits.hop_price or PRICE_SCALE
-
-
-class Ledger(msgspec.Struct, forbid_unknown_fields=True):
+class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
     """A step visits only the balances that it can change, so its cost does not grow with the departed nodes."""
 
     balances: dict[int, Balance] = {}
@@ -62,17 +57,16 @@ class Ledger(msgspec.Struct, forbid_unknown_fields=True):
             self.apply_outcomes(step, record.stage_index, record.audits)
         for record in records:
             for work in record.work:
-                self._apply_work(step, record.stage_index, get_record_price(record.audits), work)
+                self._apply_work(step, record.stage_index, record.audits.hop_price, work)
         ended_ids = list(
             itertools.takewhile(lambda n: is_holding_over(config, self.balances[n], step), self.holding_ids)
         )
         for node_id in ended_ids:
             del self.holding_ids[node_id]
         self.last_step_ids, self.changed_ids = self.changed_ids.union(ended_ids), set()
-        release = release_credit if any(record.audits.hop_price for record in records) else release_unpriced_credit
         for node_id in self.last_step_ids:
             balance = self.balances[node_id]
-            release(config, balance, step)
+            self._release_credit(config, balance, step)
             (self.audited_ids.add if balance.held_indices else self.audited_ids.discard)(node_id)
             if balance.closed_checks:
                 min_step = step - config.revertible_step_count
@@ -82,9 +76,7 @@ class Ledger(msgspec.Struct, forbid_unknown_fields=True):
 
     def apply_outcomes(self, step: int, stage_index: int, audits: AuditOutcomes) -> None:
         for audit_pass in audits.passes:
-            self._apply_pass(step, get_record_price(audits), audit_pass)
-        for waiver in audits.waivers:
-            self._apply_waiver(waiver)
+            self._apply_pass(step, audits.hop_price, audit_pass)
         for mismatch in audits.mismatches:
             self._apply_mismatch(step, mismatch)
         for node_id in audits.expired_ids:
@@ -100,18 +92,15 @@ class Ledger(msgspec.Struct, forbid_unknown_fields=True):
             self._apply_check_event(step, stage_index, event)
 
     def apply_flag(self, step: int, unix_time: float, node_id: int) -> None:
-        balance = self._open_balance(node_id)
-        balance.is_flagged, balance.flag_step, balance.flag_unix_time = True, step, unix_time
-        balance.close_checks(step)
-        lots = balance.take_pending_lots()
-        balance.void_lots.setdefault("flagged", []).extend(lots)
-        balance.add_notice(step, "flagged", sum_credit(lots))
+        self._open_balance(node_id).apply_flag(step, unix_time)
+        self._dismiss_checks(step, node_id)
 
-    def apply_overturn(self, step: int, node_id: int) -> None:
+    def apply_overturn(self, step: int, entry_count: int, node_id: int) -> None:
         balance = self._open_balance(node_id)
-        balance.is_flagged = False
+        balance.is_flagged, balance.overturn_entry_count = False, entry_count
         for lot in balance.void_lots.pop("flagged", []):
             balance.add_lot(lot)
+        self._void_dismissed_updates(step, balance)
         balance.add_notice(step, "overturned", balance.stake)
         if self.is_settled:
             self._settle_balance(step, node_id)
@@ -121,6 +110,7 @@ class Ledger(msgspec.Struct, forbid_unknown_fields=True):
         if total > balance.compensation:
             balance.add_notice(step, "compensated", total - balance.compensation)
             balance.compensation = total
+            balance.expired_compensation = max(0, total - self.get_unverified_credit(node_id))
 
     def apply_restore(self, step: int, covers_payouts: bool) -> None:
         """No audit survives a restore. Unless covers_payouts, the former lab may have paid any pending credit."""
@@ -178,6 +168,28 @@ class Ledger(msgspec.Struct, forbid_unknown_fields=True):
         self.entry_ids.add(node_id)
         return self.balances[node_id]
 
+    def _release_credit(self, config: RunConfig, balance: Balance, step: int) -> None:
+        release_credit(config, balance, step)
+
+    def _dismiss_checks(self, step: int, node_id: int) -> None:
+        """Close the node's checks without a result. Its escrow stays, except for the updates that they concern."""
+        balance = self._open_balance(node_id)
+        balance.dismissed_sequences += balance.open_audits
+        balance.dismissed_sequences += [check.opened.sequence for check in balance.open_checks.values()]
+        balance.open_audits = {}
+        balance.close_checks(step)
+        self.audited_ids.discard(node_id)
+        if not balance.is_flagged:
+            self._void_dismissed_updates(step, balance)
+
+    def _void_dismissed_updates(self, step: int, balance: Balance) -> None:
+        if credit := sum(balance.void_update(sequence, "unverified") for sequence in balance.dismissed_sequences):
+            balance.add_notice(step, "unverified", credit)
+        last_sequence = max(balance.dismissed_sequences, default=-1)
+        if last_sequence > balance.resolved_sequence and not balance.is_forfeited(last_sequence):
+            balance.forfeiture = last_sequence, "unverified"  # The node could otherwise submit that update again.
+        balance.dismissed_sequences = []
+
     def _restart_holding(self, step: int, node_id: int) -> Balance:
         balance = self._open_balance(node_id)
         balance.last_work_step = step
@@ -234,14 +246,6 @@ class Ledger(msgspec.Struct, forbid_unknown_fields=True):
             auditor = self._restart_holding(step, auditor_id)
             credit, auditor.audit_remainder = divmod(auditor.audit_remainder + amount, PRICE_SCALE)
             auditor.add_audit_credit(credit)
-
-    def _apply_waiver(self, waiver: AuditWaiver) -> None:
-        balance = self._open_balance(waiver.node_id)
-        lots = balance.void_lots.get("flagged", []) + balance.pending_lots
-        lot = next((lot for lot in lots if lot.sequence == waiver.sequence and lot.hop_count), None)
-        if balance.open_audits.pop(waiver.sequence, None) and lot:
-            lot.audit_credit += lot.hop_credit
-            balance.void_update(waiver.sequence, "waived")
 
     def _apply_mismatch(self, step: int, mismatch: AuditMismatch) -> None:
         balance = self._open_balance(mismatch.node_id)

@@ -12,7 +12,7 @@ MAX_NOTICE_COUNT = 16
 CreditState = Literal["pending", "final", "void"]
 VoidReason = Literal["flagged", "expired", "mismatch", "unverified", "restored", "waived"]
 NoticeKind = VoidReason | Literal["overturned", "compensated"]
-# The lab could not verify this credit, so the operator may compensate it. 0.2.0 compensated "waived" by itself.
+# The lab could not verify this credit, so the operator may compensate it.
 UNVERIFIED_REASONS: tuple[VoidReason, ...] = ("unverified", "restored")
 
 
@@ -46,7 +46,7 @@ class OpenCheck(msgspec.Struct, array_like=True):
 class EarlyResult(msgspec.Struct, frozen=True, array_like=True):
     """The result of an audit that ended before its update was saved."""
 
-    update_id: bytes  # empty in the logs of 0.1.0
+    update_id: bytes  # empty if the log lacks it
     is_passed: bool
 
 
@@ -89,6 +89,9 @@ class Balance(msgspec.Struct, array_like=True):
     confirmed_count: int = 0  # of the lots, counted from its first: those up to the latest update that passed an audit
     open_checks: dict[bytes, OpenCheck] = {}  # By check id.
     closed_checks: dict[bytes, int] = {}  # The closing step by check id, for as long as the checked work can be fresh.
+    dismissed_sequences: list[int] = []  # The updates whose checks a flag closed. An overturn leaves them unverified.
+    overturn_entry_count: int = 0  # The log's length after the latest overturn.
+    expired_compensation: int = 0  # The part of compensation that is for expired credit.
     needs_pass: bool = False  # A check has expired, and no update has passed one since.
 
     @property
@@ -96,6 +99,12 @@ class Balance(msgspec.Struct, array_like=True):
         """The first lot that each open check holds."""
         indices = [audit.first_held_index for audit in self.open_audits.values()]
         return indices + [check.first_held_index for check in self.open_checks.values()]
+
+    def apply_flag(self, step: int, unix_time: float) -> None:
+        self.is_flagged, self.flag_step, self.flag_unix_time = True, step, unix_time
+        lots = self.take_pending_lots()
+        self.void_lots.setdefault("flagged", []).extend(lots)
+        self.add_notice(step, "flagged", sum_credit(lots))
 
     def close_checks(self, step: int) -> None:
         self.closed_checks.update(dict.fromkeys(self.open_checks, step))
@@ -176,6 +185,11 @@ class Balance(msgspec.Struct, array_like=True):
 
     def sum_void_credit(self, reasons: Iterable[VoidReason] | None = None) -> int:
         return sum(sum_credit(self.void_lots.get(reason, ())) for reason in reasons or self.void_lots)
+
+    def sum_compensable_credit(self, includes_expired: bool) -> int:
+        """Return the total of compensation after a decision to pay the unverified credit, and perhaps the expired."""
+        expired = self.sum_void_credit(["expired"]) if includes_expired else self.expired_compensation
+        return self.sum_void_credit(UNVERIFIED_REASONS) + expired
 
     def get_void_reasons(self) -> dict[int, VoidReason]:
         """Return the reason by sequence of each update whose hops are void."""

@@ -4,8 +4,6 @@ Work worth c is checked with a probability of at least 2c / (stake + c). A faile
 c, so forging it changes the node's expected credit by at most -c, whatever the node did before or does later.
 """
 
-import math
-
 from swarmpipe.config.run import RunConfig
 from swarmpipe.runlog.credit.balance import Balance
 
@@ -41,15 +39,3 @@ def release_credit(config: RunConfig, balance: Balance, step: int) -> None:
         balance.mature_lots(balance.matured_count + 1)
     unheld_counts = [index - balance.removed_count for index in balance.held_indices]
     balance.release_lots(max(0, min([balance.matured_count, *unheld_counts])))
-
-
-def release_unpriced_credit(config: RunConfig, balance: Balance, step: int) -> None:
-    """The rule of the steps that 0.2.0 saved: escrow counts updates, and an audit holds only its own and later ones."""
-    lots = balance.pending_lots
-    is_free = not config.verification.audit_rate or (is_holding_over(config, balance, step) and not balance.open_audits)
-    eligible_count = len(lots) if is_free else len(lots) - math.ceil(DETERRENCE_FACTOR / config.verification.audit_rate)
-    first_open_sequence = min(balance.open_audits, default=math.inf)
-    count = 0
-    while count < eligible_count and lots[count].sequence < first_open_sequence:
-        count += 1
-    balance.release_lots(count)

@@ -3,8 +3,8 @@
 from collections.abc import Collection, Iterator, Mapping
 from itertools import count
 
-from swarmpipe.protocol.encoding import decode
-from swarmpipe.runlog.entries import Entry, RunCreated, StageRecord, StepSaved, decode_entry
+from swarmpipe.runlog.entries import Entry, RunCreated, StageRecord, StepSaved
+from swarmpipe.runlog.migration import decode_entry, decode_record
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.archive import Archive
 from swarmpipe.testbed.checker.findings import Findings, Promise
@@ -73,5 +73,5 @@ def _read_records(
                 f"{len(names)} coordinators",
             )
         if copies:
-            records.append(decode(next(iter(copies.values())), StageRecord))
+            records.append(decode_record(next(iter(copies.values()))))
     return records

@@ -15,8 +15,8 @@ from swarmpipe.ledger.hops import HopRow
 from swarmpipe.ledger.statements import NodeRow
 from swarmpipe.model.layout import create_layout, get_block_indices
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.entries import PRICE_SCALE, AuditOutcomes, AuditPass, AuditWaiver, StageRecord
-from swarmpipe.testbed.checker.findings import Findings, Promise, Rule
+from swarmpipe.runlog.entries import PRICE_SCALE, AuditOutcomes, AuditPass, StageRecord
+from swarmpipe.testbed.checker.findings import Findings, Promise
 from swarmpipe.testbed.checker.log_position import LogPosition
 
 PAID_SHARE = 0.5
@@ -36,7 +36,7 @@ class SavedWork(msgspec.Struct, gc=False):
     checksum: int
     credit: int
     total_credit: int  # of its node's updates up to this one
-    is_priced: bool  # False in the steps of 0.2.0
+    is_migrated: bool  # An earlier release decided when its credit became final or void.
 
 
 @dataclass
@@ -44,7 +44,7 @@ class NodeHistory:
     updates: dict[int, SavedWork] = field(default_factory=dict)  # by sequence
     passed_sequences: set[int] = field(default_factory=set)
     paid_sequences: set[int] = field(default_factory=set)  # those that a worker passed
-    waived_sequences: set[int] = field(default_factory=set)
+    dismissed_sequences: set[int] = field(default_factory=set)  # those whose audits a flag closed
     mismatched_sequences: set[int] = field(default_factory=set)
     open_steps: dict[int, int] = field(default_factory=dict)  # by sequence: the step that recorded each open sample
     # The next three count units of 1 / PRICE_SCALE.
@@ -74,7 +74,7 @@ class CreditRules:
         self._host_ids = host_ids
         self._findings = findings
         self._step = -1
-        self._is_settled = self._is_priced = False
+        self._is_settled = False
         self._position = LogPosition(run.config, findings)
         self._nodes: defaultdict[int, NodeHistory] = defaultdict(NodeHistory)
 
@@ -83,9 +83,14 @@ class CreditRules:
             self._position.follow_entry(entry)
         if isinstance(entry, entries.NodesFlagged):
             for flag in entry.flags:
-                self._nodes[flag.node_id].flag_step = self._step
+                node = self._nodes[flag.node_id]
+                node.dismissed_sequences.update(node.open_steps)
+                node.flag_step, node.open_steps = self._step, {}
                 if not flag.evidence_id:
                     self._report(f"the flag of node {flag.node_id} names no evidence")
+        elif isinstance(entry, entries.LogUpgraded):
+            for node in self._nodes.values():
+                node.open_steps = {}
         elif isinstance(entry, entries.FlagOverturned):
             self._nodes[entry.node_id].flag_step = None
         elif isinstance(entry, entries.StepSaved):
@@ -115,6 +120,8 @@ class CreditRules:
             if work := node.updates.get(row.sequence):
                 work.hop_count -= len(batch_ids)
                 final_counts[row.node_id] += work.credit * (row.state == "final" and not work.hop_count)
+                if work.is_migrated and row.state == "void":  # its release may have paid it under another name
+                    node.optional_amount += work.credit * PRICE_SCALE
                 work.checksum -= hash_hops(batch_ids, row.stage_index, row.step)
         totals = {}
         for node_row in node_rows:
@@ -137,23 +144,19 @@ class CreditRules:
         self._findings.add_violation(Promise.CREDIT_AND_EXCLUSION, message)
 
     def _check_prices(self, records: Sequence[StageRecord]) -> None:
-        self._is_priced |= any(record.audits.hop_price for record in records)
         config, has_new_costs = self._position.config, self._position.closing_step == self._step
-        prices = [r.audits.hop_price / count_products(config, r.stage_index) for r in records if r.has_work]
-        if self._is_priced and not has_new_costs and prices and not 0 < max(prices) <= MAX_PRICE_SPREAD * min(prices):
+        prices = [
+            r.audits.hop_price / count_products(config, r.stage_index)
+            for r in records
+            if r.has_work and not r.audits.is_migrated
+        ]
+        if not has_new_costs and prices and not 0 < max(prices) <= MAX_PRICE_SPREAD * min(prices):
             values = [record.audits.hop_price for record in records]
             self._report(f"the hop prices {values} of step {self._step} do not follow the costs of the stages")
 
     def _add_outcomes(self, step: float, audits: AuditOutcomes) -> None:
         for audit_pass in audits.passes:
-            self._add_pass(audit_pass, audits.hop_price or PRICE_SCALE)
-        for waiver in audits.waivers:
-            self._add_waiver(waiver)
-            if audits.hop_price:
-                self._findings.add_violation(
-                    Rule.LAB_FAILURES_COST_NO_PAY,
-                    f"update {waiver.sequence} of node {waiver.node_id} is paid although its audit was waived",
-                )
+            self._add_pass(audit_pass, audits.hop_price)
         for mismatch in audits.mismatches:
             self._nodes[mismatch.node_id].mismatched_sequences.add(mismatch.sequence)
             self._nodes[mismatch.node_id].open_steps.pop(mismatch.sequence, None)
@@ -183,7 +186,7 @@ class CreditRules:
                     self._findings.coverage["undelivered hops"] += undelivered_count
                 checksum = hash_hops(paid_ids, record.stage_index, record.step)
                 previous_total = node.hop_amount // PRICE_SCALE
-                node.hop_amount += len(paid_ids) * (price or PRICE_SCALE)
+                node.hop_amount += len(paid_ids) * price
                 total = node.hop_amount // PRICE_SCALE
                 node.updates[update.sequence] = SavedWork(
                     len(node.updates),
@@ -193,7 +196,7 @@ class CreditRules:
                     checksum,
                     total - previous_total,
                     total,
-                    bool(price),
+                    record.audits.is_migrated,
                 )
 
     def _add_pass(self, audit_pass: AuditPass, price: int) -> None:
@@ -214,23 +217,12 @@ class CreditRules:
                 f"{audit_pass.auditor_id} on the same host"
             )
 
-    def _add_waiver(self, waiver: AuditWaiver) -> None:
-        """Only a saved, sampled update whose audit is still open is compensated."""
-        node = self._nodes[waiver.node_id]
-        work = node.updates.get(waiver.sequence)
-        is_closed = waiver.sequence in node.passed_sequences or waiver.sequence in node.waived_sequences
-        if work and work.is_sampled and not is_closed and node.expiry_step <= work.step:
-            node.waived_sequences.add(waiver.sequence)
-            node.audit_amount += work.credit * PRICE_SCALE
-
     def _find_row_fault(self, row: HopRow, node: NodeHistory) -> str:
         if (work := node.updates.get(row.sequence)) is None:
             return "is in no saved step"
         is_passed = row.sequence in node.passed_sequences
         if row.verification == "replayed" and not is_passed:
             return "is marked as replayed without a passed audit"
-        if row.sequence in node.waived_sequences:
-            return "" if row.state == "void" else "has a waived audit"
         is_void = row.sequence in node.mismatched_sequences
         if row.state == "pending":
             if node.flag_step is not None:
@@ -238,16 +230,14 @@ class CreditRules:
             return "was not voided by its audit or the settlement" if is_void or self._is_settled else ""
         if row.state == "void":
             is_forfeited = node.expiry_step > work.step or row.sequence <= node.forfeited_sequence
-            return (
-                ""
-                if is_void or is_forfeited or node.flag_step is not None
-                else "has no flag or expired audit as its cause"
-            )
+            is_dismissed = work.is_migrated or row.sequence in node.dismissed_sequences
+            has_cause = is_void or is_forfeited or is_dismissed or node.flag_step is not None
+            return "" if has_cause else "has no flag or expired audit as its cause"
         if is_void or (work.is_sampled and not is_passed):
             return "has a sampled audit that has not passed"
         if node.open_steps and work.step >= min(node.open_steps.values()) and self._config.verification.audit_rate:
             return "was released although an audit of its node has been open since it was saved"
-        return "" if self._is_settled else self._find_escrow_fault(row.sequence, work, node)
+        return "" if self._is_settled or work.is_migrated else self._find_escrow_fault(row.sequence, work, node)
 
     def _find_escrow_fault(self, sequence: int, work: SavedWork, node: NodeHistory) -> str:
         rate, later_count = self._config.verification.audit_rate, len(node.updates) - 1 - work.position
@@ -255,8 +245,8 @@ class CreditRules:
         later_credit = (
             math.ceil((node.hop_amount + node.audit_amount + node.optional_amount) / PRICE_SCALE) - work.total_credit
         )
-        is_replaced = later_credit * rate >= 2 * work.credit or (not work.is_priced and later_count * rate >= 2)
-        if rate and is_replaced and work.is_priced and held_steps < self._config.verification.holding_steps:
+        is_replaced = later_credit * rate >= 2 * work.credit
+        if rate and is_replaced and held_steps < self._config.verification.holding_steps:
             return "" if sequence <= max(node.passed_sequences, default=-1) else "has no later update that passed"
         if rate and not is_replaced and held_steps < self._config.verification.holding_steps:
             return f"was released after only {later_count} later updates and {held_steps} steps"

@@ -17,9 +17,6 @@ class OptimizerRules:
         previous, sources = self._sources.get(record.stage_index, {}), {}
         flagged_mask = _create_mask(flagged_ids)
         step_mask = _create_mask(work.node_id for work in record.work if work.updates)
-        stage_mask = 0
-        for mask in set(previous.values()):
-            stage_mask |= mask
         for index, tile in enumerate(record.tiles):
             for root in tile.list_roots():
                 if (index, root) in previous:
@@ -27,9 +24,7 @@ class OptimizerRules:
             if not tile.aggregator_id:
                 continue
             subject = f"tile {index} of stage {record.stage_index} in step {record.step}"
-            if tile.parent_state_root is None:  # releases before 0.3.0 recorded no parent and made no such promise
-                parent_mask = stage_mask
-            elif tile.parent_state_root and (index, tile.parent_state_root) not in previous:
+            if tile.parent_state_root and (index, tile.parent_state_root) not in previous:
                 self._findings.add_violation(Rule.NO_UNCHECKED_STATE, f"{subject} starts from an uncommitted state")
                 parent_mask = 0
             elif (parent_mask := previous.get((index, tile.parent_state_root), 0)) & flagged_mask:

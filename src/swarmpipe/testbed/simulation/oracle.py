@@ -5,11 +5,11 @@ from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
-from swarmpipe.protocol.encoding import decode
 from swarmpipe.replication.checkpoints import get_checkpoint_directory
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME
+from swarmpipe.runlog.migration import decode_entry, decode_record
 from swarmpipe.runlog.replica import apply_entry
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
@@ -34,7 +34,7 @@ class Oracle:
         return self.state.step if self.state else -1
 
     def _handle_commit(self, writer_index: int, data: bytes) -> None:
-        entry, world = entries.decode_entry(data), self._world
+        entry, world = decode_entry(data), self._world
         name = type(entry).__name__
         self.entry_counts[name] += 1
         if self.state and not isinstance(entry, entries.RolesAssigned) and writer_index != self.state.leader_index:
@@ -83,4 +83,4 @@ class Oracle:
             if 2 * len(blobs.keys() | wiped_names) <= len(self._world.coordinators):
                 message = f"a record of step {entry.step} is on only {len(blobs)} coordinators"
                 self.findings.add_violation(Promise.DURABILITY, message)
-        return [decode(next(iter(blobs.values())), StageRecord) for blobs in copies.values()]
+        return [decode_record(next(iter(blobs.values()))) for blobs in copies.values()]

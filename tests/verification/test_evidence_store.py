@@ -91,7 +91,7 @@ def test_deleted_tiles_are_written_again_for_a_late_gradient(tmp_path):
     swarm.run_microbatch()
     trainer.close_update()
     apply_retention(swarm, [], sequence + 2)
-    assert (count_files(swarm, "records"), count_files(swarm, "tiles")) == (0, 1)
+    assert (count_files(swarm, "records"), count_files(swarm, "tiles")) == (0, 3)  # an update and two offsets
     trainer.load_executor(0, early_weights.offset, 1.0)
     trainer.weights = early_weights
     swarm.run_microbatch()
@@ -134,7 +134,7 @@ def test_power_cut_spares_sampled_evidence_and_with_the_option_all_of_it(tmp_pat
 
 @pytest.fixture
 def large_swarm(tmp_path, monkeypatch):
-    monkeypatch.setattr("swarmpipe.model.layout.MAX_RESIDENT_PARAMETERS", 0)
+    monkeypatch.setattr(evidence, "MAX_CACHED_UPDATE_BYTES", 0)
     with Injector(tmp_path, "worker").install_hooks():
         yield Miniature(tmp_path)
 

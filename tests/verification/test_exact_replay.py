@@ -70,14 +70,13 @@ def test_hops_with_alternating_weights_are_replayed_in_the_order_of_the_header(t
 
 
 def test_int8_auditor_replays_inexact_work_in_floating_point(tmp_path):
-    swarm = Miniature(tmp_path, precision="bf16", device="torch", arithmetic="int8")
+    swarm = Miniature(tmp_path, precision="bf16", device="torch", arithmetic="int8", inexact_accounts=["*"])
     for stage_index, update in enumerate(swarm.create_updates()):
         verdict = swarm.verify_update(stage_index, update, is_referee=False, precision="int8")
         assert verdict.outcome == "passed", verdict.reason
 
 
 def test_large_stage_leaves_an_arithmetic_that_the_run_refuses_to_the_referee(tmp_path, monkeypatch):
-    monkeypatch.setattr("swarmpipe.model.layout.MAX_RESIDENT_PARAMETERS", 0)
     swarm = Miniature(tmp_path, precision="fp32", arithmetic="int8")
     update = swarm.create_updates()[1]
     outcomes = [swarm.verify_update(1, update, is_referee=is_referee).outcome for is_referee in (False, True)]

@@ -20,15 +20,11 @@ from tests.verification.miniature import SEED, Miniature
 SEEDS = [bytes([index]) for index in range(6)]  # they select both the forward and the backward pass
 
 
-@pytest.fixture(autouse=True)
-def make_every_stage_large(monkeypatch):
-    monkeypatch.setattr("swarmpipe.model.layout.MAX_RESIDENT_PARAMETERS", 0)
-
-
 @pytest.fixture
-def swarm(tmp_path):
+def swarm(tmp_path, monkeypatch):
+    monkeypatch.setattr("swarmpipe.worker.audit.evidence.MAX_CACHED_UPDATE_BYTES", 0)
     with Injector(tmp_path, "worker").install_hooks():
-        yield Miniature(tmp_path, precision="int8", tile_rows=16, norm_gains=True)
+        yield Miniature(tmp_path, precision="int8", tile_rows=16, norm_gains=True, kept_activation_mib=0)
 
 
 def close_update(swarm):

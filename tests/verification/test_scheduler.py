@@ -278,7 +278,8 @@ def pass_rechecks(harness, rechecks):
     return auditor_ids
 
 
-def test_rechecks_wait_for_a_busy_referee_with_their_evidence():
+def test_rechecks_wait_for_a_busy_referee_with_their_evidence(monkeypatch):
+    monkeypatch.setattr(audit_rechecks, "MAX_LARGE_STAGE_WAITING_COUNT", 256)
     harness = Harness(node_count=100, audit_rate=1.0)
     subject_ids, rechecks = pass_audits(harness)
     harness.save_step()
@@ -293,7 +294,7 @@ def test_rechecks_wait_for_a_busy_referee_with_their_evidence():
 @pytest.mark.parametrize("cause", ["full queue", "draining holder"])
 def test_recheck_that_cannot_wait_is_replaced_by_a_later_one(monkeypatch, cause):
     monkeypatch.setattr(sampling, "RECHECK_RATE", 0.0)
-    monkeypatch.setattr(audit_rechecks, "MAX_WAITING_COUNT", 4 if cause == "full queue" else 256)
+    monkeypatch.setattr(audit_rechecks, "MAX_LARGE_STAGE_WAITING_COUNT", 4 if cause == "full queue" else 256)
     harness = Harness(node_count=40, audit_rate=1.0)
     subject_ids, rechecks = pass_audits(harness)
     for is_accepting in (cause == "full queue", True):

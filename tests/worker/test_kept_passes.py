@@ -1,5 +1,3 @@
-import pytest
-
 from swarmpipe.config.defaults import create_config
 from swarmpipe.model.layout import create_layout, get_trace_size
 from swarmpipe.model.stage import StageExecutor
@@ -35,8 +33,6 @@ def test_removing_a_pass_releases_its_capacity_and_its_executor():
     assert (passes.uses_executor(first), passes.uses_executor(second)) == (False, True)
 
 
-@pytest.mark.parametrize(("stage_index", "max_resident_parameters"), [(2, 1 << 26), (1, 0)])
-def test_last_and_large_stages_keep_nothing(monkeypatch, stage_index, max_resident_parameters):
-    monkeypatch.setattr("swarmpipe.model.layout.MAX_RESIDENT_PARAMETERS", max_resident_parameters)
-    layout = create_layout(CONFIG, stage_index)
+def test_last_stage_keeps_nothing():
+    layout = create_layout(CONFIG, 2)
     assert not KeptPasses(layout).has_capacity(StageExecutor(layout, "fp32"))

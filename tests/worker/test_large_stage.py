@@ -32,11 +32,6 @@ CONFIG = create_config({"model": "tiny", "stage_count": 3, "tile_rows": 64, "sna
 LAYOUT = create_layout(CONFIG, 1)
 
 
-@pytest.fixture(autouse=True)
-def make_every_stage_large(monkeypatch):
-    monkeypatch.setattr("swarmpipe.model.layout.MAX_RESIDENT_PARAMETERS", 0)
-
-
 def create_tiles(seed, bits):
     generator = np.random.default_rng(seed)
     shapes = [(tile.row_count, tile.column_count) for tile in LAYOUT.tiles]
@@ -47,19 +42,6 @@ def create_resident_weights():
     saved = SavedWeights(LAYOUT)
     saved.reset(0, create_initial_weights(LAYOUT))
     return saved
-
-
-def test_resident_stage_rebuilds_earlier_steps_bit_for_bit(monkeypatch):
-    monkeypatch.undo()
-    saved = create_resident_weights()
-    expected = [saved.read_weights(0)]
-    for step in range(1, 11):
-        update = create_tiles(step, CONFIG.optimizer.published_bits)
-        saved.advance(StepSummary(step, 0.01, update.root, b""), update)
-        expected.append(saved.read_weights(step))
-        assert saved.oldest_step == max(0, step - CONFIG.revertible_step_count)
-        for read_step in range(saved.oldest_step, step + 1):
-            assert np.array_equal(saved.read_weights(read_step), expected[read_step])
 
 
 def test_weights_read_from_the_snapshot_equal_resident_ones(tmp_path):

@@ -14,8 +14,8 @@ Sums = NDArray[Any]  # float32, or bfloat16 as uint16
 
 
 def get_sum_type(layout: StageLayout, arithmetic: Arithmetic) -> type[np.generic]:
-    """A large int8 stage rounds its sums to bfloat16 after each hop, which is part of its arithmetic."""
-    return np.uint16 if layout.is_large and arithmetic == "int8" else np.float32
+    """An int8 stage rounds its sums to bfloat16 after each hop, which is part of its arithmetic."""
+    return np.uint16 if arithmetic == "int8" else np.float32
 
 
 def expand_sums(sums: Sums) -> Floats:

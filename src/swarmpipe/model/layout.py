@@ -13,8 +13,6 @@ from swarmpipe.runtime.arrays import Floats
 
 MatrixKind = Literal["block", "embedding", "head", "gain"]  # a gain is one row, stored minus 1
 
-MAX_RESIDENT_PARAMETERS = 1 << 26
-
 
 @dataclass(frozen=True, slots=True)
 class Matrix:
@@ -63,8 +61,8 @@ class StageLayout:
 
     @property
     def is_large(self) -> bool:
-        """Whether only the local weights and the accumulator stay in memory. See journal/large-stage-memory.md."""
-        return self.parameter_count > MAX_RESIDENT_PARAMETERS
+        """Every stage takes the path of the largest one."""
+        return True
 
     @property
     def is_first(self) -> bool:
@@ -150,8 +148,8 @@ def get_deferred_size(layout: StageLayout) -> int:
 
 
 def get_kept_size_limit(layout: StageLayout) -> int:
-    """The last stage recomputes nothing, and a large stage lends its only copy of the weights to audits."""
-    return 0 if layout.is_last or layout.is_large else layout.config.pipeline.kept_activation_mib << 20
+    """The last stage recomputes nothing."""
+    return 0 if layout.is_last else layout.config.pipeline.kept_activation_mib << 20
 
 
 def count_parameters(config: RunConfig) -> int:

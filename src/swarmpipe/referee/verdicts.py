@@ -49,7 +49,7 @@ T = TypeVar("T")
 
 URGENT_SLOT_COUNT = 16
 ROUTINE_SLOT_COUNT = 4
-LARGE_STAGE_SLOT_COUNT = 1  # each open task holds its downloads and gradients, and they share one executor
+MAX_OPEN_PARAMETERS = 1 << 30  # of the stages of all open tasks of one urgency; each holds downloads and gradients
 MAX_WAITING_COUNT = 1024
 MAX_QUEUE_SHARE = 0.5  # of a assignment's timeout; the rest remains for its downloads and its replay
 LOG_WAIT_S = 5.0
@@ -159,11 +159,11 @@ class VerdictService:
         self._client = client
         self._grant_public_key = grant_public_key
         self._events = events
-        is_large = any(stage.layout.is_large for stage in stages)
-        self._caches = [ExecutorCache(device)] * len(stages) if is_large else [ExecutorCache(device) for _ in stages]
-        self._urgent_slots = asyncio.Semaphore(LARGE_STAGE_SLOT_COUNT if is_large else URGENT_SLOT_COUNT)
-        self._routine_slots = asyncio.Semaphore(LARGE_STAGE_SLOT_COUNT if is_large else ROUTINE_SLOT_COUNT)
-        self._tile_slots = asyncio.Semaphore(URGENT_SLOT_COUNT) if is_large else None
+        slot_count = max(1, MAX_OPEN_PARAMETERS // max(stage.layout.parameter_count for stage in stages))
+        self._cache = ExecutorCache(device)
+        self._urgent_slots = asyncio.Semaphore(min(slot_count, URGENT_SLOT_COUNT))
+        self._routine_slots = asyncio.Semaphore(min(slot_count, ROUTINE_SLOT_COUNT))
+        self._tile_slots = asyncio.Semaphore(URGENT_SLOT_COUNT)
         self._waiting_counts = {True: 0, False: 0}  # by is_urgent, so that routine tasks never displace disputes
         self._flag_lock = asyncio.Lock()
         self._flags: dict[int, Flag] = {}  # whose evidence is written but which may not be in the log yet
@@ -206,7 +206,7 @@ class VerdictService:
 
     def _select_slots(self, assignment: AuditAssignment) -> asyncio.Semaphore:
         """A check of a tile opens no step, so it need not wait for the minutes that a large stage's audit takes."""
-        if self._tile_slots and isinstance(assignment.task, TileTask):
+        if isinstance(assignment.task, TileTask):
             return self._tile_slots
         return self._urgent_slots if assignment.is_urgent else self._routine_slots
 
@@ -221,7 +221,7 @@ class VerdictService:
         if stage.step < 0 and self._client.endpoint.credentials.peer.node_id not in [item.node_id for item in owners]:
             return Verdict("deferred", reason=f"this referee does not hold stage {stage_index}"), None
         holders = [*assignment.contacts[:1], *self._monitor.list_holders(stage_index)]
-        replayer = TaskReplayer(self, stage, self._caches[stage_index], holders)
+        replayer = TaskReplayer(self, stage, self._cache, holders)
         materials = Materials(
             stage.layout,
             fetcher,

@@ -77,9 +77,10 @@ class HeapBudget:
                 if excess_bytes > 0 and (heap_bytes := holder.heap_bytes):
                     holder.spill_tail(max(excess_bytes, MAX_HEAP_BYTES), self._directory)
                     excess_bytes -= heap_bytes - holder.heap_bytes
-                    release_free_memory()
                 for part in holder.parts:
                     part.release_pages()
+            if holders:
+                release_free_memory()
 
 
 def collect_blob(chunks: Iterable[Chunk], spill_directory: Path, budget: HeapBudget | None = None) -> Blob:

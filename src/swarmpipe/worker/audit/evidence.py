@@ -34,6 +34,7 @@ UNRESOLVED_STEPS = 20
 HOP_STEPS = 5  # a pass that entered no update
 UNPINNED_STEPS = 3  # a new supervisor may reopen an audit that it did not know of at first
 SAMPLE_WAIT_S = 5.0  # without an answer by then, the connection may have lost the notice of a sample
+MAX_CACHED_UPDATE_BYTES = 32 << 20
 MAX_ITEM_COUNT = 4096  # of each kind; it bounds the store while no step is saved
 MAX_HEAP_BYTES = 256 << 20  # of the small blobs of updates, and again of aggregates
 
@@ -126,13 +127,13 @@ class EvidenceStore:
     ) -> None:
         """Keep the evidence of update until its sample is known. After an OSError, update must not be submitted.
 
-        A small stage's record goes to the page cache, which outlives a crash of this process, and is deleted before it
-        reaches the disk. A large stage's would reach it, so it stays in memory, and only needs free space. Blocking.
+        A small update's record goes to the page cache, which outlives a crash of this process, and is deleted before it
+        reaches the disk. A large one would reach it, so it stays in memory, and only needs free space. Blocking.
         """
         record = create_record(layout, update, hops, committed)
         if self._is_durable:
             self._files.sync_record(record)
-        elif not layout.is_large:
+        elif update.tiles.byte_count <= MAX_CACHED_UPDATE_BYTES:
             self._files.write_record(record)
         else:
             unwritten = [other for other in (record, *self._records.copy().values()) if other.path is None]

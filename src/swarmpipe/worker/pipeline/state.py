@@ -98,12 +98,11 @@ class PipelineState:
         return LONG_HOP_SLICE_COUNT if is_measured else self.config.pipeline.weight_gradient_slice_count
 
     def classify_passes(self) -> None:
-        """A large stage has no memory for deferred gradients, unless the run's settings reserve it."""
         link_s = max(
             MIN_LONG_HOP_ROUND_TRIPS * self.replica.supervisor_round_trip_s, MIN_LONG_HOP_UPLOADS * self.upload_s
         )
         threshold_s = max(MIN_LONG_HOP_S, link_s) / (LONG_HOP_HYSTERESIS if self.has_long_passes else 1.0)
-        is_long = self.statistics.cpu_time.value > threshold_s and not self.layout.is_large
+        is_long = self.statistics.cpu_time.value > threshold_s
         self.has_long_passes = self.config.pipeline.has_long_passes or is_long
 
     def get_min_version(self, open_hop: OpenHop) -> int:

@@ -33,7 +33,6 @@ from swarmpipe.protocol.work import (
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runtime.arrays import Floats, Tokens
 from swarmpipe.runtime.errors import UnavailableError
-from swarmpipe.runtime.machine import release_free_memory
 from swarmpipe.worker.context import ReplicaContext
 from swarmpipe.worker.pipeline.effects import JobKind
 from swarmpipe.worker.pipeline.kept_passes import KeptPass, KeptPasses
@@ -75,7 +74,7 @@ class Trainer:
         self.salvaged_hops: deque[Hop] = deque()  # valid hops that were dropped with invalid ones, oldest first
         self.weights: LocalWeights | None = None
         self._update_hops: dict[int, list[Hop]] = {}  # of updates, by sequence, without their backward passes
-        self._uncommitted: list[weakref.ref[LocalWeights]] = []  # of a large stage; their terms occupy memory
+        self._uncommitted: list[weakref.ref[LocalWeights]] = []  # their terms occupy memory
         self.slice_count = self.config.pipeline.weight_gradient_slice_count  # the pipeline may change it between jobs
         self._sequences = sequences
         self._passes: dict[int, OpenPass] = {}  # by id(hop)
@@ -330,12 +329,10 @@ class Trainer:
         self._replace_used_executor()
         self.load_executor(step, offset, rate_factor)
         budget.spill_excess()  # by now, the supervisor's answer has usually released the terms of earlier offsets
-        if self.layout.is_large:
-            release_free_memory()
         update_ids, offset_root = [update.update_id for update in updates], offset.root if offset else b""
         manifest = WeightsManifest(step, update_ids, offset_root, rate_factor, self.executor.arithmetic)
         self.weights = LocalWeights(step, register(encode_blob(manifest)), offset, rate_factor, updates)
-        if offset and self.layout.is_large:
+        if offset:
             self._uncommitted.append(weakref.ref(self.weights))
 
     def encode_offset_tile(self, tile: Tile, updates: Sequence[LocalUpdate]) -> bytes:
@@ -376,10 +373,8 @@ class Trainer:
             self.executor = self._create_executor()
 
     def _clear_accumulator(self) -> None:
-        if self.layout.is_large:  # it then occupies no memory until the next weight gradient
-            self.accumulator = np.zeros(len(self.accumulator), self.accumulator.dtype)
-        else:
-            self.accumulator.fill(0)
+        """A new array occupies no memory until the next weight gradient."""
+        self.accumulator = np.zeros(len(self.accumulator), self.accumulator.dtype)
 
     def _register_input(self, blob: Blob | None) -> Blob | None:
         return blob and self.context.evidence.register_chunks(cast(list[bytes], blob.chunks))

@@ -6,9 +6,10 @@ import pytest
 
 from swarmpipe.config.defaults import create_config
 from swarmpipe.coordinator.leader.election import is_rebalance_due, propose_roles
-from swarmpipe.coordinator.leader.host_table import MAX_SILENT_POLL_COUNT, HostTable
+from swarmpipe.coordinator.leader.link_table import LinkTable
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Contact, get_supervisor_host_id
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.messages import AnnouncePresence
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.history import iterate_records
@@ -145,14 +146,14 @@ def test_stage_moves_only_after_a_commit_or_during_a_stall():
 
 
 def test_newer_directory_replaces_a_running_host_with_its_index():
-    table, replacement = HostTable(HOSTS[:1]), Contact(HOSTS[0].node_id, "other", 7470)
-    table.record_announcement(replacement, generation=2)
-    table.record_announcement(HOSTS[0], generation=1)
-    assert table.list_contacts() == [replacement]
+    table, replacement = LinkTable(HOSTS[1], 6), Contact(HOSTS[0].node_id, "other", 7470)
+    table.record_presence(AnnouncePresence(replacement, [], 0.0, {}), generation=2, now=0.0)
+    table.record_presence(AnnouncePresence(HOSTS[0], [], 0.0, {}), generation=1, now=0.0)
+    assert table.list_contacts() == {HOST_INDICES[0]: replacement}
     assert "index=0 is running at other:7470" in table.find_rejection(HOSTS[0].node_id, generation=1)
-    for _ in range(MAX_SILENT_POLL_COUNT + 1):
-        table.record_poll()
-    assert table.list_contacts() == [] and not table.find_rejection(HOSTS[0].node_id, generation=1)
+    for _ in range(7):
+        table.record_poll(HOSTS[:1])
+    assert table.list_contacts() == {} and not table.find_rejection(HOSTS[0].node_id, generation=1)
 
 
 def test_coordinator_that_restarts_within_a_step_keeps_its_cutoff(tmp_path):

@@ -129,7 +129,7 @@ class Swarm:
         )
         tasks = [asyncio.create_task(coordinator.run())]
         record = entries.InviteRecord(hash_bytes(TOKEN), "", 1, is_trusted=True)
-        await self.call_leader("admin", Operate(entries.InviteCreated(record)), OperateReply)
+        await self.call_leader("admin", Operate(entries.InviteCreated(record), 0), OperateReply)
         coordinator.replica.listeners.append(self.count_refusals)
         lab = coordinator.lab
         invite = Invite(lab.description.coordinators, lab.load_authority().fingerprint, TOKEN)

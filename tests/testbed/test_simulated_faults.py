@@ -93,10 +93,12 @@ def test_rollback_to_a_step_that_is_being_saved_is_refused(simulation, monkeypat
     world, requests = simulation.world, []
     environment = world.scheduler.environment
 
-    def request_rollback(machine):
-        requests.append(environment.create_task(operate_run(world, RollbackRequested(1))))
+    async def request_rollback():
+        await asyncio.sleep(0.05)
+        monkeypatch.undo()  # the command's reads of the log overtake the commit
+        return await operate_run(world, RollbackRequested(1))
 
-    world.phase_actions["step_proposed"] = request_rollback
+    world.phase_actions["step_proposed"] = lambda machine: requests.append(environment.create_task(request_rollback()))
     simulation.wait_until(lambda: requests, lambda: "step 1")
     assert "step 1 is not saved" in wait_for_task(simulation, requests[0])
     simulation.wait_until(lambda: simulation.oracle.step >= 2, lambda: "step 2")

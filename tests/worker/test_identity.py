@@ -41,7 +41,7 @@ class IdentityNetwork(Network):
         shutil.copytree(self.directory / "original", self.directory / "copy")
 
     def restart_supervisor(self):
-        self.registry = incarnations.IncarnationRegistry(self.state, self.coordinator, lambda stage_index: True)
+        self.registry = incarnations.IncarnationRegistry(self.state, self.coordinator, [], lambda stage_index: True)
 
     def admit_node(self, connection, request):
         self.state.nodes[NODE_ID] = SimpleNamespace(public_key=request.public_key, stage_index=0)

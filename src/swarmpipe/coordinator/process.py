@@ -10,9 +10,9 @@ from pathlib import Path
 from typing import Any
 
 from swarmpipe.coordinator.leader.decisions import is_step_empty
-from swarmpipe.coordinator.leader.election import is_rebalance_due, propose_roles
-from swarmpipe.coordinator.leader.host_table import HostTable
-from swarmpipe.coordinator.leader.reachability import ReachabilityMonitor
+from swarmpipe.coordinator.leader.election import is_rebalance_due, propose_handover, propose_roles
+from swarmpipe.coordinator.leader.link_table import LinkTable
+from swarmpipe.coordinator.leader.reachability import Assignment, ReachabilityMonitor
 from swarmpipe.coordinator.leader.service import LeaderService
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
 from swarmpipe.coordinator.supervisor.service import SupervisorService
@@ -23,7 +23,7 @@ from swarmpipe.runlog import entries
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import Proposal
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
-from swarmpipe.runlog.messages import AnnounceHost, CurrentEntries, LogAdvanced, ReadCurrentLog, StageStatus
+from swarmpipe.runlog.messages import AnnouncePresence, CurrentEntries, LogAdvanced, ReadCurrentLog, StageStatus
 from swarmpipe.runlog.referees import list_referees
 from swarmpipe.runlog.replica import READ_LIMIT, LogReplica
 from swarmpipe.runlog.state import RunState
@@ -41,7 +41,7 @@ from swarmpipe.transport.link import Link
 LOG_FILE_NAME = "log.sqlite"
 ANNOUNCE_INTERVAL_S = 0.4
 QUORUM_TIMEOUT_S = 6.0  # longer than an election in etcd
-MIN_SILENCE_S = 2.5  # after which the log's announcements and HostTable drop a process
+MIN_SILENCE_S = 2.5  # after which the log's heartbeats drop a coordinator
 SILENCE_FRACTION = 0.625  # of heartbeat_timeout_s, like a worker's wait for its supervisor
 MAX_CURRENT_LOG_AGE_S = 2.0
 FIRST_ELECTION_WAIT_S = 5.0
@@ -72,11 +72,17 @@ def open_log(settings: CoordinatorSettings, lab: LabDirectory) -> OrderedLog:
     return SqliteLog(settings.directory / LOG_FILE_NAME)
 
 
+def count_silent_polls(state: RunState) -> int:
+    """Return the polls after which a silent process loses its roles. Applying a large step blocks it for seconds."""
+    return int(max(MIN_SILENCE_S, SILENCE_FRACTION * state.config.membership.heartbeat_timeout_s) / ANNOUNCE_INTERVAL_S)
+
+
 class Coordinator:
     endpoint: Endpoint
     replica: LogReplica
     state: RunState
     mixture: Mixture
+    links: LinkTable
 
     def __init__(self, settings: CoordinatorSettings, link: Link | None = None) -> None:
         self.settings = settings
@@ -84,6 +90,7 @@ class Coordinator:
         self.index = self.lab.credentials.peer.node_id - FIRST_COORDINATOR_ID
         self.stage_statuses: dict[int, StageStatus] = {}
         self.live_indices: list[int] = []
+        self.failed_assignments: list[Assignment] = []  # whose workers could not reach their supervisor
         self.on_start: list[Callable[[Coordinator], Coroutine[Any, Any, None]]] = []
         self.log_error = ""  # why this coordinator cannot follow the log, and therefore does not serve
         self.log_read_time = time.monotonic()  # of the latest linearizable read
@@ -92,6 +99,13 @@ class Coordinator:
     @property
     def is_leader(self) -> bool:
         return self.state.leader_index == self.index and not self.log_error
+
+    def get_unix_time(self) -> float:
+        return self.links.estimate_unix_time(time.time(), time.monotonic())
+
+    def list_unlinked_indices(self) -> list[int]:
+        """Return the live coordinators that this one cannot exchange messages with directly."""
+        return [index for index in self.live_indices if index not in self.links.select_connected([index])]
 
     def get_pause_reasons(self) -> list[str]:
         if self.log_error:
@@ -163,31 +177,28 @@ class Coordinator:
     async def _serve(self, dataset: Dataset) -> None:
         statuses, state = self.stage_statuses, self.state
         self.mixture = Mixture(dataset, state.config, state.data_phases, self.settings.directory / "shards")
-        leader = LeaderService(self.lab, self.state, self.log, self.endpoint, statuses, self.events)
+        leader = LeaderService(self.lab, self.state, self.log, self.endpoint, statuses, self.events, self.get_unix_time)
         supervisors = SupervisorService(
             self.lab, self.state, self.endpoint, self.mixture, statuses, leader, self.events
         )
         self.replica.listeners += [self._record_entry, leader.handle_entry, supervisors.handle_entry]
-        self._hosts, self._reachability = (
-            HostTable(state.supervisor_hosts, self._count_extra_polls()),
-            ReachabilityMonitor(state, statuses),
-        )
+        self.links = LinkTable(self.lab.get_own_contact(), count_silent_polls(state))
+        self._reachability = ReachabilityMonitor(state, statuses)
         self.endpoint.register(ReadCurrentLog, self._handle_host_read, COORDINATORS)
-        self.endpoint.register(
-            AnnounceHost, lambda c, m: self._hosts.record_announcement(m.contact, c.peer.generation), COORDINATORS
-        )
+        self.endpoint.register(AnnouncePresence, self._handle_presence, COORDINATORS)
         tasks = TaskSet()
         for coroutine in (leader.run(), supervisors.run(), supervisors.refill_leases(), self._follow_log(supervisors)):
             tasks.spawn_service(coroutine)
         tasks.spawn_service(supervisors.referees.monitor.run())
-        tasks.spawn_service(self._announce_presence(tasks, supervisors))
+        tasks.spawn_service(self._poll_liveness(tasks))
+        tasks.spawn_service(self._announce_presence(supervisors))
         tasks.spawn_service(self.endpoint.watch_handlers(supervisors.handle_rejection))
         for start_service in self.on_start:
             tasks.spawn(start_service(self))
         await tasks.run()
 
     async def _handle_host_read(self, connection: Connection, message: ReadCurrentLog) -> CurrentEntries:
-        if rejection := self._hosts.find_rejection(connection.peer.node_id, connection.peer.generation):
+        if rejection := self.links.find_rejection(connection.peer.node_id, connection.peer.generation):
             return CurrentEntries([], rejection)
         if message.is_linearizable:
             await self.log.catch_up()
@@ -197,10 +208,9 @@ class Coordinator:
             return CurrentEntries([])
         return CurrentEntries(await asyncio.to_thread(self.replica.archive.read_entries, message.start, READ_LIMIT))
 
-    def _count_extra_polls(self) -> int:
-        """Applying a step of 10,000 workers blocks a process for seconds, and moving its stages costs far more."""
-        extra_s = SILENCE_FRACTION * self.state.config.membership.heartbeat_timeout_s - MIN_SILENCE_S
-        return max(0, int(extra_s / ANNOUNCE_INTERVAL_S))
+    def _handle_presence(self, connection: Connection, message: AnnouncePresence) -> None:
+        self.links.record_presence(message, connection.peer.generation, time.monotonic())
+        self._reachability.record_redirects(message.redirects, time.monotonic())
 
     def _set_log_error(self, reason: str) -> None:
         if reason not in ("", self.log_error):
@@ -210,6 +220,7 @@ class Coordinator:
     def _record_entry(self, entry: entries.Entry, records: Sequence[entries.StageRecord]) -> None:
         if isinstance(entry, entries.StepSaved):
             self._save_time = time.monotonic()
+            self._reachability.record_save()
             self.events.emit("step_saved", step=entry.step, token_count=self.state.token_count)
             if entry.step and entry.step == self.state.settings_step:
                 self.events.emit("settings_changed", skipped_batch_count=self.state.batches.skipped_count)
@@ -237,44 +248,55 @@ class Coordinator:
             supervisors.set_serving(not self.log_error)
             await asyncio.sleep(ANNOUNCE_INTERVAL_S)
 
-    async def _announce_presence(self, tasks: TaskSet, supervisors: SupervisorService) -> None:
+    async def _announce_presence(self, supervisors: SupervisorService) -> None:
+        while True:
+            if not self.log_error:
+                presence = supervisors.announce_presence(self.links)
+                self._reachability.record_redirects(presence.redirects, time.monotonic())
+            await asyncio.sleep(ANNOUNCE_INTERVAL_S)
+
+    async def _poll_liveness(self, tasks: TaskSet) -> None:
         """A coordinator that cannot follow the log, as with a full disk, stays silent and so loses its roles."""
-        start_time = time.monotonic()
+        start_time, indices = time.monotonic(), range(len(coordinators := self.lab.description.coordinators))
         self._role_change_time = self._save_time = start_time
         election: asyncio.Task[None] | None = None
         poll_count, heard_polls = 0, dict[int, int]()  # by coordinator index: the latest poll that showed it
+        extra_poll_count = count_silent_polls(self.state) - int(MIN_SILENCE_S / ANNOUNCE_INTERVAL_S)
         while True:
             with contextlib.suppress(UnavailableError):
                 if not self.log_error:
                     archived_counts = await self.log.log.announce(self.index, self.replica.entry_count)
-                    # A busy coordinator can miss announcements. Moving its stages would overload the next one.
+                    self.links.record_poll(self.state.list_supervisor_contacts(coordinators).values())
                     poll_count += 1
-                    heard_polls |= dict.fromkeys({*archived_counts, *supervisors.list_reporting_indices()}, poll_count)
-                    min_poll_count = poll_count - self._count_extra_polls()
-                    live_indices = sorted(index for index, count in heard_polls.items() if count >= min_poll_count)
+                    heard_polls |= dict.fromkeys(archived_counts, poll_count)
+                    # A busy coordinator can miss its heartbeats. Moving its stages would overload the next one.
+                    heard = {index for index, count in heard_polls.items() if count >= poll_count - extra_poll_count}
+                    live_indices = sorted(heard.union(self.links.list_contacts()).intersection(indices))
                     if live_indices != self.live_indices:  # after a partition, workers need time to reach it again
                         self.live_indices, self._role_change_time = live_indices, time.monotonic()
-                    self._hosts.record_poll()
-                    is_complete = len(archived_counts) == len(self.lab.description.coordinators)
                     may_elect = (
-                        is_complete
+                        len(archived_counts) == len(indices)
                         or self.state.leader_index >= 0
                         or time.monotonic() > start_time + FIRST_ELECTION_WAIT_S
                     )
                     if may_elect and (election is None or election.done()):
-                        election = tasks.spawn(self._maintain_roles(supervisors, list(archived_counts.values())))
+                        election = tasks.spawn(self._maintain_roles(list(archived_counts.values())))
             await asyncio.sleep(ANNOUNCE_INTERVAL_S)
 
-    async def _maintain_roles(self, supervisors: SupervisorService, archived_counts: list[int]) -> None:
-        def propose() -> Proposal | None:
-            now = time.monotonic()
-            may_rebalance = is_rebalance_due(self.state, now - self._role_change_time, now - self._save_time)
-            hosts = self._hosts.list_contacts()
-            unreachable_indices = self._reachability.find_unreachable(now, supervisors.redirect_time)
-            entry = propose_roles(self.state, self.index, self.live_indices, may_rebalance, hosts, unreachable_indices)
-            return (entry, []) if entry else None
-
-        if propose() and await self.log.append(propose):
+    async def _maintain_roles(self, archived_counts: list[int]) -> None:
+        if self._propose_roles() and await self.log.append(self._propose_roles):
             self._role_change_time = time.monotonic()
         if self.is_leader:
             await self.log.compact(archived_counts)
+
+    def _propose_roles(self) -> Proposal | None:
+        state, links, now, count = self.state, self.links, time.monotonic(), len(self.lab.description.coordinators)
+        role_age_s, live_indices = now - self._role_change_time, self.live_indices
+        linked_count = len(live_indices) - len(self.list_unlinked_indices())
+        if self.is_leader and linked_count <= count // 2 < len(live_indices):  # it cannot replicate the stage records
+            return (propose_handover(state, live_indices), []) if role_age_s > MIN_SILENCE_S else None
+        may_rebalance = is_rebalance_due(state, role_age_s, now - self._save_time)
+        hosts = [contact for index, contact in sorted(links.list_contacts().items(), reverse=True) if index >= count]
+        self.failed_assignments = failures = self._reachability.find_failures(now)
+        entry = propose_roles(state, self.index, live_indices, may_rebalance, hosts, failures, links.select_connected)
+        return (entry, []) if entry else None

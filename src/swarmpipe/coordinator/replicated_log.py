@@ -4,12 +4,13 @@ import asyncio
 import contextlib
 from collections.abc import Callable, Iterator, Sequence
 
-from swarmpipe.protocol.contact import COORDINATORS, Contact, Role
+from swarmpipe.protocol.contact import Contact, Role
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.runlog.entries import Entry, Proposal, RunCreated
 from swarmpipe.runlog.messages import Blobs, CountEntries, GetBlobs, LogAdvanced, PutBlobs, ReadLog
 from swarmpipe.runlog.replica import READ_LIMIT, LogReplica
 from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runtime.tasks import complete_despite_cancellation
 from swarmpipe.storage.log import CompactedError, OrderedLog
 from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
 
@@ -35,7 +36,7 @@ class ReplicatedLog:
         self._compacted_index = 0
         self._put_tasks: set[asyncio.Task[bool]] = set()
         endpoint.register(ReadLog, self._handle_read, LAB_ROLES, Priority.BULK)
-        endpoint.register(CountEntries, lambda *_: replica.entry_count, COORDINATORS)
+        endpoint.register(CountEntries, self._handle_count, LAB_ROLES)
         endpoint.register(GetBlobs, self._handle_get, LAB_ROLES, Priority.BULK)
         endpoint.register(PutBlobs, self._handle_put, ["coordinator"])
         endpoint.register(LogAdvanced, self._handle_hint, ["coordinator"])
@@ -123,6 +124,11 @@ class ReplicatedLog:
                 self._endpoint.send(host, LogAdvanced())
             return entry
 
+    def contains_entry(self, entry: Entry, first_index: int) -> bool:
+        """Return whether an applied entry from first_index on equals entry."""
+        count = self.replica.entry_count - first_index
+        return count > 0 and encode(entry) in self.replica.archive.read_entries(first_index, count)
+
     async def compact(self, archived_counts: Sequence[int]) -> None:
         """Drop the entries that a majority of coordinators has archived."""
         if len(archived_counts) >= self._majority:
@@ -162,6 +168,11 @@ class ReplicatedLog:
             raise UnavailableError(
                 f"the stage records reached {copy_count} coordinators; {self._majority} are required{detail}"
             )
+
+    async def _handle_count(self, connection: Connection, message: CountEntries) -> int:
+        if message.needs_quorum:
+            await complete_despite_cancellation(self.catch_up())
+        return self.replica.entry_count
 
     async def _handle_read(self, connection: Connection, message: ReadLog) -> Blobs:
         return Blobs(await asyncio.to_thread(self.replica.archive.read_entries, message.start, READ_LIMIT))

@@ -9,11 +9,13 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from swarmpipe.coordinator.leader.link_table import LinkTable
 from swarmpipe.coordinator.process import (
     ANNOUNCE_INTERVAL_S,
     MAX_CONNECTIONS,
     QUORUM_TIMEOUT_S,
     YOUNG_COLLECTION_THRESHOLD,
+    count_silent_polls,
 )
 from swarmpipe.coordinator.supervisor.service import SupervisorService
 from swarmpipe.data.dataset import Dataset
@@ -22,7 +24,7 @@ from swarmpipe.protocol.contact import COORDINATORS, Contact
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.client import ATTEMPT_TIMEOUT_S, CoordinatorClient
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
-from swarmpipe.runlog.messages import AnnounceHost, CurrentEntries, LogAdvanced, ReadCurrentLog
+from swarmpipe.runlog.messages import AnnouncePresence, CurrentEntries, LogAdvanced, ReadCurrentLog
 from swarmpipe.runlog.replica import READ_LIMIT, LogReplica
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
@@ -98,11 +100,15 @@ class SupervisorHost:
         tasks.spawn_service(supervisors.refill_leases())
         tasks.spawn_service(supervisors.referees.monitor.run())
         tasks.spawn_service(self._endpoint.watch_handlers(supervisors.handle_rejection))
+        links = LinkTable(contact, count_silent_polls(state))
+        self._endpoint.register(
+            AnnouncePresence, lambda c, m: links.record_presence(m, c.peer.generation, time.monotonic()), COORDINATORS
+        )
         while True:
             supervisors.set_serving(self.is_log_current)
             if self.is_log_current:
-                for coordinator in self.lab.description.coordinators:
-                    self._endpoint.send(coordinator, AnnounceHost(contact))
+                links.record_poll(state.list_supervisor_contacts(self.lab.description.coordinators).values())
+                supervisors.announce_presence(links)
             await asyncio.sleep(ANNOUNCE_INTERVAL_S)
 
     async def _follow_coordinator(self, coordinator: Contact) -> None:

@@ -7,12 +7,12 @@ from typing import TypeVar
 
 import msgspec
 
-from swarmpipe.operations.messages import GetRoster, GetSettings, Roster, RunSettings
+from swarmpipe.operations.messages import GetSettings, RunSettings
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import OperatorEntry
 from swarmpipe.runlog.lab_directories import LabDirectory
-from swarmpipe.runlog.messages import Operate, OperateReply
+from swarmpipe.runlog.messages import CountEntries
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.transport.endpoint import Endpoint
@@ -21,6 +21,7 @@ from swarmpipe.transport.hedging import call_first_available
 T = TypeVar("T")
 
 QUERY_TIMEOUT_S = 5.0
+COMMIT_TIMEOUT_S = 60.0
 
 
 @dataclass(frozen=True)
@@ -56,7 +57,6 @@ class AdminClient(CoordinatorClient):
 
     async def commit_entry(self, entry: OperatorEntry, is_confirmed: bool = False) -> None:
         """Return once the leader has committed entry to the log."""
-        await self.query(GetRoster(), Roster)  # Fails at once if the run is down; the next call waits for an election.
-        reply = await self.call(Operate(entry, is_confirmed), OperateReply)
-        if reply.rejection:
-            raise UserError(reply.rejection)
+        await self.query(CountEntries(), int)  # Fails at once if the run is down; the next call waits for an election.
+        if rejection := await self.submit_entry(entry, is_confirmed, COMMIT_TIMEOUT_S):
+            raise UserError(rejection)

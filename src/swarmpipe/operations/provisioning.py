@@ -5,7 +5,7 @@ import shutil
 import tempfile
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import msgspec
@@ -31,6 +31,7 @@ from swarmpipe.protocol.encoding import encode_json
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.replication.initial_step import store_initial_weights
 from swarmpipe.runlog.lab_directories import (
+    ARCHIVE_FILE_NAME,
     AUTHORITY_DIRECTORY_NAME,
     DESCRIPTION_FILE_NAME,
     SECRET_FILE_NAME,
@@ -39,7 +40,9 @@ from swarmpipe.runlog.lab_directories import (
     create_lab_directories,
     format_address,
 )
+from swarmpipe.runlog.replica import load_state
 from swarmpipe.runtime.errors import UserError
+from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.etcd_client import EtcdClient
 from swarmpipe.storage.files import create_directory, sync_directory, write_durably
 from swarmpipe.transport.certificates import Credentials
@@ -93,10 +96,15 @@ def describe_startup(lab_directory: Path) -> str:
 
 
 def issue_credentials(coordinator: LabDirectory, contact: Contact, role: Role, directory: Path) -> None:
-    """The generation is the time, so a new key needs no access to the log and outranks every retired one."""
+    """The generation is the time, unless a wrong clock would put it below one that the log has made the minimum."""
+    generation = int(1000 * time.time())
+    if (path := coordinator.path / ARCHIVE_FILE_NAME).exists():
+        with closing(Archive(path, read_only=True)) as archive:
+            if state := load_state(archive):
+                generation = max(generation, state.key_generations.get(contact.node_id, 0) + 1)
     authority, seed = coordinator.load_authority(), secrets.token_bytes(32)
     public_key = Signer(contact.node_id, seed).public_key
-    certificate_pem = authority.issue(public_key, contact.node_id, role, generation=int(1000 * time.time()))
+    certificate_pem = authority.issue(public_key, contact.node_id, role, generation)
     Credentials.save(directory, seed, certificate_pem, authority.certificate_pem)
 
 

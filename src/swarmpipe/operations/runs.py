@@ -17,6 +17,7 @@ from swarmpipe.runlog.lab_directories import (
     RunDescription,
     parse_address,
 )
+from swarmpipe.runlog.messages import CountEntries
 from swarmpipe.runlog.replica import LogReplica
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.archive import Archive
@@ -52,7 +53,8 @@ class RunLocation:
             except UnavailableError:
                 if not self.archive_paths:
                     raise
-                print(f"swarmpipe: no coordinator answered; reading the log in {self.name}", file=sys.stderr)
+                notice = f"no coordinator answered; reading the log in {self.name}, which may lack later steps"
+                print(f"swarmpipe: {notice}", file=sys.stderr)
         elif self._is_follower_directory():
             print(f"swarmpipe: {self.name} is one node's copy of the log, and may lack later steps", file=sys.stderr)
         return self.open_stored_archive()
@@ -70,11 +72,19 @@ class RunLocation:
         return lab.role in ("referee", "supervisor") or len(lab.description.coordinators) > 1
 
     async def _copy_live_log(self, client: AdminClient) -> Archive:
-        archive = Archive(self.require_live().admin.path / LOG_CACHE_FILE_NAME)
-        replica = LogReplica(archive, client)
-        if await replica.pull_entries():
-            await replica.pull_entries()  # The first reply may have come from a coordinator that lags.
-        return archive
+        await client.query(CountEntries(), int)
+        try:
+            entry_count = await client.fetch_entry_count()
+        except UnavailableError as error:
+            raise UserError(
+                f"no coordinator that answers has a quorum, so its log may be out of date: {error}. "
+                "To read such a copy anyway, give a coordinator's directory as RUN"
+            ) from error
+        replica = LogReplica(Archive(self.require_live().admin.path / LOG_CACHE_FILE_NAME), client)
+        while replica.entry_count < entry_count:  # a reply may come from a coordinator that lags
+            if not await replica.pull_entries():
+                raise UserError(f"no coordinator that has entry {replica.entry_count} answers any more; try again")
+        return replica.archive
 
 
 def locate_run(run: str, admin_directory: Path = Path("lab/admin")) -> RunLocation:

@@ -25,6 +25,7 @@ from swarmpipe.operations.status_service import StatusService
 from swarmpipe.operations.volunteer_service import VolunteerService
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.runlog.referees import list_referees
+from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.tasks import TaskSet
 from swarmpipe.transport.endpoint import Connection
@@ -69,13 +70,16 @@ class OperatorService:
             await asyncio.wait_for(is_current.wait(), CATCH_UP_TIMEOUT_S)
         return is_current.is_set()
 
+    async def _read_state(self) -> RunState:
+        if not await self._catch_up():
+            raise UnavailableError("this coordinator has no quorum, so its answer may be out of date")
+        return self._coordinator.state
+
     async def _read_status(self) -> RunStatus:
         return self.status.create_status("" if await self._catch_up() else STALE_REASON)
 
     async def _read_progress(self) -> RunProgress:
-        if not await self._catch_up():
-            raise UnavailableError(STALE_REASON)
-        state = self._coordinator.state
+        state = await self._read_state()
         return RunProgress(
             state.step,
             state.phase,
@@ -88,9 +92,7 @@ class OperatorService:
         )
 
     async def _read_settings(self) -> RunSettings:
-        if not await self._catch_up():
-            raise UnavailableError(STALE_REASON)
-        state = self._coordinator.state
+        state = await self._read_state()
         values = state.pending_values | {
             "learning_rate": state.file_learning_rate or state.config.optimizer.learning_rate
         }
@@ -116,7 +118,7 @@ class OperatorService:
         return Counter(node.account for node in self._coordinator.state.nodes.values())
 
     async def _get_roster(self) -> Roster:
-        await self._catch_up()
+        await self._read_state()
         state, node_counts = self._coordinator.state, self._count_nodes()
         invites = [
             InviteUsage(invite, node_counts[invite.account], invite_id in state.revoked_invite_ids)

@@ -1,7 +1,6 @@
 """Answers `volunteer ledger` and `volunteer appeal` inside a coordinator, for flagged and revoked nodes too."""
 
 import asyncio
-import time
 from typing import TypeVar
 
 from swarmpipe.coordinator.process import Coordinator
@@ -55,7 +54,7 @@ class VolunteerService:
             if (previous := state.appeals.get(node_id)) and not previous.answer:
                 return None
             flag_reason = state.flags[node_id].reason if node_id in state.flags else ""
-            return AppealFiled(Appeal(node_id, message, time.time(), state.step, flag_reason)), []
+            return AppealFiled(Appeal(node_id, message, coordinator.get_unix_time(), state.step, flag_reason)), []
 
         # The requester may disconnect, which must not cancel the append between the log and the state.
         await asyncio.shield(coordinator.log.append(propose_appeal))

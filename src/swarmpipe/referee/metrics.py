@@ -1,6 +1,7 @@
 """Training curves as TensorBoard events."""
 
 import contextlib
+import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
@@ -16,10 +17,11 @@ TENSORBOARD_DIRECTORY_NAME = "tensorboard"
 
 
 class MetricsWriter:
-    def __init__(self, referee_directory: Path) -> None:
-        from tensorboard.summary import Writer  # not at the top: every node of the testbed imports this module
+    """TensorBoard's own writer has a thread that ends at the first failed write, so this class appends the records."""
 
-        self._writer = Writer(str(referee_directory / TENSORBOARD_DIRECTORY_NAME))
+    def __init__(self, referee_directory: Path) -> None:
+        self._path = referee_directory / TENSORBOARD_DIRECTORY_NAME / f"events.out.tfevents.{time.time():.6f}"
+        self._byte_count = 0  # of the complete records
 
     def write_entry(self, state: RunState, entry: entries.Entry) -> None:
         """state includes entry."""
@@ -33,14 +35,26 @@ class MetricsWriter:
             self.write_scalars(entry.step, {"loss/heldout": entry.loss})
 
     def write_scalars(self, step: int, scalars: Mapping[str, float], unix_time: float | None = None) -> None:
-        with contextlib.suppress(OSError):  # a full disk must not stop the verdicts
-            for tag, value in scalars.items():
-                self._writer.add_scalar(tag, float(value), step, wall_time=unix_time)
-            self._writer.flush()
+        """A full disk loses these scalars, but it stops neither the verdicts nor later scalars."""
+        # These imports are not at the top, because every node of the testbed imports this module.
+        from tensorboard.compat.proto.event_pb2 import Event
+        from tensorboard.plugins.scalar.metadata import create_summary_metadata
+        from tensorboard.summary.writer.record_writer import RecordWriter
 
-    def close(self) -> None:
+        metadata = create_summary_metadata(display_name=None, description=None)
+        values = [
+            {"tag": tag, "tensor": {"dtype": "DT_FLOAT", "float_val": [value]}, "metadata": metadata}
+            for tag, value in scalars.items()
+        ]
+        event = Event(wall_time=unix_time or time.time(), step=step, summary={"value": values})
+        header = [] if self._byte_count else [Event(wall_time=event.wall_time, file_version="brain.Event:2")]
         with contextlib.suppress(OSError):
-            self._writer.close()
+            self._path.parent.mkdir(exist_ok=True)
+            with self._path.open("ab") as file:
+                file.truncate(self._byte_count)
+                for record in (*header, event):
+                    RecordWriter(file).write(record.SerializeToString())
+            self._byte_count = self._path.stat().st_size
 
 
 def measure_norms(

@@ -116,8 +116,6 @@ class Referee:
                 for thread in threads:
                     thread.stop()
                 await self.endpoint.close()
-                if self._metrics:
-                    self._metrics.close()
 
     async def _serve(self, verdicts: AccountedThread, scoring: AccountedThread, evaluation: AccountedThread) -> None:
         settings, endpoint = self.settings, self.endpoint

@@ -7,6 +7,8 @@ from typing import TypeVar
 import msgspec
 
 from swarmpipe.protocol.contact import Contact
+from swarmpipe.runlog.entries import OperatorEntry
+from swarmpipe.runlog.messages import CountEntries, Operate, OperateReply
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport.endpoint import Endpoint
 
@@ -23,6 +25,20 @@ class CoordinatorClient:
         self.endpoint = endpoint
         self.contacts = contacts
         self._indices: dict[object, int] = {}
+
+    async def fetch_entry_count(self, timeout_s: float = 15.0) -> int:
+        """Return a length of the log that includes every entry committed before this call. It needs a quorum."""
+        return await self.call(CountEntries(needs_quorum=True), int, timeout_s)
+
+    async def submit_entry(self, entry: OperatorEntry, is_confirmed: bool, timeout_s: float) -> str:
+        """Commit entry once, however often the request is resent. Return the leader's rejection, or ""."""
+        request = Operate(entry, await self.fetch_entry_count(timeout_s), is_confirmed)
+        try:
+            return (await self.call(request, OperateReply, timeout_s)).rejection
+        except UnavailableError as error:
+            raise UnavailableError(
+                f"the command may still take effect, so check `swarmpipe status`: {error}"
+            ) from error
 
     async def call(
         self, message: msgspec.Struct, reply_type: type[T], timeout_s: float = 15.0, affinity: object = None

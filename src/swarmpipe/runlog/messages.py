@@ -8,6 +8,8 @@ from swarmpipe.runlog.entries import AuditsRecorded, Flag, OperatorEntry, StageR
 class CountEntries(Message, frozen=True):
     """To a coordinator or the referee. Reply: the number of entries in its archive."""
 
+    needs_quorum: bool = False  # a coordinator first reads the log, so the number includes every committed entry
+
 
 class ReadLog(Message, frozen=True):
     """Any coordinator answers from its archive. Reply: Blobs, the encoded entries from start."""
@@ -27,10 +29,13 @@ class CurrentEntries(Message, frozen=True):
     rejection: str = ""  # why the host must exit
 
 
-class AnnounceHost(Message, frozen=True):
-    """Sent periodically to every coordinator by a supervisor host whose copy of the log is current."""
+class AnnouncePresence(Message, frozen=True):
+    """Sent periodically to all the others by each coordinator and supervisor host whose copy of the log is current."""
 
     contact: Contact
+    silent_indices: list[int]  # of the processes whose announcements it does not receive, as in supervisor_indices
+    unix_time: float
+    redirects: dict[int, int]  # the stage of each worker that it has sent to another process since, by node id
 
 
 class GetBlobs(Message, frozen=True):
@@ -140,9 +145,10 @@ class AddReferee(Message, frozen=True):
 
 
 class Operate(Message, frozen=True):
-    """From the operator to the leader. Reply: OperateReply."""
+    """From the operator to the leader, which commits it at most once. Reply: OperateReply."""
 
     entry: OperatorEntry
+    first_index: int  # the log's length when the command began; an equal entry from there on is this command's
     is_confirmed: bool = False  # the operator accepts an implausible change
 
 

@@ -3,9 +3,18 @@
 import asyncio
 import contextlib
 from collections.abc import Callable, Coroutine
-from typing import Any
+from typing import Any, TypeVar
 
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+
+T = TypeVar("T")
+
+
+async def complete_despite_cancellation(coroutine: Coroutine[Any, Any, T]) -> T:
+    """Like asyncio.shield, but an error after the caller's cancellation is not logged as a traceback."""
+    task = asyncio.create_task(coroutine)
+    task.add_done_callback(lambda task: task.cancelled() or task.exception())
+    return await asyncio.shield(task)
 
 
 class TaskSet:

@@ -13,7 +13,6 @@ from typing import Any
 from swarmpipe.compression.activations import get_max_repair_size
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import configure_process, select_precision
-from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.identity_messages import SEQUENCE_BITS, ConfirmRunning
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks, FetchPublished
 from swarmpipe.protocol.session_messages import Credit, GetCredit, Heartbeat, Leave, Welcome
@@ -28,6 +27,7 @@ from swarmpipe.transport.certificates import Peer
 from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
 from swarmpipe.transport.link import Link
 from swarmpipe.worker.audit.evidence import EvidenceStore
+from swarmpipe.worker.contact_discovery import ContactDiscovery
 from swarmpipe.worker.context import ReplicaContext
 from swarmpipe.worker.identity import open_identity
 from swarmpipe.worker.memory import get_heap_budget_bytes
@@ -39,7 +39,6 @@ USAGE_INTERVAL_S = 5.0
 DRAIN_STEP_COUNT = 6
 MIN_DRAIN_TIMEOUT_S = 60.0  # an audit that its first auditor abandons takes longer than six short steps
 HANDOVER_STEP_COUNT = 3
-CONTACT_LIFETIME_S = 10.0
 SIDE_THREAD_COUNT = 3
 REPLY_PRIORITIES: dict[type, Priority | Callable[[Any], Priority]] = {
     FetchChunks: lambda request: Priority.BULK if request.is_bulk else Priority.URGENT_FETCH,  # screens delay saves
@@ -77,8 +76,6 @@ class Worker:
         self._leave_request = asyncio.Event()
         self._replica_task: asyncio.Task[None] | None = None
         self._earlier_counts = (0, 0)  # passes of the replicas before the current one
-        self._contact: Contact | None = None
-        self._contact_time = 0.0
         self._start_error = ""
 
     async def run(self) -> None:
@@ -158,21 +155,13 @@ class Worker:
         self.endpoint.register(FetchChunks, self._serve_evidence, ["worker", "referee"], REPLY_PRIORITIES[FetchChunks])
         try:
             port = await self.endpoint.listen(settings.listen_host, settings.listen_port)
-
-            async def get_contact() -> Contact:
-                """Repeat the discovery for each session and during a long outage, since the address may change."""
-                while self._contact is None or time.monotonic() > self._contact_time + CONTACT_LIFETIME_S:
-                    try:
-                        self._contact = await self.endpoint.discover_contact(
-                            port, identity.relays, settings.advertised_host
-                        )
-                        self._contact_time = time.monotonic()
-                    except UnavailableError as error:
-                        self.session.last_error = str(error)
-                        await asyncio.sleep(2.0)
-                return self._contact
-
-            self._tasks.spawn_service(self.session.run(get_contact, self._handle_welcome, self._create_heartbeat))
+            discovery = ContactDiscovery(
+                self.session, lambda: self.endpoint.discover_contact(port, identity.relays, settings.advertised_host)
+            )
+            self._tasks.spawn_service(discovery.run())
+            self._tasks.spawn_service(
+                self.session.run(discovery.get_contact, self._handle_welcome, self._create_heartbeat)
+            )
             self._tasks.spawn_service(self.endpoint.watch_handlers(self._handle_rejection))
             self._tasks.spawn(self._report_usage())
             await self._tasks.run()
@@ -190,7 +179,6 @@ class Worker:
 
     def _handle_welcome(self, welcome: Welcome) -> None:
         assert self.session.supervisor is not None
-        self._contact = None
         self.events.emit("registered", stage_index=welcome.stage_index, coordinator_id=self.session.supervisor.node_id)
         check_wire_version(welcome.config.membership.min_wire_version)
         context = self.replica.context if self.replica else None

@@ -60,6 +60,9 @@ class Session:
             raise UnavailableError("no_supervisor")
         return await self.endpoint.call(self.supervisor, message, reply_type, timeout_s)
 
+    async def wait_until_registered(self) -> None:
+        await self._changes.wait_until(lambda: self.supervisor)
+
     def request_heartbeat(self) -> None:
         self._heartbeat_request.set()
 
@@ -144,7 +147,8 @@ class Session:
                         reply = self._read_reply(attempts.pop(node_id))
                         if reply.welcome:
                             return contacts[node_id], reply.welcome
-                        if reply.redirect:
+                        if reply.redirect:  # if that fails, ask the same coordinator again, since it is reachable
+                            rotation.sort(key=contacts[node_id].__ne__)
                             candidates = [reply.redirect]
         finally:
             for task in attempts.values():

@@ -57,7 +57,7 @@ class Leader:
         self._account_sizes = Counter(node.account for node in state.nodes.values())
         self._arrivals: dict[int, tuple[int, float]] = {}  # node id -> its new stage and the time of assignment
         self._audits_entry_count = state.entry_count  # a RecordAudits of an earlier state is obsolete
-        self._cutoff_time = now
+        self._start_time = self._cutoff_time = now
         self._commit_times: deque[float] = deque(maxlen=state.config.pipeline.max_staleness)
         self._flag_gap_steps = 0.0
         self._flag_time = now
@@ -115,7 +115,7 @@ class Leader:
         if now < self._placement_time or self.state.has_training_ended:
             return None
         self._placement_time = now + (PLACEMENT_INTERVAL_S if self.state.is_started else 0.1)
-        entry = self._propose_moves(now, unix_time) if self.state.is_started else self._propose_start()
+        entry = self._propose_moves(now) if self.state.is_started else self._propose_start()
         return (entry, []) if entry else None
 
     def find_node(self, public_key: bytes) -> NodeRecord | None:
@@ -246,14 +246,15 @@ class Leader:
             else None
         )
 
-    def _propose_moves(self, now: float, unix_time: float) -> entries.NodesDraining | entries.NodesMoved | None:
+    def _propose_moves(self, now: float) -> entries.NodesDraining | entries.NodesMoved | None:
         """Movers first drain, since each holds open microbatches of many paths, unless a stage cannot save."""
         state = self.state
         loads = self._measure_stages(now)
         is_urgent = any(load.host_count < MIN_HOLDER_COUNT for load in loads)
         is_stopped = state.stop_reason and not (is_urgent and state.rollback)
         is_early = state.step < 0 or (state.step == 0 and not is_urgent)
-        if is_stopped or is_early or unix_time - state.start_unix_time < state.config.membership.rebalance_after_s:
+        elapsed_s = state.training_s + now - max([self._start_time, *self._commit_times])
+        if is_stopped or is_early or elapsed_s < state.config.membership.rebalance_after_s:
             self._balanced_time = now
             return None
         if self._planned_moves and not is_urgent:

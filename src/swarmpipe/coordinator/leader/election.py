@@ -1,7 +1,8 @@
 """Who should lead and supervise. A proposal takes effect only if it wins the log's compare-and-swap."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 
+from swarmpipe.coordinator.leader.reachability import Assignment
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Contact
 from swarmpipe.runlog.entries import RolesAssigned
 from swarmpipe.runlog.state import RunState
@@ -23,16 +24,25 @@ def is_rebalance_due(state: RunState, role_age_s: float, save_age_s: float) -> b
     return role_age_s > REBALANCE_INTERVAL_S and not is_in_round
 
 
+def propose_handover(state: RunState, live_indices: Collection[int]) -> RolesAssigned:
+    """Return the entry with which a leader that reaches no majority directly gives way to the next coordinator."""
+    next_index = min(live_indices, key=lambda index: (index <= state.leader_index, index))
+    return RolesAssigned(next_index, state.supervisor_indices, state.supervisor_hosts)
+
+
 def propose_roles(
     state: RunState,
     own_index: int,
     live_indices: Collection[int],
     may_rebalance: bool,
     hosts: Sequence[Contact] = (),
-    unreachable_indices: Collection[int] = (),
+    failures: Sequence[Assignment] = (),
+    select_connected: Callable[[list[int]], list[int]] = list,
 ) -> RolesAssigned | None:
     """The leader replaces dead and unreachable supervisors, and the first live coordinator replaces a dead leader.
 
+    The leader and the supervisors exchange messages directly, so they are chosen among the processes that
+    select_connected returns. A stage that failed with one tries the others in turn; failures has the oldest first.
     With may_rebalance, the leader also moves one stage to a process that has returned; its workers then reconnect.
     """
     leader_index = state.leader_index if state.leader_index in live_indices else min(live_indices)
@@ -46,21 +56,28 @@ def propose_roles(
     weights = [FIRST_STAGE_WEIGHT, *[1.0] * (stage_count - 2), LAST_STAGE_WEIGHT]
     loads = dict.fromkeys([*(host.node_id - FIRST_COORDINATOR_ID for host in hosts), *sorted(live_indices)], 0.0)
     loads[leader_index] = LEADER_WEIGHT_WITH_HOSTS if hosts else LEADER_WEIGHT
-    loads = {index: load for index, load in loads.items() if index not in unreachable_indices} or loads
+    ranks = {assignment: rank for rank, assignment in enumerate(failures, 1)}
+    process_ranks = {index: rank for (_, index), rank in ranks.items()}
+    connected = select_connected(
+        sorted(loads, key=lambda i: (process_ranks.get(i, 0), i not in state.supervisor_indices))
+    )
+    loads = {index: load for index, load in loads.items() if index in connected}
     for weight, coordinator_index in zip(weights, supervisors, strict=True):
         if coordinator_index in loads:
             loads[coordinator_index] += weight
 
-    def assign_stage(stage_index: int) -> None:
-        supervisors[stage_index] = min(loads, key=loads.__getitem__)
-        loads[supervisors[stage_index]] += weights[stage_index]
+    def find_supervisor(stage_index: int) -> int:
+        return min(loads, key=lambda i: (ranks.get((stage_index, i), 0), i in process_ranks, loads[i]))
 
     for stage_index in sorted(range(stage_count), key=lambda stage_index: -weights[stage_index]):
-        if supervisors[stage_index] not in loads:
-            assign_stage(stage_index)
+        if supervisors[stage_index] not in loads or (stage_index, supervisors[stage_index]) in ranks:
+            supervisors[stage_index] = find_supervisor(stage_index)
+            loads[supervisors[stage_index]] += weights[stage_index]
     movable_index = max(range(1, stage_count), key=lambda stage_index: loads[supervisors[stage_index]])
-    if may_rebalance and loads[supervisors[movable_index]] > 1.5 * min(loads.values()) + 2:
-        assign_stage(movable_index)
+    target_index = find_supervisor(movable_index)
+    is_unequal = loads[supervisors[movable_index]] > 1.5 * loads[target_index] + 2
+    if may_rebalance and is_unequal and target_index not in process_ranks:
+        supervisors[movable_index] = target_index
     entry = RolesAssigned(leader_index, supervisors, list(hosts))
     return (
         None if entry == RolesAssigned(state.leader_index, state.supervisor_indices, state.supervisor_hosts) else entry

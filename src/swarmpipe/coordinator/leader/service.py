@@ -5,12 +5,15 @@ import contextlib
 import secrets
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
+from typing import TypeVar
+
+import msgspec
 
 from swarmpipe.coordinator.leader.decisions import MAX_POOL_SIZE, Leader
 from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
-from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
+from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Role
 from swarmpipe.protocol.session_messages import JoinReply, JoinRequest
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.divergence import find_divergence
@@ -32,15 +35,18 @@ from swarmpipe.runlog.messages import (
 from swarmpipe.runlog.referees import find_referee_rejection, list_referees, list_retained_steps
 from swarmpipe.runlog.replica import create_rollback
 from swarmpipe.runlog.state import RunState
-from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
-from swarmpipe.runtime.tasks import Notifier
+from swarmpipe.runtime.tasks import Notifier, complete_despite_cancellation
 from swarmpipe.transport.endpoint import Connection, Endpoint
 
 POLL_INTERVAL_S = 0.1
 REQUEST_TIMEOUT_S = 2.5
 REFEREE_TIMEOUT_S = 2.0
 MAX_PENDING_JOINS = 1000
+
+M = TypeVar("M", bound=msgspec.Struct)
+T = TypeVar("T")
 
 
 class LeaderService:
@@ -54,6 +60,7 @@ class LeaderService:
         endpoint: Endpoint,
         statuses: dict[int, StageStatus],
         events: EventLog,
+        get_unix_time: Callable[[], float],
     ) -> None:
         self.leader: Leader | None = None
         self._lab = lab
@@ -64,18 +71,19 @@ class LeaderService:
         self._endpoint = endpoint
         self._statuses = statuses
         self._events = events
+        self._get_unix_time = get_unix_time
         self._pending_joins: dict[bytes, JoinRequest] = {}
         self._recent_saves: deque[tuple[entries.StepSaved, float]] = deque(maxlen=state.config.pipeline.max_staleness)
         self._wakeup = asyncio.Event()
         self._changes = Notifier()
         endpoint.register(StagePrepared, lambda _, message: self.handle_prepared(message), ["coordinator"])
         endpoint.register(LeaseBatches, lambda _, message: self.lease_batches(message), ["coordinator"])
-        endpoint.register(JoinRequest, self._handle_join, ["anonymous", "coordinator"])
-        endpoint.register(FlagNode, self._handle_flag_request, ["referee"])
-        endpoint.register(AddReferee, self._handle_new_referee, ["referee"])
-        endpoint.register(ReportLoss, self._handle_loss, ["referee"])
         endpoint.register(RecordAudits, lambda _, message: self.handle_audits(message), ["coordinator"])
-        endpoint.register(Operate, self._handle_operation, ["admin"])
+        self._register_forwarded(JoinRequest, self._handle_join, "anonymous", JoinReply)
+        self._register_forwarded(FlagNode, self._handle_flag_request, "referee", type(None))
+        self._register_forwarded(AddReferee, self._handle_new_referee, "referee", OperateReply)
+        self._register_forwarded(ReportLoss, self._handle_loss, "referee", type(None))
+        self._register_forwarded(Operate, self._handle_operation, "admin", OperateReply)
         self._refresh_role()
 
     async def run(self) -> None:
@@ -119,6 +127,19 @@ class LeaderService:
         await self._append(propose)
         return lease
 
+    def _register_forwarded(
+        self, message_type: type[M], handler: Callable[[M], Awaitable[T]], role: Role, reply_type: type[T]
+    ) -> None:
+        """Any coordinator passes these requests on to the leader, which their senders may not reach."""
+
+        async def handle_request(connection: Connection, message: M) -> T:
+            if self.leader is None and connection.peer.role == role and self._state.leader_index >= 0:
+                contact = self._lab.description.coordinators[self._state.leader_index]
+                return await self._endpoint.call(contact, message, reply_type, 2 * REQUEST_TIMEOUT_S)
+            return await handler(message)
+
+        self._endpoint.register(message_type, handle_request, [role, "coordinator"])
+
     def _refresh_role(self) -> None:
         if self._state.leader_index != self._index:
             self.leader = None
@@ -135,10 +156,11 @@ class LeaderService:
 
     async def _append(self, propose: Callable[[Leader], Proposal | None]) -> entries.Entry | None:
         self._get_leader()
-        return await self._log.append(lambda: propose(self._get_leader()))
+        # On a slow disk, every attempt of a client would time out before its entry is appended.
+        return await complete_despite_cancellation(self._log.append(lambda: propose(self._get_leader())))
 
     def _propose_next(self, leader: Leader) -> Proposal | None:
-        if proposal := leader.propose_entry(time.monotonic(), time.time()):
+        if proposal := leader.propose_entry(time.monotonic(), self._get_unix_time()):
             if isinstance(proposal[0], entries.StepSaved):
                 self._events.emit("step_proposed", step=proposal[0].step)
             return proposal
@@ -146,12 +168,9 @@ class LeaderService:
         entry = leader.propose_admissions(requests, time.monotonic()) if requests else None
         return (entry, []) if entry else None
 
-    async def _handle_join(self, connection: Connection, request: JoinRequest) -> JoinReply:
+    async def _handle_join(self, request: JoinRequest) -> JoinReply:
         """Joins that arrive together share one log entry."""
         state = self._state
-        if self.leader is None and connection.peer.role == "anonymous" and state.leader_index >= 0:
-            contact = self._lab.description.coordinators[state.leader_index]
-            return await self._endpoint.call(contact, request, JoinReply, 2 * REQUEST_TIMEOUT_S)
         leader = self._get_leader()
 
         def is_decided() -> object:
@@ -171,7 +190,7 @@ class LeaderService:
             raise UnavailableError("the invite has just reached the log")
         return JoinReply(rejection)
 
-    async def _handle_flag_request(self, connection: Connection, message: FlagNode) -> None:
+    async def _handle_flag_request(self, message: FlagNode) -> None:
         node_id = message.flag.node_id
         if node_id not in self._state.nodes:
             raise UnavailableError(f"node {node_id} is not in this coordinator's log")  # it may have been deposed
@@ -180,7 +199,7 @@ class LeaderService:
         if not await self._changes.wait_until(lambda: node_id in self._state.flags, REQUEST_TIMEOUT_S):
             raise UnavailableError(f"the flag of node {node_id} is not in the log yet")
 
-    async def _handle_loss(self, connection: Connection, message: ReportLoss) -> None:
+    async def _handle_loss(self, message: ReportLoss) -> None:
         state, step, loss = self._state, message.step, message.loss
 
         def propose(leader: Leader) -> Proposal | None:
@@ -190,7 +209,7 @@ class LeaderService:
 
         await self._append(propose)
 
-    async def _handle_new_referee(self, connection: Connection, message: AddReferee) -> OperateReply:
+    async def _handle_new_referee(self, message: AddReferee) -> OperateReply:
         contact, rejection = message.contact, ""
 
         def propose(leader: Leader) -> Proposal | None:
@@ -202,36 +221,42 @@ class LeaderService:
         await self._append(propose)
         return OperateReply(rejection)
 
-    async def _handle_operation(self, connection: Connection, message: Operate) -> OperateReply:
-        entry, rejection = message.entry, ""
-        self._get_leader()
-        if isinstance(entry, entries.RollbackRequested):
-            # A step that is saved only while this request waits for the log would pass below, without its roots.
-            rejection = find_operator_rejection(self._state, entry, message.is_confirmed)
-            if rejection := rejection or await self._find_retention_fault(entry.step):
-                return OperateReply(rejection)
-            entry = await asyncio.to_thread(create_rollback, self._log.replica.archive, entry.step)
+    async def _handle_operation(self, message: Operate) -> OperateReply:
+        entry, rejection, retention_fault = message.entry, "", ""
+
+        def is_committed() -> bool:
+            return entry == self._state.rollback or self._log.contains_entry(entry, message.first_index)
 
         def propose(leader: Leader) -> Proposal | None:
             nonlocal rejection
-            rejection = find_operator_rejection(self._state, entry, message.is_confirmed)
+            if is_committed():
+                return None
+            rejection = find_operator_rejection(self._state, entry, message.is_confirmed) or retention_fault
             return None if rejection else (entry, [])
 
-        await self._append(propose)
+        await complete_despite_cancellation(self._log.catch_up())  # a deposed leader must not refuse the command
+        self._get_leader()
+        if isinstance(entry, entries.RollbackRequested):
+            if entry.step > self._state.step:
+                return OperateReply(find_operator_rejection(self._state, entry, message.is_confirmed))
+            try:
+                entry = await asyncio.to_thread(create_rollback, self._log.replica.archive, step := entry.step)
+            except UserError as error:
+                return OperateReply(str(error))
+            retention_fault = "" if is_committed() else await self._find_retention_fault(step)
+        if not is_committed():
+            await self._append(propose)
         return OperateReply(rejection)
 
     async def _find_retention_fault(self, step: int) -> str:
-        """Return why no node can supply the weights of step, or "". Replicas hold the latest snapshot_steps steps."""
+        """Return why the referees cannot supply step, or "". A replica may have joined or restarted since then."""
         state = self._state
-        if (
-            step > state.step - state.config.membership.snapshot_steps
-            and step >= state.min_version >= state.restored_step
-        ):
-            return ""
         try:
             referees, request = list_referees(self._lab.description, state), ListSteps(step, step)
             if await list_retained_steps(self._endpoint, referees, len(state.stages), request, REFEREE_TIMEOUT_S):
                 return ""
         except UnavailableError as error:
-            return f"only referees can hold step {step}, and {error}"
+            return f"a rollback needs the referees' copy of step {step}, but {error}"
+        if step >= max(state.step - state.config.membership.snapshot_steps, state.min_version, state.restored_step):
+            raise UnavailableError(f"the referees have not copied step {step} yet")
         return f"step {step} is not retained; `swarmpipe admin steps` lists the steps that are"

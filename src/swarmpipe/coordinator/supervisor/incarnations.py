@@ -1,8 +1,9 @@
 """Numbers the starts of each worker, and keeps an identity to one process at a time."""
 
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
+from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.identity_messages import (
     SEQUENCE_BITS,
     ConfirmRunning,
@@ -21,9 +22,12 @@ COPY_ADVICE = "a worker directory must not be copied to a second worker; join wi
 class IncarnationRegistry:
     """A start is refused while another process of the node answers. Once registered, it supersedes earlier ones."""
 
-    def __init__(self, state: RunState, endpoint: Endpoint, is_supervised: Callable[[int], bool]) -> None:
+    def __init__(
+        self, state: RunState, endpoint: Endpoint, coordinators: Sequence[Contact], is_supervised: Callable[[int], bool]
+    ) -> None:
         self._state = state
         self._endpoint = endpoint
+        self._coordinators = coordinators
         self._is_supervised = is_supervised  # by stage index
         # The highest here, by node id. A grant supersedes nothing, because a killed process's request can arrive late.
         self._granted: dict[int, int] = {}
@@ -49,8 +53,9 @@ class IncarnationRegistry:
             raise UnavailableError(f"node {node_id} is not in this coordinator's log")
         statement = request.statement.verify(IncarnationStatement, node.public_key)
         if not self._is_supervised(node.stage_index):
-            contact = self._state.find_supervisor(node.stage_index, coordinators=())
-            if contact and sender.peer.role == "anonymous":  # no invite names a host
+            contact = self._state.find_supervisor(node.stage_index, self._coordinators)
+            is_remote = contact and contact.node_id != self._endpoint.credentials.peer.node_id
+            if contact and is_remote and sender.peer.role == "anonymous":  # the worker may not know or reach it
                 return await self._endpoint.call(contact, request, IncarnationReply, CONFIRMATION_TIMEOUT_S + 1)
             raise UnavailableError(f"this coordinator does not supervise stage {node.stage_index}")
         if connection := self._endpoint.get_connection(node_id):

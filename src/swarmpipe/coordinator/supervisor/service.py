@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import functools
-import math
 import random
 import time
 from collections.abc import Collection, Sequence
@@ -13,6 +12,7 @@ import msgspec
 
 from swarmpipe.coordinator.audit import scheduler as audits
 from swarmpipe.coordinator.leader.decisions import is_step_empty
+from swarmpipe.coordinator.leader.link_table import LinkTable
 from swarmpipe.coordinator.leader.service import LeaderService
 from swarmpipe.coordinator.referee_router import RefereeRouter
 from swarmpipe.coordinator.stage_context import StageContext
@@ -30,7 +30,14 @@ from swarmpipe.protocol.referee_messages import RefereeStarted
 from swarmpipe.protocol.work import MAX_UPDATE_HOPS, Lease, Ticket, encode_tokens
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.lab_directories import LabDirectory
-from swarmpipe.runlog.messages import BatchLease, LeaseBatches, RecordAudits, StagePrepared, StageStatus
+from swarmpipe.runlog.messages import (
+    AnnouncePresence,
+    BatchLease,
+    LeaseBatches,
+    RecordAudits,
+    StagePrepared,
+    StageStatus,
+)
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
@@ -58,7 +65,7 @@ class SupervisorService:
         events: EventLog,
     ) -> None:
         self.supervisors: dict[int, Supervisor] = {}
-        self.redirect_time = -math.inf  # of the latest worker that was sent to another process
+        self.redirects: dict[int, int] = {}  # the stage of each worker that was sent elsewhere, until it is announced
         self._description = lab.description
         self._node_id = lab.credentials.peer.node_id
         self._secret = lab.load_secret()
@@ -69,13 +76,14 @@ class SupervisorService:
         self._leader_service = leader_service
         self._events = events
         self._is_serving = False
-        self._status_times: dict[int, float] = {}  # by the values of supervisor_indices
         self._cutoff_time = self._quota_time = 0.0
         if saved := state.last_saved:  # a process that starts within a step must not cut its stages early
             self._cutoff_time = time.monotonic() + saved.cutoff_delay_s - max(0.0, time.time() - saved.unix_time)
         self._pool = LeasePool(state.config.max_unsaved_updates * MAX_UPDATE_HOPS)
         self._pool_changes = Notifier()
-        self._incarnations = IncarnationRegistry(state, endpoint, lambda index: index in self.supervisors)
+        self._incarnations = IncarnationRegistry(
+            state, endpoint, lab.description.coordinators, lambda index: index in self.supervisors
+        )
         self.referees = RefereeRouter(endpoint, lab.description, state, self._retry_referee_tasks)
         endpoint.on_close = self._handle_close
         endpoint.register(messages.Register, self._handle_register, WORKERS)
@@ -124,10 +132,13 @@ class SupervisorService:
             self._pool.add_lease(lease)
             self._pool_changes.notify()
 
-    def list_reporting_indices(self) -> set[int]:
-        """Return the coordinators whose supervisors have just sent a status. One without a quorum soon stops."""
-        min_time, indices = time.monotonic() - STATUS_LIFETIME_S, range(len(self._description.coordinators))
-        return {index for index in indices if self._status_times.get(index, min_time) > min_time}
+    def announce_presence(self, links: LinkTable) -> AnnouncePresence:
+        presence, self.redirects = links.create_presence(time.time(), self.redirects), {}
+        contacts = self._state.list_supervisor_contacts(self._description.coordinators)
+        for contact in (contacts | {other.node_id: other for other in links.list_contacts().values()}).values():
+            if contact.node_id != self._node_id:
+                self._endpoint.send(contact, presence)
+        return presence
 
     def set_serving(self, is_serving: bool) -> None:
         """A coordinator without a quorum ends its sessions, so that its workers look for the majority."""
@@ -200,7 +211,6 @@ class SupervisorService:
         """A deposed supervisor's roster is empty or old, and would unwire the stage."""
         indices = self._state.supervisor_indices
         if indices and sender_id == FIRST_COORDINATOR_ID + indices[status.stage_index]:
-            self._status_times[sender_id - FIRST_COORDINATOR_ID] = time.monotonic()
             self._statuses[status.stage_index] = status
 
     def _get_supervisor(self, stage_index: int) -> Supervisor:
@@ -223,7 +233,7 @@ class SupervisorService:
         if rejection := state.get_rejection(node.node_id):
             return messages.RegisterReply(rejection=rejection)
         if node.stage_index not in self.supervisors:
-            self.redirect_time = time.monotonic()
+            self.redirects[node.node_id] = node.stage_index
             return messages.RegisterReply(
                 redirect=state.find_supervisor(node.stage_index, self._description.coordinators)
             )

@@ -15,7 +15,6 @@ from swarmpipe.protocol.invite import parse_invite
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import InviteCreated, InviteRecord
 from swarmpipe.runlog.lab_directories import LabDirectory
-from swarmpipe.runlog.messages import Operate, OperateReply
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.files import lock_directory
 from swarmpipe.testbed import layout
@@ -209,7 +208,7 @@ class Launcher:
         invite_id = hash_bytes(parse_invite(read_invite(self._directory)).token)
         entry = InviteCreated(InviteRecord(invite_id, INVITE_ACCOUNT, max_node_count=1 << 30, is_trusted=True))
         client = CoordinatorClient(observer.endpoint, observer.coordinators)
-        await client.call(Operate(entry), OperateReply, self._start_timeout_s)
+        await client.submit_entry(entry, False, self._start_timeout_s)
 
     async def _show_progress(self, observer: RunObserver, end_s: float) -> None:
         while True:

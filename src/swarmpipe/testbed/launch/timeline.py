@@ -6,7 +6,6 @@ import time
 
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.client import CoordinatorClient
-from swarmpipe.runlog.messages import Operate, OperateReply
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.testbed.history import append_history
 from swarmpipe.testbed.launch.machine import Machine
@@ -102,7 +101,7 @@ class Timeline:
             if get_coordinator_name(0) in self._machine.nodes:
                 self._machine.print_notice(f"{event.action}: {entry}")
                 client = CoordinatorClient(observer.endpoint, observer.coordinators)
-                if rejection := (await client.call(Operate(entry, True), OperateReply, math.inf)).rejection:
+                if rejection := await client.submit_entry(entry, True, math.inf):
                     raise UserError(f"the {event.action} of events[{planned.index}] was refused: {rejection}")
 
         if event.action == "rollback":

@@ -1,5 +1,6 @@
 """Samples faults from the seed, and injects each one when a machine reaches a protocol phase."""
 
+import asyncio
 import functools
 import itertools
 from collections import Counter
@@ -7,7 +8,7 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
-from swarmpipe.runlog.entries import PauseChanged, RollbackRequested, SettingsChanged
+from swarmpipe.runlog.entries import Entry, OperatorEntry, PauseChanged, RollbackRequested, SettingsChanged
 from swarmpipe.testbed.history import append_history
 from swarmpipe.testbed.node.conditions import Fault
 from swarmpipe.testbed.node.injection import drop_unsynced_writes
@@ -50,6 +51,17 @@ PHASES = (
     "NodesFlagged committed",
     "RolesAssigned committed",
 )
+COMMAND_FAULTS = (
+    "crash_leader",
+    "freeze_leader",
+    "partition_leader",
+    "cut_leader_link",
+    "slow_leader_disk",
+    "lost_commit_reply",
+    "crash_referee",
+    "power_cut",
+    "partition_lab",
+)
 SETTINGS_CHANGES: list[dict[str, Any]] = [{"microbatch_size": 2}, {"arithmetic": "fp32"}, {"learning_rate": 0.005}]
 SAMPLE_SYNC_S = 0.5  # from a submission until the evidence of a sampled update is durable
 DURATIONS_S = (0.2, 1.0, 2.0, 4.0, 10.0)
@@ -77,6 +89,8 @@ class FaultInjector:
         self._recoveries: list[Recovery] = []
         self._fault_indices = itertools.count()
         self._lost_count = sum(group.count for group in world.settings.scenario.cheaters)  # of workers' copies
+        oracle.listeners.append(self._check_command_count)
+        lab_machines = [machine for machine in world.machines.values() if machine.node.role != "worker"]
         self.actions: dict[str, Callable[[NodeMachine], None]] = {
             "crash": lambda machine: self._crash_machines([self._choose_target(machine)]),
             "crash_leader": lambda machine: self._crash_machines([self._get_leader()]),
@@ -99,10 +113,9 @@ class FaultInjector:
             "partition": lambda machine: self._partition_network(self._choose_target(machine)),
             "partition_leader": lambda machine: self._partition_network(self._get_leader()),
             "cut_link": lambda machine: self._cut_link(self._choose_target(machine), list(world.machines.values())),
-            "cut_leader_link": lambda machine: self._cut_link(
-                self._get_leader(), [other for other in world.machines.values() if other.node.role != "worker"]
-            ),
+            "cut_leader_link": lambda machine: self._cut_link(self._get_leader(), lab_machines),
             "partition_workers": self._partition_workers,
+            "partition_lab": lambda machine: self._schedule_recovery(self.cut_links(lab_machines, world.workers)),
             "stop_worker": self._stop_worker,
             "change_settings": self._change_settings,
             "rollback": self._request_rollback,
@@ -151,10 +164,25 @@ class FaultInjector:
 
     def _schedule_fault(self) -> None:
         if self._is_active and (interval_s := self._world.settings.fault_interval_s):
-            self._environment.call_later(self._random.expovariate(1 / interval_s), self._arm_fault)
+            self._environment.call_later(self._random.expovariate(1 / interval_s), self._arm_random_fault)
 
-    def _arm_fault(self) -> None:
-        phase, name = self._random.choice(PHASES), self._random.choice(list(self.actions))
+    def _arm_random_fault(self) -> None:
+        self._arm_fault(self._random.choice(PHASES), self._random.choice(list(self.actions)))
+        self._schedule_fault()
+
+    def start_command(self, entry: OperatorEntry) -> asyncio.Task[str]:
+        """Act as the operator. While faults are active, the leader mostly gets one as it handles the command."""
+        if self._is_active and self._random.random() < 0.8:
+            phase = self._random.choice(["Operate", f"{type(entry).__name__} committed"])
+            self._arm_fault(phase, self._random.choice(COMMAND_FAULTS))
+        return self._environment.create_task(operate_run(self._world, entry))
+
+    def _check_command_count(self, entry: Entry, records: object) -> None:
+        name = type(entry).__name__
+        if isinstance(entry, OperatorEntry) and self._oracle.entry_counts[name] > self._world.command_counts[name]:
+            raise AssertionError(f"one of {self._world.command_counts[name]} commands committed {name} twice")
+
+    def _arm_fault(self, phase: str, name: str) -> None:
         actions = self._world.phase_actions
 
         def inject_fault(machine: NodeMachine, reached_phase: str = phase) -> None:
@@ -171,7 +199,6 @@ class FaultInjector:
 
         actions[phase] = inject_fault
         self._environment.call_later(PHASE_TIMEOUT_S, handle_timeout)
-        self._schedule_fault()
 
     def _schedule_recovery(self, recover: Recovery) -> None:
         def run_recovery() -> None:
@@ -222,7 +249,7 @@ class FaultInjector:
 
     def _change_settings(self, machine: NodeMachine) -> None:
         values = self._random.choice(SETTINGS_CHANGES)
-        self._environment.create_task(operate_run(self._world, SettingsChanged(values)))
+        self.start_command(SettingsChanged(values))
 
     def _crash_stage(self, machine: NodeMachine) -> None:
         stage_index = self._random.choice(self._world.workers).node.stage_index
@@ -241,15 +268,14 @@ class FaultInjector:
             self._schedule_recovery(resume_process)
 
     def _request_rollback(self, machine: NodeMachine) -> None:
-        entry = RollbackRequested(self._random.randint(0, self._oracle.step))
-        self._environment.create_task(operate_run(self._world, entry))
+        self.start_command(RollbackRequested(self._random.randint(0, self._oracle.step)))
 
     def _pause_run(self, machine: NodeMachine) -> None:
-        pause = self._environment.create_task(operate_run(self._world, PauseChanged(True)))
+        pause = self.start_command(PauseChanged(True))
 
         async def resume_run() -> None:
             await pause
-            await operate_run(self._world, PauseChanged(False))
+            await self.start_command(PauseChanged(False))
 
         self._schedule_recovery(lambda: self._environment.create_task(resume_run()))
 

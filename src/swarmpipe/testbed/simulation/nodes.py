@@ -18,7 +18,6 @@ from swarmpipe.referee.process import Referee, RefereeSettings
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import InviteCreated, InviteRecord, OperatorEntry
 from swarmpipe.runlog.lab_directories import LabDirectory, create_lab_directories
-from swarmpipe.runlog.messages import Operate, OperateReply
 from swarmpipe.testbed import layout
 from swarmpipe.testbed.history import append_history
 from swarmpipe.testbed.launch.preparation import create_supervisor_directory
@@ -66,7 +65,8 @@ async def operate_run(world: World, entry: OperatorEntry) -> str:
     """Act as `swarmpipe admin` does, but retry without a limit. Return the rejection."""
     admin = LabDirectory.open(layout.get_node_directory(world.directory, layout.ADMIN_NAME))
     client = CoordinatorClient(SimulatedEndpoint(world.network, admin.credentials), admin.description.coordinators)  # type: ignore[arg-type]
-    return (await client.call(Operate(entry), OperateReply, math.inf)).rejection
+    world.command_counts[type(entry).__name__] += 1
+    return await client.submit_entry(entry, False, math.inf)
 
 
 async def create_invites(world: World) -> None:

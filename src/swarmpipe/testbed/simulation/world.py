@@ -99,6 +99,7 @@ class World:
         self.scheduler = Scheduler(self.random, settings.scenario.time_scale)
         self.network = Network(self.scheduler, self.reach_phase)
         self.conditions = Conditions()
+        self.command_counts: Counter[str] = Counter()  # of the operator, by the name of the entry
         self.phase_actions: dict[str, Callable[[NodeMachine], None]] = {}
         self.machines = {name: NodeMachine(self, node) for name, node in self.plan.nodes.items()}
         self.coordinators = [self.machines[name] for name in self.plan.get_names("coordinator")]

@@ -1,0 +1,26 @@
+import asyncio
+from unittest import mock
+
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.worker import contact_discovery
+from swarmpipe.worker.session import Session
+
+OLD_CONTACT, NEW_CONTACT = Contact(100, "192.0.2.1", 7000), Contact(100, "192.0.2.2", 7000)
+
+
+def test_frozen_relay_delays_no_registration_and_a_new_address_is_registered_later(monkeypatch):
+    async def run_case():
+        session, replies, is_registered = mock.create_autospec(Session), asyncio.Queue(), asyncio.Event()
+        session.register_again = is_registered.set
+        discovery = contact_discovery.ContactDiscovery(session, replies.get)
+        task = asyncio.create_task(discovery.run())
+        replies.put_nowait(OLD_CONTACT)
+        assert [await discovery.get_contact(), await discovery.get_contact()] == [OLD_CONTACT] * 2
+        assert not is_registered.is_set()
+        replies.put_nowait(NEW_CONTACT)
+        await is_registered.wait()
+        assert await discovery.get_contact() == NEW_CONTACT
+        task.cancel()
+
+    monkeypatch.setattr(contact_discovery, "MIN_INTERVAL_S", 0.0)
+    asyncio.run(asyncio.wait_for(run_case(), 30))

@@ -27,7 +27,9 @@ def set_value(path, line):
 
 def test_template_describes_every_key():
     described_keys = {key for descriptions in KEY_DESCRIPTIONS.values() for key in descriptions}
-    assert described_keys == set(RUN_KEYS) - {"initial_weights_roots"}, "update operations/run_template.py"
+    assert described_keys == set(RUN_KEYS) - {"initial_weights_roots", "initial_weights_metadata"}, (
+        "update operations/run_template.py"
+    )
 
 
 @pytest.mark.parametrize("model", PRESETS)

@@ -1,4 +1,5 @@
 import json
+import shutil
 
 import numpy as np
 import pytest
@@ -6,12 +7,14 @@ import torch
 import transformers
 
 from swarmpipe.config.defaults import create_config
+from swarmpipe.data.manifest import StoredTokenizer
 from swarmpipe.data.tokenizer_export import export_tokenizer
 from swarmpipe.model import pretrained
 from swarmpipe.model.evaluation import compute_heldout_loss
 from swarmpipe.model.export import export_model
-from swarmpipe.model.layout import count_parameters, create_layout, get_block_indices
+from swarmpipe.model.layout import count_parameters, create_initial_weights, create_layout, get_block_indices
 from swarmpipe.model.pretrained import PretrainedModel, resolve_initial_weights
+from swarmpipe.replication.initial_step import store_initial_weights
 from swarmpipe.runtime.errors import UserError
 from tests.testbed.local_runs import read_report, run_command, write_scenario
 
@@ -23,7 +26,7 @@ TOKENS = torch.arange(2 * 65).reshape(2, 65) ** 2 % 256
 def save_model(directory, architecture="Llama", dtype=torch.float32, max_shard_size="1GB", **overrides):
     torch.manual_seed(0)
     rope = {"rope_type": "default", "rope_theta": 1e5}
-    config = getattr(transformers, f"{architecture}Config")(**SHAPE, rope_parameters=rope, **overrides)
+    config = getattr(transformers, f"{architecture}Config")(**SHAPE | overrides, rope_parameters=rope)
     model = transformers.AutoModelForCausalLM.from_config(config)
     for name, parameter in model.named_parameters():
         if "norm" in name:
@@ -48,6 +51,8 @@ def resolve_config(base_directory, **values):
         {"tie_word_embeddings": True, "dtype": torch.bfloat16},
         {"max_shard_size": "100KB", "dtype": torch.float16},
         {"architecture": "Qwen3"},
+        {"architecture": "Qwen3", "head_dim": 32},
+        {"head_dim": 8},
     ],
 )
 def test_step_0_and_its_export_match_transformers(tmp_path, options):
@@ -72,7 +77,8 @@ def test_step_0_and_its_export_match_transformers(tmp_path, options):
         ({"model_type": "gpt2"}, "model_type"),
         ({"rope_scaling": {"rope_type": "llama3"}}, "llama3"),
         ({"attention_bias": True}, "attention_bias"),
-        ({"head_dim": 32}, "head_dim=32"),
+        ({"head_dim": 32}, "q_proj.weight has shape"),
+        ({"num_hidden_layers": 4}, "no tensor model.layers.4"),
         ({"intermediate_size": 112}, "gate_proj.weight has shape"),
         ({"num_hidden_layers": 20}, "model.layers.10"),
     ],
@@ -84,6 +90,39 @@ def test_other_architecture_is_refused_by_name(tmp_path, changes, expected_messa
     with pytest.raises(UserError, match=expected_message):
         config = resolve_config(tmp_path)
         PretrainedModel(config.model.initial_weights).read_weights(create_layout(config, 0))
+
+
+def test_stored_head_is_kept_although_the_embeddings_are_declared_tied(tmp_path):
+    save_model(tmp_path / "model")
+    layout = create_layout(resolve_config(tmp_path), 2)
+    expected = PretrainedModel(str(tmp_path / "model")).read_weights(layout)
+    path = tmp_path / "model" / "config.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"tie_word_embeddings": True}))
+    np.testing.assert_array_equal(PretrainedModel(str(tmp_path / "model")).read_weights(layout), expected)
+
+
+@pytest.mark.parametrize("chat_template", ["{{ messages[0].content }}!", {"default": "a", "tool_use": "b"}])
+def test_export_keeps_the_chat_template_special_tokens_and_generation_settings(tmp_path, chat_template):
+    source = tmp_path / "model"
+    save_model(source, vocab_size=258, bos_token_id=256, eos_token_id=257, max_position_embeddings=4096)
+    transformers.GenerationConfig(do_sample=True, temperature=0.6, eos_token_id=257).save_pretrained(source)
+    tokenizer = transformers.PreTrainedTokenizerFast(
+        tokenizer_file=str(source / "tokenizer.json"), bos_token="<s>", eos_token="</s>", add_bos_token=True
+    )
+    tokenizer.chat_template = chat_template
+    tokenizer.save_pretrained(source)
+    stored = StoredTokenizer((source / "tokenizer.json").read_text(), ord("\n"))
+    config = store_initial_weights(resolve_config(tmp_path), tmp_path / "lab", 1)
+    shutil.rmtree(source)
+
+    export_model(
+        config, lambda index: create_initial_weights(create_layout(config, index)), stored, tmp_path / "export"
+    )
+    exported = transformers.AutoTokenizer.from_pretrained(tmp_path / "export")
+    assert (exported.chat_template, exported.eos_token, exported("a").input_ids) == (chat_template, "</s>", [256, 97])
+    model = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "export")
+    assert (model.config.bos_token_id, model.config.max_position_embeddings) == (256, 4096)
+    assert (model.generation_config.temperature, model.generation_config.eos_token_id) == (0.6, [257, 10])
 
 
 def test_contradicting_key_missing_directory_and_other_tokenizer_are_refused(tmp_path):

@@ -14,6 +14,7 @@ class ModelConfig(msgspec.Struct, frozen=True, kw_only=True):
     seed: Index = 0
     initial_weights: str | None = None  # a Hugging Face directory or Hub name
     initial_weights_roots: tuple[str, ...] = ()  # of step 0, by stage, in hexadecimal; set when the run is created
+    initial_weights_metadata: str = ""  # JSON of what an export keeps from that model; set at the same time
     initial_embedding_rms: Positive = 0.6
     initial_input_scale: Positive = 1.0  # of the value, gate and up projections; 1 is an RMS of (3 * columns) ** -0.5
     initial_residual_scale: Positive = 1.0  # the same for the attention output and down projections
@@ -21,6 +22,7 @@ class ModelConfig(msgspec.Struct, frozen=True, kw_only=True):
     width: Count
     feed_forward_width: Count
     head_width: Count
+    head_count: Count | None = None  # of the queries; None: width / head_width
     key_value_head_count: Count | None = None  # None: one for each query head
     query_key_norm: bool = False  # RMSNorm of each query and key head, with learned gains
     norm_gains: bool = False  # whether the other RMSNorm gains are learned, or fixed at 1
@@ -35,12 +37,14 @@ class ModelConfig(msgspec.Struct, frozen=True, kw_only=True):
     inexact_accounts: tuple[str, ...] = ()  # may compute on GPUs, which are audited with tolerances; "*" is all
 
     def __post_init__(self) -> None:
-        if self.width % self.head_width or self.head_width % 2:
+        if self.query_width % self.head_width or self.head_width % 2:
             raise ValueError(f"head_width={self.head_width} must be even and divide width={self.width}")
         if self.width % 16 or self.feed_forward_width % 16:
             raise ValueError(f"width={self.width} and feed_forward_width={self.feed_forward_width} must divide by 16")
-        if self.width % self.key_value_width:
-            head_count = self.width // self.head_width
+        if self.query_width % 16:
+            raise ValueError(f"head_count={self.head_count} times head_width={self.head_width} must divide by 16")
+        if self.query_width % self.key_value_width:
+            head_count = self.query_width // self.head_width
             raise ValueError(f"key_value_head_count={self.key_value_head_count} must divide the {head_count} heads")
         if self.query_key_norm and self.head_width % 16:
             raise ValueError(f"head_width={self.head_width} must divide by 16 with query_key_norm=true")
@@ -48,6 +52,11 @@ class ModelConfig(msgspec.Struct, frozen=True, kw_only=True):
             raise ValueError(f"block_count={self.block_count} must be at least stage_count={self.stage_count}")
 
     @property
+    def query_width(self) -> int:
+        """The outputs of the query projection, and the inputs of the attention output projection."""
+        return self.width if self.head_count is None else self.head_count * self.head_width
+
+    @property
     def key_value_width(self) -> int:
         """The columns of the key projection, and of the value projection."""
-        return self.width if self.key_value_head_count is None else self.key_value_head_count * self.head_width
+        return self.query_width if self.key_value_head_count is None else self.key_value_head_count * self.head_width

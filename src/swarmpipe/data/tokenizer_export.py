@@ -1,6 +1,7 @@
 """Writes a dataset's tokenizer into a Hugging Face model directory."""
 
 import json
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
@@ -10,18 +11,29 @@ from swarmpipe.data.manifest import TOKENIZER_NAME, StoredTokenizer
 from swarmpipe.storage.files import write_atomically
 
 
-def export_tokenizer(stored: StoredTokenizer | None, sequence_length: int, output_directory: Path) -> None:
-    """Write files with which a document encodes to the token ids that training used. stored=None selects bytes."""
+def export_tokenizer(
+    stored: StoredTokenizer | None,
+    sequence_length: int,
+    output_directory: Path,
+    source_config: Mapping[str, Any] = {},
+    post_processor: Mapping[str, Any] | None = None,
+) -> None:
+    """Write files with which a document encodes to the token ids that the model knows. stored=None selects bytes.
+
+    Training adds no start token, so only a continued model has a post_processor, which comes from its source.
+    """
     tokenizer = _create_byte_tokenizer() if stored is None else Tokenizer.from_str(stored.json)
-    tokenizer.post_processor = processors.Sequence([])  # Training saw none of the tokens that a template adds.
+    tokenizer.post_processor = processors.Sequence([])
+    document = json.loads(tokenizer.to_str()) | ({"post_processor": post_processor} if post_processor else {})
     tokenizer_config = {
         "tokenizer_class": "PreTrainedTokenizerFast",
         "model_max_length": sequence_length,
         "model_input_names": ["input_ids", "attention_mask"],
         "clean_up_tokenization_spaces": False,
         "eos_token": None if stored is None else tokenizer.id_to_token(stored.end_token_id),
+        **source_config,
     }
-    write_atomically(output_directory / TOKENIZER_NAME, [tokenizer.to_str().encode()])
+    write_atomically(output_directory / TOKENIZER_NAME, [json.dumps(document, ensure_ascii=False).encode()])
     write_atomically(output_directory / "tokenizer_config.json", [json.dumps(tokenizer_config, indent=2).encode()])
 
 

@@ -51,8 +51,8 @@ class Block:
         self._feed_forward_norm = create_norm("post_attention_layernorm", config.width)
         self._gate_up = create_projection("mlp.gate", "mlp.up")
         self._down = create_projection("mlp.down")
-        self._rotated_columns = slice(config.width + config.key_value_width)
-        head_columns = {"q": slice(config.width), "k": slice(config.width, self._rotated_columns.stop)}
+        self._rotated_columns = slice(config.query_width + config.key_value_width)
+        head_columns = {"q": slice(config.query_width), "k": slice(config.query_width, self._rotated_columns.stop)}
         self._head_norms = [
             (create_norm(f"self_attn.{name}_norm", config.head_width), columns)
             for name, columns in head_columns.items()
@@ -80,7 +80,7 @@ class Block:
             for target, rows in zip(_view_chunk(state.heads, chunk), sequences, strict=True):
                 operations.assign_array(target, rows)
         del heads
-        attention_outputs = operations.attend(state.heads, chunk, config.width, config.head_width)
+        attention_outputs = operations.attend(state.heads, chunk, config.query_width, config.head_width)
         residual = self._output.forward(attention_outputs)
         operations.add_array(residual, inputs)
         gate_projections = self._gate_up.forward(self._feed_forward_norm.forward(residual))

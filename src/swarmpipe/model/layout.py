@@ -98,7 +98,7 @@ def create_layout(config: RunConfig, stage_index: int) -> StageLayout:
 
 def get_block_indices(config: RunConfig, stage_index: int) -> range:
     """Return the stage's blocks. An end stage trades blocks for its vocabulary matrix, but keeps at least one."""
-    block_columns = 2 * (config.model.width + config.model.key_value_width) + 3 * config.model.feed_forward_width
+    block_columns = 2 * (config.model.query_width + config.model.key_value_width) + 3 * config.model.feed_forward_width
     vocabulary_blocks = config.model.vocabulary_size / block_columns
     if config.model.block_count is None:
         counts = [config.model.blocks_per_stage] * config.model.stage_count
@@ -130,8 +130,8 @@ def get_key_value_size(layout: StageLayout) -> int:
 def get_trace_size(layout: StageLayout) -> int:
     """Return the bytes of the intermediate values of one microbatch that its backward pass needs."""
     config = layout.config
-    column_count = 2 * config.model.width + 2 * config.model.feed_forward_width
-    column_count += config.model.query_key_norm * (config.model.width + config.model.key_value_width)
+    column_count = config.model.width + config.model.query_width + 2 * config.model.feed_forward_width
+    column_count += config.model.query_key_norm * (config.model.query_width + config.model.key_value_width)
     row_bytes = 4 * config.model.width + column_count * (2 if config.model.arithmetic == "int8" else 4)
     return get_key_value_size(layout) + _count_rows(layout) * row_bytes
 
@@ -140,7 +140,10 @@ def get_deferred_size(layout: StageLayout) -> int:
     """Return the bytes that one microbatch holds from its backward pass until its weight gradient is added."""
     config = layout.config
     count = _count_rows(layout) * (
-        _count_head_columns(config) + 5 * config.model.width + 3 * config.model.feed_forward_width
+        _count_head_columns(config)
+        + config.model.query_width
+        + 4 * config.model.width
+        + 3 * config.model.feed_forward_width
     )
     count += layout.is_last * config.microbatch_tokens * (config.model.width + config.model.vocabulary_size)
     embedding_bytes = layout.is_first * 4 * config.microbatch_tokens * config.model.width
@@ -178,7 +181,7 @@ def _count_rows(layout: StageLayout) -> int:
 
 
 def _count_head_columns(config: RunConfig) -> int:
-    return config.model.width + 2 * config.model.key_value_width
+    return config.model.query_width + 2 * config.model.key_value_width
 
 
 def _get_initial_rms(config: RunConfig, tile: Tile) -> float:
@@ -200,9 +203,10 @@ def _list_shapes(config: RunConfig, stage_index: int) -> list[tuple[str, int, in
         shapes.append(("model.embed_tokens.weight", config.model.vocabulary_size, width, "embedding"))
     for block_index in get_block_indices(config, stage_index):
         prefix = f"model.layers.{block_index}"
-        for projection in "qkvo":
-            row_count = config.model.key_value_width if projection in "kv" else width
+        for projection in "qkv":
+            row_count = config.model.key_value_width if projection in "kv" else config.model.query_width
             shapes.append((f"{prefix}.self_attn.{projection}_proj.weight", row_count, width, "block"))
+        shapes.append((f"{prefix}.self_attn.o_proj.weight", width, config.model.query_width, "block"))
         shapes.append((f"{prefix}.mlp.gate_proj.weight", hidden_width, width, "block"))
         shapes.append((f"{prefix}.mlp.up_proj.weight", hidden_width, width, "block"))
         shapes.append((f"{prefix}.mlp.down_proj.weight", width, hidden_width, "block"))

@@ -14,7 +14,8 @@ from swarmpipe.config.defaults import create_config
 from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Count
 from swarmpipe.data.manifest import BYTE_VOCABULARY_SIZE, TOKENIZER_NAME
-from swarmpipe.model.layout import StageLayout, count_parameters
+from swarmpipe.model.layout import StageLayout, count_parameters, create_layout
+from swarmpipe.model.source_metadata import FILE_PATTERNS, SourceMetadata
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UserError
 
@@ -22,7 +23,8 @@ if TYPE_CHECKING:  # every run file passes through this module, so the lab's lib
     from swarmpipe.data.tokenization import DocumentEncoder
 
 EMBEDDING_NAME = "model.embed_tokens.weight"
-HUB_FILE_PATTERNS = ["config.json", "tokenizer*.json", "model*.safetensors", "model.safetensors.index.json"]
+HEAD_NAME = "lm_head.weight"
+HUB_FILE_PATTERNS = [*FILE_PATTERNS, TOKENIZER_NAME, "model*.safetensors", "model.safetensors.index.json"]
 # A preset's rates and weight decay would erase what the model has learned. journal/initial-weights.md has the runs.
 RATE_PER_WEIGHT_RMS = 1e-3
 LOCAL_RATE_RATIO = 0.03
@@ -63,8 +65,6 @@ class _ModelFile(msgspec.Struct):
     def __post_init__(self) -> None:
         if self.attention_bias or self.mlp_bias or self.use_sliding_window:
             raise ValueError("attention_bias, mlp_bias and use_sliding_window must be false")
-        if self.head_dim is not None and self.head_dim * self.num_attention_heads != self.hidden_size:
-            raise ValueError(f"head_dim={self.head_dim} times num_attention_heads must equal hidden_size")
 
 
 class PretrainedModel:
@@ -78,7 +78,12 @@ class PretrainedModel:
             self._file = msgspec.json.decode((self.directory / "config.json").read_text("utf-8-sig"), type=_ModelFile)
             index_path = self.directory / "model.safetensors.index.json"
             is_sharded = index_path.exists() and not (self.directory / "model.safetensors").exists()
-            self._file_names: dict[str, str] = json.loads(index_path.read_bytes())["weight_map"] if is_sharded else {}
+            names = json.loads(index_path.read_bytes())["weight_map"].values() if is_sharded else ["model.safetensors"]
+            self._tensor_paths = {
+                tensor_name: self.directory / name
+                for name in sorted(set(names))
+                for tensor_name in _list_tensor_names(self.directory / name)
+            }
 
     def get_shape(self) -> dict[str, Any]:
         """Return the run keys that the model determines."""
@@ -86,7 +91,8 @@ class PretrainedModel:
         return {
             "width": file.hidden_size,
             "feed_forward_width": file.intermediate_size,
-            "head_width": file.hidden_size // file.num_attention_heads,
+            "head_width": file.head_dim or file.hidden_size // file.num_attention_heads,
+            "head_count": file.num_attention_heads,
             "key_value_head_count": file.num_key_value_heads or file.num_attention_heads,
             "query_key_norm": file.model_type == "qwen3",
             "norm_gains": True,
@@ -106,7 +112,8 @@ class PretrainedModel:
 
     def read_weights(self, layout: StageLayout) -> Floats:
         """Return a stage's flat parameters. A tied head starts as a copy of the embedding, and then trains alone."""
-        weights, is_tied = np.empty(layout.parameter_count, np.float32), self._file.tie_word_embeddings
+        weights = np.empty(layout.parameter_count, np.float32)
+        is_tied = self._file.tie_word_embeddings and HEAD_NAME not in self._tensor_paths
         for matrix in layout.matrices:
             values = self._read_tensor(EMBEDDING_NAME if is_tied and matrix.kind == "head" else matrix.name)
             shape = (matrix.column_count,) if matrix.kind == "gain" else (matrix.row_count, matrix.column_count)
@@ -115,6 +122,20 @@ class PretrainedModel:
                     raise ValueError(f"{matrix.name} has shape={values.shape}; expected finite values of shape={shape}")
             weights[matrix.start : matrix.stop] = values - 1 if matrix.kind == "gain" else values.reshape(-1)
         return weights
+
+    def read_metadata(self) -> SourceMetadata:
+        with self._report_errors():
+            return SourceMetadata.read(self.directory)
+
+    def check_tensor_names(self, config: RunConfig) -> None:
+        """Refuse a tensor that the run would drop. The rotary frequencies of old checkpoints follow from rope_theta."""
+        layouts = (create_layout(config, index) for index in range(config.model.stage_count))
+        unused_names = self._tensor_paths.keys() - {matrix.name for layout in layouts for matrix in layout.matrices}
+        if names := sorted(name for name in unused_names if not name.endswith("rotary_emb.inv_freq")):
+            raise UserError(
+                f"cannot use initial_weights={self.location}: the architecture in its config.json has no tensor "
+                + ", ".join(names[:5])
+            )
 
     def check_tokenizer(self, tokenizer_json: str | None) -> None:
         """Raise UserError unless a dataset with this tokenizer gives each token the id that the model knows."""
@@ -141,8 +162,9 @@ class PretrainedModel:
         import ml_dtypes  # noqa: F401  # gives numpy the type bfloat16
         from safetensors import safe_open
 
-        path = self.directory / self._file_names.get(name, "model.safetensors")
-        with self._report_errors(), safe_open(path, "numpy") as file:
+        if name not in self._tensor_paths:
+            raise UserError(f"cannot use initial_weights={self.location}: it has no tensor {name}")
+        with self._report_errors(), safe_open(self._tensor_paths[name], "numpy") as file:
             return np.asarray(file.get_tensor(name), np.float32)
 
     @contextlib.contextmanager
@@ -155,8 +177,8 @@ class PretrainedModel:
 
 def resolve_initial_weights(values: Mapping[str, Any], base_directory: Path) -> dict[str, Any]:
     """Return the values of a [run] table, with the keys that follow from its initial_weights."""
-    if "initial_weights_roots" in values:
-        raise UserError("initial_weights_roots is computed from initial_weights; remove that key")
+    for key in values.keys() & {"initial_weights_roots", "initial_weights_metadata"}:
+        raise UserError(f"{key} is computed from initial_weights; remove that key")
     if not isinstance(location := values.get("initial_weights"), str):
         return dict(values)
     path = base_directory / Path(location).expanduser()
@@ -166,13 +188,21 @@ def resolve_initial_weights(values: Mapping[str, Any], base_directory: Path) -> 
         if values[key] != shape[key]:
             raise UserError(f"{key}={values[key]} contradicts the {shape[key]} of initial_weights; remove that key")
     resolved = {**model.get_defaults(), **values, **shape, "initial_weights": model.location}
-    return {"step_interval_s": _select_step_interval(create_config(resolved)), **resolved}
+    model.check_tensor_names(config := create_config(resolved))
+    return {"step_interval_s": _select_step_interval(config), **resolved}
 
 
 def _select_step_interval(config: RunConfig) -> float:
     """The preset's interval suits the preset's shape. With larger stages, averaging would fill the uplinks."""
     parameter_count = count_parameters(config) / config.model.stage_count
     return max(config.optimizer.step_interval_s, float(round(parameter_count / STAGE_PARAMETERS_PER_SECOND)))
+
+
+def _list_tensor_names(path: Path) -> list[str]:
+    from safetensors import safe_open
+
+    with safe_open(path, "numpy") as file:
+        return list(file.keys())
 
 
 def _parse_vocabulary(tokenizer_json: str) -> dict[str, int]:

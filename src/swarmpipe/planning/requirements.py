@@ -43,7 +43,9 @@ def count_hop_operations(layout: StageLayout) -> float:
     """Return the FLOP of one hop."""
     config = layout.config
     multiplied_count = sum(matrix.stop - matrix.start for matrix in layout.matrices if matrix.kind != "embedding")
-    forward_count = 2 * multiplied_count + 2 * count_blocks(layout) * config.model.sequence_length * config.model.width
+    forward_count = (
+        2 * multiplied_count + 2 * count_blocks(layout) * config.model.sequence_length * config.model.query_width
+    )
     return config.microbatch_tokens * forward_count * count_hop_passes(layout)
 
 

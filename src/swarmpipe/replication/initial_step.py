@@ -28,4 +28,6 @@ def store_initial_weights(config: RunConfig, lab_directory: Path, referee_count:
             directory.mkdir(mode=0o700, parents=True, exist_ok=True)
             Checkpoints(get_checkpoint_directory(directory, stage_index), layout).put_snapshot(saved)
         roots.append(saved.root.hex())
-    return config.replace_values(initial_weights_roots=tuple(roots))
+    return config.replace_values(
+        initial_weights_roots=tuple(roots), initial_weights_metadata=model.read_metadata().encode_json()
+    )

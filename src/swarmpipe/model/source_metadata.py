@@ -1,0 +1,52 @@
+"""What training does not change about the model that a run continues. The log holds it until the export."""
+
+import json
+from pathlib import Path
+from typing import Any, Self
+
+import msgspec
+
+from swarmpipe.data.manifest import TOKENIZER_NAME
+
+FILE_PATTERNS = ["*config.json", "special_tokens_map.json", "chat_template.*", "additional_chat_templates/*.jinja"]
+KEPT_CONFIG_KEYS = ("bos_token_id", "eos_token_id", "pad_token_id", "max_position_embeddings")
+# An export has one tokenizer.json, which lists the added tokens and needs no class of its own.
+DROPPED_TOKENIZER_KEYS = ("added_tokens_decoder", "auto_map", "tokenizer_class", "tokenizer_file", "vocab_file")
+
+
+class SourceMetadata(msgspec.Struct, frozen=True):
+    """The defaults describe a run from random weights."""
+
+    model_config: dict[str, Any] = {}
+    generation_config: dict[str, Any] = {}
+    tokenizer_config: dict[str, Any] = {}
+    post_processor: dict[str, Any] | None = None  # of tokenizer.json; it adds the start token
+
+    @classmethod
+    def read(cls, directory: Path) -> Self:
+        def read_document(name: str) -> dict[str, Any]:
+            path = directory / name
+            return dict(json.loads(path.read_bytes())) if path.exists() else {}
+
+        model_config = {key: value for key, value in read_document("config.json").items() if key in KEPT_CONFIG_KEYS}
+        tokenizer_config = read_document("special_tokens_map.json") | read_document("tokenizer_config.json")
+        tokenizer_config |= read_document("chat_template.json")
+        paths = {path.stem: path for path in sorted(directory.glob("additional_chat_templates/*.jinja"))}
+        if (default_path := directory / "chat_template.jinja").exists():
+            paths["default"] = default_path
+        templates = [{"name": name, "template": path.read_text("utf-8-sig")} for name, path in paths.items()]
+        if templates:
+            tokenizer_config["chat_template"] = templates[0]["template"] if list(paths) == ["default"] else templates
+        return cls(
+            model_config,
+            read_document("generation_config.json") or {k: v for k, v in model_config.items() if "token_id" in k},
+            {key: value for key, value in tokenizer_config.items() if key not in DROPPED_TOKENIZER_KEYS},
+            read_document(TOKENIZER_NAME).get("post_processor"),
+        )
+
+    @classmethod
+    def decode_json(cls, text: str) -> Self:
+        return msgspec.json.decode(text or "{}", type=cls)
+
+    def encode_json(self) -> str:
+        return msgspec.json.encode(self).decode()

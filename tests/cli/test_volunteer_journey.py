@@ -6,9 +6,7 @@ import re
 import signal
 from datetime import datetime
 from functools import partial
-from types import SimpleNamespace
 
-import psutil
 import pytest
 
 from swarmpipe.runtime.machine import Memory
@@ -47,7 +45,7 @@ def install_clock(path):
 
 def install_battery(path):
     """Make the machine run on battery while path exists, with ample memory."""
-    psutil.sensors_battery = lambda: SimpleNamespace(power_plugged=not path.exists())
+    yielding.is_on_battery = path.exists
     yielding.read_memory = lambda: Memory(1 << 40, 1 << 40)
 
 

@@ -42,8 +42,9 @@ def test_installed_command_joins_with_the_saved_options(tmp_path, calls_path, mo
     joins = []
     monkeypatch.setattr(join, "run_join", joins.append)
     command = shlex.split(unit_path.read_text().partition("ExecStart=")[2].partition("\n")[0])
-    assert command[:3] == [sys.executable, "-m", "swarmpipe"]
-    assert capture_command(*command[3:]) == (0, "", "")
+    assert command[:4] == ["/bin/sh", "-c", 'exec "$$@"', "sh"]
+    assert command[4:7] == [sys.executable, "-m", "swarmpipe"]
+    assert capture_command(*command[7:]) == (0, "", "")
     (arguments,) = joins
     assert (arguments.invite, arguments.hours, arguments.threads, arguments.dedicated) == (INVITE, "22-7", 3, False)
     assert arguments.directory == tmp_path / ".swarmpipe"

@@ -1,10 +1,18 @@
-from datetime import datetime
+import itertools
+import re
+import sys
+import threading
+from datetime import datetime, timedelta
 
 import pytest
 
+from swarmpipe.config.defaults import create_config
+from swarmpipe.runtime.clock import get_local_time
 from swarmpipe.runtime.errors import UserError
-from swarmpipe.volunteer.limits import DailyHours, Limits
+from swarmpipe.volunteer.limits import DailyHours, Limits, get_billing_period
+from swarmpipe.volunteer.progress import ProgressDisplay
 from swarmpipe.volunteer.state_files import TrafficMeter
+from swarmpipe.volunteer.suitability import check_traffic
 from tests.cli.commands import capture_command
 
 NOON = datetime(2027, 1, 31, 12)
@@ -34,6 +42,63 @@ def test_worker_drains_before_its_allowance_ends_and_stops_at_it():
     limits = Limits(monthly_traffic_bytes=1000)
     assert limits.find_suspension(NOON, 949) is None
     assert [limits.find_suspension(NOON, count).departure for count in (950, 999, 1000)] == ["drain", "drain", "stop"]
+
+
+@pytest.mark.parametrize(
+    ("day", "billing_day", "expected"),
+    [
+        ("2027-01-14", 15, ("2026-12-15", "2027-01-15")),
+        ("2027-01-15", 15, ("2027-01-15", "2027-02-15")),
+        ("2027-02-28", 31, ("2027-02-28", "2027-03-31")),
+        ("2027-12-31", 1, ("2027-12-01", "2028-01-01")),
+    ],
+)
+def test_billing_period_starts_on_its_day_or_on_the_last_of_a_shorter_month(day, billing_day, expected):
+    assert tuple(map(str, get_billing_period(datetime.fromisoformat(day), billing_day))) == expected
+
+
+def test_cap_is_spread_over_the_period_in_sessions_that_amortize_their_download():
+    limits, used_gb, working_days = Limits(monthly_traffic_bytes=1000, billing_day=10), 0, []
+    for day in range(31):
+        time, session_gb = datetime(2027, 1, 10) + timedelta(day), 0
+        while not limits.find_suspension(time, used_gb + session_gb, min(3, session_gb) / max(1, session_gb)):
+            session_gb += 1
+        used_gb += session_gb
+        working_days += [day] * bool(session_gb)
+        assert session_gb in (0, 60) or used_gb == 950
+    assert used_gb == 950 and working_days[-1] >= 28
+    assert max(later - earlier for earlier, later in itertools.pairwise(working_days)) == 2
+
+
+@pytest.mark.skipif(sys.platform == "win32", reason="needs tzset")
+def test_local_time_follows_a_change_of_the_time_zone(monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setenv("TZ", "AAA0")
+        first_time = get_local_time()
+        patch.setenv("TZ", "BBB-9")
+        second_time = get_local_time()
+    get_local_time()
+    assert round((second_time - first_time) / timedelta(hours=1)) == 9
+
+
+def test_doctor_says_what_the_caps_on_upload_and_traffic_allow():
+    config = create_config({"model": "20b", "stage_count": 24})
+    assert [finding[:2] for finding in check_traffic(config, 2e12, 1.5, 1e12)] == [("fail", "upload")]
+    assert check_traffic(config, 2e12, None, 1e9)[1].level == "fail"
+    upload, traffic = check_traffic(config, 2e12, None, 1e12)
+    assert upload.level == traffic.level == "ok"
+    assert 20 < float(re.search(r"allows (\S+) hours a month", traffic.text)[1]) < 100
+
+
+def test_blocked_output_does_not_block_the_caller(monkeypatch):
+    is_released, lines = threading.Event(), []
+    display = ProgressDisplay()
+    monkeypatch.setattr(display, "_log_lines", lambda new_lines: is_released.wait(60) and lines.extend(new_lines))
+    display.show_lines(["first"])
+    display.show_lines(["skipped"])
+    is_released.set()
+    display.close(["last"])
+    assert lines == ["first", "last"]
 
 
 def test_usage_above_a_cap_names_the_option():

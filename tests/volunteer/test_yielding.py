@@ -4,6 +4,7 @@ import sys
 import pytest
 
 from swarmpipe.runtime.machine import Memory
+from swarmpipe.volunteer import yielding
 from swarmpipe.volunteer.yielding import NICENESS, MachineSample, OwnerGuard
 
 
@@ -20,6 +21,31 @@ def list_departures(samples):
 def test_worker_drains_on_battery_and_returns_on_mains_power():
     samples = [(0, 500, 300, False), (1, 500, 300, True), (2, 800, 10, False)]
     assert list_departures(samples) == [None, "drain", None]
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs sysfs")
+@pytest.mark.parametrize(
+    ("names", "expected"),
+    [
+        ([], False),
+        (["mouse"], False),
+        (["battery", "adapter"], False),
+        (["battery"], True),
+        (["battery", "mouse"], True),
+    ],
+)
+def test_only_the_battery_of_the_machine_counts(tmp_path, monkeypatch, names, expected):
+    supplies = {
+        "mouse": {"type": "Battery", "scope": "Device", "status": "Discharging", "online": 1},
+        "battery": {"type": "Battery", "status": "Discharging"},
+        "adapter": {"type": "Mains", "online": 1},
+    }
+    for name in names:
+        (tmp_path / name).mkdir()
+        for attribute, value in supplies[name].items():
+            (tmp_path / name / attribute).write_text(f"{value}\n")
+    monkeypatch.setattr(yielding, "POWER_SUPPLY_DIRECTORY", tmp_path)
+    assert yielding.is_on_battery() == expected
 
 
 def test_brief_memory_pressure_is_ignored():

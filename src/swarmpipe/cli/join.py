@@ -81,7 +81,20 @@ def add_machine_arguments(parser: argparse.ArgumentParser) -> None:
     caps.add_argument("--max-memory-gb", metavar="GB", type=parse_positive_number)
     caps.add_argument("--max-disk-gb", metavar="GB", type=parse_positive_number)
     caps.add_argument("--upload-mbps", metavar="MBPS", type=parse_positive_number, help="megabits a second")
-    caps.add_argument("--monthly-traffic-gb", metavar="GB", type=parse_positive_number, help="upload plus download")
+    caps.add_argument(
+        "--monthly-traffic-gb",
+        metavar="GB",
+        type=parse_positive_number,
+        help="upload plus download, spread over the month",
+    )
+    caps.add_argument(
+        "--billing-day",
+        metavar="DAY",
+        type=int,
+        choices=range(1, 32),
+        default=1,
+        help="the day on which that month starts (default: 1)",
+    )
     caps.add_argument("--hours", metavar="HH:MM-HH:MM", help="work only in this range of local time")
     caps.add_argument(
         "--dedicated", action="store_true", help="keep normal priority, and work on battery and under memory pressure"
@@ -101,6 +114,7 @@ def read_limits(arguments: argparse.Namespace) -> "Limits":
         memory_bytes=arguments.max_memory_gb and 1e9 * arguments.max_memory_gb,
         disk_bytes=arguments.max_disk_gb and 1e9 * arguments.max_disk_gb,
         monthly_traffic_bytes=arguments.monthly_traffic_gb and 1e9 * arguments.monthly_traffic_gb,
+        billing_day=arguments.billing_day,
         hours=None if arguments.hours is None else DailyHours.parse(arguments.hours),
         is_dedicated=arguments.dedicated,
     )
@@ -152,7 +166,7 @@ def run_join(arguments: argparse.Namespace) -> None:
     if not runner.files.is_running():
         with contextlib.suppress(OSError):  # on a full disk, `volunteer` commands show the previous options
             write_atomically(runner.files.settings, [encode_options(arguments)])
-    run_until_signal(runner.run)
+    run_until_signal(runner.run, runner.request_drain)
 
 
 def run_doctor(arguments: argparse.Namespace) -> None:
@@ -161,7 +175,14 @@ def run_doctor(arguments: argparse.Namespace) -> None:
     from swarmpipe.config.defaults import create_config
     from swarmpipe.runtime.event_loop import run_event_loop
     from swarmpipe.runtime.formatting import format_table
-    from swarmpipe.volunteer.suitability import Finding, check_resources, check_speed, probe_run
+    from swarmpipe.volunteer.suitability import (
+        Finding,
+        check_resources,
+        check_speed,
+        check_traffic,
+        measure_operation_rate,
+        probe_run,
+    )
 
     if invite:
         config, findings = run_event_loop(probe_run(invite, arguments.listen_host, arguments.port))
@@ -172,7 +193,10 @@ def run_doctor(arguments: argparse.Namespace) -> None:
         ]
     if config is not None:
         findings += check_resources(config, arguments.directory, arguments.device, limits)
-        findings.append(check_speed(config, get_thread_count(arguments), arguments.device))
+        thread_count = get_thread_count(arguments)
+        operation_rate = measure_operation_rate(config, thread_count, arguments.device)
+        findings.append(check_speed(config, operation_rate, thread_count, arguments.device))
+        findings += check_traffic(config, operation_rate, arguments.upload_mbps, limits.monthly_traffic_bytes)
     print(format_table(findings, "<<<"), flush=True)
     if subjects := [finding.subject for finding in findings if finding.level == "fail"]:
         raise UserError(f"this machine cannot join; failed checks: {', '.join(subjects)}")

@@ -1,7 +1,8 @@
-"""A monotonic clock that includes suspend."""
+"""Clocks that follow a suspend and a change of the time zone."""
 
 import sys
 import time
+from datetime import datetime
 
 
 def get_boot_time() -> float:
@@ -12,3 +13,9 @@ def get_boot_time() -> float:
         return time.clock_gettime(time.CLOCK_MONOTONIC)
     else:
         return time.monotonic()
+
+
+def get_local_time() -> datetime:
+    if sys.platform != "win32":
+        time.tzset()  # The C library otherwise keeps the time zone that it read first.
+    return datetime.now()

@@ -14,16 +14,21 @@ else:
     STOP_SIGNALS = [signal.SIGINT, signal.SIGTERM]
 
 
-def run_until_signal(serve: Callable[[], Coroutine[Any, Any, None]]) -> None:
-    """Cancel serve() on SIGINT or SIGTERM and return once it has cleaned up. A second signal kills the process."""
+def run_until_signal(
+    serve: Callable[[], Coroutine[Any, Any, None]], on_shutdown: Callable[[], None] | None = None
+) -> None:
+    """Cancel serve() on SIGINT or SIGTERM and return once it has cleaned up. A second signal kills the process.
+
+    If on_shutdown is given, SIGTERM calls it instead, and serve() is expected to return by itself.
+    """
 
     async def run_service() -> None:
         loop, task = asyncio.get_running_loop(), asyncio.create_task(serve())
 
-        def request_stop(*_: object) -> None:
+        def request_stop(received_signal: int, _: object) -> None:
             for signal_number in STOP_SIGNALS:
                 signal.signal(signal_number, signal.SIG_DFL)
-            loop.call_soon_threadsafe(task.cancel)
+            loop.call_soon_threadsafe(on_shutdown if on_shutdown and received_signal == signal.SIGTERM else task.cancel)
 
         for signal_number in STOP_SIGNALS:
             signal.signal(signal_number, request_stop)

@@ -5,6 +5,7 @@ It does rename one whose handles all have FILE_SHARE_DELETE, and can delete it w
 
 import _winapi
 import contextlib
+import ctypes
 import msvcrt
 import os
 import secrets
@@ -15,11 +16,20 @@ from typing import BinaryIO
 assert sys.platform == "win32"
 
 _SHARE_READ_WRITE_DELETE = 7
+# Before Python 3.11.8, _winapi.CreateFile fails for paths that are not ASCII.
+_create_file = ctypes.WinDLL("kernel32", use_last_error=True).CreateFileW
+_create_file.restype = ctypes.c_ssize_t
 
 
 def _open_descriptor(path: str, flags: int) -> int:
     access = _winapi.GENERIC_READ | (_winapi.GENERIC_WRITE if flags & os.O_RDWR else 0)
-    handle = _winapi.CreateFile(path, access, _SHARE_READ_WRITE_DELETE, 0, _winapi.OPEN_EXISTING, 0, 0)
+    handle = _create_file(
+        os.fspath(path), ctypes.c_uint32(access), _SHARE_READ_WRITE_DELETE, None, _winapi.OPEN_EXISTING, 0, None
+    )
+    if handle == -1:
+        error = ctypes.WinError(ctypes.get_last_error())
+        error.filename = path
+        raise error
     return msvcrt.open_osfhandle(handle, flags)
 
 

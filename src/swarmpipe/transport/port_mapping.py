@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 from collections.abc import Mapping
 from typing import Any
@@ -9,7 +10,7 @@ from typing import Any
 from async_upnp_client.aiohttp import AiohttpRequester
 from async_upnp_client.client import UpnpService
 from async_upnp_client.client_factory import UpnpFactory
-from async_upnp_client.exceptions import UpnpError
+from async_upnp_client.exceptions import UpnpActionError, UpnpError
 from async_upnp_client.search import async_search
 
 logger = logging.getLogger(__name__)
@@ -18,6 +19,7 @@ GATEWAY_TYPE = "urn:schemas-upnp-org:device:InternetGatewayDevice:1"  # version 
 SEARCH_TIMEOUT_S = 1
 REQUEST_TIMEOUT_S = 2
 LEASE_S = 600  # bounds how long the port stays forwarded after a crash
+PERMANENT_LEASE_ERROR_CODES = (402, 725)  # of routers that support no other lease
 RENEWAL_INTERVAL_S = 60.0  # a router forgets its mappings when it restarts
 
 
@@ -61,7 +63,8 @@ async def maintain_mapping(service: UpnpService, local_host: str, port: int) -> 
 
 
 async def _add_mapping(service: UpnpService, local_host: str, port: int) -> None:
-    await service.async_call_action(
+    request_mapping = functools.partial(
+        service.async_call_action,
         "AddPortMapping",
         NewRemoteHost="",
         NewExternalPort=port,
@@ -70,5 +73,10 @@ async def _add_mapping(service: UpnpService, local_host: str, port: int) -> None
         NewInternalClient=local_host,
         NewEnabled=True,
         NewPortMappingDescription="swarmpipe",
-        NewLeaseDuration=LEASE_S,
     )
+    try:
+        await request_mapping(NewLeaseDuration=LEASE_S)
+    except UpnpActionError as error:
+        if error.error_code not in PERMANENT_LEASE_ERROR_CODES:
+            raise
+        await request_mapping(NewLeaseDuration=0)

@@ -36,7 +36,9 @@ class Service(ABC):
 
 class SystemdService(Service):
     def install(self) -> str:
-        words = (json.dumps(word, ensure_ascii=False) for word in (sys.executable, *self.arguments))
+        # systemd refuses quotes and backslashes in the path of an executable, but accepts them in arguments.
+        arguments = ("/bin/sh", "-c", 'exec "$@"', "sh", sys.executable, *self.arguments)
+        words = (json.dumps(word, ensure_ascii=False) for word in arguments)
         command = " ".join(words).replace("%", "%%").replace("$", "$$")
         unit = (
             "[Unit]\nDescription=swarmpipe volunteer\n\n"
@@ -66,6 +68,7 @@ class LaunchdService(Service):
             "RunAtLoad": True,
             "KeepAlive": {"SuccessfulExit": False},
             "ThrottleInterval": RESTART_DELAY_S,
+            "ProcessType": "Interactive",  # launchd throttles every other type; the worker lowers its own priority.
         }
         _write_registration(self._get_path(), plistlib.dumps(agent))
         subprocess.run(["launchctl", "remove", self.name], capture_output=True)  # an earlier version, if it is loaded

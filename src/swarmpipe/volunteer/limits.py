@@ -1,8 +1,9 @@
 """The volunteer's caps on hours, traffic, memory and disk, and the decision that they imply. No I/O."""
 
+import calendar
 import re
 from dataclasses import dataclass
-from datetime import datetime
+from datetime import date, datetime, timedelta
 from typing import Literal, NamedTuple, Self
 
 from swarmpipe.runtime.errors import UserError
@@ -10,6 +11,8 @@ from swarmpipe.runtime.formatting import format_bytes
 
 # The rest of the monthly allowance lets the node save its work and answer its audits.
 DRAIN_TRAFFIC_FRACTION = 0.95
+# Beyond the day's allowance, a session continues until its initial download is this share of its traffic.
+MAX_JOIN_TRAFFIC_FRACTION = 0.05
 _MINUTES_PER_DAY = 24 * 60
 
 
@@ -40,6 +43,14 @@ class DailyHours:
         return "-".join(f"{minute // 60:02}:{minute % 60:02}" for minute in (self.start_minute, self.end_minute))
 
 
+def get_billing_period(local_time: datetime, billing_day: int) -> tuple[date, date]:
+    """Return the first day of the period that contains local_time, and that of the next one."""
+    month = local_time.date().replace(day=1)
+    months = [month - timedelta(1), month, month + timedelta(31)]
+    starts = [day.replace(day=min(billing_day, calendar.monthrange(day.year, day.month)[1])) for day in months]
+    return (starts[0], starts[1]) if local_time.date() < starts[1] else (starts[1], starts[2])
+
+
 class Suspension(NamedTuple):
     """Why the worker may not run now. It starts again by itself when the reason ends."""
 
@@ -55,18 +66,33 @@ class Limits:
     memory_bytes: float | None = None
     disk_bytes: float | None = None
     monthly_traffic_bytes: float | None = None
+    billing_day: int = 1  # the day of the month on which the traffic count restarts
     hours: DailyHours | None = None
     is_dedicated: bool = False  # The worker does not yield to other programs, or to a battery.
 
-    def find_suspension(self, local_time: datetime, month_traffic_bytes: int) -> Suspension | None:
-        allowance = self.monthly_traffic_bytes
-        if allowance is not None and month_traffic_bytes >= DRAIN_TRAFFIC_FRACTION * allowance:
-            return Suspension(
-                "stop" if month_traffic_bytes >= allowance else "drain",
-                f"{format_bytes(month_traffic_bytes)} of the monthly {format_bytes(allowance)} is used; "
-                "work resumes next month",
-                serves_audits=True,
+    def find_suspension(
+        self, local_time: datetime, month_traffic_bytes: int, join_traffic_fraction: float = 0.0
+    ) -> Suspension | None:
+        """Each day adds its share of the monthly cap to the allowance, which the worker spends at full speed.
+
+        Averaging costs the same bytes at any speed, so a throttled worker would earn less for each byte.
+        join_traffic_fraction is the share of the running session's traffic that preceded its first hop.
+        """
+        if (cap := self.monthly_traffic_bytes) is not None:
+            start, end = get_billing_period(local_time, self.billing_day)
+            usable_bytes = DRAIN_TRAFFIC_FRACTION * cap
+            resume_date = min(
+                end, start + timedelta(int(min(1, month_traffic_bytes / usable_bytes) * (end - start).days))
             )
+            if resume_date == end or (
+                resume_date > local_time.date() and join_traffic_fraction <= MAX_JOIN_TRAFFIC_FRACTION
+            ):
+                return Suspension(
+                    "stop" if month_traffic_bytes >= cap else "drain",
+                    f"{format_bytes(month_traffic_bytes)} of the monthly {format_bytes(cap)} is used; "
+                    f"work resumes on {resume_date}",
+                    serves_audits=True,
+                )
         if self.hours is not None and not self.hours.contains(local_time):
             return Suspension("drain", f"the local time is outside --hours {self.hours}")
         return None

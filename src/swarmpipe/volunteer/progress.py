@@ -2,6 +2,7 @@
 
 import sys
 import time
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TYPE_CHECKING
 
 from rich.console import Console
@@ -54,14 +55,24 @@ def describe_progress(
 
 
 class ProgressDisplay:
-    """Resamples in place on a terminal. Elsewhere it logs a change of state, and otherwise every LOG_INTERVAL_S."""
+    """Redraws in place on a terminal. Elsewhere it logs a change of state, and otherwise every LOG_INTERVAL_S.
+
+    A thread writes the output, because a selection in a Windows console or a full pipe blocks the writer.
+    """
 
     def __init__(self) -> None:
         self._live = Live(console=Console(), auto_refresh=False) if sys.stdout.isatty() else None
         self._logged_state = ""
         self._log_time = 0.0
+        self._executor = ThreadPoolExecutor(1)
+        self._output: Future[None] | None = None
 
     def show_lines(self, lines: list[str]) -> None:
+        """Skip these lines if the previous ones are still being written."""
+        if self._output is None or self._output.done():
+            self._output = self._executor.submit(self._write_lines, lines)
+
+    def _write_lines(self, lines: list[str]) -> None:
         if self._live is not None:
             self._live.start()
             self._live.update(Text("\n".join(lines)), refresh=True)
@@ -71,10 +82,11 @@ class ProgressDisplay:
             self._log_lines(lines)
 
     def close(self, lines: list[str]) -> None:
+        self._executor.shutdown()
         if self._live is None:
             self._log_lines(lines)
         else:
-            self.show_lines(lines)
+            self._write_lines(lines)
             self._live.stop()
 
     def _log_lines(self, lines: list[str]) -> None:

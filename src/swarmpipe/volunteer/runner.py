@@ -8,7 +8,10 @@ import time
 from collections.abc import Callable
 from datetime import datetime
 
+from wakepy import keep
+
 from swarmpipe.protocol.session_messages import Credit
+from swarmpipe.runtime.clock import get_local_time
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.formatting import escape_text
 from swarmpipe.storage.files import write_atomically
@@ -30,7 +33,7 @@ WIRE_OVERHEAD_FACTOR = 1.08
 
 class VolunteerRunner:
     def __init__(
-        self, settings: WorkerSettings, limits: Limits, get_local_time: Callable[[], datetime] = datetime.now
+        self, settings: WorkerSettings, limits: Limits, get_local_time: Callable[[], datetime] = get_local_time
     ) -> None:
         self.settings = settings
         self.limits = limits
@@ -38,9 +41,11 @@ class VolunteerRunner:
         self.credit: Credit | None = None
         self.progress: WorkerProgress | None = None
         self._get_local_time = get_local_time
-        self._traffic = TrafficMeter(self.files.traffic)
+        self._traffic = TrafficMeter(self.files.traffic, limits.billing_day)
         self._display = ProgressDisplay()
         self._counted_bytes = 0  # of the current worker
+        self._join_bytes = 0  # the part of those that preceded its first hop; 0 while no worker is meant to work
+        self._is_shutting_down = False
         self._disk_bytes = 0
         self._guard = OwnerGuard()
         self._is_run_finished = False
@@ -52,7 +57,7 @@ class VolunteerRunner:
             self.files.drain_request.unlink(missing_ok=True)
             failure = ""
             try:
-                while not self.files.drain_request.exists() and not self._is_run_finished:
+                while not self._is_drain_requested() and not self._is_run_finished:
                     if self._may_have_audits and self._is_audit_only():
                         await self._run_worker(is_audit_only=True)
                         gc.collect()
@@ -60,13 +65,20 @@ class VolunteerRunner:
                         self._publish_progress(f"suspended: {suspension.reason}")
                         await asyncio.sleep(POLL_INTERVAL_S)
                     elif await self._check_admission():
-                        await self._run_worker()
+                        with keep.running(on_fail="pass"):  # A server has no idle sleep to prevent.
+                            await self._run_worker()
                         gc.collect()  # A suspended volunteer gets the stage's memory back.
             except UserError as error:  # A worker that starts at login has no terminal.
                 failure = f": {escape_text(str(error))}"
                 raise
             finally:
                 self._display.close(self._record_progress(self._describe_exit() + failure))
+
+    def request_drain(self) -> None:
+        self._is_shutting_down = True
+
+    def _is_drain_requested(self) -> bool:
+        return self._is_shutting_down or self.files.drain_request.exists()
 
     async def _check_admission(self) -> bool:
         """Return whether the worker may start. An unsuitable machine is refused before its admission."""
@@ -98,13 +110,15 @@ class VolunteerRunner:
                 if is_paused != self.files.pause_request.exists():
                     worker.set_paused(is_paused := not is_paused)
                 suspension = self._find_suspension()
-                if suspension is None and self.files.drain_request.exists():
+                if suspension is None and self._is_drain_requested():
                     suspension = Suspension("drain", "it then exits")
                 self.progress = worker.get_progress()
+                if not (self.progress.hop_count or is_audit_only):
+                    self._join_bytes = self._counted_bytes
                 if worker.replica:
                     self._may_have_audits = self.progress.open_audit_count > 0
                 if is_audit_only:
-                    if self.files.drain_request.exists() or not (self._may_have_audits and self._is_audit_only()):
+                    if self._is_drain_requested() or not (self._may_have_audits and self._is_audit_only()):
                         worker.leave(drain=False)
                 elif suspension and departure not in (suspension.departure, "stop"):
                     departure = suspension.departure
@@ -115,6 +129,7 @@ class VolunteerRunner:
                 self._publish_progress(f"{activity}; {suspension.reason}" if suspension else activity)
         finally:
             accounting_task.cancel()
+            self._join_bytes = 0
             worker.leave(drain=False)
             try:
                 await worker_task
@@ -143,7 +158,9 @@ class VolunteerRunner:
 
     def _list_suspensions(self) -> list[Suspension]:
         local_time = self._get_local_time()
-        cap_suspension = self.limits.find_suspension(local_time, self._traffic.get_byte_count(local_time))
+        cap_suspension = self.limits.find_suspension(
+            local_time, self._traffic.get_byte_count(local_time), self._join_bytes / max(1, self._counted_bytes)
+        )
         owner_suspension = (
             None if self.limits.is_dedicated else self._guard.find_suspension(MachineSample.read(), time.monotonic())
         )

@@ -11,6 +11,7 @@ import msgspec
 
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import check_format_version, lock_directory, write_durably
+from swarmpipe.volunteer.limits import get_billing_period
 
 TRAFFIC_FORMAT_VERSION = 1
 LOCK_RETRY_DELAY_S = 0.13
@@ -51,14 +52,15 @@ class VolunteerFiles:
 
 class _TrafficRecord(msgspec.Struct):
     format_version: int = TRAFFIC_FORMAT_VERSION
-    byte_counts: dict[str, int] = {}  # by local calendar month, as YYYY-MM
+    byte_counts: dict[str, int] = {}  # by the month in which the billing period starts, as YYYY-MM
 
 
 class TrafficMeter:
-    """Bytes sent and received in each month, across restarts."""
+    """Bytes sent and received in each billing period, across restarts."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, billing_day: int = 1) -> None:
         self._path = path
+        self._billing_day = billing_day
         try:
             self._record = msgspec.json.decode(path.read_bytes() if path.exists() else b"{}", type=_TrafficRecord)
         except msgspec.DecodeError as error:
@@ -66,10 +68,13 @@ class TrafficMeter:
         check_format_version(path, self._record.format_version, TRAFFIC_FORMAT_VERSION)
 
     def get_byte_count(self, time: datetime) -> int:
-        return self._record.byte_counts.get(f"{time:%Y-%m}", 0)
+        return self._record.byte_counts.get(self._get_key(time), 0)
 
     def add_bytes(self, time: datetime, byte_count: int) -> None:
-        self._record.byte_counts[f"{time:%Y-%m}"] = self.get_byte_count(time) + byte_count
+        self._record.byte_counts[self._get_key(time)] = self.get_byte_count(time) + byte_count
+
+    def _get_key(self, time: datetime) -> str:
+        return f"{get_billing_period(time, self._billing_day)[0]:%Y-%m}"
 
     def save(self) -> None:
         with contextlib.suppress(OSError):  # On a full disk the count stays in memory until a later call succeeds.

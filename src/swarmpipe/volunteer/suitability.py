@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import platform
 import shutil
 import time
@@ -15,7 +16,13 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import StageExecutor, configure_process, select_precision
 from swarmpipe.operations.messages import DescribeRun, RunOffer
-from swarmpipe.planning.requirements import count_hop_operations, estimate_requirements, list_distinct_layouts
+from swarmpipe.planning.requirements import (
+    count_hop_operations,
+    estimate_download_bytes,
+    estimate_requirements,
+    list_distinct_layouts,
+)
+from swarmpipe.planning.roofline import Estimate, Machine, Swarm, estimate_run
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.invite import Invite
 from swarmpipe.runtime.errors import UnavailableError, UserError
@@ -23,10 +30,11 @@ from swarmpipe.runtime.formatting import escape_text, format_bytes, format_durat
 from swarmpipe.runtime.machine import read_memory
 from swarmpipe.transport.anonymous import call_anonymously
 from swarmpipe.transport.hedging import call_first_available
-from swarmpipe.volunteer.limits import Limits
+from swarmpipe.volunteer.limits import DRAIN_TRAFFIC_FRACTION, MAX_JOIN_TRAFFIC_FRACTION, Limits
 from swarmpipe.volunteer.state_files import measure_directory
 
 OFFER_TIMEOUT_S = 8.0
+TYPICAL_REPLICA_COUNT, TYPICAL_UPLOAD_MBPS = 100, 40.0  # of the other volunteers, which set the step interval
 BENCHMARK_DURATION_S = 0.5
 # The smallest stage with a large one's FLOP/s. The medium preset's matrices are too small to divide among threads.
 BENCHMARK_SHAPE = {"width": 2048, "feed_forward_width": 5632, "sequence_length": 1024, "blocks_per_stage": 1}
@@ -93,9 +101,8 @@ def check_resources(config: RunConfig, directory: Path, device: str, limits: Lim
     return [memory_finding, _compare_need("disk", needs.disk_bytes, free_disk_bytes, limits.disk_bytes)]
 
 
-def check_speed(config: RunConfig, thread_count: int, device: str) -> Finding:
+def check_speed(config: RunConfig, rate: float, thread_count: int, device: str) -> Finding:
     precision = select_precision(device, config.model.arithmetic)
-    rate = measure_operation_rate(config, thread_count, device)
     hop_s = max(map(count_hop_operations, list_distinct_layouts(config))) / rate
     text = (
         f"{rate / 1e9:,.0f} GFLOP/s in {precision} on {device} ({platform.machine()}, --threads {thread_count}): "
@@ -106,6 +113,38 @@ def check_speed(config: RunConfig, thread_count: int, device: str) -> Finding:
     if hop_s > config.optimizer.step_interval_s / 4:
         return Finding("warn", "speed", f"{text}; many hops may be stale, so raise --threads")
     return Finding("ok", "speed", text)
+
+
+def check_traffic(
+    config: RunConfig, operation_rate: float, upload_mbps: float | None, monthly_bytes: float | None
+) -> list[Finding]:
+    """Project a swarm of machines like this one, and say what the caps on upload and traffic allow."""
+
+    def estimate_swarm(rate_mbps: float) -> Estimate:
+        machine = Machine(operation_rate=operation_rate, upload_mbps=rate_mbps, rtt_s=0.1)
+        replica_counts = [TYPICAL_REPLICA_COUNT] * config.model.stage_count
+        return estimate_run(config, Swarm(replica_counts=replica_counts, machines=[machine], churn_per_hour=0))
+
+    typical = estimate_swarm(TYPICAL_UPLOAD_MBPS)
+    step_mbps, hop_mbps = (rate / 125_000 for rate in (typical.step_upload_rate, typical.hop_upload_rate))
+    used_mbps = min(step_mbps + hop_mbps, upload_mbps or math.inf)
+    text = f"averaging and audits take about {step_mbps:.1f} Mbps, and hops at full speed {hop_mbps:.1f} more"
+    if used_mbps <= step_mbps:
+        return [Finding("fail", "upload", f"{text}; {used_mbps:.1f} Mbps leave none for hops, which earn the credit")]
+    if is_limited := used_mbps == upload_mbps:
+        text += f"; --upload-mbps {upload_mbps:g} allows {(used_mbps - step_mbps) / hop_mbps:.0%} of that speed"
+    findings = [Finding("warn" if is_limited else "ok", "upload", text)]
+    hourly_bytes = 2 * 3600 * 125_000 * used_mbps
+    join_bytes = max(map(estimate_download_bytes, list_distinct_layouts(config)))
+    text = f"about {format_bytes(hourly_bytes)} an hour in both directions, and {format_bytes(join_bytes)} a start"
+    if monthly_bytes is None:
+        return [*findings, Finding("ok", "traffic", text)]
+    usable_bytes = DRAIN_TRAFFIC_FRACTION * monthly_bytes
+    hour_count = max(0, usable_bytes - max(join_bytes, MAX_JOIN_TRAFFIC_FRACTION * usable_bytes)) / hourly_bytes
+    text += (
+        f"; --monthly-traffic-gb allows {min(720, hour_count):.3g} hours a month, {min(24, hour_count / 30):.1f} a day"
+    )
+    return [*findings, Finding("ok" if hour_count else "fail", "traffic", text)]
 
 
 def measure_operation_rate(config: RunConfig, thread_count: int, device: str) -> float:

@@ -1,8 +1,11 @@
 """Gives the machine's owner precedence: low priority, and no work on battery or under memory pressure."""
 
 import contextlib
+import ctypes
+import os
 import sys
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Self
 
 import psutil
@@ -12,6 +15,7 @@ from swarmpipe.runtime.machine import Memory, read_memory
 from swarmpipe.volunteer.limits import Suspension
 
 NICENESS = 15  # a weight of 3.5% against an ordinary process
+POWER_SUPPLY_DIRECTORY = Path("/sys/class/power_supply")
 PRESSURE_DURATION_S = 5.0
 # Fractions of the total memory. The worker drains below the first, and stops below the second.
 DRAIN_MEMORY_FRACTION = 0.05
@@ -33,8 +37,31 @@ def lower_priority() -> None:
 
 def measure_private_memory() -> int:
     """Exclude mapped files where the system reports them, since it reclaims those pages at will."""
+    if sys.platform == "darwin":  # psutil reports only the resident size, which includes mapped files.
+        usage = (ctypes.c_uint64 * 12)()  # struct rusage_info_v0
+        ctypes.CDLL(None).proc_pid_rusage(os.getpid(), 0, usage)
+        return int(usage[9])  # ri_phys_footprint
     memory = psutil.Process().memory_info()
     return min(memory.rss - getattr(memory, "shared", 0), getattr(memory, "private", memory.rss))
+
+
+def is_on_battery() -> bool:
+    if sys.platform != "linux":
+        battery = psutil.sensors_battery()
+        return battery is not None and battery.power_plugged is False
+
+    def read_attribute(supply: Path, name: str) -> str:
+        with contextlib.suppress(OSError):
+            return (supply / name).read_text().strip()
+        return ""
+
+    # psutil takes the battery of a wireless mouse, whose scope is "Device", for that of the machine.
+    supplies = [supply for supply in POWER_SUPPLY_DIRECTORY.glob("*") if read_attribute(supply, "scope") != "Device"]
+    batteries = [supply for supply in supplies if read_attribute(supply, "type") in ("Battery", "UPS")]
+    is_plugged_in = any(
+        read_attribute(supply, "online") in ("1", "2") for supply in supplies if supply not in batteries
+    )
+    return not is_plugged_in and any(read_attribute(supply, "status") == "Discharging" for supply in batteries)
 
 
 @dataclass(frozen=True)
@@ -45,11 +72,7 @@ class MachineSample:
 
     @classmethod
     def read(cls) -> Self:
-        try:
-            battery = psutil.sensors_battery()
-        except OSError:  # a container without /sys/class/power_supply
-            battery = None
-        return cls(battery is not None and battery.power_plugged is False, read_memory(), measure_private_memory())
+        return cls(is_on_battery(), read_memory(), measure_private_memory())
 
 
 class OwnerGuard:

@@ -23,7 +23,7 @@ Tile = namedtuple("Tile", "aggregator_id state_root holder_id backup_root backup
 Audits = namedtuple("Audits", "passes expired_ids waivers penalties samples progress mismatches unverified_ids")
 Hop = namedtuple("Hop", "node_id sequence step is_sampled is_delivered")
 # A crash or a slow link causes none of these.
-PROVEN_OFFENSES = ("invalid_message", "false_root", "false_storage", "false_dispute", "mismatch")
+PROVEN_OFFENSES = ("proven", "false_root", "false_storage", "false_dispute", "mismatch")
 
 
 def read_events(path):

@@ -28,8 +28,8 @@ from swarmpipe.coordinator.replicated_log import ReplicatedLog
 from swarmpipe.coordinator.supervisor import aggregators, grants, holders
 from swarmpipe.coordinator.supervisor.duty_monitor import DutyMonitor
 from swarmpipe.coordinator.supervisor.grants import GrantTable
-from swarmpipe.coordinator.supervisor.path_monitor import PathMonitor
 from swarmpipe.coordinator.supervisor.round import Round
+from swarmpipe.coordinator.supervisor.stage_wiring import StageWiring
 from swarmpipe.protocol import hop_rules, hosts
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import unpack_ids
@@ -180,12 +180,12 @@ REVERSIONS: dict[str, list[Patch]] = {
     "unanswered_screen": [(TaskTracker, "_check_screened_update", do_nothing)],
     "branch_on_reason": [(TaskTracker, "_raise_alarm", branch_on_reason)],
     # Damage and framing that the search found
-    "duplicate_forward": [(PathMonitor, "_attribute_forks", do_nothing)],
+    "duplicate_forward": [(OffenseTracker, "record_edge", do_nothing)],
     "oversized_repair": [
         (Rejections, "take_false_receipts", lambda *arguments: []),
         (Rejections, "list_refused_ids", lambda *arguments: []),
     ],
-    "abort_and_reconnect": [(DutyMonitor, "record_session", do_nothing)],
+    "abort_and_reconnect": [(StageWiring, "record_session", do_nothing)],
     "omit_contribution": [(DutyMonitor, "_add_party", lambda *arguments: math.inf)],
     "slow_evidence": [(ChunkFetcher, "measure_delay_s", lambda *arguments: 0.0)],
     # The mechanisms of the five promises

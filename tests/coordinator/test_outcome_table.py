@@ -14,7 +14,7 @@ REPORTED_PAIRS: list[Pair] = list(itertools.product(NODE_IDS, PARTNER_IDS))
 def run_steps(table: OutcomeTable, steps: Iterable[int], pairs: list[Pair], has_failed: Callable[..., bool]) -> None:
     for step in steps:
         for pair in pairs:
-            table.add_outcomes(pair, 1, has_failed(*pair))
+            table.add_outcome(pair, has_failed(*pair))
         table.close_step(step)
 
 
@@ -29,7 +29,8 @@ def test_third_failed_step_marks_node_despite_long_history() -> None:
 
 def test_many_failures_in_one_step_count_once() -> None:
     table = OutcomeTable()
-    table.add_outcomes((3, None), 1000, 1000)
+    for _ in range(1000):
+        table.add_outcome((3, None), has_failed=True)
     table.close_step(0)
     assert table.list_failing_pairs() == set()
 
@@ -56,7 +57,7 @@ def test_half_of_partners_cannot_frame_node() -> None:
 
 def test_partners_of_one_account_count_once() -> None:
     table = OutcomeTable()
-    run_steps(table, range(3), REPORTED_PAIRS, lambda node_id, partner_id: node_id == 3 and partner_id < 104)
+    run_steps(table, range(8), REPORTED_PAIRS, lambda node_id, partner_id: node_id == 3 and partner_id < 104)
     assert table.list_unreliable_ids(str) == [3]
     assert table.list_unreliable_ids(lambda partner_id: max(103, partner_id)) == []
 
@@ -68,3 +69,11 @@ def test_pair_without_outcomes_is_forgotten() -> None:
     assert table.list_failing_pairs() == {(3, 100)}
     table.close_step(2 + RETENTION_STEPS)
     assert table.list_failing_pairs() == set()
+
+
+def test_new_partners_in_each_step_do_not_hide_failures() -> None:
+    table = OutcomeTable()
+    for step in range(3):
+        assert table.list_unreliable_ids(str) == []
+        run_steps(table, [step], [(3, 100 + 6 * step + index) for index in range(6)], lambda *_: True)
+    assert table.list_unreliable_ids(str) == [3]

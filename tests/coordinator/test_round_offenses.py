@@ -50,7 +50,7 @@ def test_withheld_tiles_are_dropped_without_a_restart_and_the_penalty_outlasts_t
     for _ in range(5):
         stage.members[CHEATER_ID].register()
         assert list_aggregator_ids(stage.save_steps()[0]).isdisjoint({0, CHEATER_ID})
-    assert stage.list_offenses() == {(CHEATER_ID, "withheld_tiles"), (CHEATER_ID, "repeated_restart")}
+    assert stage.list_offenses() == {(CHEATER_ID, "withheld_tiles"), (CHEATER_ID, "registering")}
     assert not stage.list_events("round_restarted") and stage.state.stages[1].optimizer.reset_count == 0
 
 
@@ -125,16 +125,17 @@ def test_aggregator_that_restarts_after_each_report_fails_three_rounds_even_as_o
     member.handle_plan = lambda plan: (handle_plan(plan), plan.duty and member.register())
     assert CHEATER_ID not in list_aggregator_ids(stage.save_steps()[0])
     assert len(stage.list_events("round_restarted")) == 3
-    assert (CHEATER_ID, "repeated_restart") in stage.list_offenses()
+    assert (CHEATER_ID, "registering") in stage.list_offenses()
 
 
-@pytest.mark.parametrize(("restarting_count", "expected"), [(1, {(CHEATER_ID, "repeated_restart")}), (8, set())])
+@pytest.mark.parametrize(("restarting_count", "expected"), [(1, {(CHEATER_ID, "registering")}), (8, set())])
 def test_reconnecting_in_every_step_costs_the_wiring_unless_the_whole_stage_does(stage, restarting_count, expected):
     for _ in range(3):
         stage.save_steps()
         for member in list(stage.members.values())[:restarting_count]:
             stage.supervisor.remove_member(member.node_id, "disconnected")
             member.register()
+    stage.save_steps()
     assert stage.list_offenses() == expected
     assert stage.context.offenses.is_allowed(CHEATER_ID, "wire") == (not expected)
 

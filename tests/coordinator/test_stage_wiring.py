@@ -1,3 +1,5 @@
+import itertools
+
 import msgspec
 import pytest
 
@@ -33,27 +35,35 @@ def stage(tmp_path):
     return WiredStage(tmp_path)
 
 
-def test_only_a_majority_of_predecessors_unwires_a_successor(stage):
-    for _ in range(3):
-        stage.wiring.handle_report(100, messages.PipelineReport(suspect_ids=[201, 2**40]))
-    assert stage.list_successor_ids() == RECEIVER_IDS
-    stage.wiring.handle_report(101, messages.PipelineReport(suspect_ids=[201]))
+def test_suspended_successor_is_unwired(stage):
+    stage.context.offenses.suspend_node("receiving", 201, "")
     assert stage.list_successor_ids() == [200, 202, 203]
 
 
-def test_reports_never_unwire_more_than_half_of_a_stage(stage):
-    for node_id in SENDER_IDS:
-        stage.wiring.handle_report(node_id, messages.PipelineReport(suspect_ids=RECEIVER_IDS))
+def test_suspensions_never_unwire_more_than_half_of_a_stage(stage):
+    for node_id in RECEIVER_IDS:
+        stage.context.offenses.suspend_node("receiving", node_id, "")
     assert len(stage.list_successor_ids()) == 2
 
 
-def test_permit_names_the_witnesses_of_a_predecessor_s_invalid_message(stage):
-    report = messages.PipelineReport(rejected_permits=[stage.messages[100].permit])
-    wiring, offenses = StageWiring(stage.receiver_context), stage.receiver_context.offenses
-    for node_id in RECEIVER_IDS[:3]:
-        assert offenses.is_allowed(100, "wire")
-        wiring.handle_report(node_id, report)
-    assert not offenses.is_allowed(100, "wire")
+def test_failing_pair_is_separated_without_a_suspension(stage):
+    offenses = stage.context.offenses
+    for _ in range(3):
+        for edge in itertools.product(SENDER_IDS, RECEIVER_IDS):
+            offenses.record_edge(*edge, has_failed=edge == (100, 201))
+        offenses.handle_step_saved()
+    assert (stage.list_successor_ids(), offenses.unsaved) == ([200, 202, 203], [])
+
+
+@pytest.mark.parametrize(("restarted_ids", "expected_ids"), [([100], {100}), (SENDER_IDS, set())])
+def test_repeated_restarts_cost_the_wiring_unless_all_nodes_restart(stage, restarted_ids, expected_ids):
+    for _ in range(4):
+        assert stage.context.offenses.list_barred_ids(SENDER_IDS, "wire") == set()
+        for node_id in restarted_ids:
+            stage.wiring.record_session(node_id)
+        stage.wiring.handle_step_saved(None)
+        stage.context.offenses.handle_step_saved()
+    assert stage.context.offenses.list_barred_ids(SENDER_IDS, "wire") == expected_ids
 
 
 @pytest.mark.parametrize(
@@ -71,13 +81,3 @@ def test_permit_is_renewed_before_it_expires(stage):
     state.last_saved = msgspec.structs.replace(state.last_saved, step=PERMIT_LIFETIME_STEPS // 2)
     stage.list_successor_ids()
     assert stage.messages[100].permit.read(WiringPermit).step == state.step
-
-
-def test_supervisor_that_lags_a_permit_ignores_its_rejections(stage):
-    permit = stage.messages[100].permit.read(WiringPermit)
-    permit = msgspec.structs.replace(permit, step=stage.receiver_context.state.step + 1)
-    report = messages.PipelineReport(rejected_permits=[stage.context.secret.grant_signer.sign(permit)])
-    wiring = StageWiring(stage.receiver_context)
-    for node_id in RECEIVER_IDS:
-        wiring.handle_report(node_id, report)
-    assert stage.receiver_context.offenses.is_allowed(100, "wire")

@@ -39,12 +39,3 @@ def test_new_key_inherits_a_penalty_and_a_repeat_covers_the_whole_account():
     assert harness.stage.offenses.list_barred_ids(harness.stage.state.nodes, "aggregate") == {SUBJECT_ID, new_id}
     harness.stage.offenses.record_offense("withheld_tiles", new_id)
     assert not harness.is_allowed("aggregate", SIBLING_ID)
-
-
-def test_reports_need_a_majority_of_the_witnesses_accounts():
-    harness = Harness(node_count=8)
-    offenses, witness_ids = harness.stage.offenses, [100, 101, 102, 103, 104]
-    for reporter_id in (100, 100, 102, 101, 106, 107):  # two accounts of four, and nodes that are no witnesses
-        assert not offenses.record_report("wasted_work", 105, reporter_id, witness_ids)
-    assert offenses.record_report("wasted_work", 105, 103, witness_ids) and not harness.is_allowed("wire", 105)
-    assert not offenses.record_report("wasted_work", 106, 103, [103])

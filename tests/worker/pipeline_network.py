@@ -23,7 +23,7 @@ from swarmpipe.protocol.encoding import decode, encode, pack_ids
 from swarmpipe.protocol.peer_messages import Chunks, Forward, GetLoad, Repair
 from swarmpipe.protocol.secret import RunSecret
 from swarmpipe.protocol.signing import Signer
-from swarmpipe.protocol.work import Lease, SuccessorKeys, WiringPermit, encode_tokens
+from swarmpipe.protocol.work import Lease, WiringPermit, encode_tokens
 from swarmpipe.replication.download import select_chunks
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runlog import entries
@@ -207,9 +207,7 @@ class Network:
     def wire_node(self, node, successors):
         successor_ids = pack_ids([successor.node_id for successor in successors])
         permit = SECRET.grant_signer.sign(WiringPermit(node.contact, node.layout.stage_index, successor_ids, 0))
-        public_keys = {successor.node_id: successor.signer.public_key for successor in successors}
-        keys = SECRET.grant_signer.sign(SuccessorKeys(node.node_id, public_keys, 0))
-        node.receive(node, messages.Wiring([successor.contact for successor in successors], permit, keys))
+        node.receive(node, messages.Wiring([successor.contact for successor in successors], permit))
 
     def kill_node(self, node):
         node.is_alive = False

@@ -206,10 +206,10 @@ def test_repair_with_a_self_signed_gradient_is_rejected(tmp_path):
     substitute.receive(cheater, Repair(forwards[0], gradient))
     assert (list_phases(substitute), network.list_rejected_ids()) == ([], [100])
     report = substitute.machine.create_report(network.now)
-    assert (report.rejected_permits, report.false_receipts) == (forwards[0].permits, [gradient.receipt])
+    assert report.false_receipts == [gradient.receipt]
 
 
-def test_sender_of_an_invalid_message_is_refused_and_reported_for_some_steps(tmp_path):
+def test_sender_of_an_invalid_message_is_refused_for_some_steps(tmp_path):
     network, forwards, acks = Network(tmp_path, [1, 1], 1), [], []
     cheater, receiver = network.nodes[100], network.nodes[200]
     cheater.intercept = lambda _, message: forwards.append(message) if isinstance(message, Forward) else message
@@ -217,7 +217,6 @@ def test_sender_of_an_invalid_message_is_refused_and_reported_for_some_steps(tmp
     receiver.receive(cheater, replace(forwards[0], path_signatures=bytes(64)))
     for receiver.saved_step in (REFUSAL_STEPS - 1, REFUSAL_STEPS):
         receiver.receive(cheater, GetLoad(), acks.append)
-        assert bool(receiver.machine.create_report(network.now).rejected_permits) == (not acks[-1].is_accepted)
     assert [ack.is_accepted for ack in acks] == [False, True]
 
 

@@ -1,8 +1,6 @@
 import random
 from collections import Counter
 
-import pytest
-
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import ForwardAck
 from swarmpipe.worker.pipeline.routing import Router
@@ -52,88 +50,22 @@ def test_false_load_report_attracts_a_bounded_share():
     assert counts[0] <= 2 * 100 + 2
 
 
-def test_successor_is_suspect_only_if_it_loses_or_delays_more_than_the_others():
-    router = create_router(4)
-    for _ in range(6):
-        for successor in router.successors.values():
-            router.record_loss(successor)
-    assert router.list_suspect_ids(1.0) == []
+def test_successor_that_loses_microbatches_is_avoided_until_its_record_decays():
+    router = create_router(2)
+    for node_id in (0, 1):
+        router.record_load(router.successors[node_id], ForwardAck(True, node_id, 1.0), 300.0)
     for _ in range(8):
         router.record_loss(router.successors[0])
-        for node_id, round_trip_s in ((1, 1.0), (2, 1.2), (3, 3.5)):
-            router.record_gradient(router.successors[node_id], round_trip_s)
-    assert router.list_suspect_ids(1.0) == [0, 3]
+    assert router.choose_successor(300.0, ()) is router.successors[1]
     for now in (1.0, 300.0):
         router.recover_successors(now, 1.0)
-    assert router.list_suspect_ids(1.0) == []
+    assert router.choose_successor(300.0, ()) is router.successors[0]
 
 
 def test_round_trip_stays_positive():
     router = create_router(1)
     router.record_gradient(router.successors[0], 0.0)
     assert router.round_trip.value > 0
-
-
-def test_rare_losses_add_up_when_the_round_trip_is_much_shorter_than_a_step():
-    router = create_router(3)
-    router.round_trip.value = 0.05
-    for now in range(1, 30):
-        router.record_loss(router.successors[0])
-        router.recover_successors(now, 2.0)
-    assert router.list_suspect_ids(2.0) == [0]
-
-
-def reconnect_first_successor(router):
-    contacts = [successor.contact for successor in router.successors.values()]
-    router.set_successors(contacts[1:])
-    router.set_successors(contacts)
-
-
-def test_losses_add_up_across_reconnects():
-    router = create_router(3)
-    for now in range(1, 12):
-        reconnect_first_successor(router)
-        router.record_loss(router.successors[0])
-        router.recover_successors(now, 1.0)
-    assert router.list_suspect_ids(1.0) == [0]
-
-
-def test_rewired_successor_is_suspect_only_after_a_new_loss():
-    router = create_router(3)
-    router.record_rejection(0)
-    reconnect_first_successor(router)
-    assert router.list_suspect_ids(1.0) == []
-    router.record_loss(router.successors[0])
-    assert router.list_suspect_ids(1.0) == [0]
-
-
-def test_former_successor_s_losses_are_forgotten_with_time():
-    router = create_router(1)
-    router.record_loss(router.successors[0])
-    router.set_successors([])
-    for now in (1.0, 300.0, 301.0):
-        router.recover_successors(now, 1.0)
-    router.set_successors([Contact(0, "", 0)])
-    assert router.successors[0].success_rate == 1.0
-
-
-@pytest.mark.parametrize(("witness_count", "expected_ids"), [(6, []), (2, [0])])
-def test_proven_losses_count_if_a_minority_of_the_witnesses_proves_them(witness_count, expected_ids):
-    router = create_router(3)
-    for index in range(24):
-        router.record_loss(router.successors[0])
-        if router.admit_proof(router.successors[0], index % witness_count, range(6)):
-            router.revert_loss(router.successors[0])
-    assert router.list_suspect_ids(1.0) == expected_ids
-
-
-def test_two_late_gradients_make_a_successor_suspect():
-    router = create_router(3)
-    for node_id, round_trip_s in [(0, 1.0), (1, 1.0)] * 5 + [(2, 3.0)]:
-        router.record_gradient(router.successors[node_id], round_trip_s)
-    assert router.list_suspect_ids(2.0) == []
-    router.record_gradient(router.successors[2], 3.0)
-    assert router.list_suspect_ids(2.0) == [2]
 
 
 def test_successor_that_once_reported_a_slow_pass_is_tried_again():

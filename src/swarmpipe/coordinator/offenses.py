@@ -16,9 +16,7 @@ Activity = Literal[
 OffenseKind = Literal[
     "proven",
     Activity,
-    "invalid_message",
     "wasted_work",
-    "repeated_restart",
     "unsubmitted_update",
     "missed_aggregate",
     "withheld_tiles",
@@ -35,8 +33,6 @@ OffenseKind = Literal[
 
 ALL_DUTIES: tuple[Duty, ...] = ("aggregate", "hold", "audit", "wire")
 MAX_LEVEL = 8
-MIN_REPORTER_COUNT = 2  # accounts
-REPORT_LIFETIME_STEPS = 4
 
 
 @dataclass(frozen=True)
@@ -62,9 +58,7 @@ OFFENSE_RULES: dict[OffenseKind, OffenseRule] = {
     "auditing": OffenseRule(("audit",), 10),
     "registering": OffenseRule(("aggregate", "hold", "wire"), 2),
     "serving_evidence": OffenseRule(ALL_DUTIES, 2, account_level=2),
-    "invalid_message": OffenseRule(ALL_DUTIES, 4, account_level=2),  # it signed or sent what a validity rule refuses
     "wasted_work": OffenseRule(("wire",), 2),  # dropped or late microbatches, or a false notice
-    "repeated_restart": OffenseRule(("aggregate", "hold", "wire"), 2),
     "unsubmitted_update": OffenseRule(("wire",), 2),  # its local weights include an update that cannot be replayed
     "missed_aggregate": OffenseRule(("aggregate",), 10),
     "withheld_tiles": OffenseRule(("aggregate",), 32, account_level=1),
@@ -97,7 +91,6 @@ class OffenseTracker:
         self._emit = emit
         self._unsaved_table = PenaltyTable()
         self._outcomes: defaultdict[Activity, OutcomeTable] = defaultdict(OutcomeTable)
-        self._report_steps: defaultdict[tuple[OffenseKind, int], dict[str, int]] = defaultdict(dict)  # by account
 
     def is_allowed(self, node_id: int, duty: Duty) -> bool:
         """node_id may belong to any stage."""
@@ -137,11 +130,15 @@ class OffenseTracker:
         """Give the duties of an activity to other nodes, without any claim that this one is dishonest."""
         self.record_offense(activity, node_id, reason)
 
-    def record_outcome(
-        self, activity: Activity, node_id: int, has_failed: bool, partner_id: int | None = None, count: int = 1
-    ) -> None:
+    def record_outcome(self, activity: Activity, node_id: int, has_failed: bool, partner_id: int | None = None) -> None:
         """partner_id is the other party or the reporter, which may lie. None means that the supervisor observed it."""
-        self._outcomes[activity].add_outcomes((node_id, partner_id), count, count * has_failed)
+        self._outcomes[activity].add_outcome((node_id, partner_id), has_failed)
+
+    def record_edge(self, sender_id: int, receiver_id: int, has_failed: bool) -> None:
+        """Count a microbatch for both ends of an edge. A node that this log lacks so far is skipped."""
+        if sender_id in self._state.nodes and receiver_id in self._state.nodes:
+            self.record_outcome("sending", sender_id, has_failed, receiver_id)
+            self.record_outcome("receiving", receiver_id, has_failed, sender_id)
 
     def list_failing_pairs(self, activity: Activity) -> set[Pair]:
         return self._outcomes[activity].list_failing_pairs()
@@ -173,36 +170,9 @@ class OffenseTracker:
         self._unsaved_table.add_penalty(penalty, account)
         self._emit("offense_recorded", offender_id=node_id, kind=kind, until_step=until_step, reason=reason)
 
-    def record_report(self, kind: OffenseKind, node_id: int, reporter_id: int, witness_ids: Collection[int]) -> bool:
-        """Count a peer's unproven report, and return whether it completed a majority, which records the offense.
-
-        witness_ids are the nodes that could observe the offense. The supervisor must choose them, not the reporter.
-        Each account has one vote, and the offender's has none.
-        """
-        state = self._state
-        accounts = {state.nodes[witness_id].account for witness_id in witness_ids} - {state.nodes[node_id].account}
-        if reporter_id not in witness_ids:
-            return False
-        report_steps = self._report_steps[kind, node_id]
-        report_steps[state.nodes[reporter_id].account] = state.step
-        vote_count = len(accounts & report_steps.keys())
-        if vote_count < MIN_REPORTER_COUNT or 2 * vote_count <= len(accounts):
-            return False
-        del self._report_steps[kind, node_id]
-        self.record_offense(kind, node_id, f"reported by {vote_count} of {len(accounts)} accounts")
-        return True
-
     def handle_recorded(self, saved: Collection[Penalty]) -> None:
         state = self._state
         self.unsaved = [penalty for penalty in self.unsaved if penalty not in saved]
         self._unsaved_table = PenaltyTable()
         for penalty in self.unsaved:
             self._unsaved_table.add_penalty(penalty, state.nodes[penalty.node_id].account)
-        for key, report_steps in list(self._report_steps.items()):
-            recent = {
-                account: step for account, step in report_steps.items() if step + REPORT_LIFETIME_STEPS > state.step
-            }
-            if recent:
-                self._report_steps[key] = recent
-            else:
-                del self._report_steps[key]

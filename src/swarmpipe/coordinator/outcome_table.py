@@ -1,7 +1,8 @@
 """Finds the nodes that fail more often than their peers, from outcomes that nobody can prove; journal/blame.md."""
 
+import statistics
 from collections import Counter, defaultdict
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Collection, Hashable
 from dataclasses import dataclass
 
 TOLERATED_FAILURE_SHARE = 0.1  # A node may fail this much more often than the others.
@@ -13,15 +14,16 @@ Pair = tuple[int, int | None]  # A node id, and the id of the other party or Non
 
 @dataclass(slots=True)
 class Row:
-    score: float = 0.0
-    step: int = 0  # The latest step with an outcome.
+    score: float = 0.0  # This is the pair's part of its node's score.
+    step: int = 0  # The pair had its latest outcome in this step.
+    partner_count: int = 1  # The node had outcomes with this many partners in that step.
 
 
 class OutcomeTable:
     """The outcomes of one activity by node pair, with a cumulative sum (CUSUM) test for each pair.
 
     Each step adds the pair's share of failures to its score, less the share among all pairs without that node. An
-    outage makes those pairs fail too, and so raises no score.
+    outage makes those pairs fail too, and so raises no score. The partners of one step share a weight of 1.
     """
 
     def __init__(self) -> None:
@@ -29,10 +31,9 @@ class OutcomeTable:
         self._outcome_counts: Counter[Pair] = Counter()  # Both counters cover the current step.
         self._failure_counts: Counter[Pair] = Counter()
 
-    def add_outcomes(self, pair: Pair, outcome_count: int, failure_count: int) -> None:
-        if outcome_count:
-            self._outcome_counts[pair] += outcome_count
-            self._failure_counts[pair] += failure_count
+    def add_outcome(self, pair: Pair, has_failed: bool) -> None:
+        self._outcome_counts[pair] += 1
+        self._failure_counts[pair] += has_failed
 
     def close_step(self, step: int) -> None:
         shares = {pair: self._failure_counts[pair] / count for pair, count in self._outcome_counts.items()}
@@ -42,31 +43,29 @@ class OutcomeTable:
                 shares_by_node[party_id].append(share)
         total = sum(shares.values())
         baselines = {key: (total - sum(own)) / max(1, len(shares) - len(own)) for key, own in shares_by_node.items()}
-        for pair, share in shares.items():
-            row = self._rows[pair]
-            row.score, row.step = max(0.0, row.score + share - baselines[pair[0]] - TOLERATED_FAILURE_SHARE), step
+        partner_counts = Counter(node_id for node_id, partner_id in shares if partner_id is not None)
+        for (node_id, partner_id), share in shares.items():
+            row = self._rows[node_id, partner_id]
+            row.step, row.partner_count = step, 1 if partner_id is None else partner_counts[node_id]
+            row.score = max(0.0, row.score + (share - baselines[node_id] - TOLERATED_FAILURE_SHARE) / row.partner_count)
         self._outcome_counts.clear()
         self._failure_counts.clear()
         self._remove_rows(lambda _, row: row.step + RETENTION_STEPS <= step)
 
     def list_failing_pairs(self) -> set[Pair]:
-        return {pair for pair, row in self._rows.items() if row.score >= MAX_SCORE}
+        return {pair for pair, row in self._rows.items() if row.score * row.partner_count >= MAX_SCORE}
 
     def list_unreliable_ids(self, get_account: Callable[[int], Hashable]) -> list[int]:
-        """Return the nodes that fail with the supervisor, or with most of their partners' accounts and at least two.
-
-        Either party can cause a pair's failures, but an honest node has few dishonest partners.
-        """
-        failing_pairs = self.list_failing_pairs()
-        verdicts: dict[int, dict[Hashable, bool]] = {node_id: {} for node_id, _ in failing_pairs}
-        for node_id, partner_id in self._rows if verdicts else ():
-            if node_id in verdicts and partner_id is not None:
-                by_account, account = verdicts[node_id], get_account(partner_id)
-                by_account[account] = by_account.get(account, True) and (node_id, partner_id) in failing_pairs
+        """Return the nodes whose score reaches MAX_SCORE with the supervisor, or with most partners' accounts."""
+        scores: defaultdict[int, defaultdict[Hashable, float]] = defaultdict(lambda: defaultdict(float))
+        node_ids = {node_id for (node_id, _), row in self._rows.items() if row.score}
+        for (node_id, partner_id), row in self._rows.items():
+            if node_id in node_ids:
+                scores[node_id][None if partner_id is None else get_account(partner_id)] += row.score
         return sorted(
             node_id
-            for node_id, by_account in verdicts.items()
-            if (node_id, None) in failing_pairs or sum(by_account.values()) > max(1, len(by_account) / 2)
+            for node_id, by_account in scores.items()
+            if by_account.pop(None, 0.0) >= MAX_SCORE or _estimate_total(by_account.values()) >= MAX_SCORE
         )
 
     def remove_node(self, node_id: int) -> None:
@@ -76,3 +75,9 @@ class OutcomeTable:
     def _remove_rows(self, is_removed: Callable[[Pair, Row], bool]) -> None:
         for pair in [pair for pair, row in self._rows.items() if is_removed(pair, row)]:
             del self._rows[pair]
+
+
+def _estimate_total(scores: Collection[float]) -> float:
+    """Extrapolate from the lower half: either party can cause a pair's failures, but few partners are dishonest."""
+    lower_half = sorted(scores)[: len(scores) - max(1, len(scores) // 2)]
+    return len(scores) * statistics.fmean(lower_half or [0.0])

@@ -67,13 +67,6 @@ class BackwardSegment(Message, frozen=True):
     segment_index: Count
 
 
-class FaultProof(msgspec.Struct, frozen=True, array_like=True):
-    """Shows that a microbatch was lost or delayed beyond the successor of the node that presents this."""
-
-    statement: Signed  # that successor's DownstreamFault
-    successor_keys: Signed  # the node's SuccessorKeys
-
-
 class Backward(Message, frozen=True):
     """A gradient. Reply: None."""
 
@@ -81,8 +74,6 @@ class Backward(Message, frozen=True):
     receipt: Signed
     chunks: list[bytes]
     segment_index: Count = 0  # as in Forward
-    statement: Signed | None = None  # the sender's DownstreamFault, if the gradient was late or harmful
-    proof: FaultProof | None = None
 
 
 class Repair(Message, frozen=True):
@@ -103,8 +94,6 @@ class Abort(Message, frozen=True):
 
     batch_id: Count
     is_failure: bool  # False for a probe, a lost claim or a stale microbatch
-    statement: Signed | None = None  # the sender's DownstreamFault
-    proof: FaultProof | None = None  # if it becomes available later, a second Abort brings it
 
 
 class Contribute(Message, frozen=True):

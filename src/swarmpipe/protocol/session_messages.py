@@ -13,6 +13,7 @@ from swarmpipe.protocol.work import MAX_UPDATE_HOPS, Count, Digest, PathSignatur
 # "finishing" saves the last step, and "settling" audits what is in escrow.
 RunPhase = Literal["training", "finishing", "settling", "finished"]
 MAX_REPORTED_NEIGHBOURS = 32
+MAX_REPORTED_FAILURES = 256
 
 Label = Annotated[str, msgspec.Meta(max_length=128)]
 
@@ -84,6 +85,14 @@ class RegisterReply(Message, frozen=True):
     rejection: str = ""  # final: the node is flagged or revoked
 
 
+class HopFailure(Message, frozen=True):
+    """A microbatch whose gradient did not return from this successor, or returned late or with a lowered version."""
+
+    batch_id: Count
+    lease_step: Count
+    successor_id: Count
+
+
 class PipelineReport(Message, frozen=True):
     """What a replica measures of its hops. Its supervisor acts only on medians and majorities of these."""
 
@@ -93,9 +102,7 @@ class PipelineReport(Message, frozen=True):
     round_trip_s: Seconds = 0.0  # first stage only, like window_size
     open_count: Count = 0
     window_size: Annotated[float, msgspec.Meta(ge=0, le=1e6)] = 0.0
-    # Successors that lose or delay microbatches, and the WiringPermit of each predecessor that sent an invalid message.
-    suspect_ids: Annotated[list[Count], msgspec.Meta(max_length=MAX_REPORTED_NEIGHBOURS)] = []
-    rejected_permits: Annotated[list[Signed], msgspec.Meta(max_length=MAX_REPORTED_NEIGHBOURS)] = []
+    failures: Annotated[list[HopFailure], msgspec.Meta(max_length=MAX_REPORTED_FAILURES)] = []
     upload_rate: Annotated[float, msgspec.Meta(ge=0, le=1e15)] = 0.0  # bytes a second; 0 is no report
     false_receipts: Annotated[
         list[Signed], msgspec.Meta(max_length=MAX_REPORTED_NEIGHBOURS)
@@ -120,7 +127,6 @@ class Leave(Message, frozen=True):
 class Wiring(Message, frozen=True):
     successors: list[Contact]
     permit: Signed  # WiringPermit
-    successor_keys: Signed  # SuccessorKeys
 
 
 class FlowControl(Message, frozen=True):

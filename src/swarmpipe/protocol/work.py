@@ -49,25 +49,6 @@ class WiringPermit(Statement, frozen=True):
     step: Count
 
 
-class SuccessorKeys(Statement, frozen=True):
-    """Lets a node's predecessors verify its successors for PERMIT_LIFETIME_STEPS. Signed with the run's grant key."""
-
-    node_id: Count
-    public_keys: dict[int, bytes]  # by successor id
-    step: Count
-
-
-class DownstreamFault(Statement, frozen=True):
-    """The signer forwarded this activation of sender_id, and its gradient was lost or late."""
-
-    batch_id: Count
-    lease_step: Count
-    sender_id: Count
-    version: Count  # of the sender's receipt
-    is_lost: bool  # or it returned with a false version or after a false notice
-    delay_s: Annotated[float, msgspec.Meta(ge=0, le=1e6)]  # beyond the signer's mean round trip
-
-
 class Receipt(Statement, frozen=True):
     """One forward or backward pass: output_root is a pure function of the weights, input_root and gradient_root.
 

@@ -42,21 +42,7 @@ class DutyMonitor:
         # Both by (aggregator id, contributor id).
         self._pair_scores: dict[tuple[int, int], float] = {}
         self._unawaited_until_steps: dict[tuple[int, int], int] = {}
-        self._session_ids: set[int] = set()  # the nodes that have registered here
-        self._restart_scores: dict[int, float] = {}
         self._failed_round_counts: Counter[int] = Counter()  # by aggregator, since the last saved step
-
-    def record_session(self, node_id: int) -> None:
-        """A new session of a node drops its work in flight. If many nodes restart as often, the fault is the lab's."""
-        stage, scores = self._stage, self._restart_scores
-        if node_id in self._session_ids:
-            scores[node_id] = scores.get(node_id, 0.0) + 1
-        self._session_ids.add(node_id)
-        if (score := scores.get(node_id, 0.0)) > MAX_FAILURE_SCORE - 1:
-            restarting_count = sum(other >= score - 1 for other in scores.values())
-            if not is_corroborated(restarting_count, len(stage.members.keys() | scores.keys())):
-                del scores[node_id]
-                stage.offenses.record_offense("repeated_restart", node_id, "it registered again repeatedly")
 
     def record_failed_round(self, aggregator_ids: Collection[int], replica_count: int) -> None:
         """Count a failed round against the aggregator_ids whose tiles it lacked, unless they are most replicas."""
@@ -69,8 +55,6 @@ class DutyMonitor:
 
     def handle_step_saved(self) -> None:
         self._failed_round_counts.clear()
-        scores = self._restart_scores
-        self._restart_scores = {key: score - SUCCESS_WEIGHT for key, score in scores.items() if score > SUCCESS_WEIGHT}
 
     def list_unawaited_ids(self) -> dict[int, list[int]]:
         """Return, by aggregator, the contributors that it has repeatedly lacked, whoever of the two is at fault."""

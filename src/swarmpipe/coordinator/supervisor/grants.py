@@ -6,14 +6,12 @@ from typing import NamedTuple
 import msgspec
 
 from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
-from swarmpipe.coordinator.supervisor.gradient_monitor import GradientMonitor
-from swarmpipe.coordinator.supervisor.path_monitor import PathMonitor, SignedPath
+from swarmpipe.coordinator.supervisor.path_check import PathCheck, SignedPath
 from swarmpipe.protocol import hop_rules
 from swarmpipe.protocol.encoding import decode, unpack_ids
 from swarmpipe.protocol.session_messages import Claim, ClaimRepair, ClaimReply
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import Grant, Receipt, Ticket, UpdateHeader, is_fresh
-from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 
 
@@ -32,8 +30,7 @@ class GrantTable:
         self._stage = stage
         self._claims: dict[int, SignedPath] = {}  # by batch id
         self._unreported_ids: set[int] = set()  # the claimed batches whose loss is not reported yet
-        self._monitor = PathMonitor(stage)
-        self._gradient_monitor = GradientMonitor(stage)
+        self._path_check = PathCheck(stage)
         self._owners: dict[int, Owner] = {}  # by batch id
 
     def handle_claim(self, node_id: int, claim: Claim) -> ClaimReply:
@@ -48,7 +45,7 @@ class GrantTable:
         if (earlier and earlier.ticket.lease_step > ticket.lease_step) or not self._is_fresh(receipt.version):
             return ClaimReply()
         earlier = earlier if earlier and earlier.ticket.lease_step == ticket.lease_step else None
-        if not self._monitor.check_claim(signed_path, earlier) or earlier:
+        if not self._path_check.check_claim(signed_path, earlier) or earlier:
             return ClaimReply()
         self._claims[ticket.batch_id] = signed_path
         self._unreported_ids.add(ticket.batch_id)
@@ -105,7 +102,10 @@ class GrantTable:
         if not all(self._may_consume(update, grant.batch_id) for grant in grants):
             return False
         self._owners.update({grant.batch_id: Owner(update.node_id, grant.version, update) for grant in grants})
-        self._gradient_monitor.record_submission(update.node_id, grants)
+        stage = self._stage
+        for grant in grants:
+            if later_ids := unpack_ids(grant.path)[stage.stage_index + 1 : stage.config.model.stage_count]:
+                stage.offenses.record_edge(update.node_id, later_ids[0], has_failed=False)
         return True
 
     def get_probe_index(self, ticket: Ticket) -> int | None:
@@ -120,9 +120,8 @@ class GrantTable:
         self._unreported_ids.remove(batch_id)
         return self._claims[batch_id]
 
-    def handle_step_saved(self, records: Sequence[StageRecord]) -> None:
-        self._gradient_monitor.handle_step_saved(records)
-        self._monitor.handle_step_saved()
+    def handle_step_saved(self) -> None:
+        self._path_check.handle_step_saved()
         self._claims = {key: claim for key, claim in self._claims.items() if self._is_fresh(claim.ticket.lease_step)}
         self._unreported_ids &= self._claims.keys()
         self._owners = {key: owner for key, owner in self._owners.items() if self._is_fresh(owner.version)}

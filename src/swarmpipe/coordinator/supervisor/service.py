@@ -161,7 +161,7 @@ class SupervisorService:
         node = self._state.nodes.get(peer.node_id)
         if node and node.public_key == peer.public_key and self.supervisors:
             supervisor = self.supervisors.get(node.stage_index) or next(iter(self.supervisors.values()))
-            supervisor.stage.offenses.record_offense("invalid_message", node.node_id, reason[:200])
+            supervisor.stage.offenses.penalize_node(node.node_id, reason[:200])
 
     def _refresh_supervisors(self) -> None:
         stage_indices = [

@@ -100,7 +100,7 @@ class Supervisor:
         if node_id not in stage.members:
             account = stage.state.get_holder_account(node_id)
             stage.members[node_id] = Member(contact, host_id, account, incarnation, stage.now)
-            self._duty_monitor.record_session(node_id)
+            self._wiring.record_session(node_id)
         stage.members[node_id].heard_time, stage.members[node_id].is_confirmed = stage.now, False
         self._is_roster_changed = True
         return self._create_view(node_id, pack_ids(stage.state.flags))
@@ -154,8 +154,9 @@ class Supervisor:
             if entry.step:
                 self.flow.record_save(stage.now - self._cutoff_time)
             self._commit_time, self._cutoff_time = stage.now, stage.now + entry.cutoff_delay_s
+            self._wiring.handle_step_saved(self._statuses.get(stage.stage_index + 1))
+            self.claims.handle_step_saved()
             stage.offenses.handle_step_saved()
-            self.claims.handle_step_saved(records)
             self._duty_monitor.handle_step_saved()
         if isinstance(entry, entries.NodesDraining):
             for node_id in stage.members.keys() & entry.node_ids:
@@ -429,4 +430,5 @@ class Supervisor:
             empty_step=self.stage.state.next_step if self._is_record_empty() else -1,
             prepared_step=self._record.step if self._record else -1,
             traffic=describe_traffic([member for member in members if self._is_working(member)]),
+            hop_failures=self._wiring.list_failures(),
         )

@@ -1,19 +1,23 @@
 """The current successors of each member of a stage, and the permits that prove them. wiring.py samples them."""
 
 import contextlib
+import statistics
+from collections import Counter
 from collections.abc import Collection
 
 from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.coordinator.supervisor.hop_failures import HopFailures
 from swarmpipe.coordinator.supervisor.wiring import drop_relayed_edges, sample_wiring, swap_relayed_edges
 from swarmpipe.protocol import hop_rules
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.contact import Contact
-from swarmpipe.protocol.encoding import pack_ids, unpack_ids
-from swarmpipe.protocol.work import PERMIT_LIFETIME_STEPS, Receipt, SuccessorKeys, WiringPermit
+from swarmpipe.protocol.encoding import pack_ids
+from swarmpipe.protocol.work import PERMIT_LIFETIME_STEPS, Receipt, WiringPermit
 from swarmpipe.runlog.messages import StageStatus
 from swarmpipe.runtime.errors import ProtocolError
 
 MAX_BARRED_SHARE = 0.5  # of a stage
+MAX_RESTART_COUNT = 3  # This many restarts within one step can prevent its save, so they count at once.
 WIRING_LIFETIME_STEPS = 10  # on average, a replica has one successor resampled in this many steps
 
 
@@ -25,6 +29,26 @@ class StageWiring:
         self._permit_steps: dict[int, int] = {}
         self._sample_time = stage.now
         self._receiver_status: StageStatus | None = None
+        self._failures = HopFailures(stage)
+        self._session_ids: set[int] = set()  # These nodes have had a session with this supervisor.
+        self._restart_counts: Counter[int] = Counter()  # These are the further sessions since the latest saved step.
+
+    def record_session(self, node_id: int) -> None:
+        """Each further session of a node drops its microbatches, its round and the evidence in its memory."""
+        counts = self._restart_counts
+        counts[node_id] += node_id in self._session_ids
+        self._session_ids.add(node_id)
+        if counts[node_id] >= MAX_RESTART_COUNT + statistics.median_low(counts[key] for key in self._stage.members):
+            self._stage.offenses.suspend_node("registering", node_id, f"it opened {counts[node_id]} sessions in a step")
+
+    def handle_step_saved(self, receiver_status: StageStatus | None) -> None:
+        self._failures.evaluate_reports(receiver_status.hop_failures if receiver_status else ())
+        for node_id in self._stage.members.keys() | self._restart_counts.keys():
+            self._stage.offenses.record_outcome("registering", node_id, self._restart_counts[node_id] > 0)
+        self._restart_counts.clear()
+
+    def list_failures(self) -> list[tuple[int, int]]:
+        return self._failures.list_failures(self._sampled_ids)
 
     def invalidate_if_outdated(self, excluded_ids: set[int]) -> None:
         """Make the next refresh resample, even for the same status, if the members changed or some are excluded."""
@@ -37,32 +61,17 @@ class StageWiring:
             step = self._permit_steps[node_id] = max(0, stage.state.step)
             successor_ids = pack_ids([contact.node_id for contact in contacts])
             permit = WiringPermit(stage.members[node_id].contact, stage.stage_index, successor_ids, step)
-            nodes = filter(None, (stage.state.nodes.get(contact.node_id) for contact in contacts))
-            keys = SuccessorKeys(node_id, {node.node_id: node.public_key for node in nodes}, step)
-            signer = stage.secret.grant_signer
-            stage.send(node_id, messages.Wiring(contacts, signer.sign(permit), signer.sign(keys)))
+            stage.send(node_id, messages.Wiring(contacts, stage.secret.grant_signer.sign(permit)))
 
     def handle_report(self, reporter_id: int, report: messages.PipelineReport) -> None:
-        """Count a member's votes against its neighbours. The witnesses are the nodes that were wired to each."""
         stage = self._stage
-        for node_id in set(report.suspect_ids) & stage.state.nodes.keys():
-            witness_ids = [key for key, items in self._successors.items() if any(c.node_id == node_id for c in items)]
-            stage.offenses.record_report("wasted_work", node_id, reporter_id, witness_ids)
+        self._failures.add_reports(reporter_id, report.failures, self._sampled_ids.get(reporter_id, ()))
         for signed in report.false_receipts:
             node = stage.state.nodes.get(signed.signer_id)
             if node and not hop_rules.is_receipt_possible(signed, stage.config.model.stage_count):
                 with contextlib.suppress(ProtocolError):  # the reporter may lack the signer's key
                     signed.verify(Receipt, node.public_key)
-                    stage.offenses.record_offense("invalid_message", node.node_id, "it signed an impossible receipt")
-        # Replicas adopt new settings at different moments, and meanwhile reject each other's tensors.
-        is_changing = stage.state.settings_step > 0 and stage.state.step <= stage.state.settings_step + 1
-        for signed in () if is_changing else report.rejected_permits:
-            permit = signed.verify(WiringPermit, stage.secret.grant_signer.public_key)
-            node_id, witness_ids = permit.contact.node_id, list(unpack_ids(permit.successor_ids))
-            # A permit of a later step shows that this supervisor lags the log, and may have missed a settings change.
-            is_current = permit.step <= stage.state.step <= permit.step + PERMIT_LIFETIME_STEPS
-            if is_current and {node_id, *witness_ids} <= stage.state.nodes.keys():
-                stage.offenses.record_report("invalid_message", node_id, reporter_id, witness_ids)
+                    stage.offenses.penalize_node(node.node_id, "it signed an impossible receipt")
 
     def refresh(self, status: StageStatus | None, excluded_ids: set[int]) -> None:
         """Resample for the next stage's status, unless that was done, and send each member its changed successors."""
@@ -82,6 +91,7 @@ class StageWiring:
             stage.config.pipeline.successor_count,
             (stage.now - self._sample_time) / lifetime_s,
             stage.random,
+            stage.offenses.list_failing_pairs("sending"),
         )
         reachabilities = {node_id: replica.contact.reachability for node_id, replica in receivers.items()}
         reachabilities |= {node_id: member.contact.reachability for node_id, member in stage.members.items()}

@@ -3,7 +3,7 @@
 import heapq
 import random
 from collections import Counter
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Container, Iterable, Mapping
 
 from swarmpipe.protocol.contact import Reachability
 
@@ -20,10 +20,12 @@ def sample_wiring(
     successor_count: int,
     resample_probability: float,
     generator: random.Random,
+    failing_edges: Container[tuple[int, int | None]] = (),
 ) -> dict[int, list[int]]:
     """Return each sender's successors, so that a receiver's in-degree is about proportional to its capacity.
 
     Existing edges persist, since each costs a connection. With resample_probability a sender loses a random one.
+    A sender gets failing_edges only while it has fewer than MIN_KEPT_DEGREE others.
     """
     if not sender_ids or not capacities:
         return {sender_id: [] for sender_id in sender_ids}
@@ -32,10 +34,12 @@ def sample_wiring(
     edges_per_capacity = degree * len(sender_ids) / sum(capacities.values())
     targets = {node_id: max(1.0, capacity * edges_per_capacity) for node_id, capacity in capacities.items()}
     wiring = {
-        sender_id: [r for r in previous.get(sender_id, ()) if r in capacities][:degree] for sender_id in sender_ids
+        sender_id: [r for r in previous.get(sender_id, ()) if r in capacities and (sender_id, r) not in failing_edges]
+        for sender_id in sender_ids
     }
     in_degrees = dict.fromkeys(capacities, 0)
     for successors in wiring.values():
+        del successors[degree:]
         for receiver_id in successors:
             in_degrees[receiver_id] += 1
 
@@ -66,11 +70,15 @@ def sample_wiring(
     queue = sorted(map(rank_receiver, capacities))
     for sender_id in order:
         successors, popped_ids = wiring[sender_id], []
-        while len(successors) < degree:
+        kept_count = len(successors)
+        while len(successors) < degree and queue:
             popped_ids.append(receiver_id := heapq.heappop(queue)[1])
-            if receiver_id not in successors:
+            if receiver_id not in successors and (sender_id, receiver_id) not in failing_edges:
                 successors.append(receiver_id)
-                in_degrees[receiver_id] += 1
+        failing_ids = [receiver_id for receiver_id in popped_ids if receiver_id not in successors]
+        successors += failing_ids[: max(0, min(degree, MIN_KEPT_DEGREE) - len(successors))]
+        for receiver_id in successors[kept_count:]:
+            in_degrees[receiver_id] += 1
         for receiver_id in popped_ids:
             heapq.heappush(queue, rank_receiver(receiver_id))
     return wiring

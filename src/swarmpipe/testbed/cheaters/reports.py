@@ -10,9 +10,9 @@ from msgspec.structs import replace
 from swarmpipe.protocol.audit_messages import AuditAssignment
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.session_messages import (
-    MAX_REPORTED_NEIGHBOURS,
     FlowControl,
     Heartbeat,
+    HopFailure,
     Leases,
     RequestLeases,
     RoundPlan,
@@ -93,8 +93,8 @@ class BlamePeers(FalseReport):
     _aggregator_ids: frozenset[int] = frozenset()
 
     def falsify_heartbeat(self, heartbeat: Heartbeat) -> Heartbeat:
-        suspect_ids = list(self.pipeline.state.router.successors)[:MAX_REPORTED_NEIGHBOURS]
-        return replace(heartbeat, pipeline=replace(heartbeat.pipeline, suspect_ids=suspect_ids))
+        failures = [HopFailure(node_id, 0, node_id) for node_id in self.pipeline.state.router.successors]
+        return replace(heartbeat, pipeline=replace(heartbeat.pipeline, failures=failures))
 
     def intercept_incoming(self, handler: Callable[..., Any], connection: Connection, message: Message) -> Any:
         if isinstance(message, RoundPlan):

@@ -18,7 +18,7 @@ MAX_STALE_SHARE = 0.25  # that honest replicas drop besides at max_staleness=1
 MAX_STEP_LATENCIES = 6  # a step's duration, in microbatch round trips without queueing
 MAX_FIRST_PENALTY_STEPS = 10
 # Slow links and crashes cause the other offenses too.
-PROVEN_OFFENSES = ("invalid_message", "false_root", "false_storage", "false_dispute", "mismatch")
+PROVEN_OFFENSES = ("proven", "false_root", "false_storage", "false_dispute", "mismatch")
 
 
 def is_proportionate(penalty: Penalty, step: int) -> bool:

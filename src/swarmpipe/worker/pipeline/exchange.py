@@ -18,12 +18,11 @@ from swarmpipe.protocol.peer_messages import (
     GetLoad,
     Repair,
 )
-from swarmpipe.protocol.session_messages import Wiring
+from swarmpipe.protocol.session_messages import MAX_REPORTED_FAILURES, HopFailure, Wiring
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.runtime.averages import MovingAverage
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.worker.pipeline.effects import Call, Connect, Send
-from swarmpipe.worker.pipeline.fault_attribution import FaultAttribution
 from swarmpipe.worker.pipeline.open_hop import EXCHANGE_PHASES, OpenHop, Phase
 from swarmpipe.worker.pipeline.routing import MIN_TIMEOUT_S, Successor
 from swarmpipe.worker.pipeline.state import PipelineState
@@ -37,7 +36,7 @@ class Exchange:
     def __init__(self, state: PipelineState) -> None:
         self._state = state
         self._router = state.router
-        self.attribution = FaultAttribution(state)
+        self._failures: list[HopFailure] = []  # The next heartbeat reports these.
         self._permit: Signed | None = None
         self._routing_times: dict[OpenHop, float] = {}  # of the hops that wait for a successor, oldest first
         self._return_latency = MovingAverage(state.initial_latency_s)
@@ -46,7 +45,11 @@ class Exchange:
         added = [contact for contact in message.successors if contact.node_id not in self._router.successors]
         self._state.effects += map(Connect, added)
         self._router.set_successors(message.successors)
-        self._permit, self.attribution.successor_keys = message.permit, message.successor_keys
+        self._permit = message.permit
+
+    def take_failures(self) -> list[HopFailure]:
+        failures, self._failures = self._failures, []
+        return failures
 
     def request_loads(self, open_hop: OpenHop) -> None:
         """When passes are long, a successor's last acknowledgement is too old to route by."""
@@ -102,14 +105,15 @@ class Exchange:
         elif open_hop and open_hop.successor_id == sender_id:
             open_hop.abort = message
             self._resolve_hop(open_hop)
-        else:
-            self.attribution.handle_late_abort(sender_id, message)
 
-    def record_gradient(self, open_hop: OpenHop, sender_id: int, message: Backward, is_harmful: bool) -> None:
+    def record_gradient(self, open_hop: OpenHop, sender_id: int, is_harmful: bool) -> None:
         """is_harmful means that later stages lowered the version or sent a false notice, which counts as a loss."""
         for successor in open_hop.successors:
             if successor.contact.node_id == sender_id and not open_hop.is_repaired:
-                self.attribution.record_gradient(open_hop, successor, message, is_harmful)
+                round_trip_s = self._state.now - open_hop.send_time
+                if is_harmful or self._router.is_late(round_trip_s, self._state.replica.view.step_interval_s):
+                    self._report_failure(open_hop, successor)
+                self._router.record_gradient(successor, round_trip_s, is_harmful)
                 return
 
     def route_hops(self) -> None:
@@ -136,7 +140,9 @@ class Exchange:
             elif open_hop.phase is Phase.ROUTING:
                 state.drop_hop(open_hop, "no_substitute" if open_hop.is_repaired else "no_successor", is_lost=True)
             elif open_hop.phase is Phase.AWAITING:
-                self.attribution.handle_timeout(open_hop)
+                self._router.record_timeout(open_hop.successors[-1], state.now)
+                self._report_failure(open_hop, open_hop.successors[-1])
+                state.drop_hop(open_hop, "gradient_timeout", is_lost=True)
 
     def return_gradient(self, open_hop: OpenHop) -> None:
         """Send the gradient to the predecessor or, if that fails, to the node that can find it a substitute."""
@@ -145,9 +151,7 @@ class Exchange:
         state.set_phase(open_hop, Phase.RETURNING)
         state.statistics.gradient_size.add(hop.backward.output.byte_count)
         chunks = list(map(bytes, hop.backward.output.chunks))
-        message = Backward(
-            hop.grant, hop.backward.signed_receipt, chunks, 0, open_hop.fault_statement, open_hop.fault_proof
-        )
+        message = Backward(hop.grant, hop.backward.signed_receipt, chunks)
         attempts = [(contact, message) for contact in open_hop.return_contacts]
         if index := state.config.pipeline.sequence_chunk_count - 1:
             last_segment = replace(message, chunks=get_segment(state.config, chunks, 0), segment_index=index)
@@ -274,7 +278,22 @@ class Exchange:
             state.effects.append(self._create_check(open_hop, partial(self._handle_orphan_check, open_hop)))
         elif abort := open_hop.abort:
             open_hop.abort = None
-            self.attribution.handle_abort(open_hop, abort)
+            self._drop_aborted_hop(open_hop, abort)
+
+    def _drop_aborted_hop(self, open_hop: OpenHop, abort: Abort) -> None:
+        state, successor = self._state, open_hop.successors[-1]
+        self._report_failure(open_hop, successor)
+        if open_hop.hop.version <= state.replica.saved_step - state.config.pipeline.max_staleness:
+            self._router.record_late_drop(successor, state.now - open_hop.send_time)
+        elif not open_hop.is_repaired:
+            self._router.record_loss(successor)
+        # Otherwise an earlier attempt may still return.
+        if abort.is_failure or open_hop.is_repaired or len(open_hop.successors) == 1:
+            state.drop_hop(open_hop, "lost_downstream" if abort.is_failure else "dropped_downstream", abort.is_failure)
+
+    def _report_failure(self, open_hop: OpenHop, successor: Successor) -> None:
+        if len(self._failures) < MAX_REPORTED_FAILURES:
+            self._failures.append(HopFailure(open_hop.batch_id, open_hop.ticket.lease_step, successor.contact.node_id))
 
     def _handle_orphan_check(self, open_hop: OpenHop, error: UnavailableError | None) -> None:
         if open_hop.phase is not Phase.CHECKING:

@@ -7,7 +7,6 @@ import msgspec
 
 from swarmpipe.protocol import hop_rules
 from swarmpipe.protocol.blobs import Blob
-from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Abort, Backward, Forward, ForwardSegment, Repair
 from swarmpipe.protocol.session_messages import Claim, ClaimRepair, ClaimReply
 from swarmpipe.protocol.signing import Signed
@@ -38,7 +37,6 @@ class HopLifeCycle:
         on_invalid_tensor: Callable[[int, str], None],
     ) -> None:
         self.losses: list[tuple[int, float]] = []  # by batch id, until the next heartbeat
-        self.predecessor_permits: dict[int, Signed] = {}  # the latest valid one of each sender
         self.streams = Streams(state, scheduler)
         self._state = state
         self._exchange = exchange
@@ -58,7 +56,7 @@ class HopLifeCycle:
         if open_hop := self.streams.find_partial_hop(sender_id, message):
             self.streams.add_segment(open_hop.forward, message)
         elif message.segment_index == 0 and self.streams.accepts_segments(sender_id):
-            contacts = self._read_permits(sender_id, message)
+            contacts = hop_inputs.read_permits(state.replica, sender_id, message.permits)
             if self.has_free_slot:
                 hop = hop_inputs.read_first_segment(state.replica, contacts, message)
                 open_hop = OpenHop(hop, message.ticket, state.now, contacts, message.permits[0])
@@ -111,7 +109,7 @@ class HopLifeCycle:
         if not message.segment_index:
             self.streams.begin_gradient(open_hop)
         is_harmful = receipt.version < state.get_min_version(open_hop) or self.streams.is_notice_false(open_hop)
-        self._exchange.record_gradient(open_hop, sender_id, message, is_harmful)
+        self._exchange.record_gradient(open_hop, sender_id, is_harmful)
         hop_inputs.attach_gradient(open_hop.hop, message.grant, message.receipt, gradient)
         self._start_backward(open_hop)
 
@@ -158,14 +156,10 @@ class HopLifeCycle:
         oldest_step = self._state.replica.saved_step - self._state.config.pipeline.max_staleness
         self._lease_steps = {batch_id: step for batch_id, step in self._lease_steps.items() if step >= oldest_step}
 
-    def _read_permits(self, sender_id: int, message: Forward | ForwardSegment) -> list[Contact]:
-        contacts = hop_inputs.read_permits(self._state.replica, sender_id, message.permits)
-        self.predecessor_permits[sender_id] = message.permits[0]
-        return contacts
-
     def _read_hop(self, sender_id: int, public_key: bytes, message: Forward, request: object) -> OpenHop | None:
         """Return None, with a refusal, if no slot is free."""
-        state, contacts = self._state, self._read_permits(sender_id, message)
+        state = self._state
+        contacts = hop_inputs.read_permits(state.replica, sender_id, message.permits)
         if not self.has_free_slot:
             state.effects.append(Reply(request, state.create_ack(False)))
             return None

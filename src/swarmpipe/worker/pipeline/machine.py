@@ -16,7 +16,7 @@ from swarmpipe.protocol.peer_messages import (
     Message,
     Repair,
 )
-from swarmpipe.protocol.session_messages import MAX_REPORTED_NEIGHBOURS, FlowControl, PipelineReport, Wiring
+from swarmpipe.protocol.session_messages import FlowControl, PipelineReport, Wiring
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.worker.pipeline import hop_inputs
 from swarmpipe.worker.pipeline.effects import Call, Effect, Reply, RunJob
@@ -80,9 +80,6 @@ class PipelineMachine:
         state.statistics.sample_utilization(now, state.upload_s)
         state.classify_passes()
         self.hops.forget_stale_batches()
-        self.exchange.attribution.forget_old_losses()
-        refused_ids = self._rejections.list_refused_ids(state.replica.saved_step)
-        permits = list(filter(None, map(self.hops.predecessor_permits.get, refused_ids)))
         return PipelineReport(
             queue_s=state.statistics.queue_time.value,
             busy_s=state.statistics.cpu_time.value and max(state.statistics.cpu_time.value, state.upload_s),
@@ -90,8 +87,7 @@ class PipelineMachine:
             round_trip_s=feeder.round_trip.value if feeder else 0.0,
             open_count=len(state.open_hops),
             window_size=feeder.window_size if feeder else 0.0,
-            suspect_ids=state.router.list_suspect_ids(state.replica.view.step_interval_s)[:MAX_REPORTED_NEIGHBOURS],
-            rejected_permits=permits[:MAX_REPORTED_NEIGHBOURS],
+            failures=self.exchange.take_failures(),
             upload_rate=min(state.replica.get_upload_rate(), 1e15),
             false_receipts=self._rejections.take_false_receipts(),
         )

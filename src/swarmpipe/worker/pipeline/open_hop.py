@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 
 from swarmpipe.protocol.contact import Contact
-from swarmpipe.protocol.peer_messages import Abort, Backward, FaultProof
+from swarmpipe.protocol.peer_messages import Abort, Backward
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import Ticket
 from swarmpipe.worker.pipeline.routing import Successor
@@ -86,8 +86,6 @@ class OpenHop:
     orphan: Backward | None = None  # a gradient from two stages on, whose own predecessor failed
     is_repaired: bool = False  # the orphan goes or went to a substitute
     abort: Abort | None = None
-    fault_statement: Signed | None = None  # with fault_proof, for the Backward that this replica sends
-    fault_proof: FaultProof | None = None
 
     @property
     def batch_id(self) -> int:

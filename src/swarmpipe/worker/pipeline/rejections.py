@@ -39,9 +39,6 @@ class Rejections:
     def is_refused(self, sender_id: int, step: int) -> bool:
         return sender_id in self._offenders and step < self._offenders[sender_id].until_step
 
-    def list_refused_ids(self, step: int) -> list[int]:
-        return [node_id for node_id in self._offenders if self.is_refused(node_id, step)]
-
     def take_false_receipts(self) -> list[Signed]:
         receipts, self._receipts = list(self._receipts.values()), {}
         return receipts[:MAX_REPORTED_NEIGHBOURS]

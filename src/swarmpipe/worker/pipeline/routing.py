@@ -3,7 +3,6 @@
 import math
 import random
 import statistics
-from collections import defaultdict
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 
@@ -22,13 +21,8 @@ OWN_WEIGHT = 1.0
 OPEN_WEIGHT = 2.0
 MAX_SHARE_RATIO = 2.0  # of the mean, for a successor whose observed round trip does not confirm its reports
 MIN_SUCCESS_RATE = 0.05
-RECOVERED_SUCCESS_RATE = 0.99
-SUSPECT_SUCCESS_RATIO = 0.5  # of the other successors' median: seven more losses in a row than they have
-SUSPECT_DELAY_STEPS = 0.75  # or round trips, if those are longer, beyond the other successors' median round trip
-MIN_DELAY_SAMPLE_COUNT = 2  # such a delay makes the router avoid the successor, so it gets few more samples
+LATE_FRACTION = 0.5  # A gradient is late by this fraction of a round trip and a step.
 LOSS_FACTOR = 0.9  # of a success rate, for each loss
-# The proofs of one witness count up to this base, plus this ratio times those of the successor's median witness.
-BASE_PROOF_COUNT, MAX_PROOF_RATIO = 2.0, 3.0
 RECOVERY_STEPS = 30  # or round trips, if longer: the time constant with which a successor's record is forgotten
 REPORT_LIFETIME_STEPS = 10  # or round trips; one slow pass would otherwise keep a successor idle, and so unmeasured
 
@@ -45,9 +39,7 @@ class Successor:
     is_queried: bool = False  # a GetLoad is unanswered
     own_open_count: int = 0  # this replica's microbatches that have not returned from it
     delay: MovingAverage = field(default_factory=lambda: MovingAverage(0.0, 0.2))  # its round trips minus the mean
-    success_rate: float = 1.0  # of gradients returning, without the losses that it proved to be downstream
-    path_success_rate: float = 1.0  # with those losses
-    proof_counts: defaultdict[int, float] = field(default_factory=lambda: defaultdict(float))  # by witness id
+    success_rate: float = 1.0  # This share of the gradients returned through it, wherever the others were lost.
     failure_count: int = 0
     avoid_until: float = 0.0
 
@@ -74,22 +66,21 @@ class Router:
         self._random = generator
         self._initial_latency_s = initial_latency_s
         self._recovery_time: float | None = None
-        self._former_success_rates: dict[int, float] = {}  # by node id, until they have recovered
 
     @property
     def gradient_timeout_s(self) -> float:
         return 2.0 + 3 * self.round_trip.value
 
+    def is_late(self, round_trip_s: float, step_interval_s: float) -> bool:
+        """The limit shrinks along a path, so a gradient that is late here was late in each stage since its delay."""
+        return round_trip_s - self.round_trip.value > LATE_FRACTION * (self.round_trip.value + step_interval_s)
+
     def set_successors(self, contacts: Sequence[Contact]) -> None:
-        """A successor's losses outlast its reconnect, but only a new loss can make it suspect again."""
         previous, self.successors = self.successors, {}
-        self._former_success_rates |= {node_id: successor.success_rate for node_id, successor in previous.items()}
         for contact in contacts:
             successor = previous.get(contact.node_id)
-            success_rate = max(SUSPECT_SUCCESS_RATIO, self._former_success_rates.pop(contact.node_id, 1.0))
             if successor is None or successor.contact != contact:
                 successor = Successor(contact, MovingAverage(self._initial_latency_s, 0.2))
-                successor.success_rate = successor.path_success_rate = success_rate
             self.successors[contact.node_id] = successor
 
     def sample_successors(self, now: float, excluded_ids: Collection[int]) -> list[Successor]:
@@ -142,20 +133,15 @@ class Router:
         if ack.is_accepted:
             successor.latency.add(now - send_time)
 
-    def record_gradient(
-        self, successor: Successor, round_trip_s: float, is_harmful: bool = False, downstream_s: float = 0.0
-    ) -> None:
-        """downstream_s is the part of the delay that successor proved to be downstream."""
+    def record_gradient(self, successor: Successor, round_trip_s: float, is_harmful: bool = False) -> None:
         if self.round_trip.sample_count:
-            delay_s = round_trip_s - self.round_trip.value
-            successor.delay.add(delay_s - min(downstream_s, max(0.0, delay_s)))
+            successor.delay.add(round_trip_s - self.round_trip.value)
         self.round_trip.add(max(round_trip_s, MIN_ROUND_TRIP_S))
         successor.failure_count = 0
         if is_harmful:
             self.record_loss(successor)
         else:
             successor.success_rate += 0.1 * (1 - successor.success_rate)
-            successor.path_success_rate += 0.1 * (1 - successor.path_success_rate)
 
     def record_late_drop(self, successor: Successor, elapsed_s: float) -> None:
         """Each cutoff makes some microbatches stale, so only the time that this one took counts."""
@@ -167,25 +153,12 @@ class Router:
             successor.failure_count, successor.avoid_until = 0, 0.0
 
     def record_loss(self, successor: Successor) -> None:
-        """A microbatch was dropped at or beyond successor. revert_loss undoes this for a loss beyond it."""
+        """A microbatch was dropped at or beyond successor."""
         successor.success_rate = max(MIN_SUCCESS_RATE, LOSS_FACTOR * successor.success_rate)
-        successor.path_success_rate = max(MIN_SUCCESS_RATE, LOSS_FACTOR * successor.path_success_rate)
 
-    def admit_proof(self, successor: Successor, witness_id: int, witness_ids: Collection[int]) -> bool:
-        """Count a fault that witness_id, one of successor's own successors witness_ids, confirmed to be downstream.
-
-        A colluding witness confirms anything, so none is believed much more often than the median one.
-        """
-        counts = successor.proof_counts
-        median_count = statistics.median_low(counts.get(node_id, 0.0) for node_id in witness_ids)
-        if is_admitted := counts[witness_id] + 1 <= BASE_PROOF_COUNT + MAX_PROOF_RATIO * median_count:
-            counts[witness_id] += 1
-        return is_admitted
-
-    def revert_loss(self, successor: Successor, is_timeout: bool = False) -> None:
-        successor.success_rate = min(1.0, successor.success_rate / LOSS_FACTOR)
-        if is_timeout:
-            successor.failure_count, successor.avoid_until = max(0, successor.failure_count - 1), 0.0
+    def record_timeout(self, successor: Successor, now: float) -> None:
+        self.record_failure(successor, now)
+        self.round_trip.add(1.5 * self.round_trip.value)
 
     def record_failure(self, successor: Successor, now: float) -> None:
         """The successor itself failed to answer. Failures of concurrent microbatches count once."""
@@ -196,7 +169,7 @@ class Router:
 
     def record_rejection(self, node_id: int) -> None:
         if successor := self.successors.get(node_id):
-            successor.success_rate = successor.path_success_rate = MIN_SUCCESS_RATE
+            successor.success_rate = MIN_SUCCESS_RATE
 
     def recover_successors(self, now: float, step_interval_s: float) -> None:
         """An avoided successor yields no samples, so its record must also improve with time."""
@@ -207,29 +180,7 @@ class Router:
             if now - successor.report_time > REPORT_LIFETIME_STEPS * interval_s:
                 successor.service_s = successor.wait_s = 0.0
             successor.success_rate = 1 - retention * (1 - successor.success_rate)
-            successor.path_success_rate = 1 - retention * (1 - successor.path_success_rate)
             successor.delay.value *= retention
-            for node_id in successor.proof_counts:
-                successor.proof_counts[node_id] *= retention
-        self._former_success_rates = {
-            node_id: 1 - retention * (1 - success_rate)
-            for node_id, success_rate in self._former_success_rates.items()
-            if success_rate < RECOVERED_SUCCESS_RATE
-        }
-
-    def list_suspect_ids(self, step_interval_s: float) -> list[int]:
-        """Return the successors that lose or delay far more microbatches than the others do."""
-        if len(self.successors) < 2:
-            return []
-        success_rate = statistics.median_high(successor.path_success_rate for successor in self.successors.values())
-        delay_s = statistics.median_low(successor.delay.value for successor in self.successors.values())
-        max_delay_s = delay_s + SUSPECT_DELAY_STEPS * max(step_interval_s, self.round_trip.value)
-        return [
-            node_id
-            for node_id, successor in self.successors.items()
-            if successor.success_rate < SUSPECT_SUCCESS_RATIO * success_rate
-            or (successor.delay.sample_count >= MIN_DELAY_SAMPLE_COUNT and successor.delay.value > max_delay_s)
-        ]
 
     def _list_candidates(self, now: float, excluded_ids: Collection[int]) -> list[Successor]:
         successors = self.successors.values()

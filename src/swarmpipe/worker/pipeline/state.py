@@ -142,15 +142,12 @@ class PipelineState:
         for listener in self.on_close:
             listener(open_hop, is_lost)
 
-    def drop_hop(self, open_hop: OpenHop, reason: str, is_lost: bool = False, abort: Abort | None = None) -> None:
-        """is_lost means that a node failed, as opposed to the gradient being stale or not needed.
-
-        abort replaces the default message, which has no statement and no proof.
-        """
+    def drop_hop(self, open_hop: OpenHop, reason: str, is_lost: bool = False) -> None:
+        """is_lost means that a node failed, as opposed to the gradient being stale or not needed."""
         self.effects.append(ReleasePass(open_hop.hop))
         self.emit("hop_dropped", batch_id=open_hop.batch_id, reason=reason[:80])
         self.close_hop(open_hop, is_lost)
         # The sender of a partial activation routes it again when its Forward is refused.
         contacts = [] if open_hop.is_partial else open_hop.return_contacts[:1]
         for contact in contacts + ([open_hop.successors[-1].contact] if open_hop.stream_permit else []):
-            self.effects.append(Send(contact, abort or Abort(open_hop.batch_id, is_lost)))
+            self.effects.append(Send(contact, Abort(open_hop.batch_id, is_lost)))

@@ -3,7 +3,7 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from swarmpipe.coordinator.supervisor.path_monitor import DEFERRAL_STEPS, PathMonitor, SignedPath
+from swarmpipe.coordinator.supervisor.path_check import DEFERRAL_STEPS, PathCheck, SignedPath
 from swarmpipe.coordinator.supervisor.training_loss import REPORT_LIFETIME_STEPS, TrainingLoss
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.protocol.hop_rules import sign_path_link
@@ -13,13 +13,13 @@ from tests.worker.pipeline_network import SECRET, Network
 SUCCESSOR_IDS = [300, 301, 302, 303]
 
 
-class MonitoredStage:
+class LastStage:
     """The last of five stages. Node 100 * (stage_index + 1) + i is replica i of its stage."""
 
     def __init__(self, directory):
         self.network = Network(directory, [1, 4, 4, 1, 1], 1)
         self.context = self.network.contexts[-1]
-        self.monitor = PathMonitor(self.context)
+        self.path_check = PathCheck(self.context)
         self.batch_ids = itertools.count()
 
     def create_claim(self, batch_id, node_ids, forged_path=()):
@@ -35,53 +35,60 @@ class MonitoredStage:
         batch_id = next(self.batch_ids)
         claims = [self.create_claim(batch_id, [100, sender_id, node_id, 400, 500]) for node_id in successor_ids]
         for index, claim in enumerate(claims):
-            assert self.monitor.check_claim(claim, claims[0] if index else None)
+            assert self.path_check.check_claim(claim, claims[0] if index else None)
+
+    def save_step(self):
+        state = self.context.state
+        state.last_saved = replace(state.last_saved, step=state.step + 1)
+        self.path_check.handle_step_saved()
+        self.context.offenses.handle_step_saved()
 
     def list_offenses(self):
         for _ in range(DEFERRAL_STEPS):
-            state = self.context.state
-            state.last_saved = replace(state.last_saved, step=state.step + 1)
-            self.monitor.handle_step_saved()
+            self.save_step()
         return {(fields["offender_id"], fields["kind"]) for _, fields in self.network.events["offense_recorded"]}
 
 
 @pytest.fixture
 def stage(tmp_path):
-    return MonitoredStage(tmp_path)
+    return LastStage(tmp_path)
 
 
 @pytest.mark.parametrize("forged_path", [[100, 2**31, 300], [100, 301, 300], [100, 2**31, 300, 400]])
 def test_first_path_with_an_impossible_node_is_attributed_to_its_author(stage, forged_path):
-    assert not stage.monitor.check_claim(stage.create_claim(0, [100, 200, 300, 400, 500], forged_path), None)
-    assert stage.list_offenses() == {(forged_path[-1], "invalid_message")}
+    assert not stage.path_check.check_claim(stage.create_claim(0, [100, 200, 300, 400, 500], forged_path), None)
+    assert stage.list_offenses() == {(forged_path[-1], "proven")}
 
 
 def test_path_with_another_replica_of_the_right_stage_is_found_by_sampling(stage):
     claims = (stage.create_claim(batch_id, [100, 200, 300, 400, 500], [100, 201, 300]) for batch_id in range(40))
-    assert not all(stage.monitor.check_claim(claim, None) for claim in claims)
-    assert stage.list_offenses() == {(300, "invalid_message")}
+    assert not all(stage.path_check.check_claim(claim, None) for claim in claims)
+    assert stage.list_offenses() == {(300, "proven")}
 
 
 def test_node_that_the_supervisor_does_not_know_yet_is_no_offense(stage):
     nodes = stage.context.state.nodes
     node = nodes.pop(300)
-    assert not stage.monitor.check_claim(stage.create_claim(0, [100, 200, 300, 400, 500]), None)
+    assert not stage.path_check.check_claim(stage.create_claim(0, [100, 200, 300, 400, 500]), None)
     nodes[300] = node
     assert stage.list_offenses() == set()
 
 
 def test_sender_of_each_microbatch_to_all_successors_loses_its_wiring(stage):
-    for _ in range(3):
+    for _ in range(4):
         stage.claim_batch(200, SUCCESSOR_IDS)
-    assert stage.list_offenses() == {(200, "wasted_work")}
+        stage.save_step()
+    assert stage.list_offenses() == {(200, "sending")}
 
 
 def test_successors_that_refuse_and_still_forward_cost_only_themselves(stage):
-    for sender_id, cheater_id, node_id in 2 * list(itertools.product(range(200, 204), (300, 301), (302, 303))):
-        stage.claim_batch(sender_id, [cheater_id, node_id])
-    for sender_id, node_id in 4 * list(itertools.product(range(200, 204), (302, 303))):
-        stage.claim_batch(sender_id, [node_id])
-    assert stage.list_offenses() == {(300, "wasted_work"), (301, "wasted_work")}
+    for _ in range(12):
+        for sender_id, cheater_id, node_id in itertools.product(range(200, 204), (300, 301), (302, 303)):
+            stage.claim_batch(sender_id, [cheater_id, node_id])
+        for sender_id, node_id in 2 * list(itertools.product(range(200, 204), (302, 303))):
+            stage.claim_batch(sender_id, [node_id])
+        stage.save_step()
+    assert stage.list_offenses() == {(300, "receiving"), (301, "receiving")}
 
 
 def test_occasional_retries_are_no_offense(stage):
@@ -89,6 +96,7 @@ def test_occasional_retries_are_no_offense(stage):
         stage.claim_batch(200, successor_ids)
         for node_id in 2 * SUCCESSOR_IDS:
             stage.claim_batch(200, [node_id])
+        stage.save_step()
     assert stage.list_offenses() == set()
 
 

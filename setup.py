@@ -6,13 +6,18 @@ from pathlib import Path
 from setuptools import Extension, setup
 
 SOURCE_DIRECTORY = Path("src/swarmpipe/native")
-AVX2 = ["-mavx2", "-mfma"]
+AVX2 = ["-mavx2", "-mfma", "-mbmi2"]
 AVX512 = [*AVX2, "-mavx512f", "-mavx512bw", "-mavx512dq", "-mavx512vl", "-mavx512vnni"]
 X86_INSTRUCTION_SETS = {
     "avx2": AVX2,
     "avx_vnni": [*AVX2, "-mavxvnni"],
     "avx512": AVX512,
     "avx512_bf16": [*AVX512, "-mavx512bf16"],
+}
+ARM_INSTRUCTION_SETS = {"arm_dot": ["-march=armv8.2-a+dotprod"]}
+INSTRUCTION_SETS = {  # by platform.machine()
+    **dict.fromkeys(["x86_64", "AMD64"], X86_INSTRUCTION_SETS),
+    **dict.fromkeys(["aarch64", "arm64"], ARM_INSTRUCTION_SETS),
 }
 # Results must be bit-identical on every CPU, so the compiler may not fuse a multiplication with an addition.
 COMMON_FLAGS = ["-O3", "-g0", "-ffp-contract=off", "-fno-math-errno", "-fno-trapping-math", "-Wno-psabi"]
@@ -21,10 +26,10 @@ if IS_WINDOWS:  # mingw does not align the stack for AVX
     COMMON_FLAGS.append("-Wa,-muse-unaligned-vector-move")
 
 
-def create_extension(name: str, source: str, flags: list[str]) -> Extension:
+def create_extension(name: str, flags: list[str]) -> Extension:
     return Extension(
         f"swarmpipe.native.{name}",
-        [str(SOURCE_DIRECTORY / source)],
+        [str(SOURCE_DIRECTORY / "kernels.c")],
         depends=[str(path) for path in sorted(SOURCE_DIRECTORY.glob("*.h"))],
         define_macros=[("MODULE_NAME", name), ("Py_LIMITED_API", "0x030B0000")],
         extra_compile_args=[*COMMON_FLAGS, *flags],
@@ -36,13 +41,8 @@ def create_extension(name: str, source: str, flags: list[str]) -> Extension:
     )
 
 
-for path in SOURCE_DIRECTORY.glob("*.cpython-*.so"):  # an in-place build of 0.2.0 would shadow the abi3 modules
-    path.unlink()
-instruction_sets = {"portable": [], **(X86_INSTRUCTION_SETS if platform.machine() in ("x86_64", "AMD64") else {})}
+instruction_sets = {"portable": [], **INSTRUCTION_SETS.get(platform.machine(), {})}
 setup(
-    ext_modules=[
-        create_extension("quantizers", "quantizers.c", []),
-        *(create_extension(f"layers_{name}", "layers.c", flags) for name, flags in instruction_sets.items()),
-    ],
+    ext_modules=[create_extension(f"kernels_{name}", flags) for name, flags in instruction_sets.items()],
     options={"bdist_wheel": {"py_limited_api": "cp311"}, "build_ext": {"compiler": "mingw32"} if IS_WINDOWS else {}},
 )

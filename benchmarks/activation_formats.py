@@ -2,9 +2,9 @@
 
     python benchmarks/activation_formats.py error --model small
     python benchmarks/activation_formats.py error --pretrained HuggingFaceTB/SmolLM2-135M-Instruct
-    python benchmarks/activation_formats.py train --model tiny --stage-count 12 --links exact fixed:5 4.5:3
+    python benchmarks/activation_formats.py train --model tiny --stage-count 12 --links exact 4.5:3
 
-A link is "exact", "fixed:BITS" or "ACTIVATION_BITS:GRADIENT_BITS" with entropy coding.
+A link is "exact" or "ACTIVATION_BITS:GRADIENT_BITS".
 Training is synchronous Muon in one process, on the bytes of the standard library.
 journal/quantizer-kernels.md and journal/entropy-coding.md have the results.
 """
@@ -87,12 +87,8 @@ class Link:
         self._config = None
         if name != "exact":
             first, second = name.split(":")
-            settings = (
-                {"entropy_coding": False, "activation_bits": int(second)}
-                if first == "fixed"
-                else {"activation_bits": float(first), "gradient_bits": float(second)}
-            )
-            self._config = create_config({"model": "small", "stage_count": 2, "max_context_rows": 128, **settings})
+            settings = {"activation_bits": float(first), "gradient_bits": float(second)}
+            self._config = create_config({"model": "small", "stage_count": 2, "sequence_length": 128, **settings})
 
     def correct_gradient(self, gradient, inputs):
         return gradient if self._config is None else add_noise_gradient(self._config, gradient, inputs)
@@ -171,7 +167,6 @@ def print_errors(activations, gradients, bits):
         "block",
         "rotate",
         *(f"rotate+{addition}" for addition in additions),
-        f"fixed:{bits}",
         f"{bits}:{bits}",
     ]:
         ratios = []

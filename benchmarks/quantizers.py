@@ -10,14 +10,6 @@ from swarmpipe.compression.tiles import add_tile, encode_tile
 from swarmpipe.config.defaults import create_config
 from swarmpipe.config.presets import PRESETS
 
-FORMATS = [
-    ("fixed-rate", {"entropy_coding": False}, False),
-    ("activations without context", {"max_context_rows": 0}, False),
-    ("gradients without context", {"max_context_rows": 0}, True),
-    ("activations", {"max_context_rows": 512}, False),
-    ("gradients", {"max_context_rows": 512}, True),
-]
-
 
 def measure_seconds(function, *arguments):
     return np.median(timeit.repeat(lambda: function(*arguments), number=1, repeat=15))
@@ -32,8 +24,8 @@ def main():
     for model, preset in PRESETS.items():
         width = preset["width"]
         values = generator.standard_normal((preset["microbatch_size"] * preset["sequence_length"], width), np.float32)
-        for name, settings, is_gradient in FORMATS:
-            config = create_config({"model": model, "stage_count": 4, **settings})
+        for name, is_gradient in (("activations", False), ("gradients", True)):
+            config = create_config({"model": model, "stage_count": 4})
             encode = functools.partial(encode_tensor, is_gradient=is_gradient)
             chunks = encode(config, values)
             timings = format_timings(

@@ -83,7 +83,6 @@ def generate_scenario(seed: int) -> str:
         "rebalance_after_s": generator.choice([4, 20]),
         "audit_deadline_s": generator.choice([40, 1000]),
         "kept_activation_mib": generator.choice([0, 1, 32]),
-        "entropy_coding": generator.random() < 0.8,
     }
     if generator.random() < 0.7:  # the tile formats of 20b
         run |= {"contribution_bits": 1, "whiten_contributions": True, "published_bits": 0.5}

@@ -27,15 +27,14 @@ from benchmarks.stage_peers import SEED, Peers
 from benchmarks.stage_rate import STAGE_INDICES, count_flops
 from swarmpipe.compression.segments import get_positions
 from swarmpipe.config.defaults import create_config
-from swarmpipe.model.hardware import INSTRUCTION_SETS
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import StageExecutor, configure_process
+from swarmpipe.native.kernels import INSTRUCTION_SETS, restrict_kernels
 from swarmpipe.protocol.audit_messages import RetainEvidence, ScreenTask, UpdateTask
 from swarmpipe.protocol.session_messages import Sources
 from swarmpipe.replication.catch_up import StageFollower
 from swarmpipe.replication.checkpoints import Checkpoints
 from swarmpipe.runtime.event_loop import run_event_loop
-from swarmpipe.testbed.node.process import restrict_kernels
 from swarmpipe.verification.tile_samples import list_audited_tiles
 from swarmpipe.worker.compute import Urgency
 from swarmpipe.worker.memory import estimate_memory_bytes
@@ -334,7 +333,7 @@ def main():
     parser.add_argument("--directory", type=Path, required=True, help="on a disk, not on tmpfs")
     parser.add_argument("--model", default="20b")
     parser.add_argument("--stage", choices=STAGE_INDICES, default="middle")
-    parser.add_argument("--kernels", choices=INSTRUCTION_SETS, default="native", help="default: the fastest")
+    parser.add_argument("--kernels", choices=INSTRUCTION_SETS, default=INSTRUCTION_SETS[0], help="default: the fastest")
     parser.add_argument("--vocabulary-size", type=int, default=49152)
     parser.add_argument("--config", type=json.loads, default={}, help="JSON overrides of the preset")
     parser.add_argument("--replica-count", type=int, default=150)

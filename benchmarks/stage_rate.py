@@ -19,11 +19,12 @@ import numpy as np
 
 from swarmpipe.config.defaults import create_config
 from swarmpipe.model.accumulator import get_sum_type
-from swarmpipe.model.hardware import INSTRUCTION_SETS, configure_process, create_operations
+from swarmpipe.model.hardware import configure_process, create_operations
 from swarmpipe.model.layout import create_initial_weights, create_layout, get_block_indices
 from swarmpipe.model.native_operations import NativeOperations
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.model.stage_pass import StagePass
+from swarmpipe.native.kernels import INSTRUCTION_SETS
 
 STAGE_INDICES = {"first": 0, "middle": 1, "last": 2}
 

@@ -16,7 +16,7 @@ from swarmpipe.protocol.invite import format_invite, parse_invite
 from swarmpipe.referee.verdicts import get_evidence_path
 from swarmpipe.runlog.replica import load_state
 from swarmpipe.testbed.launch.preparation import find_free_ports
-from swarmpipe.verification.evidence import replay_evidence
+from swarmpipe.verification.evidence import EarlierEvidenceError, read_evidence_id, replay_evidence
 from tests.cli.commands import run_command
 from tests.compatibility.archives import assert_exports_unchanged, extract_archive, parse_rows
 from tests.testbed import local_runs
@@ -82,9 +82,11 @@ def test_ledger_exports_are_unchanged(directory):
     assert_exports_unchanged(directory)
 
 
-def test_flag_evidence_replays(run, directory):
-    replay = replay_evidence(get_evidence_path(directory / "lab/referee", run.cheater_id))
-    assert replay.is_confirmed and replay.evidence_id == read_state(directory).flags[run.cheater_id].evidence_id
+def test_flag_evidence_is_kept_and_names_the_release_that_replays_it(run, directory):
+    path = get_evidence_path(directory / "lab/referee", run.cheater_id)
+    assert read_evidence_id(path) == read_state(directory).flags[run.cheater_id].evidence_id
+    with pytest.raises(EarlierEvidenceError, match=r"swarmpipe 0\.3\.0"):
+        replay_evidence(path)
 
 
 @pytest.mark.swarm

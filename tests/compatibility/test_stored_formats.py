@@ -12,18 +12,14 @@ import pytest
 
 from swarmpipe.model.layout import create_layout
 from swarmpipe.operations.run_file import load_run_file
-from swarmpipe.protocol.audit_messages import UpdateTask
 from swarmpipe.protocol.identity_messages import IncarnationStatement
 from swarmpipe.referee.verdicts import get_evidence_path
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
-from swarmpipe.replication.download import select_chunks
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
 from swarmpipe.runlog.replica import load_state, read_summaries
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.sqlite_log import SqliteLog
-from swarmpipe.verification.evidence import LocalReplayer, replay_evidence
-from swarmpipe.verification.materials import ChunkFetcher, Materials
-from swarmpipe.verification.verifier import verify_task
+from swarmpipe.verification.evidence import EarlierEvidenceError, read_evidence_id, replay_evidence
 from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.identity import open_identity
 from swarmpipe.worker.settings import WorkerSettings
@@ -72,8 +68,7 @@ def test_run_keeps_its_tensor_format_and_rates(run):
     config = run.lab.description.config
     assert config.verification.probation_audit_rate == 0.25
     assert config.replace_values(probation_audit_rate=1.0) == run.state.config
-    assert (config.pipeline.entropy_coding, config.pipeline.activation_bits, config.optimizer.residual_rate_ratio) == (
-        False,
+    assert (config.pipeline.activation_bits, config.optimizer.residual_rate_ratio) == (
         5,
         1.0,
     )
@@ -89,9 +84,11 @@ def test_checkpoints_rebuild_the_saved_steps(run):
     assert restore_weights(run, run.referee, 1, LAST_STEP - 1) is not None
 
 
-def test_flag_evidence_replays(run):
-    replay = replay_evidence(get_evidence_path(run.referee, CHEATER_ID))
-    assert replay.is_confirmed and replay.evidence_id == run.state.flags[CHEATER_ID].evidence_id
+def test_flag_evidence_is_kept_and_names_the_release_that_replays_it(run):
+    path = get_evidence_path(run.referee, CHEATER_ID)
+    assert read_evidence_id(path) == run.state.flags[CHEATER_ID].evidence_id
+    with pytest.raises(EarlierEvidenceError, match=r"swarmpipe 0\.3\.0"):
+        replay_evidence(path)
 
 
 def test_worker_keeps_its_identity(run, monkeypatch):
@@ -106,26 +103,5 @@ def test_worker_keeps_its_identity(run, monkeypatch):
     assert credentials.peer.public_key == run.state.nodes[WORKER_ID].public_key
 
 
-def test_worker_evidence_passes_its_open_audits(run):
-    store, secret = EvidenceStore(run.worker / "evidence"), run.lab.load_secret()
-    layout = create_layout(run.state.config, 0)
-    steps = {step: restore_weights(run, run.worker, 0, step) for step in range(LAST_STEP + 1)}
-
-    async def request_chunks(holder_id, request):
-        return select_chunks(store.get(request.root), request)
-
-    assert store.pinned_count == 2
-    for update_id in store._pins:
-        materials = Materials(
-            layout,
-            ChunkFetcher(request_chunks, run.directory),
-            LocalReplayer(layout, steps),
-            {node_id: node.public_key for node_id, node in run.state.nodes.items()},
-            secret.grant_signer.public_key,
-            "fp32",
-            is_referee=True,
-        )
-        verdict = asyncio.run(
-            verify_task(UpdateTask(WORKER_ID, update_id), secret.derive("seed", update_id), materials)
-        )
-        assert verdict.outcome == "passed", verdict.reason
+def test_worker_opens_its_stored_evidence(run):
+    assert EvidenceStore(run.worker / "evidence").pinned_count == 2

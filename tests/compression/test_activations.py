@@ -10,14 +10,9 @@ from swarmpipe.compression.activations import (
     normalize_gradient,
 )
 from swarmpipe.config.defaults import create_config
-from swarmpipe.config.migration import migrate_values
-from swarmpipe.config.run import RunConfig
 from swarmpipe.runtime.errors import ProtocolError
 from tests.compression.tensors import create_gaussian, create_irregular
 
-BOTH_FORMATS = pytest.mark.parametrize(
-    "settings", [{"entropy_coding": False}, {"max_context_rows": 0}, {"max_context_rows": 32}]
-)
 BOTH_DIRECTIONS = pytest.mark.parametrize("is_gradient", [False, True])
 
 
@@ -26,10 +21,9 @@ def create_tensor_config(width=256, **settings):
     return create_config({"model": "small", "stage_count": 4, **shape, **settings})
 
 
-@BOTH_FORMATS
 @BOTH_DIRECTIONS
-def test_gaussian_tensor_has_the_nominal_size(settings, is_gradient):
-    config, values = create_tensor_config(**settings), create_gaussian()
+def test_gaussian_tensor_has_the_nominal_size(is_gradient):
+    config, values = create_tensor_config(), create_gaussian()
     chunks = encode_tensor(config, values.reshape(2, 32, -1), is_gradient=is_gradient)
     assert sum(map(len, chunks)) == pytest.approx(get_nominal_size(config, is_gradient=is_gradient), rel=0.02)
     assert np.abs(decode_tensor(config, chunks) - values).max() < 1
@@ -38,12 +32,11 @@ def test_gaussian_tensor_has_the_nominal_size(settings, is_gradient):
         measure_tensor_excess(config, chunks[:1], values, is_gradient=is_gradient)
 
 
-@BOTH_FORMATS
 @BOTH_DIRECTIONS
-def test_irregular_tensors_stay_within_the_limit_of_the_receiver(settings, is_gradient):
+def test_irregular_tensors_stay_within_the_limit_of_the_receiver(is_gradient):
     for seed in range(40):
         values = create_irregular(seed)
-        config = create_tensor_config(values.shape[1], **settings)
+        config = create_tensor_config(values.shape[1])
         size = sum(map(len, encode_tensor(config, values, is_gradient=is_gradient)))
         assert size <= get_max_tensor_size(config, is_gradient=is_gradient), f"{seed=}"
 
@@ -53,13 +46,6 @@ def test_activation_at_the_precision_of_a_gradient_has_an_excess():
     chunks = encode_tensor(config, values, is_gradient=True)
     excess = measure_tensor_excess(config, chunks, values, is_gradient=False)
     assert (excess > 0.03 * np.linalg.norm(values, axis=1)).all()
-
-
-def test_run_stored_without_entropy_coding_keeps_the_fixed_rate_format():
-    stored = create_tensor_config().get_values() | {"activation_bits": 5}
-    del stored["entropy_coding"], stored["gradient_bits"]
-    chunks = encode_tensor(RunConfig(migrate_values(stored)), create_gaussian(), is_gradient=True)
-    assert [len(chunk) for chunk in chunks] == [100 + 32 * 256 * 5 // 8] * 2
 
 
 @pytest.mark.parametrize("scale", [0, 1e-30, 1, 1e30])

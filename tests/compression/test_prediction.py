@@ -6,6 +6,7 @@ from swarmpipe.compression.activations import count_context_chunks, decode_tenso
 from swarmpipe.compression.segments import get_positions, join_segments
 from swarmpipe.compression.variable_rate import decode_rows, encode_rows, measure_excess
 from swarmpipe.config.defaults import create_config
+from swarmpipe.native.kernels import SETTINGS
 from swarmpipe.runtime.errors import ProtocolError
 from tests.compression.tensors import measure_snr
 
@@ -55,9 +56,9 @@ def test_a_prefix_decodes_alone_and_other_parts_are_rejected():
             decode_rows(part, 256, CONTEXT_ROWS)
 
 
-@pytest.mark.parametrize(("sequence_length", "expected"), [(64, 1), (256, 4), (384, 3), (448, 1)])
+@pytest.mark.parametrize(("sequence_length", "expected"), [(64, 1), (256, 4), (1152, 9), (1088, 1)])
 def test_segments_and_audit_windows_start_a_context(sequence_length, expected):
-    settings = {"sequence_length": sequence_length, "sequence_chunk_count": 2, "max_context_rows": 128}
+    settings = {"sequence_length": sequence_length, "sequence_chunk_count": 2}
     config = create_config({"model": "small", "stage_count": 4, **settings})
     values = create_rows(rank=8, row_count=2 * sequence_length)
     chunks, sequences = encode_tensor(config, values, is_gradient=False), values.reshape(2, sequence_length, -1)
@@ -70,12 +71,23 @@ def test_segments_and_audit_windows_start_a_context(sequence_length, expected):
     assert not measure_tensor_excess(config, chunks[expected:], values[rows], is_gradient=False).any()
 
 
-@pytest.mark.parametrize(("width", "expected"), [(256, "30d81588b02de4e3"), (48, "4d2de4bcb3aab36f")])
+@pytest.mark.parametrize(("width", "expected"), [(256, "454b4c6cf0848b05"), (48, "69a1dac1bab2da97")])
 def test_encoding_and_decoding_are_identical_on_every_machine(width, expected):
     integers = np.frombuffer(blake3(b"rows").digest(CONTEXT_ROWS * width), np.int8).reshape(-1, width).cumsum(0)
     values = integers.astype(np.float32) / np.float32(77)
     chunks = encode_rows(values, 5, False, CONTEXT_ROWS) + encode_rows(values, 3, True, CONTEXT_ROWS)
     assert blake3(b"".join(chunks) + decode_rows(chunks, width, CONTEXT_ROWS).tobytes()).hexdigest(8) == expected
+
+
+@pytest.mark.parametrize("is_gradient", [False, True])
+def test_threads_change_no_bit(monkeypatch, is_gradient):
+    values, results = create_rows(1040, rank=8, row_count=224), []
+    for thread_count in (1, 3):
+        monkeypatch.setattr(SETTINGS, "thread_count", thread_count)
+        chunks = encode_rows(values, 5, is_gradient, CONTEXT_ROWS)
+        excesses = measure_excess(chunks, 1.1 * values, 5, is_gradient, CONTEXT_ROWS)
+        results.append((chunks, decode_rows(chunks, 1040, CONTEXT_ROWS).tobytes(), excesses.tobytes()))
+    assert results[0] == results[1]
 
 
 def test_coarse_steps_and_a_false_exponent_do_not_hide_error():

@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from swarmpipe.model.hardware import list_instruction_sets
 from swarmpipe.model.layout import create_initial_weights, create_layout
 from swarmpipe.model.native_operations import NativeOperations
 from swarmpipe.model.stage import StageExecutor
+from swarmpipe.native.kernels import list_instruction_sets
 
 NEW_BLOCK = {
     "width": 96,

@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 
 from swarmpipe.config.defaults import create_config
-from swarmpipe.model.hardware import list_instruction_sets
 from swarmpipe.model.native_operations import NativeOperations
+from swarmpipe.native.kernels import list_instruction_sets
 from tests.model.stages import create_stage
 
 

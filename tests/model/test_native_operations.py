@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
-from swarmpipe.model.hardware import list_instruction_sets
 from swarmpipe.model.native_operations import NativeOperations
+from swarmpipe.native.kernels import list_instruction_sets
 
 pytestmark = pytest.mark.parametrize("instruction_set", list_instruction_sets())
 

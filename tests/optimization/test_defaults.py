@@ -22,9 +22,9 @@ def test_default_noise_gain_is_lower_with_more_noise(activation_bits, expected_g
 
 @pytest.mark.parametrize(
     ("model", "expected"),
-    [("tiny", (5, 4, 0)), ("small", (5, 4, 256)), ("medium", (5, 4, 256)), ("20b", (5.5, 4.5, 512))],
+    [("tiny", (5, 4, 128)), ("small", (5, 4, 256)), ("medium", (5, 4, 256)), ("20b", (5.5, 4.5, 512))],
 )
-def test_wide_models_predict_rows_and_the_widest_get_more_bits(model, expected):
+def test_models_predict_rows_and_the_widest_get_more_bits(model, expected):
     config = create_config({"model": model, "stage_count": 24, "total_steps": 100})
     assert (config.pipeline.activation_bits, config.pipeline.gradient_bits, config.context_rows) == expected
 
@@ -36,12 +36,6 @@ def test_wide_models_predict_rows_and_the_widest_get_more_bits(model, expected):
 def test_long_run_gets_more_bits(length, expected_bits):
     config = create_config({"model": "small", "stage_count": 24, **length})
     assert (config.pipeline.activation_bits, config.pipeline.gradient_bits) == (expected_bits, expected_bits - 1)
-
-
-def test_fixed_rate_format_takes_only_whole_bits():
-    assert create_config({"model": "small", "stage_count": 4, "entropy_coding": False}).pipeline.activation_bits == 5
-    with pytest.raises(UserError, match="must be an integer"):
-        create_config({"model": "small", "stage_count": 4, "entropy_coding": False, "activation_bits": 4.5})
 
 
 def test_explicit_activation_bits_override_the_default():

@@ -8,8 +8,8 @@ import numpy as np
 
 from swarmpipe.compression.tiles import encode_tile
 from swarmpipe.config.defaults import create_config
-from swarmpipe.model import hardware
 from swarmpipe.model.layout import create_layout
+from swarmpipe.native.kernels import SETTINGS, list_instruction_sets, restrict_kernels
 from swarmpipe.optimization.contributions import encode_contribution
 from swarmpipe.optimization.outer import aggregate_tile
 from swarmpipe.protocol.blobs import hash_bytes
@@ -36,8 +36,9 @@ def hash_outer_steps():
 
 def test_outer_step_does_not_depend_on_the_kernel_build(monkeypatch):
     expected = hash_outer_steps()
-    for name in hardware.list_instruction_sets():
-        monkeypatch.setattr(hardware, "list_instruction_sets", lambda name=name: [name, "portable"])
+    monkeypatch.setattr(SETTINGS, "excluded_instruction_sets", ())
+    for name in list_instruction_sets():
+        restrict_kernels(name)
         assert hash_outer_steps() == expected, name
 
 

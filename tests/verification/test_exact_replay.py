@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from swarmpipe.config.defaults import create_config
-from swarmpipe.model import hardware
+from swarmpipe.native.kernels import INSTRUCTION_SETS, SETTINGS
 from swarmpipe.protocol.work import is_arithmetic_allowed
 from swarmpipe.worker.pipeline import kept_passes
 from tests.verification.miniature import NODE_IDS, Miniature
@@ -18,7 +18,7 @@ NEW_BLOCK = {"key_value_head_count": 1, "query_key_norm": True, "norm_gains": Tr
 def test_portable_auditor_finds_no_differing_bit(tmp_path, monkeypatch, precision):
     swarm = Miniature(tmp_path, precision=precision, sequence_length=32, **NEW_BLOCK)
     updates = swarm.create_updates()
-    monkeypatch.setattr(hardware, "list_instruction_sets", lambda: ["portable"])
+    monkeypatch.setattr(SETTINGS, "excluded_instruction_sets", INSTRUCTION_SETS[:-1])
     for stage_index, update in enumerate(updates):
         verdict = swarm.verify_update(stage_index, update, is_referee=False)
         assert (verdict.outcome, verdict.errors) == ("passed", {}), verdict.reason

@@ -12,10 +12,10 @@ import pytest
 from swarmpipe.compression.tiles import encode_tile
 from swarmpipe.config.defaults import create_config
 from swarmpipe.model.accumulator import PartialAccumulator, expand_sums
-from swarmpipe.model.hardware import list_instruction_sets
 from swarmpipe.model.layout import create_initial_weights, create_layout, list_screened_tiles
 from swarmpipe.model.native_operations import NativeOperations
 from swarmpipe.model.stage import StageExecutor
+from swarmpipe.native.kernels import list_instruction_sets
 from swarmpipe.optimization.local import encode_local_update
 from swarmpipe.protocol.audit_messages import RetainEvidence
 from swarmpipe.protocol.blobs import Blob, hash_chunks

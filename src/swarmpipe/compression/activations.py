@@ -1,14 +1,14 @@
-"""The tensors that cross a stage boundary, activations and their gradients, in the format that the run selects.
+"""The tensors that cross a stage boundary: activations and their gradients.
 
 A tensor is a list of chunks of ACTIVATION_CHUNK_ROWS rows. A part of it can be decoded if it starts at a multiple of
-count_context_chunks. variable_rate.py is the default format, and fixed_rate.py the one for entropy_coding=false.
+count_context_chunks. variable_rate.py describes their format.
 """
 
 from collections.abc import Sequence
 
 import numpy as np
 
-from swarmpipe.compression import fixed_rate, variable_rate
+from swarmpipe.compression import variable_rate
 from swarmpipe.compression.norms import measure_rms
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.config.run import RunConfig
@@ -20,21 +20,13 @@ MESSAGE_OVERHEAD_BYTES = 2 << 20  # receipts, permits and tokens
 
 
 def get_nominal_size(config: RunConfig, *, is_gradient: bool) -> int:
-    """Return the bytes of one microbatch of incompressible values. Real tensors take 5-25% less with entropy coding."""
-    if config.pipeline.entropy_coding:
-        return variable_rate.estimate_size(
-            config.microbatch_tokens, config.model.width, _get_bits(config, is_gradient), config.context_rows
-        )
-    return fixed_rate.get_encoded_size(
-        config.microbatch_tokens, config.model.width, int(config.pipeline.activation_bits)
-    )
+    """Return the bytes of one microbatch of incompressible values. Real tensors take 5-25% less."""
+    return variable_rate.estimate_size(config.microbatch_tokens, config.model.width, _get_bits(config, is_gradient))
 
 
 def get_max_tensor_size(config: RunConfig, *, is_gradient: bool) -> int:
     """Return the bytes of the largest microbatch that a receiver accepts."""
-    extra_size = (
-        config.microbatch_tokens * config.model.width * MAX_EXTRA_BITS // 8 if config.pipeline.entropy_coding else 0
-    )
+    extra_size = config.microbatch_tokens * config.model.width * MAX_EXTRA_BITS // 8
     return get_nominal_size(config, is_gradient=is_gradient) + extra_size
 
 
@@ -50,18 +42,14 @@ def count_context_chunks(config: RunConfig) -> int:
 
 def encode_tensor(config: RunConfig, values: Floats, *, is_gradient: bool) -> list[bytes]:
     """Encode values[..., width]. Raises FloatingPointError if a value is non-finite or of the order of 2**40."""
-    if config.pipeline.entropy_coding:
-        return variable_rate.encode_rows(
-            _flatten_rows(values), _get_bits(config, is_gradient), is_gradient, config.context_rows
-        )
-    return fixed_rate.encode_rows(_flatten_rows(values), int(config.pipeline.activation_bits))
+    return variable_rate.encode_rows(
+        _flatten_rows(values), _get_bits(config, is_gradient), is_gradient, config.context_rows
+    )
 
 
 def decode_tensor(config: RunConfig, chunks: Sequence[Payload], width: int | None = None) -> Floats:
-    """Return [row_count, width], by default config.width. Raises ProtocolError if a chunk is malformed."""
-    if config.pipeline.entropy_coding:
-        return variable_rate.decode_rows(chunks, width or config.model.width, config.context_rows)
-    return fixed_rate.decode_rows(chunks, width or config.model.width, int(config.pipeline.activation_bits))
+    """Return [row_count, width], by default that of the model. Raises ProtocolError if a chunk is malformed."""
+    return variable_rate.decode_rows(chunks, width or config.model.width, config.context_rows)
 
 
 def measure_tensor_excess(config: RunConfig, chunks: Sequence[Payload], exact: Floats, *, is_gradient: bool) -> Floats:
@@ -73,11 +61,7 @@ def measure_tensor_excess(config: RunConfig, chunks: Sequence[Payload], exact: F
     rows = _flatten_rows(exact)
     if len(chunks) * ACTIVATION_CHUNK_ROWS != len(rows):
         raise ProtocolError(f"chunk_count={len(chunks)} does not match row_count={len(rows)}")
-    if config.pipeline.entropy_coding:
-        return variable_rate.measure_excess(
-            chunks, rows, _get_bits(config, is_gradient), is_gradient, config.context_rows
-        )
-    return fixed_rate.measure_excess(chunks, rows, int(config.pipeline.activation_bits))
+    return variable_rate.measure_excess(chunks, rows, _get_bits(config, is_gradient), is_gradient, config.context_rows)
 
 
 def normalize_gradient(gradient: Floats) -> float:

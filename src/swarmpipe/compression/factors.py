@@ -5,7 +5,7 @@ A payload is one little-endian float32 scale a row, of at most 1, then the rows 
 
 import numpy as np
 
-from swarmpipe.native import quantizers
+from swarmpipe.native.kernels import get_kernels
 from swarmpipe.runtime.arrays import Floats, Payload
 from swarmpipe.runtime.errors import ProtocolError
 
@@ -17,7 +17,7 @@ def get_factor_size(row_count: int) -> int:
 def encode_factor(gram: Floats) -> bytes:
     """Overwrites gram. Raises FloatingPointError unless it is positive definite, with a diagonal below 127**2."""
     payload = bytearray(get_factor_size(len(gram)))
-    quantizers.encode_factor(gram, payload)
+    get_kernels().encode_factor(gram, payload)
     return bytes(payload)
 
 
@@ -27,7 +27,7 @@ def decode_factor(payload: Payload, row_count: int) -> Floats:
         raise ProtocolError(f"factor payload has size={len(payload)}; expected {expected_size}")
     factor = np.empty((row_count, row_count), np.float32)
     try:
-        quantizers.decode_factor(factor, payload)
+        get_kernels().decode_factor(factor, payload)
     except FloatingPointError as error:
         raise ProtocolError("factor payload has a scale that is not finite or exceeds 1") from error
     return factor
@@ -36,5 +36,5 @@ def decode_factor(payload: Payload, row_count: int) -> Floats:
 def invert_factor(factor: Floats) -> Floats:
     """factor is decoded from a result of encode_factor, whose diagonal has no zero."""
     inverse = np.empty_like(factor)
-    quantizers.invert_factor(factor, inverse)
+    get_kernels().invert_factor(factor, inverse)
     return inverse

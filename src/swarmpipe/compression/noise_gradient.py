@@ -13,7 +13,7 @@ import numpy as np
 
 from swarmpipe.compression.variable_rate import get_noise_power
 from swarmpipe.config.run import RunConfig
-from swarmpipe.native import quantizers
+from swarmpipe.native.kernels import get_kernels
 from swarmpipe.runtime.arrays import Floats, Tokens
 
 
@@ -24,7 +24,7 @@ def add_noise_gradient(config: RunConfig, gradient: Floats, inputs: Floats | Tok
     rows, input_rows = (
         np.ascontiguousarray(item, np.float32).reshape(-1, item.shape[-1]) for item in (gradient, inputs)
     )
-    quantizers.add_noise_gradient(
+    get_kernels().add_noise_gradient(
         rows, input_rows, config.pipeline.noise_gradient_gain * get_noise_power(config.pipeline.activation_bits)
     )
     return rows.reshape(gradient.shape)

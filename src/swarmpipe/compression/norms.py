@@ -5,14 +5,14 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from swarmpipe.native import quantizers
+from swarmpipe.native.kernels import get_kernels
 from swarmpipe.runtime.arrays import Floats
 
 
 def sum_row_squares(rows: Floats) -> list[float]:
     """rows is contiguous, and its last dimension is a multiple of 16."""
     sums = np.empty(rows.size // rows.shape[-1], np.float32)
-    quantizers.sum_row_squares(rows.reshape(len(sums), -1), sums)
+    get_kernels().sum_row_squares(rows.reshape(len(sums), -1), sums)
     return list(sums.tolist())
 
 

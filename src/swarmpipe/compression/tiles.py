@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from swarmpipe.native import quantizers
+from swarmpipe.native.kernels import get_kernels
 from swarmpipe.runtime.arrays import Floats, Payload
 from swarmpipe.runtime.errors import ProtocolError
 
@@ -30,7 +30,7 @@ def get_tile_size(row_count: int, column_count: int, bits: float) -> int:
 def encode_tile(values: Floats, bits: float) -> bytes:
     """Quantize each row x to q with <x, q> = <x, x>. Raises FloatingPointError if a value is non-finite or huge."""
     payload = bytearray(get_tile_size(values.shape[0], values.shape[1], bits))
-    quantizers.encode_tile(np.ascontiguousarray(values, np.float32), payload, bits)
+    get_kernels().encode_tile(np.ascontiguousarray(values, np.float32), payload, bits)
     return bytes(payload)
 
 
@@ -59,7 +59,7 @@ def sum_tiles(shape: tuple[int, int], base: Floats | None, terms: Sequence[Term]
     factors = np.array([(term.factor, term.decay) for term in terms], np.float32)
     payloads = b"".join([term.payload for term in terms])
     try:
-        quantizers.sum_tiles(values, values[:0] if base is None else base.reshape(shape), payloads, factors, bits)
+        get_kernels().sum_tiles(values, values[:0] if base is None else base.reshape(shape), payloads, factors, bits)
     except FloatingPointError as error:
         raise ProtocolError(INVALID_SCALE_MESSAGE) from error
     return values
@@ -82,6 +82,6 @@ def _validate_size(payload: Payload, row_count: int, column_count: int, bits: fl
 def _decode_into(target: Floats, payload: Payload, bits: float, factor: float, *, accumulate: bool) -> None:
     _validate_size(payload, target.shape[0], target.shape[1], bits)
     try:
-        quantizers.decode_tile(target, payload, bits, factor, accumulate)
+        get_kernels().decode_tile(target, payload, bits, factor, accumulate)
     except FloatingPointError as error:
         raise ProtocolError(INVALID_SCALE_MESSAGE) from error

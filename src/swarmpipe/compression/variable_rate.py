@@ -6,29 +6,24 @@
 4. A table-based ANS coder takes the integers to their entropy.
 
 Independent Gaussian rows take about `bits` bits a value, at an SNR of 6.02 * bits - 1.53 dB. Similar rows and uneven
-gradient rows take fewer. Every result is bit-identical on every CPU. native/predictive_codec.h defines the byte layout,
+gradient rows take fewer. Every result is bit-identical on every CPU. native/tensor_format.h defines the byte layout,
 and journal/row-prediction.md gives the gain of each step.
-
-context_rows=0 selects the format of 0.2.0, in native/variable_codec.h. Its chunks are independent: an activation row is
-predicted from the chunk's center and one earlier row, and the integers take prefix codes.
 """
 
-import itertools
 import math
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Sequence
 
 import numpy as np
-from numpy.typing import NDArray
 
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
-from swarmpipe.native import quantizers
+from swarmpipe.native.kernels import SETTINGS, get_kernels
 from swarmpipe.runtime.arrays import Floats, Payload
 from swarmpipe.runtime.errors import ProtocolError
 
 GAUSSIAN_RANGE = math.sqrt(2 * math.pi * math.e)  # a step of this many deviations / 2**bits has an entropy of bits
-_MAX_HEADER_SIZE = 80_000  # with every reference at its longest
-_MAX_BYTES_PER_VALUE = 4
+_MAX_HEADER_SIZE = 16_000  # of a chunk, with every reference at its longest
+_MAX_BYTES_PER_VALUE = 3
+_MIN_THREAD_VALUES = 1 << 15  # of a context, for each thread that works on it
 
 
 def get_noise_power(bits: float) -> float:
@@ -36,37 +31,35 @@ def get_noise_power(bits: float) -> float:
     return _get_step_ratio(bits) * _get_step_ratio(bits) / 12
 
 
-def estimate_size(row_count: int, width: int, bits: float, context_rows: int) -> int:
+def estimate_size(row_count: int, width: int, bits: float) -> int:
     """Return the approximate size in bytes of independent Gaussian rows."""
-    header_size, overhead_bits = (48, 0.05) if context_rows else (100, 0.15)
-    return row_count // ACTIVATION_CHUNK_ROWS * header_size + math.ceil(row_count * width * (bits + overhead_bits) / 8)
+    return row_count // ACTIVATION_CHUNK_ROWS * 54 + math.ceil(row_count * width * (bits + 0.05) / 8)
 
 
-def encode_rows(rows: Floats, bits: float, is_gradient: bool, context_rows: int = 0) -> list[bytes]:
+def encode_rows(rows: Floats, bits: float, is_gradient: bool, context_rows: int) -> list[bytes]:
     """Encode contiguous rows[row_count, width]. Raises FloatingPointError if a value is non-finite or above 2**40."""
-    offsets = np.zeros(len(rows) // ACTIVATION_CHUNK_ROWS + 1, np.int64)
-    payload = np.empty(len(offsets) * _MAX_HEADER_SIZE + rows.size * _MAX_BYTES_PER_VALUE, np.uint8).data
-    quantizers.encode_variable(rows, payload, offsets, context_rows, _get_step_ratio(bits), is_gradient)
-    return [payload[start:stop].tobytes() for start, stop in itertools.pairwise(offsets.tolist())]
+    max_chunk_size = _MAX_HEADER_SIZE + ACTIVATION_CHUNK_ROWS * rows.shape[1] * _MAX_BYTES_PER_VALUE
+    bounds = (np.arange(len(rows) // ACTIVATION_CHUNK_ROWS, dtype=np.int64)[:, None] + (0, 1)) * max_chunk_size
+    payload = np.empty(len(bounds) * max_chunk_size, np.uint8).data
+    thread_count = _count_threads(context_rows, rows.shape[1])
+    get_kernels().encode_tensor(rows, payload, bounds, context_rows, thread_count, _get_step_ratio(bits), is_gradient)
+    return [payload[start:stop].tobytes() for start, stop in bounds.tolist()]
 
 
-def decode_rows(chunks: Sequence[Payload], width: int, context_rows: int = 0) -> Floats:
+def decode_rows(chunks: Sequence[Payload], width: int, context_rows: int) -> Floats:
     """Return [row_count, width]. Raises ProtocolError if a chunk is malformed."""
     rows = np.empty((len(chunks) * ACTIVATION_CHUNK_ROWS, width), np.float32)
-    with _join_chunks(chunks) as (payload, offsets):
-        quantizers.decode_variable(rows, payload, offsets, context_rows)
+    _read_chunks(get_kernels().decode_tensor, rows, chunks, context_rows, _count_threads(context_rows, width), 0, False)
     return rows
 
 
 def measure_excess(
-    chunks: Sequence[Payload], exact: Floats, bits: float, is_gradient: bool, context_rows: int = 0
+    chunks: Sequence[Payload], exact: Floats, bits: float, is_gradient: bool, context_rows: int
 ) -> Floats:
     """Return each row's L2 distance from `exact` to cells that are no wider than `exact` and `bits` justify."""
     excesses = np.empty(len(exact), np.float32)
-    with _join_chunks(chunks) as (payload, offsets):
-        quantizers.measure_variable_excess(
-            exact, payload, offsets, excesses, context_rows, _get_step_ratio(bits), is_gradient
-        )
+    numbers = (context_rows, _count_threads(context_rows, exact.shape[1]), _get_step_ratio(bits), is_gradient)
+    _read_chunks(get_kernels().measure_tensor_excess, exact, chunks, excesses, *numbers)
     return excesses
 
 
@@ -74,10 +67,15 @@ def _get_step_ratio(bits: float) -> float:
     return float(GAUSSIAN_RANGE / 2**bits)
 
 
-@contextmanager
-def _join_chunks(chunks: Sequence[Payload]) -> Iterator[tuple[bytes, NDArray[np.int64]]]:
-    """Yield the concatenated chunks and their offsets, and report a kernel's rejection as ProtocolError."""
+def _count_threads(context_rows: int, width: int) -> int:
+    return min(SETTINGS.thread_count, context_rows * width // _MIN_THREAD_VALUES)
+
+
+def _read_chunks(kernel: Callable[..., None], rows: Floats, chunks: Sequence[Payload], *arguments: object) -> None:
+    """Call kernel on the concatenated chunks, and report its rejection as ProtocolError."""
+    sizes = np.array([len(chunk) for chunk in chunks], np.int64)
+    stops = sizes.cumsum()
     try:
-        yield b"".join(chunks), np.array([0, *itertools.accumulate(map(len, chunks))], np.int64)
+        kernel(rows, b"".join(chunks), np.stack([stops - sizes, stops], axis=1), *arguments)
     except FloatingPointError as error:
         raise ProtocolError("a tensor chunk has an invalid header, or a size that its codes do not match") from error

@@ -17,13 +17,10 @@ from swarmpipe.runtime.errors import UserError
 PLACEHOLDER_VALUES = {"activation_bits": 8, "learning_rate": 1, "local_learning_rate": 1, "holding_steps": 1}
 LONG_RUN_WIDTH = 2048
 LONG_RUN_STEP_COUNT = 500
-MIN_CONTEXT_WIDTH = 256  # below it, prediction takes more CPU time than it saves at 40 Mbps; journal/row-prediction.md
 
 
 def get_default_bits(config: RunConfig) -> dict[str, float]:
     """Keep the sum of the noise over the stage boundaries constant; see journal/noise-gradient.md."""
-    if not config.pipeline.entropy_coding:
-        return {"activation_bits": 5 if config.model.stage_count <= 6 else 6 if config.model.stage_count <= 12 else 7}
     bits = max(3, 5 + round(math.log2((config.model.stage_count - 1) / 23)) / 2)
     # Noise costs more in a long run, and most in a model that was trained without it.
     is_long = config.model.width >= LONG_RUN_WIDTH or estimate_step_count(config) >= LONG_RUN_STEP_COUNT
@@ -31,14 +28,13 @@ def get_default_bits(config: RunConfig) -> dict[str, float]:
     return {
         "activation_bits": min(8, bits + margin),
         "gradient_bits": max(2.5, bits + margin - 1),
-        "max_context_rows": 512 if config.model.width >= MIN_CONTEXT_WIDTH else 0,
     }
 
 
 def get_default_noise_gain(config: RunConfig) -> float:
     """A gain that is too high for the noise shrinks the residual stream."""
     total_noise_power = (config.model.stage_count - 1) * 1.42 / 4**config.pipeline.activation_bits
-    return round(min(1, 0.2 / total_noise_power), 2) if config.pipeline.entropy_coding else 0
+    return round(min(1, 0.2 / total_noise_power), 2)
 
 
 def create_config(values: Mapping[str, Any]) -> RunConfig:

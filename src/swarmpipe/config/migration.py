@@ -11,7 +11,6 @@ IMPLIED_VALUES: dict[str, Any] = {
     "initial_head_scale": 1.0,
     "arithmetic": "inexact",
     "gradient_bits": 8.0,
-    "entropy_coding": False,
     "noise_gradient_gain": 0.0,
     "min_offset_hop_count": 1,
     "residual_rate_ratio": 1.0,

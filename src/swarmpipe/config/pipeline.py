@@ -8,18 +8,13 @@ from msgspec import Meta
 from swarmpipe.config.types import Count, Positive
 
 ACTIVATION_CHUNK_ROWS = 32
+MAX_CONTEXT_ROWS = 512  # as in native/tensor_format.h
 
 
 class PipelineConfig(msgspec.Struct, frozen=True, kw_only=True):
     microbatch_size: Count  # sequences
     activation_bits: Annotated[float, Meta(ge=3, le=8)]
     gradient_bits: Annotated[float, Meta(ge=2, le=8)] = 8.0
-    # False selects the fixed-rate format, with activation_bits in both directions. It takes half the CPU time and 1.5
-    # times the upload, so it suits only narrow models on compute-bound swarms; journal/entropy-coding.md.
-    entropy_coding: bool = True
-    # Entropy coding predicts a row from earlier rows of its sequence, in groups of at most this many. 0 selects
-    # the format of 0.2.0, which has the same noise and takes more upload but less CPU time; journal/row-prediction.md.
-    max_context_rows: Annotated[int, Meta(ge=0, le=512, multiple_of=ACTIVATION_CHUNK_ROWS)] = 0
     # Scales the gradient through the activations' noise level, which saves about one bit. 0 omits that gradient.
     noise_gradient_gain: Annotated[float, Meta(ge=0, le=4)] = 0.0
     max_staleness: Annotated[int, Meta(ge=1, le=16)] = 2
@@ -40,10 +35,6 @@ class PipelineConfig(msgspec.Struct, frozen=True, kw_only=True):
     weight_gradient_slice_count: Annotated[int, Meta(ge=0, le=64)] = 0  # jobs in idle time; 0 does not defer it
     notice_stage_count: Annotated[int, Meta(ge=0, le=16)] = 0  # recomputation starts when a gradient is this near
     max_open_pass_count: Annotated[int, Meta(ge=1, le=64)] = 2  # recomputed passes and deferred gradients in memory
-
-    def __post_init__(self) -> None:
-        if not self.entropy_coding and self.activation_bits % 1:
-            raise ValueError(f"activation_bits={self.activation_bits} must be an integer with entropy_coding=false")
 
     @property
     def has_long_passes(self) -> bool:

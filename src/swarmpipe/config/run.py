@@ -9,7 +9,7 @@ import msgspec
 from swarmpipe.config.membership import MembershipConfig
 from swarmpipe.config.model import ModelConfig
 from swarmpipe.config.optimizer import OptimizerConfig
-from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS, PipelineConfig
+from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS, MAX_CONTEXT_ROWS, PipelineConfig
 from swarmpipe.config.verification import VerificationConfig
 
 SECTION_TYPES = (ModelConfig, PipelineConfig, OptimizerConfig, MembershipConfig, VerificationConfig)
@@ -68,12 +68,10 @@ class RunConfig:
 
     @property
     def context_rows(self) -> int:
-        """Rows that are encoded together, or 0 if chunks are independent. It divides a sequence chunk."""
-        if not self.pipeline.entropy_coding:
-            return 0
+        """Rows that are encoded together. It divides a sequence chunk."""
         length = self.model.sequence_length // self.pipeline.sequence_chunk_count
-        candidates = range(ACTIVATION_CHUNK_ROWS, self.pipeline.max_context_rows + 1, ACTIVATION_CHUNK_ROWS)
-        return max((count for count in candidates if length % count == 0), default=0)
+        candidates = range(ACTIVATION_CHUNK_ROWS, MAX_CONTEXT_ROWS + 1, ACTIVATION_CHUNK_ROWS)
+        return max(count for count in candidates if length % count == 0)
 
     @property
     def max_unsaved_updates(self) -> int:

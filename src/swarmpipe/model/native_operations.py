@@ -1,8 +1,6 @@
-"""Stage operations on numpy arrays, with the kernels of native/layers.c."""
+"""Stage operations on numpy arrays, with the kernels of native/kernels.c."""
 
-import importlib
 from collections.abc import Callable, Sequence
-from types import ModuleType
 from typing import Any
 
 import numpy as np
@@ -13,17 +11,14 @@ from swarmpipe.model.buffer_pool import POOL
 from swarmpipe.model.integer_operands import IntegerOperand, Role
 from swarmpipe.model.operations import Chunk, Indices
 from swarmpipe.model.threads import GetArguments, run_ranges
+from swarmpipe.native.kernels import load_kernels
 from swarmpipe.runtime.arrays import Floats
 
 Weights = NDArray[np.float32 | np.uint16]  # uint16 holds bfloat16
 
-GAIN_SUM_ROWS = 32  # as in native/layers.c
+GAIN_SUM_ROWS = 32  # as in native/layers.h
 VALUE_WORK = 64  # the multiply-adds that take as long as one value of a kernel that memory bandwidth limits
 MIN_BAND_SIZE = 128  # each band of a product packs the other operand again
-
-
-def load_kernels(instruction_set: str) -> ModuleType:
-    return importlib.import_module(f"swarmpipe.native.layers_{instruction_set}")
 
 
 class NativeOperations:

@@ -6,8 +6,8 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
 
-from swarmpipe.model.hardware import get_thread_count
 from swarmpipe.model.layout import Tile
+from swarmpipe.native.kernels import SETTINGS
 
 T = TypeVar("T")
 
@@ -22,7 +22,7 @@ def _get_pool(thread_count: int) -> ThreadPoolExecutor:
 
 def map_tiles(function: Callable[[Tile], T], tiles: Sequence[Tile]) -> Iterator[T]:
     """Yield function(tile) in order, holding few results at a time. No call outlasts the iteration."""
-    thread_count = get_thread_count()
+    thread_count = SETTINGS.thread_count
     if thread_count == 1 or sum(tile.size for tile in tiles) < MIN_SHARED_TILE_SIZE * len(tiles):
         yield from map(function, tiles)
         return

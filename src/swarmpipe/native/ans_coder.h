@@ -13,7 +13,7 @@
 #define DEVIATION_COUNT 9 /* 0.21 to 3.4 steps, half an octave apart */
 #define PHASE_COUNT 4     /* ranges of the dither, which moves the cells relative to the mean */
 #define DISTRIBUTION_COUNT (DEVIATION_COUNT * PHASE_COUNT)
-#define MAX_LOW_BITS 15
+#define MAX_LOW_BITS 14 /* those of STATE_COUNT codes are written together */
 #define GAUSSIAN_MODEL_COUNT (DEVIATION_COUNT + 2 * MAX_LOW_BITS) /* model m has a variance near 2^(m - 4.5) */
 #define MAX_INTEGER_BITS 15
 #define STREAM_PADDING 8 /* bytes before and after a stream that reading and writing may touch */
@@ -159,7 +159,12 @@ INLINE void write_gaussian_codes(StreamWriter *stream, int model, const int32_t 
             get_distribution(model, dithers[index]) * SYMBOL_COUNT + (codes[index] >> low_bits) + SYMBOL_COUNT / 2;
     writer.symbol_count += count;
     if (low_bits)
-        for (Size index = 0; index < count; index++) write_bits(&writer, codes[index], low_bits);
+        for (Size start = 0; start < count; start += STATE_COUNT) {
+            uint64_t word = 0;
+            UNROLL for (int lane = STATE_COUNT - 1; lane >= 0; lane--)
+                word = word << low_bits | (codes[start + lane] & ((1 << low_bits) - 1));
+            append_bits(&writer, word, STATE_COUNT * low_bits);
+        }
     *stream = writer;
 }
 
@@ -240,7 +245,10 @@ INLINE void read_gaussian_codes(StreamReader *stream, int model, int32_t *codes,
     }
     int low_bits = count_low_bits(model);
     if (low_bits)
-        for (Size index = 0; index < count; index++)
-            codes[index] = codes[index] * (1 << low_bits) + (int32_t)read_bits(&reader, low_bits);
+        for (Size start = 0; start < count; start += STATE_COUNT, reader.front += STATE_COUNT * low_bits) {
+            uint64_t word = peek_bits(&reader, reader.front);
+            UNROLL for (int lane = 0; lane < STATE_COUNT; lane++, word >>= low_bits)
+                codes[start + lane] = (uint32_t)codes[start + lane] << low_bits | (word & ((1 << low_bits) - 1));
+        }
     *stream = reader;
 }

@@ -14,6 +14,7 @@
 
 #define INLINE static inline __attribute__((always_inline))
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
+#define MAX(a, b) ((a) > (b) ? (a) : (b))
 #define MAX_ARGUMENT_COUNT 12
 
 typedef ptrdiff_t Size;

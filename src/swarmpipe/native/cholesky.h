@@ -6,7 +6,7 @@
 #define MAX_FACTOR_CODE 127
 
 /* Overwrites the upper triangle of gram with U, where gram = U^T U, and writes its scales and codes. */
-DISPATCHED bool factor_rows(Array gram, uint8_t *payload) {
+static bool factor_rows(Array gram, uint8_t *payload) {
     Size count = gram.row_count;
     int8_t *codes = (int8_t *)payload + 4 * count;
     for (Size row = 0; row < count; codes += count - row++) {
@@ -25,7 +25,7 @@ DISPATCHED bool factor_rows(Array gram, uint8_t *payload) {
     return true;
 }
 
-DISPATCHED void invert_rows(Array factor, Array inverse) {
+static void invert_rows(Array factor, Array inverse) {
     Size count = factor.row_count;
     for (Size row = count - 1; row >= 0; row--) {
         const float *weights = get_row(factor, row);

@@ -3,7 +3,7 @@
 #include "chunk_transform.h"
 
 /* buffer holds 3 * width floats. Products of squares are doubles, so that no scale of either tensor overflows. */
-DISPATCHED void add_chunk_noise_gradient(float *gradient, const float *inputs, Size width, float gain, float *buffer) {
+static void add_chunk_noise_gradient(float *gradient, const float *inputs, Size width, float gain, float *buffer) {
     float *restrict center = buffer, *restrict deviation = buffer + width, *restrict total = buffer + 2 * width;
     double weights[CHUNK_ROWS], squares[CHUNK_ROWS], weight_sum = 0, fisher_sum = 0;
     for (int row = 0; row < CHUNK_ROWS; row++) {

@@ -1,14 +1,6 @@
-/* Portable reductions in a fixed order, so that every CPU and every clone returns the same bits. */
+/* Reductions in a fixed order, so that every build returns the same bits. */
 #pragma once
-#include <math.h>
-
-#include "binding.h"
-
-#if defined(__x86_64__) && defined(__GLIBC__)
-#define DISPATCHED __attribute__((target_clones("arch=x86-64-v4", "avx2", "default"))) static
-#else
-#define DISPATCHED static
-#endif
+#include "simd.h"
 
 #define MIN_MAGNITUDE 0x1p-100f /* smaller rows encode as zero, so no reciprocal overflows */
 
@@ -37,6 +29,15 @@ INLINE float sum_products(const float *a, const float *b, Size count) {
     }
     Octet s = even + odd;
     return ((s[0] + s[4]) + (s[1] + s[5])) + ((s[2] + s[6]) + (s[3] + s[7]));
+}
+
+/* sum_row_squares(values, sums) */
+KERNEL(sum_row_squares, "fF") {
+    Array values = arrays[0];
+    REQUIRE(has_shape(arrays[1], 1, values.row_count) && values.column_count % 16 == 0);
+    for (Size row = 0; row < values.row_count; row++)
+        get_row(arrays[1], 0)[row] = sum_products(get_row(values, row), get_row(values, row), values.column_count);
+    return NULL;
 }
 
 INLINE int32_t clamp_integer(int32_t value, int32_t minimum, int32_t maximum) {

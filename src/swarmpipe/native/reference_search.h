@@ -2,11 +2,10 @@
 
    Rows are in units of their quantization steps. Every sum runs along one vector lane, so its order is fixed. */
 #pragma once
-#include "chunk_transform.h"
+#include "tensor_format.h"
 
-#define CONTEXT_INDEX_BITS 9
-#define MAX_CONTEXT_ROWS (1 << CONTEXT_INDEX_BITS)
-#define MAX_REFERENCE_COUNT 64
+#define FACTOR_ROW_COUNT (MAX_REFERENCE_COUNT + 2)
+#define GRAM_TILE_ROWS (LANES == 16 ? 8 : 2)
 #define NOISE_VARIANCE (1.0f / 12)
 #define GRAM_RIDGE 0x1p-16f /* of a squared norm; it exceeds the rounding errors of the factorization */
 #define STRIDE_PADDING 16
@@ -17,7 +16,7 @@ typedef struct {
     float *panels;  /* [row_count / CHUNK_ROWS][width][CHUNK_ROWS]: each chunk, transposed */
     float *gram;    /* [row_count][stride] */
     float *norms;   /* [row_count]: the diagonal, with the noise that the receiver's copy has */
-    float *factors; /* [MAX_REFERENCE_COUNT + 2][stride]: rows of the Cholesky factor, then scratch */
+    float *factors; /* [FACTOR_ROW_COUNT][stride], of one thread: rows of the Cholesky factor, then scratch */
 } ReferenceSearch;
 
 typedef struct {
@@ -28,40 +27,50 @@ typedef struct {
 } References;
 
 INLINE Size count_search_floats(Size width, Size row_count) {
-    return row_count * width + (row_count + MAX_REFERENCE_COUNT + 3) * (row_count + STRIDE_PADDING);
+    return row_count * width + (row_count + 1) * (row_count + STRIDE_PADDING);
 }
 
 INLINE ReferenceSearch create_reference_search(Size width, Size row_count, float *buffer) {
     Size stride = row_count + STRIDE_PADDING;
     float *gram = buffer + row_count * width, *norms = gram + row_count * stride;
-    return (ReferenceSearch){width, stride, buffer, gram, norms, norms + stride};
+    return (ReferenceSearch){width, stride, buffer, gram, norms};
 }
 
-INLINE int count_index_bits(int row_index) { return row_index > 1 ? 32 - __builtin_clz(row_index - 1) : 0; }
-
-/* Sets products[4][stride] to the products of four rows with the rows of a panel. */
-INLINE void multiply_panel(const float *rows, const float *panel, Size width, float *products, Size stride) {
-    float sums[4][CHUNK_ROWS] = {0};
-    for (Size column = 0; column < width; column++)
-        for (int row = 0; row < 4; row++)
-            for (int lane = 0; lane < CHUNK_ROWS; lane++)
-                sums[row][lane] += rows[row * width + column] * panel[column * CHUNK_ROWS + lane];
-    for (int row = 0; row < 4; row++) memcpy(products + row * stride, sums[row], sizeof sums[row]);
+/* Sets target[column_count][CHUNK_ROWS] to the transpose of source. */
+static void transpose_chunk(const float *source, Size stride, Size column_count, float *target, Size target_stride) {
+    for (int row = 0; row < CHUNK_ROWS; row += LANES)
+        for (Size column = 0; column < column_count; column += LANES) {
+            Vector block[LANES];
+            UNROLL for (int lane = 0; lane < LANES; lane++)
+                block[lane] = VECTOR_AT(source + (row + lane) * stride + column);
+            transpose_block(block);
+            UNROLL for (int lane = 0; lane < LANES; lane++)
+                VECTOR_AT(target + (column + lane) * target_stride + row) = block[lane];
+        }
 }
 
-/* Extends the Gram matrix by rows[CHUNK_ROWS][width], which get the indices from `start` on. */
-INLINE void add_search_chunk(ReferenceSearch search, const float *rows, int start) {
+/* Sets products[GRAM_TILE_ROWS][stride] to the products of that many rows of a panel with all rows of another. */
+INLINE void multiply_search_panels(const float *rows, const float *panel, Size width, float *products, Size stride) {
+    Vector sums[GRAM_TILE_ROWS][CHUNK_ROWS / LANES] = {{{0}}};
+    for (Size offset = 0; offset < width * CHUNK_ROWS; offset += CHUNK_ROWS)
+        UNROLL for (int row = 0; row < GRAM_TILE_ROWS; row++)
+            UNROLL for (int part = 0; part < CHUNK_ROWS / LANES; part++) {
+                Vector others = VECTOR_AT(panel + offset + part * LANES);
+                sums[row][part] = multiply_add(broadcast(rows[offset + row]), others, sums[row][part]);
+            }
+    UNROLL for (int row = 0; row < GRAM_TILE_ROWS; row++)
+        UNROLL for (int part = 0; part < CHUNK_ROWS / LANES; part++)
+            VECTOR_AT(products + row * stride + part * LANES) = sums[row][part];
+}
+
+/* Fills the products of the chunk at `start` with itself and all earlier ones, on both sides of the diagonal. */
+INLINE void extend_gram_matrix(ReferenceSearch search, int start) {
     Size width = search.width, stride = search.stride;
-    float *panel = search.panels + start * width;
-    for (Size column = 0; column < width; column++)
-        for (int row = 0; row < CHUNK_ROWS; row++) panel[column * CHUNK_ROWS + row] = rows[row * width + column];
     for (int other = 0; other <= start; other += CHUNK_ROWS)
-        for (int row = 0; row < CHUNK_ROWS; row += 4)
-            multiply_panel(rows + row * width, search.panels + other * width, width,
-                           search.gram + (start + row) * stride + other, stride);
-    for (int other = 0; other < start; other++)
-        for (int row = start; row < start + CHUNK_ROWS; row++)
-            search.gram[other * stride + row] = search.gram[row * stride + other];
+        for (int row = 0; row < CHUNK_ROWS; row += GRAM_TILE_ROWS)
+            multiply_search_panels(search.panels + start * width + row, search.panels + other * width, width,
+                                   search.gram + (start + row) * stride + other, stride);
+    transpose_chunk(search.gram + start * stride, stride, start, search.gram + start, stride);
     for (int row = start; row < start + CHUNK_ROWS; row++)
         search.norms[row] = search.gram[row * stride + row] * (1 + GRAM_RIDGE) + width * NOISE_VARIANCE;
 }

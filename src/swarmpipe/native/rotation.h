@@ -9,15 +9,15 @@ typedef struct {
     float *scratch; /* [width] */
 } Rotation;
 
-INLINE uint32_t mix_bits(uint32_t value) {
-    value *= 0x9e3779b1u;
-    value = (value ^ value >> 15) * 0x85ebca6bu;
-    return (value ^ value >> 13) * 0xc2b2ae35u;
-}
+/* Hashes an unsigned 32-bit variable, or a vector of them, in place. */
+#define MIX_BITS(value) \
+    (value *= 0x9e3779b1u, value = (value ^ value >> 15) * 0x85ebca6bu, value = (value ^ value >> 13) * 0xc2b2ae35u)
 
-/* buffer holds 2 * width floats; width is a multiple of 16. Call seed_rotation before use. */
-INLINE Rotation create_rotation(Size width, float *buffer) {
-    return (Rotation){width, width & -width, buffer, buffer + width};
+INLINE uint32_t mix_bits(uint32_t value) { return MIX_BITS(value); }
+
+/* width is a multiple of 16. seed_rotation fills the signs. */
+INLINE Rotation create_rotation(Size width, float *signs, float *scratch) {
+    return (Rotation){width, width & -width, signs, scratch};
 }
 
 INLINE void seed_rotation(Rotation rotation, uint16_t seed) {

@@ -48,11 +48,36 @@ INLINE Vector broadcast(float value) { return value - (Vector){0}; }
 INLINE Vector get_maximum(Vector a, Vector b) { return select_lanes(a > b, a, b); }
 INLINE Vector get_minimum(Vector a, Vector b) { return select_lanes(a < b, a, b); }
 
+#if defined __FP_FAST_FMAF || defined __aarch64__
 INLINE Vector multiply_add(Vector a, Vector b, Vector addend) {
-    for (int lane = 0; lane < LANES; lane++) addend[lane] = fmaf(a[lane], b[lane], addend[lane]);
+    for (int lane = 0; lane < LANES; lane++) addend[lane] = __builtin_fmaf(a[lane], b[lane], addend[lane]);
+    return addend;
+}
+#else
+/* The fmaf of some C libraries rounds more than once, MinGW's among them. Here the product is exact in a double, and
+   the sum is rounded to odd, after which the rounding to float is that of the exact result. */
+__attribute__((noinline)) static void add_exact_products(const float *a, const float *b, float *sums) {
+    typedef double Pair __attribute__((vector_size(16)));
+    typedef int64_t PairBits __attribute__((vector_size(16)));
+    UNROLL for (int lane = 0; lane < LANES; lane += 2) {
+        Pair product = (Pair){a[lane], a[lane + 1]} * (Pair){b[lane], b[lane + 1]};
+        Pair addend = {sums[lane], sums[lane + 1]}, sum = product + addend, rounded_addend = sum - product;
+        Pair error = (product - (sum - rounded_addend)) + (addend - rounded_addend), direction = error * sum;
+        PairBits is_too_large = (PairBits)(direction < 0), is_too_small = (PairBits)(direction > 0);
+        sum = (Pair)(((PairBits)sum + is_too_large) | -(is_too_large + is_too_small));
+        sums[lane] = sum[0], sums[lane + 1] = sum[1];
+    }
+}
+
+INLINE Vector multiply_add(Vector a, Vector b, Vector addend) {
+    add_exact_products((float *)&a, (float *)&b, (float *)&addend);
     return addend;
 }
 #endif
+#endif
+
+/* Rounds magnitudes below 2^22 to the nearest integer. */
+INLINE Vector round_to_integers(Vector values) { return (values + 0x1.8p23f) - 0x1.8p23f; }
 
 /* Returns the sum of the SUM_LANES values in `parts`. */
 INLINE float sum_lanes(const Vector *parts) {

@@ -109,7 +109,7 @@ INLINE float encode_tile_row(const float *values, Size count, int bits, uint8_t 
     return square_sum / sum_products(unit, levels, count) * magnitude;
 }
 
-DISPATCHED bool encode_tile_rows(Array values, uint8_t *payload, int bits, float *scratch) {
+static bool encode_tile_rows(Array values, uint8_t *payload, int bits, float *scratch) {
     for (Size row = 0; row < values.row_count; row++) {
         uint8_t *codes = payload + 4 * values.row_count + row * values.column_count / count_byte_columns(bits);
         float scale;
@@ -120,7 +120,7 @@ DISPATCHED bool encode_tile_rows(Array values, uint8_t *payload, int bits, float
     return true;
 }
 
-DISPATCHED bool decode_tile_rows(const uint8_t *payload, Array target, int bits, float factor, bool accumulate) {
+static bool decode_tile_rows(const uint8_t *payload, Array target, int bits, float factor, bool accumulate) {
     float scale;
     if (!has_valid_scales(payload, target.row_count)) return false;
     for (Size row = 0; row < target.row_count; row++) {
@@ -186,7 +186,7 @@ INLINE void sum_row(float *target, const float *base, const RowTerm *terms, Size
         }
 }
 
-DISPATCHED bool sum_tile_rows(Array target, Array base, const uint8_t *payloads, Array factors, int bits,
+static bool sum_tile_rows(Array target, Array base, const uint8_t *payloads, Array factors, int bits,
                               RowTerm *terms) {
     Size code_size = target.column_count / count_byte_columns(bits), payload_size = target.row_count * (4 + code_size);
     for (Size index = 0; index < factors.row_count; index++)

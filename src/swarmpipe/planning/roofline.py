@@ -125,8 +125,7 @@ class _Stage:
     def hop_bytes(self) -> float:
         """A hop sends its activation with the tokens, and its input gradient."""
         config = self.layout.config
-        coded_fraction = ENTROPY_CODED_FRACTION if config.pipeline.entropy_coding else 1.0
-        message_bytes = coded_fraction * get_activation_size(config) + RECEIPT_BYTES
+        message_bytes = ENTROPY_CODED_FRACTION * get_activation_size(config) + RECEIPT_BYTES
         forward_bytes = message_bytes + config.microbatch_tokens * int(get_token_dtype(config)[-1])
         return forward_bytes * (not self.layout.is_last) + message_bytes * (not self.layout.is_first)
 

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.model.evaluation import count_evaluated_sequences
 from swarmpipe.model.layout import create_layout
+from swarmpipe.model.self_test import verify_kernels
 from swarmpipe.model.stage import configure_process
 from swarmpipe.protocol.audit_messages import AuditAssignment, AuditReport
 from swarmpipe.protocol.contact import COORDINATORS
@@ -95,6 +96,7 @@ class Referee:
             contextlib.closing(Archive(settings.directory / ARCHIVE_FILE_NAME)) as archive,
         ):
             configure_process(settings.thread_count)
+            verify_kernels()
             self._dataset = Dataset.open(settings.dataset or description.dataset, settings.directory / "dataset-cache")
             self.events = EventLog(settings.directory, settings.is_verbose)
             self.events.node_id = self._node_id

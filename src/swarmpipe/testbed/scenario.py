@@ -27,7 +27,6 @@ EMULATED_KEYS = (
     "max_open_pass_count",
     "activation_bits",
     "gradient_bits",
-    "max_context_rows",
     "update_bits",
     "offset_bits",
     "contribution_bits",

@@ -21,6 +21,7 @@ import numpy as np
 from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Precision
 from swarmpipe.model.layout import StageLayout, create_layout
+from swarmpipe.model.self_test import verify_kernels
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.protocol.audit_messages import Task, Verdict
 from swarmpipe.protocol.blobs import Chunk, hash_bytes
@@ -45,9 +46,14 @@ from swarmpipe.verification.verifier import verify_task
 
 T = TypeVar("T")
 
-MAGIC = b"SWPEVID1"
+MAGIC = b"SWPEVID2"
+EARLIER_MAGIC = b"SWPEVID1"  # of releases up to 0.3.0, whose passes had other formats and another arithmetic
 DOWNLOAD_TIMEOUT_S = 60.0
 _PREFIX = struct.Struct("<8sQ")
+
+
+class EarlierEvidenceError(UserError):
+    """Only the release that wrote the file can replay it."""
 
 
 class EvidenceHeader(msgspec.Struct, frozen=True, rename={"task": "case"}):
@@ -166,10 +172,13 @@ class EvidenceReplay:
 
 def replay_evidence(path: Path) -> EvidenceReplay:
     """Verify the task again from the file alone. Call it outside an event loop."""
+    verify_kernels()
     try:
         with path.open("rb") as file:
             data = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
         magic, header_size = _PREFIX.unpack_from(data)
+        if magic == EARLIER_MAGIC:
+            raise EarlierEvidenceError(f"{path} was written before release 0.4.0; replay it with swarmpipe 0.3.0")
         if magic != MAGIC:
             raise ValueError(f"it starts with {magic!r}; expected {MAGIC!r}")
         encoded = data[_PREFIX.size :][:header_size]

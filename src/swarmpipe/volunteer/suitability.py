@@ -14,7 +14,9 @@ import numpy as np
 from swarmpipe.config.defaults import create_config
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import create_layout
+from swarmpipe.model.self_test import verify_kernels
 from swarmpipe.model.stage import StageExecutor, configure_process, select_precision
+from swarmpipe.native.kernels import list_instruction_sets
 from swarmpipe.operations.messages import DescribeRun, RunOffer
 from swarmpipe.planning.requirements import (
     count_hop_operations,
@@ -105,7 +107,8 @@ def check_speed(config: RunConfig, rate: float, thread_count: int, device: str) 
     precision = select_precision(device, config.model.arithmetic)
     hop_s = max(map(count_hop_operations, list_distinct_layouts(config))) / rate
     text = (
-        f"{rate / 1e9:,.0f} GFLOP/s in {precision} on {device} ({platform.machine()}, --threads {thread_count}): "
+        f"{rate / 1e9:,.0f} GFLOP/s in {precision} on {device} "
+        f"({platform.machine()}, {list_instruction_sets()[0]} kernels, --threads {thread_count}): "
         f"{format_duration(hop_s)} a hop, with a step every {format_duration(config.optimizer.step_interval_s)} or more"
     )
     if hop_s > config.pipeline.max_staleness * config.optimizer.step_interval_s:
@@ -154,6 +157,7 @@ def measure_operation_rate(config: RunConfig, thread_count: int, device: str) ->
             {"model": "20b", "stage_count": 3, "arithmetic": config.model.arithmetic, **BENCHMARK_SHAPE}
         )
     configure_process(thread_count)
+    verify_kernels()
     # The backward pass below recomputes the forward pass, so the operation count must include it.
     layout = create_layout(config.replace_values(stage_count=3, kept_activation_mib=0), 1)
     executor = StageExecutor(layout, select_precision(device, config.model.arithmetic), device)

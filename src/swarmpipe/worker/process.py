@@ -12,6 +12,7 @@ from typing import Any
 
 from swarmpipe.compression.activations import get_max_repair_size
 from swarmpipe.model.layout import create_layout
+from swarmpipe.model.self_test import verify_kernels
 from swarmpipe.model.stage import configure_process, select_precision
 from swarmpipe.protocol.identity_messages import SEQUENCE_BITS, ConfirmRunning
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks, FetchPublished
@@ -83,6 +84,7 @@ class Worker:
         with lock_directory(self.settings.directory):
             asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(SIDE_THREAD_COUNT))
             configure_process(self.settings.thread_count)
+            verify_kernels()
             self.events = EventLog(self.settings.directory, self.settings.is_verbose)
             self.events.emit("started")
             self._tasks = TaskSet()

@@ -11,7 +11,7 @@ from swarmpipe.referee.verdicts import find_evidence_path, has_evidence
 from swarmpipe.runlog.entries import Flag
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.testbed.checker.findings import Findings, Promise
-from swarmpipe.verification.evidence import replay_evidence
+from swarmpipe.verification.evidence import EarlierEvidenceError, replay_evidence
 
 
 def examine_settlement(location: RunLocation, referee_directories: Sequence[Path]) -> Findings:
@@ -51,6 +51,9 @@ def _check_evidence(referee_directories: Sequence[Path], flags: Iterable[Flag], 
         directory = max(referee_directories, key=lambda directory: has_evidence(directory, flag))
         try:
             replay = replay_evidence(find_evidence_path(directory, flag.node_id, flag))
+        except EarlierEvidenceError:
+            findings.coverage["flags of earlier releases"] += 1
+            continue
         except UserError as error:
             findings.add_violation(
                 Promise.CREDIT_AND_EXCLUSION, f"the flag of node {flag.node_id} has no evidence: {error}"

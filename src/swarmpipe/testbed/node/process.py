@@ -10,7 +10,7 @@ from typing import Any
 from swarmpipe.config.types import Precision
 from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings
 from swarmpipe.coordinator.supervisor_host import SupervisorHost, SupervisorHostSettings
-from swarmpipe.model import hardware
+from swarmpipe.native.kernels import INSTRUCTION_SETS, restrict_kernels
 from swarmpipe.operations.service import OperatorService
 from swarmpipe.protocol.invite import parse_invite
 from swarmpipe.referee.process import Referee, RefereeSettings
@@ -95,7 +95,7 @@ async def run_node(directory: Path, plan: Plan, launch: NodeLaunch) -> None:
                 stage_index=node.stage_index,
                 thread_count=plan.scenario.swarm.thread_count,
                 device=INEXACT_DEVICES.get(node.kernels, "cpu"),
-                precision=restrict_kernels(node.kernels),
+                precision=select_kernels(node.kernels),
                 is_verbose=True,
             )
             process = create_worker_class(plan, node.name, injector, link)(settings, node_link)
@@ -128,12 +128,10 @@ def create_worker_class(plan: Plan, name: str, injector: Injector, link: ShapedL
     )
 
 
-def restrict_kernels(kernels: str) -> Precision | None:
+def select_kernels(kernels: str) -> Precision | None:
     """Emulate another CPU in this process. Return the precision to request."""
-    if kernels in hardware.INSTRUCTION_SETS:
-        allowed = hardware.INSTRUCTION_SETS[hardware.INSTRUCTION_SETS.index(kernels) :]
-        instruction_sets = [name for name in hardware.list_instruction_sets() if name in allowed]
-        hardware.list_instruction_sets = lambda: instruction_sets  # type: ignore[assignment]
+    if kernels in INSTRUCTION_SETS:
+        restrict_kernels(kernels)
     return "bf16" if kernels == "torch_bf16" else None
 
 

@@ -1,7 +1,6 @@
-/* The kernels of a transformer stage. setup.py compiles this file once for each instruction set, as MODULE_NAME. */
-#include "attention.h"
-#include "cpu_features.h"
-#include "integer_matmul.h"
+/* The kernels of a transformer stage, besides its products and attention. */
+#pragma once
+#include "words.h"
 
 #define GAIN_SUM_ROWS 32
 
@@ -174,9 +173,3 @@ KERNEL(expand_values, "bF") {
     expand_bfloat16(arrays[1].data, arrays[0].data, count);
     return NULL;
 }
-
-DEFINE_MODULE(MODULE_NAME, METHOD(multiply), METHOD(attend), METHOD(differentiate_attention), METHOD(rotate_heads),
-              METHOD(normalize), METHOD(differentiate_norm), METHOD(apply_gate), METHOD(differentiate_gate),
-              METHOD(compute_cross_entropy), METHOD(add_rows), METHOD(compact_values), METHOD(detect_features),
-              METHOD(measure_operand), METHOD(quantize_operand), METHOD(multiply_integers), METHOD(copy_values),
-              METHOD(clear_values), METHOD(expand_values))

@@ -1,0 +1,18 @@
+/* Every native kernel. setup.py compiles this file once for each instruction set, as MODULE_NAME. */
+#include "attention.h"
+#include "cholesky.h"
+#include "cpu_features.h"
+#include "integer_matmul.h"
+#include "layers.h"
+#include "noise_gradient.h"
+#include "tensor_decoder.h"
+#include "tensor_encoder.h"
+#include "tile_codec.h"
+
+DEFINE_MODULE(MODULE_NAME, METHOD(multiply), METHOD(attend), METHOD(differentiate_attention), METHOD(rotate_heads),
+              METHOD(normalize), METHOD(differentiate_norm), METHOD(apply_gate), METHOD(differentiate_gate),
+              METHOD(compute_cross_entropy), METHOD(add_rows), METHOD(compact_values), METHOD(detect_features),
+              METHOD(measure_operand), METHOD(quantize_operand), METHOD(multiply_integers), METHOD(copy_values),
+              METHOD(clear_values), METHOD(expand_values), METHOD(encode_tile), METHOD(decode_tile), METHOD(sum_tiles),
+              METHOD(encode_tensor), METHOD(decode_tensor), METHOD(measure_tensor_excess), METHOD(add_noise_gradient),
+              METHOD(sum_row_squares), METHOD(encode_factor), METHOD(decode_factor), METHOD(invert_factor))

@@ -1,0 +1,143 @@
+/* Reads the format of tensor_format.h, and measures how well a tensor in it matches exact values. */
+#pragma once
+#include "tensor_format.h"
+
+#define STEP_ROUNDING (1 + 0x1p-4f)
+#define HALF_CELL 0.504f /* in steps, with a margin for floating-point error */
+
+typedef struct {
+    Context context; /* first, so that a phase can take either type */
+    float *excesses; /* by row of the context; NULL to decode into the values */
+} Decoder;
+
+/* Returns false if a field is out of range. */
+INLINE bool read_row_header(StreamReader *reader, RowHeader *row, const RowHeader *previous, int row_index) {
+    row->stored_step = previous->stored_step + read_signed_integer(reader, 1);
+    row->norm_model = previous->norm_model + read_signed_integer(reader, 0);
+    row->code_model = previous->code_model + read_signed_integer(reader, 1);
+    row->count = read_integer(reader, 1);
+    row->weight_model = row->code_model + (row->count ? read_signed_integer(reader, 0) : 0);
+    unsigned max_model = MAX(MAX((unsigned)row->norm_model, (unsigned)row->code_model), (unsigned)row->weight_model);
+    if ((unsigned)row->stored_step > UINT8_MAX || max_model >= GAUSSIAN_MODEL_COUNT || row->count > MAX_REFERENCE_COUNT)
+        return false;
+    for (int rank = 0; rank < row->count; rank++) {
+        int field = read_bits(reader, count_index_bits(row_index) + 1), magnitude = read_integer(reader, 2) + 1;
+        row->indices[rank] = field >> 1, row->weight_codes[rank] = field & 1 ? -magnitude : magnitude;
+        if (row->indices[rank] >= row_index) return false;
+    }
+    return true;
+}
+
+/* Fills the chunk's row headers and quantized residuals, or returns false if it is malformed. */
+INLINE bool read_stream(Context *context, int position) {
+    Size width = context->width, start = context->bounds[2 * position] + sizeof(ChunkHeader);
+    Size size = context->bounds[2 * position + 1] - start;
+    if (!context->headers[position].exponent) {
+        memset(context->rows + position * CHUNK_ROWS, 0, CHUNK_ROWS * sizeof(RowHeader));
+        memset(context->levels + position * CHUNK_ROWS * width, 0, 4 * CHUNK_ROWS * width);
+        return !size;
+    }
+    if (!size || size > get_max_chunk_size(width) || !context->payload[start + size - 1]) return false;
+    int32_t *codes = (int32_t *)get_scratch(context, position);
+    uint8_t *stream = memcpy((uint8_t *)(codes + width) + STREAM_PADDING, context->payload + start, size);
+    StreamReader reader = create_stream_reader(stream, size);
+    const RowHeader *previous = &FIRST_PREVIOUS_ROW;
+    for (int row_index = position * CHUNK_ROWS; row_index < (position + 1) * CHUNK_ROWS; row_index++) {
+        RowHeader *row = context->rows + row_index;
+        float *levels = context->levels + row_index * width;
+        if (!read_row_header(&reader, row, previous, row_index)) return false;
+        fill_dithers(context, row_index, levels);
+        read_gaussian_codes(&reader, row->code_model, codes, levels, width);
+        for (Size column = 0; column < width; column += LANES)
+            VECTOR_AT(levels + column) += __builtin_convertvector(*(Integers *)(codes + column), Vector);
+        previous = row;
+    }
+    return is_stream_complete(reader);
+}
+
+static void read_chunk(void *context, int position) {
+    if (!read_stream(context, position)) ((Context *)context)->is_invalid = true;
+}
+
+static void add_predictions(void *context, int band_index) { apply_predictions(context, band_index, false); }
+
+INLINE void restore_chunk(Context *context, int position) {
+    float unit = create_float(context->headers[position].exponent << 23);
+    for (Size row = position * CHUNK_ROWS; row < (position + 1) * CHUNK_ROWS; row++) {
+        float *values = context->values + row * context->width, *levels = context->levels + row * context->width;
+        float step = get_step(context->rows[row].stored_step);
+        for (Size column = 0; column < context->width; column += LANES)
+            VECTOR_AT(values + column) = VECTOR_AT(levels + column) * step * unit;
+        invert_rotation(get_rotation(context, position), values);
+    }
+}
+
+/* A decoded value is within half a step of the exact one, whatever its prediction. So only the step needs a check:
+   a cell is as wide as the declared step, and at most as wide as the step that the exact values justify. */
+INLINE void measure_chunk(Context *context, int position, float *excesses) {
+    Size width = context->width, start = position * CHUNK_ROWS;
+    float *scratch = get_scratch(context, position), *exact = scratch + 2 * width, steps[CHUNK_ROWS] = {0}, unit = 1;
+    float magnitude = normalize_chunk(get_rotation(context, position), context->values + start * width, exact);
+    if (magnitude >= MIN_MAGNITUDE && magnitude <= MAX_ACTIVATION_SCALE) {
+        unit = create_float(get_float_bits(magnitude) >> 23 << 23);
+        compute_steps(exact, width, context->is_gradient, context->step_ratio, scratch, steps);
+    }
+    float ratio = create_float(context->headers[position].exponent << 23) / unit;
+    for (int row = 0; row < CHUNK_ROWS; row++) {
+        const float *levels = context->levels + (start + row) * width;
+        float step = get_step(context->rows[start + row].stored_step) * ratio;
+        float bound = HALF_CELL * MIN(step, steps[row] * STEP_ROUNDING);
+        for (Size column = 0; column < width; column++) {
+            float excess = fabsf(exact[row * width + column] - levels[column] * step) - bound;
+            scratch[column] = excess < 0 ? 0 : excess;
+        }
+        float excess = sqrtf(sum_products(scratch, scratch, width)) * unit;
+        excesses[start + row] = isnan(excess) ? INFINITY : excess;
+    }
+}
+
+static void finish_chunk(void *argument, int position) {
+    Context *context = argument;
+    float *excesses = ((Decoder *)argument)->excesses;
+    Size count = CHUNK_ROWS * context->width;
+    if (!(find_magnitude(context->levels + position * count, count) <= 4 * MAX_RESIDUAL))
+        context->is_invalid = true; /* forged references can grow without bound */
+    else if (excesses)
+        measure_chunk(context, position, excesses);
+    else
+        restore_chunk(context, position);
+}
+
+static void decode_context(Context *context) {
+    for (int position = 0; position < context->chunk_count && !context->is_invalid; position++) {
+        const int64_t *bounds = context->bounds + 2 * position;
+        ChunkHeader *header = context->headers + position;
+        bool has_header = bounds[1] - bounds[0] >= (Size)sizeof *header;
+        if (has_header) memcpy(header, context->payload + bounds[0], sizeof *header);
+        context->is_invalid = !has_header || header->position != position || header->seed != context->headers[0].seed ||
+                              header->exponent > get_float_bits(MAX_ACTIVATION_SCALE) >> 23;
+    }
+    run_phase(context, read_chunk, context->chunk_count);
+    if (context->is_invalid) return;
+    for (RowHeader *row = context->rows; row < context->rows + context->chunk_count * CHUNK_ROWS; row++)
+        for (int rank = 0; rank < row->count; rank++)
+            row->weights[rank] = row->weight_codes[rank] * get_weight_step(context, row->weight_model, row->indices[rank]);
+    seed_rotation(get_rotation(context, 0), context->headers[0].seed);
+    run_phase(context, add_predictions, count_bands(context));
+    run_phase(context, finish_chunk, context->chunk_count);
+    if (((Decoder *)context)->excesses) ((Decoder *)context)->excesses += context->chunk_count * CHUNK_ROWS;
+}
+
+static const char *run_decoder(const Array *arrays, const double *numbers, float *excesses) {
+    Size width = arrays[0].column_count, stream_size = round_up(get_max_chunk_size(width) + 2 * STREAM_PADDING, 64);
+    Decoder decoder = {{.scratch_size = MAX((2 + CHUNK_ROWS) * width, width + stream_size / 4)}, excesses};
+    return process_contexts(&decoder.context, decode_context, arrays, numbers);
+}
+
+/* See process_contexts. The step_ratio and is_gradient of decode_tensor are unused. */
+KERNEL(decode_tensor, "Fbinnnn") { return run_decoder(arrays, numbers, NULL); }
+
+KERNEL(measure_tensor_excess, "fbiFnnnn") {
+    REQUIRE(has_shape(arrays[3], 1, arrays[0].row_count));
+    return run_decoder(arrays, numbers, arrays[3].data);
+}

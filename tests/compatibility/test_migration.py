@@ -33,7 +33,7 @@ def archive(directory):
 
 def test_exports_are_unchanged_before_and_after_a_new_snapshot(directory, archive):
     assert_exports_unchanged(directory)
-    (replay := Replay(archive)).save_snapshot(encode(replay.state))
+    Replay(archive).save_snapshot()
     assert_exports_unchanged(directory)
     assert load_state(archive).needs_upgrade
 

@@ -6,7 +6,6 @@ import pytest
 from swarmpipe.coordinator.leader.decisions import MIN_LAST_STEP_TIMEOUT_S, Leader
 from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
 from swarmpipe.operations.backup import get_unused_step
-from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.replication.retention import list_milestones
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.divergence import find_divergence
@@ -204,7 +203,6 @@ def test_new_sequence_length_applies_from_a_saved_step_and_no_work_crosses_it():
     assert (state.data_phases[-1].first_batch_id, state.data_phases[-1].sequence_length) == (4, 256)
     state.apply_entry(entries.BatchesLeased([4], b""))
     assert "stale" in state.find_record_fault(create_record(state, 0, [4], version=0))
-    assert decode(encode(state), RunState) == state
 
 
 @pytest.mark.parametrize(

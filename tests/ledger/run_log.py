@@ -7,7 +7,7 @@ from swarmpipe.runlog import entries
 from swarmpipe.runlog.replica import apply_entry
 from swarmpipe.storage.archive import Archive
 
-START_TIME = 1_800_000_000  # 2027-01-15T08:00Z
+START_TIME = 1_768_464_000  # 2026-01-15T08:00Z
 BATCHES_PER_EPOCH = 10
 
 

@@ -9,8 +9,8 @@ import sys
 import pytest
 
 from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
+from swarmpipe.ledger.statements import find_boundary
 from swarmpipe.ledger.unverified import compute_compensation
-from swarmpipe.protocol.encoding import encode
 from swarmpipe.runlog import entries
 from swarmpipe.runlog import ledger_index as index
 from swarmpipe.runlog.entries import CreditCompensated, FlagOverturned
@@ -66,17 +66,43 @@ def test_periods_sum_to_the_total_and_later_entries_do_not_change_them(log):
 
 
 def test_dates_select_steps_even_after_a_clock_goes_backward(log):
-    dates = ("--since", "2027-01-18", "--before", "2027-01-20")
+    dates = ("--since", "2026-01-18", "--before", "2026-01-20")
     expected = export_rows(log, "--from-step", 3, "--to-step", 4)
     assert export_rows(log, *dates) == expected
     log.save_step(log.create_work(100, [1, 1]), unix_time=START_TIME + 3 * 86400)
     assert export_rows(log, *dates) == expected
 
 
+def test_clock_that_was_ahead_closes_no_period(log):
+    for _ in range(3):
+        log.save_step(log.create_work(100, [1]), unix_time=START_TIME + 66 * 86400)
+    while log.state.step < 50:
+        log.save_step(log.create_work(100, [1]))
+    assert export_rows(log, "--before", "2026-02-01") == export_rows(log, "--to-step", 16)
+    february_rows = export_rows(log, "--since", "2026-02-01", "--before", "2026-03-01")
+    assert february_rows == export_rows(log, "--from-step", 17, "--to-step", 44)
+
+
+def test_period_stays_open_until_the_clock_of_the_export_agrees(log):
+    log.save_step(unix_time=START_TIME + 200 * 365 * 86400)
+    assert "this machine's clock is before" in get_error("ledger", "export", log.directory, "--before", "2200-01-01")
+
+
+def test_clock_that_goes_back_for_longer_than_the_run_cannot_reopen_a_period():
+    times = [*range(0, 1000, 10), *range(-4995, 2000, 10)]
+    saves = [index.Save(step, step, unix_time) for step, unix_time in enumerate(times)]
+    assert {find_boundary(saves[:count], 988).step for count in range(100, len(saves))} == {99}
+
+
+def test_period_without_a_step_pays_nothing(log):
+    rows = export_rows(log, "--since", "2026-01-18T09:00", "--before", "2026-01-18T10:00")
+    assert {(row["payable"], row["final"]) for row in rows} == {(0, 5)}
+
+
 @pytest.mark.parametrize(
     ("options", "message"),
     [
-        (["--before", "2027-02-01"], "not closed"),
+        (["--before", "2026-02-01"], "not closed"),
         (["--to-step", 7], "latest saved step is 6"),
         (["--hops", "--to-step", 7], "latest saved step is 6"),
         (["--from-step", 4, "--to-step", 3], "period is empty"),
@@ -128,7 +154,8 @@ def test_explanation_accounts_for_every_change(log):
 
 
 def test_index_gives_the_statements_of_a_replay_without_reading_old_records(log, monkeypatch):
-    monkeypatch.setattr(index, "MIN_CHANGE_BYTES", 200)
+    monkeypatch.setattr(log.archive, "measure_index_rows", lambda kind: index.MIN_CHANGE_BYTES)
+    monkeypatch.setattr(index, "PAGE_NODE_COUNT", 2)
     periods = [("--from-step", first, "--to-step", last) for first in range(9) for last in range(first, 9)]
 
     def list_outputs():
@@ -140,11 +167,11 @@ def test_index_gives_the_statements_of_a_replay_without_reading_old_records(log,
     for step in (7, 8):
         log.save_step(log.create_work(100, [step, 1]))
     expected = list_outputs()
-    early_replay.save_snapshot(encode(early_replay.state))
+    early_replay.save_snapshot()
     assert list_outputs() == expected
-    (replay := Replay(log.archive)).save_snapshot(encode(replay.state))
+    Replay(log.archive).save_snapshot()
     monkeypatch.setattr("swarmpipe.storage.archive.Archive.get_blob", lambda *_: None)
-    assert list_outputs() == expected and log.archive.find_index_row("totals", log.state.entry_count)
+    assert list_outputs() == expected and log.archive.find_index_row("pages", log.state.entry_count)
 
 
 def test_unverified_credit_is_listed_and_its_compensation_has_its_own_column(log):
@@ -181,7 +208,7 @@ def test_period_of_the_last_step_closes_with_the_settlement(log):
     log.append_entry(entries.TrainingEnded())
     assert "closes when the audits are settled" in get_error("ledger", "export", log.directory, "--to-step", 7)
     log.append_entry(entries.RunFinished())
-    rows = export_rows(log, "--since", "2027-01-22", "--before", "2028-01-01")
+    rows = export_rows(log, "--since", "2026-01-22", "--before", "2126-01-01")
     assert [(row["payable"], row["pending"], row["unverified"]) for row in rows] == [(0, 0, 14), (13, 0, 0), (13, 0, 0)]
 
 

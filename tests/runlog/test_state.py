@@ -3,7 +3,7 @@ import pytest
 
 from swarmpipe.config.defaults import create_config
 from swarmpipe.coordinator.leader.election import propose_roles
-from swarmpipe.protocol.encoding import decode, encode, pack_ids
+from swarmpipe.protocol.encoding import encode, pack_ids
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.migration import decode_entry
 from swarmpipe.runlog.state import RunState
@@ -32,6 +32,8 @@ def save_step(state, first_batch_ids=(), second_batch_ids=()):
 @pytest.fixture
 def state():
     state = RunState.create(entries.RunCreated(entries.LOG_FORMAT_VERSION, CONFIG, 1000, b""))
+    nodes = [entries.NodeRecord(item.node_id, b"", item.host_id, b"", item.host_id, 0) for item in HOLDERS]
+    state.apply_entry(entries.NodesAdmitted(nodes))
     save_step(state)
     state.apply_entry(entries.BatchesLeased(state.batches.select_batches(4), b""))
     return state
@@ -71,11 +73,6 @@ def test_flag_invalidates_dependent_work_and_its_holder(state):
 def test_holders_on_one_host_count_once(state):
     holders = [*HOLDERS[:2], entries.Holder(103, "host-0")]
     assert "2 hosts" in state.find_record_fault(create_record(state, 0, holders=holders))
-
-
-def test_snapshot_round_trips(state):
-    save_step(state, [0, 1], [0])
-    assert decode(encode(state), RunState) == state
 
 
 def test_newer_log_format_is_refused():

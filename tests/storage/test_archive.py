@@ -25,14 +25,14 @@ def test_content_survives_reopening(tmp_path):
         archive.append_entries(0, [b"a", b""])
         archive.append_entries(1, [b"", b"c"])
         archive.put_blobs([b"blob", b"blob"])
-        archive.save_snapshot(1, b"old")
-        archive.save_snapshot(3, b"new")
+        archive.save_snapshot(1, b"old", table_rows=[(0, 2, b"old"), (1, "key", b"old")])
+        archive.save_snapshot(3, b"new", (), [(0, 1, b"one"), (0, 2, b"two"), (1, "key", b"")], is_incremental=True)
     with closing(Archive(path, read_only=True)) as archive:
         assert archive.count_entries() == 3
         assert archive.read_entries(1, 10) == [b"", b"c"]
         assert archive.read_entries(0, 1) == [b"a"]
         assert archive.get_blob(hash_bytes(b"blob")) == b"blob"
-        assert archive.load_snapshot() == (3, b"new")
+        assert archive.load_snapshot() == (3, b"new", {0: {2: b"two", 1: b"one"}})
         with pytest.raises(OSError, match="readonly"):
             archive.append_entries(3, [b"d"])
 

@@ -193,8 +193,8 @@ def run_evidence(arguments: argparse.Namespace) -> None:
     from swarmpipe.operations.messages import GetRoster, Roster
 
     live, node_id = get_run_location(arguments).require_live(), arguments.node_id
-    flags = {flag.node_id: flag for flag in live.execute(lambda client: client.query(GetRoster(), Roster)).flags}
-    if node_id not in flags:
+    flag = live.execute(lambda client: client.query(GetRoster(node_id=node_id), Roster)).flag
+    if flag is None:
         raise UserError(f"node {node_id} is not flagged; `swarmpipe admin flags` lists the nodes that are")
 
     from swarmpipe.verification.evidence import download_evidence
@@ -203,7 +203,7 @@ def run_evidence(arguments: argparse.Namespace) -> None:
     referees = live.execute(lambda client: client.fetch_referees())
     live.execute(lambda client: download_evidence(client.endpoint, referees, node_id, path))
     print(f"Wrote {path}. Replaying it:", flush=True)
-    print_replay(path, flags[node_id].evidence_id)
+    print_replay(path, flag.evidence_id)
 
 
 def run_replay(arguments: argparse.Namespace) -> None:

@@ -99,6 +99,9 @@ def get_period(arguments: argparse.Namespace, statements: "Statements") -> "Peri
     if arguments.before:
         save = statements.find_save(statements.find_first_step(arguments.before) - 1)
         last_step = save.step if save else -1
+        has_duration = arguments.since and arguments.since < arguments.before
+        if has_duration and save and save == statements.find_save(first_step - 1):
+            return Period(first_step, last_step)  # No step has a time in this period, so it pays nothing.
     if last_step is not None and last_step < first_step:
         raise UserError(f"the period is empty: {first_step=} is after {last_step=}")
     return Period(first_step, last_step)

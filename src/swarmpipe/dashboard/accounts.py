@@ -1,7 +1,9 @@
 """The credit and the flags of accounts, for the operator. No I/O."""
 
-from collections import Counter, defaultdict
+import heapq
 from collections.abc import Mapping
+
+import msgspec
 
 from swarmpipe.dashboard.status import AccountDetails, AccountMatches, FlagRow, NodeDetails
 from swarmpipe.ledger.explanation import list_balance_reasons
@@ -10,27 +12,26 @@ from swarmpipe.runlog.state import RunState
 
 MAX_ACCOUNT_COUNT = 10
 MAX_NODE_COUNT = 32  # of one account
+MAX_ID_DIGITS = 10
 
 
 def find_accounts(state: RunState, stage_statuses: Mapping[int, StageStatus], query: str) -> AccountMatches:
     query = query.strip().casefold()
-    node_ids: defaultdict[str, list[int]] = defaultdict(list)
-    for node in state.nodes.values():
-        node_ids[node.account].append(node.node_id)
-    owner = next((node.account for node in state.nodes.values() if str(node.node_id) == query), None)
-    names = [name for name in node_ids if name == owner or (query and query in name.casefold())]
-    names.sort(key=lambda name: (name != owner and name.casefold() != query, name))
+    node = state.nodes.get(int(query)) if query.isdecimal() and len(query) <= MAX_ID_DIGITS else None
+    owner = node.account if node else None
+    names = [name for name in state.accounts.table if query in name.casefold() or name == owner] if query else []
+    exact_names = [name for name in names if len(name) <= len(query) and name != owner]
+    listed_names = dict.fromkeys([*filter(None, [owner]), *exact_names, *heapq.nsmallest(MAX_ACCOUNT_COUNT, names)])
     conditions = {
         replica.contact.node_id: replica.condition for status in stage_statuses.values() for replica in status.replicas
     }
     accounts = []
-    for name in names[:MAX_ACCOUNT_COUNT]:
-        credit = Counter[str]()
-        for node_id in node_ids[name]:
-            credit.update(_get_credit(state, node_id))
-        listed_ids = sorted(node_ids[name], key=lambda node_id: (str(node_id) != query, node_id not in state.flags))
+    for name in list(listed_names)[:MAX_ACCOUNT_COUNT]:
+        account = state.accounts.get_account(name)
+        credit = msgspec.structs.asdict(account.credit)
+        listed_ids = sorted(account.node_ids, key=lambda node_id: (str(node_id) != query, node_id not in state.flags))
         nodes = [_describe_node(state, node_id, conditions) for node_id in listed_ids[:MAX_NODE_COUNT]]
-        accounts.append(AccountDetails(account=name, credit=dict(credit), node_count=len(listed_ids), nodes=nodes))
+        accounts.append(AccountDetails(account=name, credit=credit, node_count=len(listed_ids), nodes=nodes))
     return AccountMatches(len(names), accounts)
 
 

@@ -6,11 +6,12 @@ import math
 from collections import Counter
 from collections.abc import Sequence
 
+import msgspec
+
 from swarmpipe.dashboard.accounts import create_flag_row
 from swarmpipe.dashboard.alerts import list_alerts
 from swarmpipe.dashboard.observations import Observations
 from swarmpipe.dashboard.status import CoordinatorRow, LeaderboardRow, PathScoreRow, ReplicaCell, RunStatus, StageRow
-from swarmpipe.ledger.statements import AccountRow, create_node_rows, sum_by_account
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, get_supervisor_host_index
 from swarmpipe.runlog.messages import StageStatus, StageTraffic
 from swarmpipe.runlog.progress import StepPoint
@@ -22,10 +23,6 @@ REPORT_DELAY_S = 3.0  # until a replica's step has arrived, by its heartbeat and
 
 
 class StatusCollector:
-    def __init__(self) -> None:
-        self._accounts_key: object = None
-        self._accounts: list[AccountRow] = []
-
     def create_status(self, state: RunState, observations: Observations) -> RunStatus:
         statuses, points = observations.stage_statuses, state.progress.steps
         # A step that is overdue lengthens the window, so that a stalled run does not show its last goodput.
@@ -34,8 +31,7 @@ class StatusCollector:
         stages = [_create_stage_row(state, index, statuses.get(index), goodput) for index in range(len(state.stages))]
         bottleneck = min(stages, key=lambda stage: stage.capacity_tokens_per_s)
         last_status = statuses.get(len(stages) - 1)
-        accounts = self._get_accounts(state)
-        leaders = heapq.nlargest(MAX_TABLE_ROWS, accounts, key=lambda row: row.final + row.pending)
+        leaders = {name: state.accounts.get_account(name) for name in state.accounts.leaders}
         scores = {node_id: score for node_id, score in observations.path_scores.items() if node_id in state.nodes}
         worst_nodes = [state.nodes[node_id] for node_id in heapq.nlargest(MAX_TABLE_ROWS, scores, scores.__getitem__)]
         return RunStatus(
@@ -57,7 +53,7 @@ class StatusCollector:
             complete_batch_count=state.batches.complete_count,
             partial_batch_count=state.batches.partial_count,
             admitted_node_count=len(state.nodes),
-            credit={key: sum(getattr(row, key) for row in accounts) for key in ("final", "pending", "void", "refused")},
+            credit=msgspec.structs.asdict(state.accounts.credit),
             coordinators=[
                 CoordinatorRow(
                     index,
@@ -78,26 +74,22 @@ class StatusCollector:
             ],
             stages=stages,
             flag_count=len(state.flags),
-            open_appeal_count=sum(not appeal.answer for appeal in state.appeals.values()),
+            open_appeal_count=len(state.open_appeal_ids),
             flags=[
                 create_flag_row(state, node_id) for node_id in itertools.islice(reversed(state.flags), MAX_TABLE_ROWS)
             ],
             path_scores=[
                 PathScoreRow(node.node_id, node.account, node.stage_index, scores[node.node_id]) for node in worst_nodes
             ],
-            leaderboard=[LeaderboardRow(row.account, row.node_count, row.final, row.pending) for row in leaders],
+            leaderboard=[
+                LeaderboardRow(name, len(account.node_ids), account.credit.final, account.credit.pending)
+                for name, account in leaders.items()
+            ],
             heldout_losses=sorted((point.step, point.loss) for point in state.progress.losses),
             goodputs=_list_goodputs(points),
             round_trips=[(point.step, point.round_trip_s) for point in points if point.round_trip_s],
             worker_counts=[(point.step, point.worker_count) for point in points if point.worker_count],
         )
-
-    def _get_accounts(self, state: RunState) -> list[AccountRow]:
-        """Sum the ledger once a step, flag or phase, not once a request."""
-        key = (state.step, state.phase, *state.flags)
-        if key != self._accounts_key:
-            self._accounts_key, self._accounts = key, sum_by_account(create_node_rows(state))
-        return self._accounts
 
 
 def _get_notice(state: RunState) -> str:

@@ -5,15 +5,14 @@ from datetime import UTC, datetime
 
 from swarmpipe.ledger.reasons import VOID_DESCRIPTIONS, describe_refusals
 from swarmpipe.ledger.statements import NO_TOTALS, Period, Statements
-from swarmpipe.runlog.credit.balance import sum_credit
-from swarmpipe.runlog.ledger_index import Totals
+from swarmpipe.runlog.credit.balance import Totals, sum_credit
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 
 
 def select_node_ids(state: RunState, account: str | None, node_id: int | None) -> list[int]:
     """Return one node, or every node of one account."""
-    node_ids = [node.node_id for node in state.nodes.values() if node.node_id == node_id or node.account == account]
+    node_ids = [node_id] if node_id and node_id in state.nodes else state.accounts.get_account(account or "").node_ids
     if not node_ids:
         raise UserError(f"the run has no node with {f'{node_id=}' if account is None else f'{account=}'}")
     return node_ids

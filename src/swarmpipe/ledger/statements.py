@@ -2,12 +2,14 @@
 
 import bisect
 import functools
+import math
 from collections.abc import Iterable, Iterator, Mapping
 from datetime import UTC, datetime
 
 import msgspec
 
-from swarmpipe.runlog.ledger_index import Save, Totals, compute_totals
+from swarmpipe.runlog.credit.balance import Totals
+from swarmpipe.runlog.ledger_index import Save
 from swarmpipe.runlog.replica import Replay, apply_entry, iterate_entries, load_state
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
@@ -68,15 +70,16 @@ class Statements:
         return self.index.list_saves()
 
     def find_first_step(self, time: datetime) -> int:
-        """Return the first step saved at or after time. Later entries cannot change it, even if a clock goes back."""
-        timestamp = time.timestamp()
-        if save := next((save for save in self.saves if save.unix_time >= timestamp), None):
+        """Return the first step saved at or after time. Until the run finishes, this machine's clock must agree."""
+        save, text = find_boundary(self.saves, time.timestamp()), f"{time.astimezone(UTC):%Y-%m-%d %H:%M:%S} UTC"
+        is_past = time <= datetime.now(UTC)
+        if save and is_past:
             return save.step
         if self.state.phase == "finished":
-            return self.state.step + 1
+            return save.step if save else self.state.step + 1
+        reason = f"no step has been saved since {text}" if is_past else f"this machine's clock is before {text}"
         raise UserError(
-            f"no step has been saved since {time.astimezone(UTC):%Y-%m-%d %H:%M:%S} UTC, so the period is not closed; "
-            "wait for the next step, or select it with --from-step and --to-step"
+            f"{reason}, so the period is not closed; wait for a later step, or select it with --from-step and --to-step"
         )
 
     def find_save(self, max_step: int) -> Save | None:
@@ -110,6 +113,23 @@ class Statements:
         return _create_rows(self.state, opening, closing)
 
 
+def find_boundary(saves: Iterable[Save], unix_time: float) -> Save | None:
+    """Return the first save at or after unix_time, ignoring those of a clock that was ahead.
+
+    Such a clock leaves a gap, which the saves after its correction fill. Once they outnumber its saves, it is ignored.
+    With a correct clock the gap is one step long, so a clock that goes back later cannot move the boundary.
+    """
+    boundary, vote_count, gap_start = None, 0, -math.inf
+    for save in saves:
+        if save.unix_time >= unix_time:
+            boundary, vote_count = boundary or save, vote_count + 1
+        elif save.unix_time > gap_start:
+            vote_count -= 1
+            if vote_count < 0:
+                boundary, vote_count, gap_start = None, 0, save.unix_time
+    return boundary
+
+
 def require_state(archive: Archive) -> RunState:
     return require_period(load_state(archive), WHOLE_RUN)
 
@@ -138,19 +158,17 @@ def compute_node_rows(archive: Archive, period: Period) -> list[NodeRow]:
 
 def create_node_rows(state: RunState) -> list[NodeRow]:
     """Return the rows of the whole run."""
-    return _create_rows(
-        state, {}, {node_id: compute_totals(state.ledger.get_balance(node_id)) for node_id in state.nodes}
-    )
+    return _create_rows(state, {}, {node_id: state.ledger.read_balance(node_id).totals for node_id in state.nodes})
 
 
 def _create_rows(state: RunState, opening: Mapping[int, Totals], closing: Mapping[int, Totals]) -> list[NodeRow]:
     rows = []
     for node_id, totals in closing.items():
-        if node := state.nodes.get(node_id):
+        if node_id in state.nodes:
             previous = opening.get(node_id, NO_TOTALS)
             rows.append(
                 NodeRow(
-                    account=node.account,
+                    account=state.nodes.read_value(node_id).account,
                     node_id=node_id,
                     payable=totals.final - previous.final,
                     final=totals.final,

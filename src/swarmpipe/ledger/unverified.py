@@ -21,7 +21,8 @@ class UnverifiedRow(msgspec.Struct):
 
 def list_unverified_rows(state: RunState) -> list[UnverifiedRow]:
     rows = []
-    for node_id, balance in state.ledger.balances.items():
+    for node_id in state.ledger.balances:
+        balance = state.ledger.read_balance(node_id)
         if balance.void_lots and (amount := balance.sum_void_credit(UNVERIFIED_REASONS)):
             reasons = " ".join(reason for reason in UNVERIFIED_REASONS if balance.void_lots.get(reason))
             step = max((notice.step for notice in balance.notices if notice.kind in UNVERIFIED_REASONS), default=None)
@@ -34,7 +35,7 @@ def compute_compensation(state: RunState, node_ids: Iterable[int], excused_ids: 
     """Return the totals of a CreditCompensated for node_ids. Only excused_ids are paid their expired credit too."""
     totals = {}
     for node_id in node_ids:
-        balance = state.ledger.get_balance(node_id)
+        balance = state.ledger.read_balance(node_id)
         if (total := balance.sum_compensable_credit(node_id in excused_ids)) > balance.compensation:
             totals[node_id] = total
     return totals

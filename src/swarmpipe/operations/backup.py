@@ -22,7 +22,7 @@ from swarmpipe.replication.initial_step import list_owner_directories
 from swarmpipe.runlog.entries import RunRestored, StepSaved
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, DESCRIPTION_FILE_NAME
 from swarmpipe.runlog.migration import decode_entry
-from swarmpipe.runlog.replica import READ_LIMIT, create_rollback
+from swarmpipe.runlog.replica import READ_LIMIT, Replay, create_rollback
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.archive import Archive
@@ -145,4 +145,4 @@ def _copy_log(source: Archive, state: RunState, path: Path, new_entries: Sequenc
             target.put_blobs([blob for blob in blobs if blob is not None])
             target.append_entries(start, encoded_entries)
         target.append_entries(state.entry_count, new_entries)
-        target.save_snapshot(state.entry_count, encode(state))
+        Replay(target).save_snapshot()

@@ -52,14 +52,14 @@ async def list_invites(client: AdminClient) -> str:
             f"{usage.node_count} of {usage.invite.max_node_count}",
             "revoked" if usage.is_revoked else "trusted" if usage.invite.is_trusted else "active",
         )
-        for usage in (await client.query(GetRoster(), Roster)).invites
+        for usage in await _fetch_usages(client)
     ]
     return format_table([("id", "account", "nodes", "state"), *rows], "<<><")
 
 
 async def revoke_invites(client: AdminClient, invite_id: str | None, account: str | None) -> list[str]:
     """Revoke the invite with this id, or every invite of the account. Return their ids."""
-    usages = (await client.query(GetRoster(), Roster)).invites
+    usages = await _fetch_usages(client)
     matches = [usage for usage in usages if _format_id(usage) == invite_id or usage.invite.account == account]
     if not matches:
         selector = f"id={invite_id!r}" if account is None else f"{account=}"
@@ -68,6 +68,13 @@ async def revoke_invites(client: AdminClient, invite_id: str | None, account: st
         if not usage.is_revoked:
             await client.commit_entry(InviteRevoked(usage.invite.invite_id))
     return [_format_id(usage) for usage in matches]
+
+
+async def _fetch_usages(client: AdminClient) -> list[InviteUsage]:
+    usages: list[InviteUsage] = []
+    while page := (await client.query(GetRoster(len(usages)), Roster)).invites:
+        usages += page
+    return usages
 
 
 def _format_id(usage: InviteUsage) -> str:

@@ -12,20 +12,25 @@ from swarmpipe.protocol.session_messages import RunPhase
 from swarmpipe.protocol.work import Digest
 from swarmpipe.runlog.entries import Flag, InviteRecord
 
+ROSTER_INVITE_COUNT = 5000
+
 
 class GetRoster(Message, frozen=True):
-    """From the operator. Reply: Roster."""
+    """From the operator. Reply: Roster, with up to ROSTER_INVITE_COUNT invites and the flag of node_id."""
+
+    first_index: int = 0  # Of the invites, in the order of their creation.
+    node_id: int = 0
 
 
 class InviteUsage(Message, frozen=True):
     invite: InviteRecord
-    node_count: int  # admitted nodes of its account
+    node_count: int  # unflagged nodes of its account
     is_revoked: bool
 
 
 class Roster(Message, frozen=True):
     invites: list[InviteUsage]
-    flags: list[Flag]
+    flag: Flag | None
     supervisor_hosts: list[Contact] = []
 
 

@@ -2,13 +2,14 @@
 
 import asyncio
 import contextlib
-from collections import Counter
+import itertools
 
 from swarmpipe.config.changes import apply_changes
 from swarmpipe.coordinator.process import Coordinator
 from swarmpipe.dashboard.status import FindAccounts, GetStatus, RunStatus
 from swarmpipe.data.mixture import check_compatibility
 from swarmpipe.operations.messages import (
+    ROSTER_INVITE_COUNT,
     CheckDataset,
     DatasetCheck,
     DescribeRun,
@@ -48,7 +49,7 @@ class OperatorService:
             FindAccounts, lambda _, request: self.status.find_accounts(request.query), ["admin"]
         )
         coordinator.endpoint.register(GetStatus, lambda *_: self._read_status(), ["admin"])
-        coordinator.endpoint.register(GetRoster, lambda *_: self._get_roster(), ["admin"])
+        coordinator.endpoint.register(GetRoster, self._get_roster, ["admin"])
         coordinator.endpoint.register(GetProgress, lambda *_: self._read_progress(), ["admin"])
         coordinator.endpoint.register(GetSettings, lambda *_: self._read_settings(), ["admin"])
         coordinator.endpoint.register(CheckDataset, lambda _, m: asyncio.to_thread(self._check_dataset, m), ["admin"])
@@ -114,17 +115,16 @@ class OperatorService:
             return DatasetCheck(rejection=str(error))
         return DatasetCheck(first.digest)
 
-    def _count_nodes(self) -> Counter[str]:
-        return Counter(node.account for node in self._coordinator.state.nodes.values())
-
-    async def _get_roster(self) -> Roster:
+    async def _get_roster(self, connection: Connection, request: GetRoster) -> Roster:
         await self._read_state()
-        state, node_counts = self._coordinator.state, self._count_nodes()
-        invites = [
-            InviteUsage(invite, node_counts[invite.account], invite_id in state.revoked_invite_ids)
-            for invite_id, invite in state.invites.items()
-        ]
-        return Roster(invites, list(state.flags.values()), state.supervisor_hosts)
+        state, invites = self._coordinator.state, []
+        for invite_id in itertools.islice(
+            state.invites, request.first_index, request.first_index + ROSTER_INVITE_COUNT
+        ):
+            invite = state.invites.read_value(invite_id)
+            node_count = state.accounts.get_account(invite.account).unflagged_count
+            invites.append(InviteUsage(invite, node_count, invite_id in state.revoked_invite_ids))
+        return Roster(invites, state.flags.get(request.node_id), state.supervisor_hosts)
 
     async def _describe_run(self, connection: Connection, request: DescribeRun) -> RunOffer:
         state, invite_id = self._coordinator.state, hash_bytes(request.token)
@@ -134,10 +134,12 @@ class OperatorService:
             return RunOffer(rejection="the invite is unknown; ask the operator for a new one")
         if invite.invite_id in state.revoked_invite_ids:
             return RunOffer(rejection="the invite was revoked; ask the operator for a new one")
+        if rejection := "" if invite.is_trusted else state.get_account_rejection(invite.account):
+            return RunOffer(rejection=rejection)
         return RunOffer(
             config=state.config,
             account=invite.account,
-            free_node_count=max(0, invite.max_node_count - self._count_nodes()[invite.account]),
+            free_node_count=max(0, invite.max_node_count - state.accounts.get_account(invite.account).unflagged_count),
             has_relay=bool(self._coordinator.lab.description.relays),
             is_port_open=request.probe_port > 0 and await _dial_back(connection.remote_host, request.probe_port),
         )

@@ -1,5 +1,7 @@
 """A volunteer's request for a review, and the operator's answer. This is a stored format."""
 
+from collections.abc import Mapping
+
 import msgspec
 
 MAX_APPEAL_LENGTH = 2000  # characters of a message or an answer
@@ -17,13 +19,7 @@ class Appeal(msgspec.Struct, frozen=True):
     answer: str = ""  # "" while the appeal is open
 
 
-def answer_appeal(appeals: dict[int, Appeal], node_id: int, answer: str) -> None:
-    """Close the node's appeal, or replace its earlier answer."""
-    if appeal := appeals.get(node_id):
-        appeals[node_id] = msgspec.structs.replace(appeal, answer=answer)
-
-
-def find_answer_rejection(appeals: dict[int, Appeal], node_id: int, answer: str) -> str:
+def find_answer_rejection(appeals: Mapping[int, Appeal], node_id: int, answer: str) -> str:
     """Return why the operator may not give this answer, or "". Repeating the same answer is harmless."""
     if not 0 < len(answer) <= MAX_APPEAL_LENGTH:
         return f"the answer has {len(answer)} characters; expected 1 to {MAX_APPEAL_LENGTH}"

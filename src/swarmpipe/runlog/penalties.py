@@ -3,6 +3,7 @@
 import msgspec
 
 from swarmpipe.runlog.entries import Duty, Penalty
+from swarmpipe.runlog.tables import Table
 
 FORGIVENESS_STEPS = 256  # each such interval after a penalty has ended lowers its level by one
 
@@ -12,6 +13,7 @@ class PenaltyHistory(msgspec.Struct, array_like=True):
 
     latest: dict[str, Penalty] = {}  # by offense kind
     until_steps: dict[str, int] = {}  # by duty: the first saved step at which the duty is allowed again
+    suspension_end_step: int = -1  # Until this step is saved, a flag bars the account's nodes from all duties.
 
     def add_penalty(self, penalty: Penalty) -> None:
         latest = self.latest.get(penalty.kind)
@@ -31,8 +33,8 @@ class PenaltyHistory(msgspec.Struct, array_like=True):
 
 
 class PenaltyTable(msgspec.Struct):
-    nodes: dict[int, PenaltyHistory] = {}
-    accounts: dict[str, PenaltyHistory] = {}
+    nodes: Table[int, PenaltyHistory] = msgspec.field(default_factory=Table)
+    accounts: Table[str, PenaltyHistory] = msgspec.field(default_factory=Table)
 
     def add_penalty(self, penalty: Penalty, account: str) -> None:
         self.nodes.setdefault(penalty.node_id, PenaltyHistory()).add_penalty(penalty)
@@ -42,11 +44,14 @@ class PenaltyTable(msgspec.Struct):
         """Return how many of the node's offenses of this kind are not forgiven at step."""
         return self.nodes[node_id].get_next_level(kind, step) if node_id in self.nodes else 0
 
+    def suspend_account(self, account: str, end_step: int) -> None:
+        self.accounts.setdefault(account, PenaltyHistory()).suspension_end_step = end_step
+
     def is_barred(self, node_id: int, account: str, duty: Duty, step: int) -> bool:
         """A penalty covers its node, and those nodes of its account whose id is at least first_covered_id."""
-        if (history := self.accounts.get(account)) is None or not history.is_barred(duty, step):
+        if (history := self.accounts.get(account)) is None:
             return False
-        if node_id in self.nodes and self.nodes[node_id].is_barred(duty, step):
+        if step < history.suspension_end_step or (node_id in self.nodes and self.nodes[node_id].is_barred(duty, step)):
             return True
         return any(
             duty in penalty.duties and step < penalty.until_step and node_id >= penalty.first_covered_id

@@ -8,7 +8,6 @@ from collections.abc import Callable, Iterator, Sequence
 
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import Contact
-from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.protocol.versions import check_wire_version
 from swarmpipe.runlog.client import CoordinatorClient
@@ -16,9 +15,10 @@ from swarmpipe.runlog.entries import Entry, RollbackRequested, RunCreated, Stage
 from swarmpipe.runlog.ledger_index import LedgerIndex, create_frame
 from swarmpipe.runlog.messages import Blobs, GetBlobs, ReadLog
 from swarmpipe.runlog.migration import decode_entry, decode_record
+from swarmpipe.runlog.snapshot import SnapshotCodec
 from swarmpipe.runlog.state import RunState
-from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
-from swarmpipe.storage.archive import Archive
+from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.storage.archive import Archive, TableRow
 
 READ_LIMIT = 256
 SEARCH_READ_LIMIT = 8
@@ -90,14 +90,16 @@ class Replay:
     """The state and the ledger's index after an archive's last entry. The snapshot that it starts from is a cache."""
 
     def __init__(self, archive: Archive) -> None:
-        self.state: RunState | None = None
-        if (snapshot := archive.load_snapshot()) and archive.find_index_row("saves", snapshot[0]):
-            with contextlib.suppress(ProtocolError):  # written by a release with other fields
-                self.state = decode(snapshot[1], RunState)
+        self._codec = SnapshotCodec()
+        self.state = self._codec.decode_state(snapshot) if (snapshot := archive.load_snapshot()) else None
         self.index = LedgerIndex(archive, self.state.entry_count if self.state else 0)
         self._update_count = 0  # since the snapshot
+        self._unsaved_rows: dict[tuple[int, object], TableRow] = {}
         for entry, records in iterate_entries(archive, self.index.stored_count):
             self.apply_entry(entry, records)
+            if self.is_snapshot_due and not archive.is_read_only:
+                with contextlib.suppress(OSError):  # A coordinator with a full disk must still start.
+                    self.save_snapshot()
 
     @property
     def is_snapshot_due(self) -> bool:
@@ -111,12 +113,36 @@ class Replay:
             self.index.recent_frames.append(frame)
         return self.state
 
-    def save_snapshot(self, data: bytes) -> None:
-        """data is the encoded state. Blocking; no entry may be applied meanwhile."""
+    def save_snapshot(self) -> None:
+        self._prepare_snapshot()()
+        self._confirm_snapshot()
+
+    async def save_snapshot_in_thread(self) -> None:
+        """No entry may be applied meanwhile. After a failure or a cancellation, the next snapshot has these changes."""
+        await asyncio.to_thread(self._prepare_snapshot())
+        self._confirm_snapshot()
+
+    def _prepare_snapshot(self) -> Callable[[], None]:
+        """Encode the state, and return a blocking function that writes it and shares no mutable object."""
         assert self.state is not None
-        archive, entry_count = self.index.archive, self.state.entry_count
-        archive.save_snapshot(entry_count, data, list(self.index.create_rows(entry_count)))
-        self.index, self._update_count = LedgerIndex(archive, entry_count), 0
+        entry_count, node_count = self.state.entry_count, len(self.state.nodes)
+        data, changed_rows = self._codec.encode_state(self.state)
+        self._unsaved_rows.update({row[:2]: row for row in changed_rows})
+        table_rows, index = list(self._unsaved_rows.values()), LedgerIndex(self.index.archive, self.index.stored_count)
+        index.recent_frames += self.index.recent_frames
+
+        def write_snapshot() -> None:
+            index_rows = list(index.create_rows(entry_count, node_count))
+            index.archive.save_snapshot(
+                entry_count, data, index_rows, table_rows, is_incremental=index.stored_count > 0
+            )
+
+        return write_snapshot
+
+    def _confirm_snapshot(self) -> None:
+        assert self.state is not None
+        self.index = LedgerIndex(self.index.archive, self.state.entry_count)
+        self._unsaved_rows, self._update_count = {}, 0
 
 
 def load_state(archive: Archive) -> RunState | None:
@@ -153,13 +179,14 @@ class LogReplica:
                     await self._fetch_blobs(entry.record_digests)
             await asyncio.to_thread(self.archive.append_entries, self.entry_count, encoded_entries)
             for entry in new_entries:
-                records = read_records(self.archive, entry)
+                is_step = isinstance(entry, StepSaved)
+                records = await asyncio.to_thread(read_records, self.archive, entry) if is_step else []
                 self.state = self._replay.apply_entry(entry, records)
                 check_wire_version(self.state.config.membership.min_wire_version)
                 for listener in self.listeners:
                     listener(entry, records)
-            if self._replay.is_snapshot_due:
-                await asyncio.to_thread(self._replay.save_snapshot, encode(self.state))
+                if self._replay.is_snapshot_due:
+                    await self._replay.save_snapshot_in_thread()
 
     async def pull_entries(self) -> int:
         """Copy what any reachable coordinator has archived beyond this copy. Return the number of new entries."""

@@ -1,5 +1,6 @@
 """The state of a run: a deterministic function of its log."""
 
+import math
 from collections.abc import Sequence
 from typing import Any
 
@@ -15,7 +16,8 @@ from swarmpipe.protocol.hosts import count_independent
 from swarmpipe.protocol.session_messages import RunPhase, StepSummary
 from swarmpipe.protocol.work import is_fresh
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.appeals import OVERTURN_ANSWER, Appeal, answer_appeal
+from swarmpipe.runlog.accounts import Accounts
+from swarmpipe.runlog.appeals import OVERTURN_ANSWER, Appeal
 from swarmpipe.runlog.batches import BatchTable
 from swarmpipe.runlog.credit.accounting import Ledger
 from swarmpipe.runlog.entries import Flag, Holder, InviteRecord, NodeRecord, RefusalReason, StageRecord
@@ -23,6 +25,7 @@ from swarmpipe.runlog.migration import MigratedLedger, create_ledger
 from swarmpipe.runlog.optimizer_lineage import OptimizerLineage
 from swarmpipe.runlog.penalties import PenaltyTable
 from swarmpipe.runlog.progress import RECENT_LOSS_COUNT, LossPoint, Progress, StepPoint, append_point
+from swarmpipe.runlog.tables import Table
 
 MAX_COUNTED_INTERVALS = 3  # a longer gap between saves is a pause
 
@@ -52,11 +55,15 @@ class RunState(msgspec.Struct):
     start_unix_time: float = 0.0  # of step 0
     training_s: float = 0.0  # since step 0, without pauses
     last_saved: entries.StepSaved | None = None
-    nodes: dict[int, NodeRecord] = {}
-    resolved_sequences: dict[int, int] = {}
-    flags: dict[int, Flag] = {}
-    appeals: dict[int, Appeal] = {}  # each node's latest
-    invites: dict[bytes, InviteRecord] = {}
+    nodes: Table[int, NodeRecord] = msgspec.field(default_factory=Table)
+    node_ids: Table[bytes, int] = msgspec.field(default_factory=Table)  # by public key
+    resolved_sequences: Table[int, int] = msgspec.field(default_factory=Table)
+    accounts: Accounts = msgspec.field(default_factory=Accounts)
+    flags: Table[int, Flag] = msgspec.field(default_factory=Table)
+    recent_flag_steps: dict[int, int] = {}  # Of the flags within flag_lifetime_steps, by node id. Workers get these.
+    appeals: Table[int, Appeal] = msgspec.field(default_factory=Table)  # each node's latest
+    open_appeal_ids: set[int] = set()
+    invites: Table[bytes, InviteRecord] = msgspec.field(default_factory=Table)
     revoked_invite_ids: set[bytes] = set()
     batches: BatchTable = msgspec.field(default_factory=BatchTable)
     penalties: PenaltyTable = msgspec.field(default_factory=PenaltyTable)
@@ -166,6 +173,11 @@ class RunState(msgspec.Struct):
     def next_node_id(self) -> int:
         return FIRST_WORKER_ID + len(self.nodes)
 
+    @property
+    def flag_lifetime_steps(self) -> int:
+        """For how long workers are told of a flag. All work from before it is stale by then."""
+        return max(self.config.verification.holding_steps, self.config.revertible_step_count)
+
     def list_supervisor_contacts(self, coordinators: Sequence[Contact]) -> dict[int, Contact]:
         """Return by node id the processes that can supervise a stage."""
         return {contact.node_id: contact for contact in (*coordinators, *self.supervisor_hosts)}
@@ -188,10 +200,25 @@ class RunState(msgspec.Struct):
     def get_rejection(self, node_id: int) -> str:
         """Return why this admitted node may not work, or ""."""
         if flag := self.flags.get(node_id):
-            return f"node {node_id} is flagged: {flag.reason} (evidence {flag.evidence_id.hex()[:16]})"
+            suspension = self.get_account_rejection(self.nodes[node_id].account)
+            return (
+                f"node {node_id} is flagged: {flag.reason} (evidence {flag.evidence_id.hex()[:16]}); "
+                f"{suspension or 'the suspension of its account has ended'}. Faulty memory can cause a flag: test it, "
+                "and then use `swarmpipe volunteer appeal`, or join with a new --directory after the suspension"
+            )
         if self.nodes[node_id].invite_id in self.revoked_invite_ids:
             return f"the invite of node {node_id} was revoked"
         return ""
+
+    def get_suspension_end(self, account: str) -> int:
+        return self.accounts.get_account(account).compute_suspension_end(self.config.verification.holding_steps)
+
+    def get_account_rejection(self, account: str) -> str:
+        """Return why this account may not add a node now, or ""."""
+        if (end_step := self.get_suspension_end(account)) <= self.step:
+            return ""
+        hour_count = math.ceil((end_step - self.step) * self.step_interval_s / 3600)
+        return f"account {account!r} is suspended after a flag until step {end_step}, in about {hour_count} h"
 
     def accepts_flag(self, flag: Flag) -> bool:
         """Return False if the node is flagged, or if the operator has overturned a flag since this check began."""
@@ -263,7 +290,9 @@ class RunState(msgspec.Struct):
             case entries.RunStarted():
                 self.is_started = True
             case entries.NodesAdmitted():
-                self.nodes.update({node.node_id: node for node in entry.nodes})
+                for node in entry.nodes:
+                    self.nodes[node.node_id], self.node_ids[node.public_key] = node, node.node_id
+                    self.accounts.open_account(node.account).node_ids.append(node.node_id)
             case entries.NodesDraining():
                 self.drain = entry
             case entries.NodesMoved():
@@ -277,13 +306,13 @@ class RunState(msgspec.Struct):
             case entries.NodesFlagged():
                 unix_time = self.last_saved.unix_time if self.last_saved else 0.0
                 for flag in entry.flags:
-                    self.flags[flag.node_id] = flag
+                    self._set_flag(flag.node_id, flag)
                     self.ledger.apply_flag(self.step, unix_time, flag.node_id)
                     for stage in self.stages:
                         stage.optimizer.apply_flag(flag.node_id)
             case entries.FlagOverturned():
-                del self.flags[entry.node_id]
-                answer_appeal(self.appeals, entry.node_id, OVERTURN_ANSWER)
+                self._set_flag(entry.node_id, None)
+                self._answer_appeal(entry.node_id, OVERTURN_ANSWER)
                 self.ledger.apply_overturn(self.step, self.entry_count + 1, entry.node_id)
             case entries.CreditCompensated():
                 for node_id, total in entry.totals.items():
@@ -294,8 +323,9 @@ class RunState(msgspec.Struct):
                 self.invites.update({invite.invite_id: invite for invite in entry.invites})
             case entries.AppealFiled():
                 self.appeals[entry.appeal.node_id] = entry.appeal
+                self.open_appeal_ids.add(entry.appeal.node_id)
             case entries.AppealAnswered():
-                answer_appeal(self.appeals, entry.node_id, entry.answer)
+                self._answer_appeal(entry.node_id, entry.answer)
             case entries.InviteRevoked():
                 self.revoked_invite_ids.add(entry.invite_id)
             case entries.PauseChanged():
@@ -334,7 +364,37 @@ class RunState(msgspec.Struct):
             case entries.RunFinished():
                 self.phase = "finished"
                 self.ledger.apply_settlement(self.step)
+        self._sum_credit()
         self.entry_count += 1
+
+    def _sum_credit(self) -> None:
+        changes = []
+        for node_id in self.ledger.entry_ids:
+            balance = self.ledger.balances[node_id]
+            previous, balance.totals = balance.totals, balance.compute_totals()
+            if node := self.nodes.get(node_id):
+                changes.append((node.account, previous, balance.totals))
+        if changes:
+            self.accounts.add_changes(changes)
+
+    def _set_flag(self, node_id: int, flag: Flag | None) -> None:
+        """Add or remove a flag. It suspends the account's other nodes too, unless the operator vouches for the node."""
+        node = self.nodes[node_id]
+        account, invite = self.accounts.open_account(node.account), self.invites.get(node.invite_id)
+        if flag:
+            self.flags[node_id] = flag
+            account.flag_steps[node_id] = self.recent_flag_steps[node_id] = self.step
+        else:
+            del self.flags[node_id], account.flag_steps[node_id]
+            self.recent_flag_steps.pop(node_id, None)
+        if not (invite and invite.is_trusted):
+            self.penalties.suspend_account(node.account, self.get_suspension_end(node.account))
+
+    def _answer_appeal(self, node_id: int, answer: str) -> None:
+        """Close the node's appeal, or replace its earlier answer."""
+        if appeal := self.appeals.get(node_id):
+            self.appeals[node_id] = msgspec.structs.replace(appeal, answer=answer)
+            self.open_appeal_ids.discard(node_id)
 
     def _apply_settings(self, entry: entries.SettingsChanged) -> None:
         values = dict(entry.values)
@@ -406,6 +466,8 @@ class RunState(msgspec.Struct):
         self.batches.close_leases(
             max(self.min_version, entry.step - config.pipeline.max_staleness), config.model.stage_count
         )
+        min_flag_step = entry.step - self.flag_lifetime_steps
+        self.recent_flag_steps = {n: step for n, step in self.recent_flag_steps.items() if step >= min_flag_step}
         self.ledger.apply_step(config, entry.step, records)
         if self.pending_values:
             self._apply_pending_values()

@@ -1,8 +1,10 @@
 """A coordinator's local copy of the whole log and of the blobs that it names."""
 
 import sqlite3
+from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Any, NamedTuple
 
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.storage.database import Database, Schema
@@ -17,18 +19,27 @@ _SCHEMA = Schema(
         "CREATE TABLE IF NOT EXISTS snapshot (id INTEGER PRIMARY KEY, entry_count INTEGER, digest BLOB, data BLOB)",
     ],
 )
-# Archives of 0.2.0 lack this table until their next snapshot.
-_CREATE_INDEX_TABLE = (
-    "CREATE TABLE IF NOT EXISTS index_rows (kind TEXT, entry_index INTEGER, data BLOB, PRIMARY KEY (kind, entry_index))"
+# The first snapshot creates these tables. Like the snapshot, they are derived from the log.
+_SNAPSHOT_STATEMENTS = (
+    "CREATE TABLE IF NOT EXISTS index_rows (kind TEXT, entry_index INT, data BLOB, PRIMARY KEY (kind, entry_index))",
+    "CREATE TABLE IF NOT EXISTS table_rows (table_index INTEGER, key, data BLOB, PRIMARY KEY (table_index, key))",
 )
 
+TableRow = tuple[int, Any, bytes]  # A table's index, an int, str or bytes key, and the data. No data deletes the row.
 IndexRow = tuple[str, int, bytes]  # a kind, the index of an entry, and data derived from the log up to that entry
+
+
+class Snapshot(NamedTuple):
+    entry_count: int
+    data: bytes
+    tables: dict[int, dict[Any, bytes]]  # The rows of each table, in the order of their insertion.
 
 
 class Archive:
     """Usable from any thread. Each write is atomic, and durable on return; a full disk raises OSError."""
 
     def __init__(self, path: Path, *, read_only: bool = False) -> None:
+        self.is_read_only = read_only
         self._database = Database(path, _SCHEMA, read_only=read_only)
 
     def count_entries(self) -> int:
@@ -68,13 +79,34 @@ class Archive:
             row = connection.execute("SELECT data FROM blobs WHERE digest = ?", (digest,)).fetchone()
         return row[0] if row is not None and hash_bytes(row[0]) == digest else None
 
-    def save_snapshot(self, entry_count: int, data: bytes, index_rows: Sequence[IndexRow] = ()) -> None:
-        """Replace the snapshot with data, the state after the first entry_count entries, and add index_rows."""
+    def save_snapshot(
+        self,
+        entry_count: int,
+        data: bytes,
+        index_rows: Sequence[IndexRow] = (),
+        table_rows: Sequence[TableRow] = (),
+        is_incremental: bool = False,
+    ) -> None:
+        """Replace the snapshot with data, the state after the first entry_count entries.
+
+        If is_incremental, the rows are the changes since the previous snapshot. Otherwise they replace all rows.
+        """
         row = (entry_count, hash_bytes(data), data)
         with self._database.begin_write() as connection:
             connection.execute("INSERT OR REPLACE INTO snapshot VALUES (0, ?, ?, ?)", row)
-            connection.execute(_CREATE_INDEX_TABLE)
+            for statement in _SNAPSHOT_STATEMENTS:
+                connection.execute(statement)
+            if not is_incremental:
+                connection.execute("DELETE FROM index_rows")
+                connection.execute("DELETE FROM table_rows")
             connection.executemany("INSERT OR REPLACE INTO index_rows VALUES (?, ?, ?)", index_rows)
+            deleted_keys = (row[:2] for row in table_rows if not row[2])
+            connection.executemany("DELETE FROM table_rows WHERE table_index = ? AND key = ?", deleted_keys)
+            connection.executemany(
+                "INSERT INTO table_rows VALUES (?, ?, ?) "
+                "ON CONFLICT (table_index, key) DO UPDATE SET data = excluded.data",
+                (row for row in table_rows if row[2]),
+            )
 
     def read_index_rows(self, kind: str, start: int, stop: int) -> list[bytes]:
         """Return the data of this kind for the entries from start to stop, in order."""
@@ -85,21 +117,40 @@ class Archive:
         """Return (entry_index, data) of the last row of this kind before stop."""
         return next(iter(self._query_index("entry_index < ? ORDER BY entry_index DESC LIMIT 1", (kind, stop))), None)
 
-    def load_snapshot(self) -> tuple[int, bytes] | None:
-        """Return (entry_count, data), or None if the snapshot is missing or corrupt."""
+    def measure_index_rows(self, after_kind: str) -> int:
+        """Return the bytes of the index rows that follow the last row of after_kind."""
+        query = (
+            "SELECT TOTAL(LENGTH(data)) FROM index_rows "
+            "WHERE rowid > (SELECT COALESCE(MAX(rowid), 0) FROM index_rows WHERE kind = ?)"
+        )
+        with self._database.begin_read() as connection:
+            has_rows = _has_table(connection, "index_rows")
+            return int(connection.execute(query, (after_kind,)).fetchone()[0]) if has_rows else 0
+
+    def load_snapshot(self) -> Snapshot | None:
+        """Return None if the snapshot is missing or its data is corrupt."""
+        tables: defaultdict[int, dict[Any, bytes]] = defaultdict(dict)
         with self._database.begin_read() as connection:
             row = connection.execute("SELECT entry_count, digest, data FROM snapshot").fetchone()
-        return (row[0], row[2]) if row is not None and hash_bytes(row[2]) == row[1] else None
+            if row is None or hash_bytes(row[2]) != row[1] or not _has_table(connection, "table_rows"):
+                return None
+            for index, key, data in connection.execute("SELECT table_index, key, data FROM table_rows ORDER BY rowid"):
+                tables[index][key] = data
+        return Snapshot(row[0], row[2], tables)
 
     def close(self) -> None:
         self._database.close()
 
     def _query_index(self, condition: str, parameters: Sequence[object]) -> list[tuple[int, bytes]]:
         with self._database.begin_read() as connection:
-            if not connection.execute("SELECT 1 FROM sqlite_master WHERE name = 'index_rows'").fetchone():
+            if not _has_table(connection, "index_rows"):
                 return []
             query = f"SELECT entry_index, data FROM index_rows WHERE kind = ? AND {condition}"
             return connection.execute(query, parameters).fetchall()
+
+
+def _has_table(connection: sqlite3.Connection, name: str) -> bool:
+    return bool(connection.execute("SELECT 1 FROM sqlite_master WHERE name = ?", (name,)).fetchone())
 
 
 def _count_entries(connection: sqlite3.Connection) -> int:

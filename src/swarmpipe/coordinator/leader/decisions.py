@@ -53,8 +53,6 @@ class Leader:
         self.pending_audits: dict[int, RecordAudits] = {}  # by stage index, oldest first
         self._statuses = statuses
         self._prepared: dict[int, tuple[StageRecord, float]] = {}  # with the time of arrival
-        self._node_ids = {node.public_key: node.node_id for node in state.nodes.values()}
-        self._account_sizes = Counter(node.account for node in state.nodes.values())
         self._arrivals: dict[int, tuple[int, float]] = {}  # node id -> its new stage and the time of assignment
         self._audits_entry_count = state.entry_count  # a RecordAudits of an earlier state is obsolete
         self._start_time = self._cutoff_time = now
@@ -93,8 +91,6 @@ class Leader:
             self._finish_time = now
         elif isinstance(entry, entries.NodesAdmitted):
             for node in entry.nodes:
-                self._node_ids[node.public_key] = node.node_id
-                self._account_sizes[node.account] += 1
                 self._arrivals[node.node_id] = node.stage_index, now
         elif isinstance(entry, entries.NodesMoved):
             self._arrivals.update({node_id: (index, now) for node_id, index in entry.stage_indices.items()})
@@ -119,7 +115,7 @@ class Leader:
         return (entry, []) if entry else None
 
     def find_node(self, public_key: bytes) -> NodeRecord | None:
-        return self.state.nodes.get(self._node_ids.get(public_key, -1))
+        return self.state.nodes.get(self.state.node_ids.get(public_key, -1))
 
     def find_join_rejection(self, request: JoinRequest, pending_count: int = 0) -> str:
         if self.state.has_training_ended:
@@ -132,9 +128,9 @@ class Leader:
         if (request.stage_index or 0) >= self.state.config.model.stage_count:
             return f"stage_index={request.stage_index} is outside stage_count={self.state.config.model.stage_count}"
         account = request.account or invite.account
-        if self._account_sizes[account] + pending_count >= invite.max_node_count:
+        if self.state.accounts.get_account(account).unflagged_count + pending_count >= invite.max_node_count:
             return f"account {account!r} has reached its limit of {invite.max_node_count} machines"
-        return ""
+        return self.state.get_account_rejection(account)
 
     def propose_admissions(self, requests: Sequence[JoinRequest], now: float) -> entries.NodesAdmitted | None:
         loads = self._measure_stages(now)

@@ -103,7 +103,7 @@ class Supervisor:
             self._wiring.record_session(node_id)
         stage.members[node_id].heard_time, stage.members[node_id].is_confirmed = stage.now, False
         self._is_roster_changed = True
-        return self._create_view(node_id, pack_ids(stage.state.flags))
+        return self._create_view(node_id, pack_ids(stage.state.recent_flag_steps))
 
     def remove_member(self, node_id: int, reason: str) -> None:
         if self.stage.members.pop(node_id, None):
@@ -182,7 +182,7 @@ class Supervisor:
             self._record_send_time = 0.0
         is_stop_changed, self._stop_reason = state.stop_reason != self._stop_reason, state.stop_reason
         if is_stop_changed or isinstance(entry, entries.StepSaved | entries.NodesFlagged | entries.FlagOverturned):
-            flagged_ids = pack_ids(state.flags)
+            flagged_ids = pack_ids(state.recent_flag_steps)
             for node_id in stage.members:
                 stage.send(node_id, self._create_view(node_id, flagged_ids))
 
@@ -232,7 +232,9 @@ class Supervisor:
         member.heard_time, member.is_accepting, member.is_silent = self.stage.now, message.is_accepting, False
         # A worker ignores what overtakes its Welcome, and a connection that is replaced loses what it carried.
         if not member.is_confirmed or message.step == member.step < self.stage.state.step:
-            self.stage.send(member.node_id, self._create_view(member.node_id, pack_ids(self.stage.state.flags)))
+            self.stage.send(
+                member.node_id, self._create_view(member.node_id, pack_ids(self.stage.state.recent_flag_steps))
+            )
         if not member.is_confirmed:
             self.audits.on_member_joined(member.node_id)
             self._wiring.resend_successors(member.node_id)

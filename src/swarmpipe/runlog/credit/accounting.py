@@ -32,6 +32,7 @@ from swarmpipe.runlog.entries import (
     NodeWork,
     StageRecord,
 )
+from swarmpipe.runlog.tables import Table
 
 MIN_DELIVERED_SHARE = 0.5
 UNDELIVERED_REASON = "undelivered"
@@ -44,12 +45,11 @@ def is_delivered(work: NodeWork) -> bool:
 class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
     """A step visits only the balances that it can change, so its cost does not grow with the departed nodes."""
 
-    balances: dict[int, Balance] = {}
+    balances: Table[int, Balance] = msgspec.field(default_factory=Table)
     holding_ids: dict[int, None] = {}  # nodes within their holding period, by increasing last_work_step
     audited_ids: set[int] = set()  # nodes with an open audit
     changed_ids: set[int] = set()  # since the latest step
     entry_ids: set[int] = set()  # changed by the latest entry; RunState clears it
-    last_step_ids: set[int] = set()  # the changed_ids that the latest step ended
     is_settled: bool = False
 
     def apply_step(self, config: RunConfig, step: int, records: Sequence[StageRecord]) -> None:
@@ -63,8 +63,8 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
         )
         for node_id in ended_ids:
             del self.holding_ids[node_id]
-        self.last_step_ids, self.changed_ids = self.changed_ids.union(ended_ids), set()
-        for node_id in self.last_step_ids:
+        self.entry_ids, self.changed_ids = self.changed_ids.union(ended_ids), set()
+        for node_id in self.entry_ids:
             balance = self.balances[node_id]
             self._release_credit(config, balance, step)
             (self.audited_ids.add if balance.held_indices else self.audited_ids.discard)(node_id)
@@ -127,6 +127,10 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
 
     def get_balance(self, node_id: int) -> Balance:
         return self.balances.get(node_id) or Balance()
+
+    def read_balance(self, node_id: int) -> Balance:
+        """Like get_balance, but a scan of all nodes leaves their balances encoded."""
+        return self.balances.read_value(node_id) if node_id in self.balances else Balance()
 
     def get_credit(self, node_id: int) -> Credit:
         balance = self.get_balance(node_id)

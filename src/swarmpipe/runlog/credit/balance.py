@@ -58,6 +58,21 @@ class Notice(msgspec.Struct, frozen=True, array_like=True, gc=False):
     credit: int
 
 
+class Totals(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    final_hops: int = 0
+    final_audits: int = 0
+    pending: int = 0
+    void: int = 0
+    refused: int = 0
+    unverified: int = 0
+    compensation: int = 0
+    is_flagged: bool = False
+
+    @property
+    def final(self) -> int:
+        return self.final_hops + self.final_audits
+
+
 class Balance(msgspec.Struct, array_like=True):
     """Final credit never decreases. pending_lots starts with matured_count lots that only open audits hold back."""
 
@@ -92,6 +107,7 @@ class Balance(msgspec.Struct, array_like=True):
     dismissed_sequences: list[int] = []  # The updates whose checks a flag closed. An overturn leaves them unverified.
     overturn_entry_count: int = 0  # The log's length after the latest overturn.
     expired_compensation: int = 0  # The part of compensation that is for expired credit.
+    totals: Totals = Totals()  # As of the end of the latest entry.
     needs_pass: bool = False  # A check has expired, and no update has passed one since.
 
     @property
@@ -185,6 +201,18 @@ class Balance(msgspec.Struct, array_like=True):
 
     def sum_void_credit(self, reasons: Iterable[VoidReason] | None = None) -> int:
         return sum(sum_credit(self.void_lots.get(reason, ())) for reason in reasons or self.void_lots)
+
+    def compute_totals(self) -> Totals:
+        return Totals(
+            self.final_hop_credit,
+            self.final_audit_credit,
+            self.stake + sum_credit(self.pending_lots[: self.matured_count]),
+            self.sum_void_credit() if self.void_lots else 0,
+            sum(self.refused_hops.values()),
+            self.sum_void_credit(UNVERIFIED_REASONS) if self.void_lots else 0,
+            self.compensation,
+            self.is_flagged,
+        )
 
     def sum_compensable_credit(self, includes_expired: bool) -> int:
         """Return the total of compensation after a decision to pay the unverified credit, and perhaps the expired."""

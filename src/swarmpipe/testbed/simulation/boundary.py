@@ -113,7 +113,7 @@ class BoundaryOracle:
 
     def _get_stage_index(self, machine: NodeMachine) -> int:
         assert self._oracle.state is not None
-        nodes = reversed(self._oracle.state.nodes.values())
+        nodes = reversed(list(self._oracle.state.nodes.values()))
         return next((node.stage_index for node in nodes if node.account == machine.name), 0)
 
     def _report_framing(self, message: str) -> None:

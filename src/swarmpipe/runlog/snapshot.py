@@ -1,0 +1,61 @@
+"""Snapshots of a run's state. Each rewrites the bounded part of the state, and only the changed rows of its tables."""
+
+import itertools
+import zlib
+from collections.abc import Iterable
+from typing import Any, get_args
+
+import msgspec
+
+from swarmpipe.config.run import RunConfig
+from swarmpipe.runlog.state import RunState
+from swarmpipe.runlog.tables import Table
+from swarmpipe.storage.archive import Snapshot, TableRow
+
+
+class SnapshotCodec:
+    """Tables are numbered in the order of their fields. The encoded state has a checksum in the place of each."""
+
+    def __init__(self) -> None:
+        self._checksums: dict[int, int] = {}  # Of the latest snapshot, by table index.
+
+    def encode_state(self, state: RunState) -> tuple[bytes, list[TableRow]]:
+        """Return the state without its tables, and their rows that changed since the previous snapshot."""
+        rows: list[TableRow] = []
+        table_indices = itertools.count()
+
+        def encode_value(value: Table[Any, Any] | RunConfig) -> object:
+            if isinstance(value, RunConfig):
+                return value.get_values()
+            index, changes = next(table_indices), value.flush_rows()
+            rows.extend((index, key, row) for key, _, row in changes)
+            removed = _sum_checksums((key, previous_row) for key, previous_row, _ in changes if previous_row)
+            added = _sum_checksums((key, row) for key, _, row in changes if row)
+            self._checksums[index] = self._checksums.get(index, 0) - removed + added
+            return self._checksums[index]
+
+        return msgspec.msgpack.encode(state, enc_hook=encode_value), rows
+
+    def decode_state(self, snapshot: Snapshot) -> RunState | None:
+        """Return None if a row is damaged, or if a release with other fields wrote the snapshot."""
+        checksums: dict[int, int] = {}
+
+        def decode_value(value_type: Any, value: Any) -> Table[Any, Any] | RunConfig:
+            if value_type is RunConfig:
+                return RunConfig(value)
+            rows = snapshot.tables.get(index := len(checksums), {})
+            checksums[index] = _sum_checksums(rows.items())
+            if checksums[index] != value:
+                raise ValueError(f"table {index} does not match its checksum")
+            return Table(get_args(value_type)[1], rows)
+
+        try:
+            state = msgspec.msgpack.decode(snapshot.data, type=RunState, dec_hook=decode_value)
+        except msgspec.DecodeError:
+            return None
+        self._checksums = checksums
+        return state
+
+
+def _sum_checksums(rows: Iterable[tuple[object, bytes]]) -> int:
+    return sum(map(zlib.crc32, map(msgspec.msgpack.encode, rows)))

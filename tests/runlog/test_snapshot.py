@@ -1,0 +1,63 @@
+import errno
+import sqlite3
+from contextlib import closing
+from unittest import mock
+
+import pytest
+
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.appeals import Appeal
+from swarmpipe.runlog.replica import Replay, iterate_entries
+from tests.ledger.run_log import RunLog, open_check
+
+
+@pytest.fixture
+def log(tmp_path):
+    log = RunLog(tmp_path, [f"account-{index // 2}" for index in range(1000)])
+    log.save_step(*(log.create_work(node_id, [2]) for node_id in range(100, 120)), checks=[open_check(102, 1)])
+    log.flag_node(101)
+    log.append_entry(entries.AppealFiled(Appeal(101, "it was the memory", 0.0, 1, "")))
+    log.append_entry(entries.SettingsChanged({"microbatch_size": 1}))
+    log.save_step()
+    Replay(log.archive).save_snapshot()
+    return log
+
+
+def assert_snapshot_is_current(log):
+    replay = Replay(log.archive)
+    assert replay.index.stored_count == log.state.entry_count and replay.state == log.state
+
+
+def test_snapshot_writes_only_the_changed_rows_and_restores_the_whole_state(log):
+    assert_snapshot_is_current(log)
+    log.append_entry(entries.FlagOverturned(101))
+    log.save_step(log.create_work(100, [3]))
+    with mock.patch.object(log.archive, "save_snapshot", wraps=log.archive.save_snapshot) as save_snapshot:
+        Replay(log.archive).save_snapshot()
+    assert {key for _, key, _ in save_snapshot.call_args.args[3]} == {100, 101, "account-0"}
+    assert_snapshot_is_current(log)
+
+
+def test_changes_of_a_failed_snapshot_are_in_the_next(log):
+    log.save_step(log.create_work(100, [3]))
+    replay = Replay(log.archive)
+    with (
+        mock.patch.object(log.archive, "save_snapshot", side_effect=OSError(errno.ENOSPC, "full")),
+        pytest.raises(OSError, match="full"),
+    ):
+        replay.save_snapshot()
+    log.save_step(log.create_work(104, [3]))
+    for entry, records in iterate_entries(log.archive, replay.state.entry_count):
+        replay.apply_entry(entry, records)
+    replay.save_snapshot()
+    assert_snapshot_is_current(log)
+
+
+@pytest.mark.parametrize("change", ["UPDATE table_rows SET data = x'00'", "DELETE FROM table_rows"])
+def test_damaged_row_causes_a_replay_of_the_log_and_is_rewritten(log, change):
+    with closing(sqlite3.connect(log.directory / "coordinator-0/archive.sqlite")) as connection, connection:
+        connection.execute(f"{change} WHERE key = 100")
+    replay = Replay(log.archive)
+    assert replay.index.stored_count == 0 and replay.state == log.state
+    replay.save_snapshot()
+    assert_snapshot_is_current(log)

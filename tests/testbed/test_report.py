@@ -43,7 +43,8 @@ def write_archive(directory):
         return entries.StepSaved(step, list(map(hash_bytes, blobs)), 0.0, 1.0, 1.0, 0.01)
 
     log = [
-        entries.RunCreated(1, CONFIG, 100, b""),
+        entries.RunCreated(entries.LOG_FORMAT_VERSION, CONFIG, 100, b""),
+        entries.NodesAdmitted([entries.NodeRecord(n, b"", str(n), b"", "", 0) for n in (CHEATER_ID, FAILED_ID)]),
         create_step(0, [], []),
         entries.BatchesLeased([0, 1, 2, 3, 5], b""),
         create_step(1, [0, 1, 2, 3], [0, 1, 2]),

@@ -276,6 +276,9 @@ class Worker:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
                 await self._drain_replica(replica)
+        if self._is_draining:
+            with contextlib.suppress(UnavailableError):
+                self.final_credit = await self.get_credit()
         if self.session.supervisor:
             with contextlib.suppress(UnavailableError):
                 await self.session.call(Leave(), type(None), timeout_s=1.0)

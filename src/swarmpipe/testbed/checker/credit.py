@@ -46,7 +46,8 @@ class NodeHistory:
     paid_sequences: set[int] = field(default_factory=set)  # those that a worker passed
     dismissed_sequences: set[int] = field(default_factory=set)  # those whose audits a flag closed
     mismatched_sequences: set[int] = field(default_factory=set)
-    open_steps: dict[int, int] = field(default_factory=dict)  # by sequence: the step that recorded each open sample
+    checked_sequences: dict[bytes, int] = field(default_factory=dict)  # by the id of every check that was opened
+    open_steps: dict[int | bytes, int] = field(default_factory=dict)  # the step that recorded each open check
     # The next three count units of 1 / PRICE_SCALE.
     hop_amount: int = 0
     audit_amount: int = 0
@@ -54,6 +55,9 @@ class NodeHistory:
     flag_step: int | None = None
     expiry_step: float = -1
     forfeited_sequence: int = -1
+
+    def list_open_sequences(self) -> list[int]:
+        return [key if isinstance(key, int) else self.checked_sequences[key] for key in self.open_steps]
 
 
 def hash_hops(batch_ids: Sequence[int], stage_index: int, step: int) -> int:
@@ -84,7 +88,7 @@ class CreditRules:
         if isinstance(entry, entries.NodesFlagged):
             for flag in entry.flags:
                 node = self._nodes[flag.node_id]
-                node.dismissed_sequences.update(node.open_steps)
+                node.dismissed_sequences.update(node.list_open_sequences())
                 node.flag_step, node.open_steps = self._step, {}
                 if not flag.evidence_id:
                     self._report(f"the flag of node {flag.node_id} names no evidence")
@@ -168,6 +172,26 @@ class CreditRules:
             node = self._nodes[sample.node_id]
             if sample.sequence not in node.passed_sequences and sample.sequence not in node.mismatched_sequences:
                 node.open_steps.setdefault(sample.sequence, self._step + (step > self._step))
+        for event in audits.checks:
+            node = self._nodes[event.node_id]
+            if isinstance(event, entries.CheckClosed) and event.check_id in node.open_steps:
+                self._close_check(step, node, event)
+            elif isinstance(event, entries.CheckOpened) and event.check_id not in node.checked_sequences:
+                node.checked_sequences[event.check_id] = event.sequence
+                if node.flag_step is None:
+                    node.open_steps[event.check_id] = self._step + (step > self._step)
+
+    def _close_check(self, step: float, node: NodeHistory, closed: entries.CheckClosed) -> None:
+        if closed.outcome in ("expired", "unverified"):
+            node.forfeited_sequence = max(node.forfeited_sequence, closed.last_sequence, *node.list_open_sequences())
+            node.expiry_step, node.open_steps = step, {}
+        node.open_steps.pop(closed.check_id, None)
+        if closed.outcome == "passed":
+            node.passed_sequences.add(node.checked_sequences[closed.check_id])
+            for auditor_id in self._host_ids.keys() & closed.auditor_ids:  # the referee is not paid
+                self._nodes[auditor_id].audit_amount += closed.audit_amount
+                if self._host_ids[auditor_id] == self._host_ids.get(closed.node_id):
+                    self._report(f"a check of node {closed.node_id} was passed by node {auditor_id} on the same host")
 
     def _add_record(self, record: StageRecord) -> None:
         self._add_outcomes(record.step, record.audits)

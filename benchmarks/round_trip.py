@@ -53,14 +53,14 @@ def summarize_events(directory, start_time, time_scale):
             if record["event"] == "microbatch":
                 latencies.append(time_scale * record["latency_s"])
             elif record["event"] == "flow_controlled":
-                flows.append([record["window_size"], time_scale * record["queue_s"], record["utilization"]])
+                flows.append([record["window_size"], time_scale * record["queue_s"], record["capacity"] / time_scale])
             elif record["event"] == "offense_recorded":
                 offenses[record["kind"]] += 1
             elif record["event"] == "hop_dropped":
                 drops[record["reason"][:20]] += 1
     return {
         "round_trip_s": np.percentile(latencies, [50, 90, 99]).round().tolist(),
-        "window, queue_s, utilization": np.mean(flows, 0).round(2).tolist(),
+        "window, queue_s, capacity": np.mean(flows, 0).round(2).tolist(),
         "dropped_hops": dict(drops.most_common(4)),
         "offenses": dict(offenses),
     }

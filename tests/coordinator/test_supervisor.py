@@ -21,7 +21,7 @@ from swarmpipe.protocol.weights_tree import create_proof
 from swarmpipe.protocol.work import Grant, Ticket, UpdateHeader
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.messages import BatchLease, ReplicaStatus, StagePrepared, StageStatus
+from swarmpipe.runlog.messages import BatchLease, ReplicaStatus, StagePrepared, StageStatus, StageTraffic
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 
@@ -243,3 +243,13 @@ def test_step_interval_follows_the_first_round_trips_at_once():
         leader.handle_prepared(StagePrepared(index, msgspec.structs.replace(record, stage_index=index)), 20.0)
     entry, _ = leader.propose_entry(20.0, 0.0)
     assert entry.step_interval_s >= 20.0 / CONFIG.pipeline.max_staleness
+
+
+def test_step_lasts_twice_as_long_as_its_uploads_in_the_slowest_stage():
+    stage = Stage()
+    work = entries.NodeWork(100, 1, [entries.SavedUpdate(1, b"id", 0, [0], False)], 1.0, {})
+    record = msgspec.structs.replace(stage.commit_first_step(), step=1, update_root=b"update", work=[work])
+    leader = Leader(stage.state, {1: StageStatus(1, [], "", 0.0, 0.0, StageTraffic(step_upload_s=7.0))}, 0.0)
+    for index in range(CONFIG.model.stage_count):
+        leader.handle_prepared(StagePrepared(index, msgspec.structs.replace(record, stage_index=index)), 4.0)
+    assert leader.propose_entry(4.0, 0.0)[0].cutoff_delay_s == 2 * 7.0 - 4.0

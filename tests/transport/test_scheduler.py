@@ -71,13 +71,13 @@ def test_rate_and_order_do_not_depend_on_late_timers(monkeypatch, lateness_s):
     assert simulation.scheduler.queued_bytes == 0
 
 
-def test_busy_time_counts_every_priority_except_idle(monkeypatch):
+def test_busy_time_counts_every_priority_except_bulk_and_idle(monkeypatch):
     simulation = Simulation(monkeypatch)
     for priority in (Priority.AVERAGING, Priority.TENSOR, Priority.BULK, Priority.IDLE):
         simulation.submit_frame(simulation.create_outbox(), priority.name, priority, 1_000_000)
     simulation.run_until(10)
     assert len(simulation.completions) == 4
-    assert simulation.scheduler.busy_s == pytest.approx(3 * 1_000_000 * 1.037 / RATE, rel=0.01)
+    assert simulation.scheduler.busy_s == pytest.approx(2 * 1_000_000 * 1.037 / RATE, rel=0.01)
 
 
 def test_cap_limits_the_burst_after_a_late_timer(monkeypatch):

@@ -216,6 +216,10 @@ class Network:
     def schedule(self, delay_s, function, *arguments):
         heapq.heappush(self._queue, (self.now + delay_s, next(self._numbers), function, arguments))
 
+    def suspend(self, duration_s):
+        self.now += duration_s
+        self._queue = [(time + duration_s, *rest) for time, *rest in self._queue]
+
     def run_until(self, predicate=lambda: False, timeout_s=30.0):
         deadline = self.now + timeout_s
         while self._queue and self._queue[0][0] < deadline and not predicate():

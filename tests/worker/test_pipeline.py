@@ -75,8 +75,8 @@ def test_first_stage_drops_a_lease_with_tokens_of_other_settings(tmp_path):
     assert ["tokens have size" in fields["reason"] for _, fields in network.events["hop_dropped"]] == [True]
 
 
-@pytest.mark.parametrize(("step_interval_s", "expected_is_renewed"), [(4.0, True), (1.0, False)])
-def test_leases_are_renewed_after_a_commit_unless_a_request_takes_long(tmp_path, step_interval_s, expected_is_renewed):
+@pytest.mark.parametrize("step_interval_s", [4.0, 0.2])
+def test_leases_are_renewed_after_a_commit(tmp_path, step_interval_s):
     network = Network(tmp_path, [1, 1], 200, max_window_size=2)
     first = network.nodes[100]
     first.view = replace(first.view, step_interval_s=step_interval_s)
@@ -84,7 +84,7 @@ def test_leases_are_renewed_after_a_commit_unless_a_request_takes_long(tmp_path,
     first.saved_step = 1
     network.run_until(timeout_s=5.0)
     batch_ids = [fields["batch_id"] for node_id, fields in network.events["routed"] if node_id == 100]
-    assert len(batch_ids) > 10 and (batch_ids != list(range(len(batch_ids)))) == expected_is_renewed
+    assert len(batch_ids) > 10 and batch_ids != list(range(len(batch_ids)))
 
 
 def test_window_bounds_the_open_microbatches(tmp_path):
@@ -265,6 +265,33 @@ def test_replica_with_a_tiny_share_of_the_window_still_measures_its_service_time
     first = network.nodes[100]
     first.view = replace(first.view, step_interval_s=1.0)
     network.run_until(lambda: network.events["microbatch"])
-    first.machine.feeder.handle_flow_control(FlowControl(1e-6))
+    first.machine.feeder.handle_flow_control(FlowControl(1e-6, 1e-6))
     network.run_until(timeout_s=10.0)
     assert 4 <= len(network.events["microbatch"]) <= 6
+
+
+def test_first_stage_replica_regains_its_rate_and_service_time_after_a_suspension(tmp_path):
+    network = Network(tmp_path, [1, 1], 200)
+    first, microbatches = network.nodes[100], network.events["microbatch"]
+    first.machine.feeder.handle_flow_control(FlowControl(4.0, 10.0))
+    network.run_until(timeout_s=4.0)
+    expected_count, service_s = len(microbatches), first.machine.state.service_s
+    network.suspend(60.0)
+    first.machine.state.statistics.backward_time.add(60.0)
+    network.run_until(timeout_s=5.0)
+    microbatches.clear()
+    network.run_until(timeout_s=4.0)
+    assert len(microbatches) >= 0.8 * expected_count
+    assert first.machine.state.service_s < 1.2 * service_s
+
+
+@pytest.mark.parametrize(("lost_ids", "expected_is_delayed"), [(range(2), False), (range(12), True)])
+def test_timeouts_delay_the_cutoff_only_if_most_microbatches_reach_them(tmp_path, lost_ids, expected_is_delayed):
+    network = Network(tmp_path, [1, 1], 20)
+    feeder = network.nodes[100].machine.feeder
+    feeder.handle_flow_control(FlowControl(20.0, 100.0))
+    network.nodes[200].intercept = lambda _, message: (
+        None if isinstance(message, Backward) and message.receipt.read(Receipt).batch_id in lost_ids else message
+    )
+    network.run_until()
+    assert (feeder.return_s > 2.0) == expected_is_delayed

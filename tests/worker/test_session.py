@@ -9,21 +9,21 @@ from swarmpipe.protocol.session_messages import Heartbeat, Register, RegisterRep
 from swarmpipe.runtime.clock import get_boot_time
 from swarmpipe.runtime.errors import ProtocolError, UserError
 from swarmpipe.runtime.tasks import TaskSet
-from swarmpipe.worker.session import Session
+from swarmpipe.worker.session import HEARTBEAT_INTERVAL_S, Session
 from tests.transport.network import Network, wait_until
 
 CONFIG = create_config({"model": "tiny", "stage_count": 2, "heartbeat_timeout_s": 3})
 VIEW = StageView([], -1, b"", False, 1.0, 1.0, 1.0)
 
 
-async def start_coordinator(network, node_id, create_reply=None):
+async def start_coordinator(network, node_id, create_reply=None, config=CONFIG):
     """Return an endpoint that welcomes every worker by default, and lists the hosts that have registered."""
     endpoint = await network.start_node(node_id, "coordinator")
     endpoint.hosts = []
 
     def handle_register(connection, message):
         endpoint.hosts.append(message.contact.host)
-        welcome = Welcome(CONFIG, 0, b"", message.contact, [endpoint.contact], VIEW)
+        welcome = Welcome(config, 0, b"", message.contact, [endpoint.contact], VIEW)
         return create_reply() if create_reply else RegisterReply(welcome)
 
     endpoint.register(Register, handle_register, ["worker"])
@@ -50,6 +50,20 @@ def test_worker_registers_its_new_address_although_no_heartbeat_failed(tmp_path)
         hosts.append("new")
         session.endpoint.get_connection(1).close()
         await wait_until(lambda: coordinator.hosts[-1] == "new")
+        task.cancel()
+
+    network.run(run_case)
+
+
+def test_worker_sends_a_heartbeat_in_each_short_step(tmp_path):
+    """Its supervisor would otherwise omit it from rounds, and its updates would become stale."""
+    network = Network(tmp_path)
+
+    async def run_case():
+        coordinator = await start_coordinator(network, 1, config=CONFIG.replace_values(step_interval_s=0.1))
+        session, task = await start_session(network, [coordinator], ["host"])
+        async with asyncio.timeout(5 * HEARTBEAT_INTERVAL_S):
+            await wait_until(lambda: session.round_trip.sample_count >= 8)
         task.cancel()
 
     network.run(run_case)

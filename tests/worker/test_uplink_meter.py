@@ -3,8 +3,7 @@ import pytest
 from swarmpipe.worker.uplink_meter import UplinkMeter
 
 
-def test_utilization_is_the_share_of_time_that_the_uplink_is_busy():
-    meter = UplinkMeter(now=100.0, busy_s=40.0)
-    assert meter.sample_utilization(100.0, 40.0) == 0
-    assert meter.sample_utilization(102.0, 41.0) == pytest.approx(0.5)
-    assert meter.sample_utilization(103.0, 50.0) == 1, "PipelineReport.utilization is at most 1"
+def test_step_time_omits_the_uploads_of_hops():
+    meter = UplinkMeter(step=7, busy_s=40.0)
+    assert meter.measure_step_s(7, 45.0, hop_count=10, upload_s=0.2) == 0
+    assert meter.measure_step_s(9, 50.0, hop_count=20, upload_s=0.2) == pytest.approx(3.0)

@@ -1,35 +1,25 @@
-"""The trade of goodput against delay that flow control makes and `plan` models; journal/operating-point.md."""
+"""The size of the window, which flow control applies and `plan` models; journal/window.md."""
 
-from swarmpipe.config.rates import count_block_parameters
+import math
+
 from swarmpipe.config.run import RunConfig
 
-MIN_BATCH_RATIO, MAX_EXPONENT = 1.0, 5.0
-MIN_QUEUE_SHARE, MAX_QUEUE_SHARE = 0.15, 0.6
-MIN_QUEUE_FACTOR = 0.4  # of the service time; updates and audits cause waiting that no smaller window removes
-# Measured for tiny in 24 stages. The growth with the parameters reaches published values at 20b, about 18M tokens.
-REFERENCE_BATCH_TOKENS, REFERENCE_PARAMETER_COUNT, BATCH_SCALING_EXPONENT = 20_000, 1.2e6, 0.7
+CRITICAL_BATCH_COEFFICIENT = 12.0  # The critical batch is this many times the root of the trained tokens.
+LINK_DELAY_FACTOR = 2.0  # The window covers this many times the links' minimum delay, which omits jitter and transfers.
 
 
-def get_critical_batch_tokens(config: RunConfig) -> float:
-    scale: float = (count_block_parameters(config) / REFERENCE_PARAMETER_COUNT) ** BATCH_SCALING_EXPONENT
-    return config.pipeline.critical_batch_tokens or REFERENCE_BATCH_TOKENS * scale
+def get_critical_batch_tokens(config: RunConfig, token_count: float) -> float:
+    """Return the size of a step beyond which more steps gain more than more tokens, after token_count tokens."""
+    return config.pipeline.critical_batch_tokens or CRITICAL_BATCH_COEFFICIENT * math.sqrt(token_count)
 
 
-def get_short_run_factor(config: RunConfig, step_tokens: float, step_interval_s: float) -> float:
-    """Return the factor, at most 1, by which a run of fewer tokens than parameters has a smaller critical batch."""
-    step_count = config.optimizer.total_steps or config.optimizer.total_seconds / step_interval_s
-    if not step_count or config.pipeline.critical_batch_tokens or config.model.initial_weights:
-        return 1.0
-    factor: float = min(1.0, step_count * step_tokens / count_block_parameters(config)) ** BATCH_SCALING_EXPONENT
-    return factor
+def get_window_size(config: RunConfig, capacity: float, service_s: float, link_s: float, token_count: float) -> float:
+    """Return the microbatches in flight that keep the slowest stage busy, by Little's law.
 
-
-def get_queue_share(config: RunConfig, headroom: float, step_tokens: float, step_interval_s: float) -> float:
-    """Return the share of the delay, a round trip and a save, that queueing should take. headroom is 1 - utilization.
-
-    A loss takes steps in proportion to 1 + critical batch / step_tokens, so goodput outweighs delay by that ratio.
+    capacity is that stage's, in microbatches a second. service_s and link_s are sums over the stages. Queues add
+    goodput but lengthen the steps, so they are shortened if a step exceeds both its minimum and the critical batch.
     """
-    step_tokens = max(1.0, step_tokens)
-    batch_ratio = max(MIN_BATCH_RATIO, get_critical_batch_tokens(config) / step_tokens)
-    exponent = min(MAX_EXPONENT, batch_ratio * get_short_run_factor(config, step_tokens, step_interval_s))
-    return min(MAX_QUEUE_SHARE, max(MIN_QUEUE_SHARE, exponent * headroom))
+    path_s = service_s / config.pipeline.sequence_chunk_count
+    full_size = capacity * (path_s + config.pipeline.queue_factor * service_s + LINK_DELAY_FACTOR * link_s)
+    min_size = capacity * max(path_s + link_s, config.optimizer.step_interval_s)
+    return min(full_size, max(min_size, get_critical_batch_tokens(config, token_count) / config.microbatch_tokens))

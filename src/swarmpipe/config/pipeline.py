@@ -19,10 +19,9 @@ class PipelineConfig(msgspec.Struct, frozen=True, kw_only=True):
     noise_gradient_gain: Annotated[float, Meta(ge=0, le=4)] = 0.0
     max_staleness: Annotated[int, Meta(ge=1, le=16)] = 2
     successor_count: Annotated[int, Meta(ge=1, le=32)] = 6
-    # A fixed ratio of a microbatch's queueing time to its service time, in place of the one that the swarm chooses.
-    # 4 gives the highest goodput and takes up to three times as long to a loss; journal/operating-point.md.
-    queue_factor: Positive | None = None
-    # The tokens a step beyond which shorter steps gain more than goodput does. None derives it from the model's size.
+    # The window allows this ratio of a microbatch's queueing time to its service time; journal/window.md.
+    queue_factor: Positive = 1.0
+    # Queues shrink once a step has this many tokens. None derives it from the tokens trained so far.
     critical_batch_tokens: Count | None = None
     # Microbatches in flight for each first-stage replica. A low limit trades goodput for smaller steps, which use
     # tokens better. Lower it when tokens are scarcer than time; journal/token-efficiency.md.

@@ -17,6 +17,7 @@ from swarmpipe.protocol.session_messages import PipelineReport
 from swarmpipe.protocol.work import UpdateHeader
 from swarmpipe.runlog.entries import RefusalReason
 from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.averages import MovingAverage
 
 
 class Emit(Protocol):
@@ -49,6 +50,7 @@ class Member:
     service_s: float = 0.0
     return_s: float = 0.0
     pipeline: PipelineReport = field(default_factory=PipelineReport)
+    saved_hops: MovingAverage = field(default_factory=lambda: MovingAverage(0.0))  # Each saved step adds a count.
     submitted: dict[int, SubmittedUpdate] = field(default_factory=dict)  # unresolved, by sequence
     draining_until_step: int = -2
     handover_until_step: int = -2  # after losing the duty for slowness, it may keep the tiles whose state only it holds

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
 
+from swarmpipe.config.flow import get_window_size
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout, create_layout, get_quantized_size
@@ -44,7 +45,8 @@ WIRE_EFFICIENCY = 0.95  # TCP/IP and TLS headers
 ENTROPY_CODED_FRACTION = 0.88  # of the nominal size; the middle of the range that get_nominal_size states
 RECEIPT_BYTES = 1000  # of one message, besides its tensors
 SAVE_ROUND_TRIP_COUNT = 4
-OPERATING_POINT_ITERATION_COUNT = 8  # it depends on the tokens a step, which depend on it
+OPERATING_POINT_ITERATION_COUNT = 8  # it depends on the step interval, which depends on it
+MIDPOINT_TOKENS_PER_PARAMETER = 10  # The estimate uses the critical batch at this point of a run.
 JOIN_UPLINK_COUNT = 3  # a joiner downloads at the rate of about this many uplinks
 
 
@@ -251,17 +253,21 @@ def estimate_run(config: RunConfig, swarm: Swarm) -> Estimate:
     times = [stage.get_path_times() for stage in stages]
     path_s = sum(item.stage_s for item in times) + max(item.trailing_s for item in times)
     save_s = max(stage.get_save_s() for stage in stages)
-    service_s, step_tokens, interval_s = sum(item.service_s for item in times), 0.0, config.optimizer.step_interval_s
+    service_s, interval_s = sum(item.service_s for item in times), config.optimizer.step_interval_s
+    link_s = (len(stages) - 1) * sum(machine.fraction * machine.rtt_s for machine in swarm.machines)
+    hop_rate = min(stage.replica_count / item.service_s for stage, item in zip(stages, times, strict=True))
+    token_count = MIDPOINT_TOKENS_PER_PARAMETER * sum(stage.layout.parameter_count for stage in stages)
+    window_size = get_window_size(config, hop_rate, service_s, link_s, token_count)
     for _ in range(OPERATING_POINT_ITERATION_COUNT):
-        utilization, queue_s = find_operating_point(config, path_s, service_s, save_s, step_tokens, interval_s)
+        bottleneck, resource, capacity = _find_bottleneck(stages, swarm, interval_s)
+        window_s = window_size / (bottleneck.get_capacity(interval_s) or hop_rate)
+        utilization, queue_s = find_operating_point(config, path_s, service_s, window_s)
         round_trip_s = path_s + queue_s
         interval_s = max(
             config.optimizer.step_interval_s,
             (RETURN_ROUND_TRIPS * round_trip_s + save_s) / config.pipeline.max_staleness,
             save_s,
         )
-        bottleneck, resource, capacity = _find_bottleneck(stages, swarm, interval_s)
-        step_tokens += (utilization * capacity * config.microbatch_tokens * interval_s - step_tokens) / 2
     if swarm.core_share < 1:  # the time that one worker leaves idle goes to the others
         utilization = SHARED_CORE_UTILIZATION
     else:

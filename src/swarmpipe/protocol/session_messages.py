@@ -94,14 +94,13 @@ class HopFailure(Message, frozen=True):
 
 
 class PipelineReport(Message, frozen=True):
-    """What a replica measures of its hops. Its supervisor acts only on medians and majorities of these."""
+    """What a replica measures of its hops. Its supervisor acts only on medians and statistics of these."""
 
     queue_s: Seconds = 0.0  # a hop's waits at this replica
     busy_s: Seconds = 0.0  # a hop's time on its core or its uplink, whichever is longer
-    utilization: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0  # of the busier of those two
-    round_trip_s: Seconds = 0.0  # first stage only, like window_size
-    open_count: Count = 0
-    window_size: Annotated[float, msgspec.Meta(ge=0, le=1e6)] = 0.0
+    link_s: Seconds = 0.0  # This is the shortest round trip of a heartbeat, which stands for that to a neighbour.
+    round_trip_s: Seconds = 0.0  # first stage only
+    step_upload_s: Seconds = 0.0  # The uploads of one step take this much time from its hops.
     failures: Annotated[list[HopFailure], msgspec.Meta(max_length=MAX_REPORTED_FAILURES)] = []
     upload_rate: Annotated[float, msgspec.Meta(ge=0, le=1e15)] = 0.0  # bytes a second; 0 is no report
     false_receipts: Annotated[
@@ -133,6 +132,7 @@ class FlowControl(Message, frozen=True):
     """To a first-stage replica."""
 
     window_size: float  # microbatches in flight
+    rate: float  # The replica starts at most this many microbatches a second.
 
 
 class GetSources(Message, frozen=True):

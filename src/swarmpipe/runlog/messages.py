@@ -73,10 +73,9 @@ class StageTraffic(Message, frozen=True):
 
     queue_s: float = 0.0
     service_s: float = 0.0
-    utilization: float = 0.0
-    round_trip_s: float = 0.0  # first stage only, like the window's fields
-    window_size: float = 0.0
-    window_usage: float = 0.0  # a fraction
+    link_s: float = 0.0
+    round_trip_s: float = 0.0  # first stage only
+    step_upload_s: float = 0.0
 
 
 class StageStatus(Message, frozen=True):

@@ -12,3 +12,12 @@ class MovingAverage:
     def add(self, sample: float) -> None:
         self.sample_count += 1
         self.value += (sample - self.value) * max(self._weight, 1 / self.sample_count)
+
+
+class DurationAverage(MovingAverage):
+    """Limits each sample, because a duration that spans a suspension of the process would dominate the average."""
+
+    MAX_SAMPLE_RATIO = 8.0
+
+    def add(self, sample: float) -> None:
+        super().add(min(sample, self.MAX_SAMPLE_RATIO * self.value) if self.sample_count and self.value else sample)

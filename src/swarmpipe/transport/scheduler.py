@@ -79,7 +79,7 @@ class Scheduler:
         self._pacer = Pacer()
         self.queued_bytes = 0
         self.written_bytes = 0
-        self.busy_s = 0.0  # the uplink's total time for queued frames, except IDLE ones, which delay no other
+        self.busy_s = 0.0  # the uplink's total time for queued frames, except BULK and IDLE ones
         self.stalled_outboxes: set[Outbox] = set()
         self._link = link
         self._queues: list[deque[Frame]] = [deque() for _ in Priority]
@@ -294,7 +294,7 @@ class Scheduler:
             self._tensor_credit = max(self._tensor_credit - byte_count, -max(byte_count, MAX_FRAGMENT_BYTES))
         elif priority == Priority.URGENT_FETCH and self._queues[Priority.TENSOR] and not any(self._queues[:priority]):
             self._tensor_credit += SHARE * byte_count
-        if priority != Priority.IDLE:
+        if priority < Priority.BULK:
             self.busy_s += get_wire_size(byte_count) / (rate or self._rate_estimate)
         for sharing, credit in self._credits.items():
             if priority == sharing:

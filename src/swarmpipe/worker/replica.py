@@ -56,7 +56,7 @@ class Replica:
         self._rebases = Notifier()
         self._close_lock = asyncio.Lock()
         self._close_duration_s = 0.0  # the recent maximum
-        self._uplink_meter = UplinkMeter(time.monotonic(), context.endpoint.get_upload_busy_s())
+        self._uplink_meter = UplinkMeter(context.saved_step, context.endpoint.get_upload_busy_s())
         self._cleanup_step = context.saved_step + 2
         self.handlers: Handlers = {
             StageView: (self.handle_view, COORDINATORS),
@@ -124,11 +124,11 @@ class Replica:
     def create_heartbeat(self) -> Heartbeat:
         machine = self.pipeline.machine
         self.refresh_acceptance()
-        now = time.monotonic()
-        report = machine.create_report(now)
-        uplink_utilization = self._uplink_meter.sample_utilization(now, self.context.endpoint.get_upload_busy_s())
-        if machine.state.upload_s > machine.state.statistics.cpu_time.value:  # otherwise hops queue for the core
-            report = replace(report, utilization=max(report.utilization, uplink_utilization))
+        report = replace(
+            machine.create_report(time.monotonic()),
+            link_s=min(self.context.session.round_trips, default=0.0),
+            step_upload_s=self._measure_step_upload_s(),
+        )
         losses, machine.hops.losses = machine.hops.losses, []
         return_s = machine.feeder.return_s if machine.feeder else 0.0
         return_s = return_s and return_s + self._get_submit_margin_s()
@@ -155,6 +155,13 @@ class Replica:
             dependencies=header.dependencies,
         )
         self.context.session.send(update.create_submission())
+
+    def _measure_step_upload_s(self) -> float:
+        """Other uploads cost hops only as far as hops need the uplink."""
+        context, state = self.context, self.pipeline.state
+        totals = context.endpoint.get_upload_busy_s(), state.statistics.backward_time.sample_count
+        step_s = self._uplink_meter.measure_step_s(context.saved_step, *totals, state.upload_s)
+        return state.service_s and step_s * state.upload_s / state.service_s
 
     def _get_submit_margin_s(self) -> float:
         """The last update before a cutoff must add its deferred gradients, be encoded and reach the supervisor."""

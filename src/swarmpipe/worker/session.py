@@ -4,6 +4,7 @@ import asyncio
 import math
 import random
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
@@ -11,7 +12,7 @@ import msgspec
 
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.session_messages import Heartbeat, Register, RegisterReply, Welcome
-from swarmpipe.runtime.averages import MovingAverage
+from swarmpipe.runtime.averages import DurationAverage
 from swarmpipe.runtime.clock import get_boot_time
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.tasks import Notifier
@@ -19,7 +20,7 @@ from swarmpipe.transport.endpoint import Endpoint
 
 T = TypeVar("T")
 
-HEARTBEAT_INTERVAL_S = 1.0  # the shortest; heartbeats are most of a supervisor's load where steps are long
+HEARTBEAT_INTERVAL_S = 1.0  # Only a shorter step lowers it, since heartbeats are much of a supervisor's load.
 HEARTBEATS_PER_TIMEOUT = 4
 HEARTBEATS_PER_STEP = 10
 CALL_TIMEOUT_S = 5.0
@@ -35,7 +36,8 @@ class Session:
         self.coordinators = list(coordinators)
         self.incarnation = incarnation
         self.supervisor: Contact | None = None
-        self.round_trip = MovingAverage(0.15, 0.2)
+        self.round_trip = DurationAverage(0.15, 0.2)
+        self.round_trips: deque[float] = deque(maxlen=16)  # These are the seconds of the latest heartbeats.
         self.last_error = ""
         self._timeout_s = CALL_TIMEOUT_S  # the run's heartbeat_timeout_s, once it is known
         self._interval_s = HEARTBEAT_INTERVAL_S
@@ -85,7 +87,8 @@ class Session:
             interval_s = min(
                 self._timeout_s / HEARTBEATS_PER_TIMEOUT, welcome.config.optimizer.step_interval_s / HEARTBEATS_PER_STEP
             )
-            self._interval_s = max(HEARTBEAT_INTERVAL_S, interval_s)
+            # A round omits a replica whose heartbeat is two steps old, so each step needs a heartbeat.
+            self._interval_s = min(max(HEARTBEAT_INTERVAL_S, interval_s), welcome.config.optimizer.step_interval_s)
             self.needs_welcome = False
             on_welcome(welcome)
             self._expiry_time = math.inf
@@ -109,7 +112,8 @@ class Session:
             await self.endpoint.call(supervisor, create_heartbeat(), type(None), timeout_s)
             if connection and connection is not self.endpoint.get_connection(supervisor.node_id):
                 raise UnavailableError("the connection to the supervisor was replaced")
-            self.round_trip.add(time.monotonic() - start_time)
+            self.round_trips.append(time.monotonic() - start_time)
+            self.round_trip.add(self.round_trips[-1])
             await self._heartbeat_request.wait()
             timer.cancel()
             if self.needs_welcome:

@@ -1,17 +1,18 @@
-"""The utilization of a worker's uplink by all its traffic: hops, averaging, backups and audits' fetches."""
+"""The time that each step costs a worker's uplink besides its hops: averaging, backups, screens and proofs."""
 
 from swarmpipe.runtime.averages import MovingAverage
-from swarmpipe.worker.pipeline.statistics import MIN_SAMPLE_S
 
 
 class UplinkMeter:
-    def __init__(self, now: float, busy_s: float) -> None:
-        self._sample_time, self._busy_s = now, busy_s
-        self._utilization = MovingAverage(0.0, 0.6)
+    def __init__(self, step: int, busy_s: float) -> None:
+        self._sample = step, busy_s, 0
+        self._step_time = MovingAverage(0.0, 0.3)
 
-    def sample_utilization(self, now: float, busy_s: float) -> float:
-        """Return the recent utilization. busy_s is the total of Endpoint.get_upload_busy_s."""
-        if (elapsed_s := now - self._sample_time) > MIN_SAMPLE_S:
-            self._utilization.add((busy_s - self._busy_s) / elapsed_s)
-            self._sample_time, self._busy_s = now, busy_s
-        return min(1.0, self._utilization.value)
+    def measure_step_s(self, step: int, busy_s: float, hop_count: int, upload_s: float) -> float:
+        """busy_s is the total of Endpoint.get_upload_busy_s, hop_count a total too, and upload_s that of one hop."""
+        previous_step, previous_busy_s, previous_hop_count = self._sample
+        if step > previous_step:
+            other_s = busy_s - previous_busy_s - (hop_count - previous_hop_count) * upload_s
+            self._step_time.add(other_s / (step - previous_step))
+            self._sample = step, busy_s, hop_count
+        return max(0.0, self._step_time.value)

@@ -27,6 +27,7 @@ MAX_POOL_SIZE = 50_000  # batches that a supervisor leases at once
 MAX_RETURN_INTERVALS = 4.0  # with MAX_RETURN_S, bounds the delay that the first stage's reports can cause
 MAX_RETURN_S = 60.0
 MIN_CUTOFF_DELAY = 0.1  # of the interval, so that replicas rebase before the next cutoff
+MAX_STEP_UPLOAD_SHARE = 0.5  # Steps lengthen until their own uploads leave the rest of an uplink to hops.
 INTERVAL_SMOOTHING = 0.3
 STARTUP_STEPS = 3
 PLACEMENT_INTERVAL_S = 2.5
@@ -215,9 +216,12 @@ class Leader:
         if state.step < 0 or state.rollback:
             return interval_s, interval_s
         superseded_time = [*self._commit_times, now][-config.pipeline.max_staleness :][0]
-        return_s = min(status.return_s if status else 0.0, max(MAX_RETURN_S, MAX_RETURN_INTERVALS * interval_s))
+        max_delay_s = max(MAX_RETURN_S, MAX_RETURN_INTERVALS * interval_s)
+        return_s = min(status.return_s if status else 0.0, max_delay_s)
+        upload_s = max((item.traffic.step_upload_s for item in self._statuses.values()), default=0.0)
         cutoff_time = max(
-            self._cutoff_time + config.optimizer.step_interval_s,
+            self._cutoff_time
+            + max(config.optimizer.step_interval_s, min(upload_s / MAX_STEP_UPLOAD_SHARE, max_delay_s)),
             superseded_time + return_s,
             now + MIN_CUTOFF_DELAY * interval_s,
         )

@@ -20,6 +20,7 @@ from swarmpipe.coordinator.supervisor.stage_status import (
     describe_traffic,
     get_median_return_s,
     get_reported_median,
+    record_saved_hops,
 )
 from swarmpipe.coordinator.supervisor.stage_wiring import StageWiring
 from swarmpipe.coordinator.supervisor.training_loss import TrainingLoss
@@ -151,8 +152,7 @@ class Supervisor:
             if self.round and self.round.round_id == record.round_id:
                 self.round.attribute_failures(self._duty_monitor)
             self.round, self._record, self._failure = None, None, ""
-            if entry.step:
-                self.flow.record_save(stage.now - self._cutoff_time)
+            record_saved_hops(stage.members, record)
             self._commit_time, self._cutoff_time = stage.now, stage.now + entry.cutoff_delay_s
             self._wiring.handle_step_saved(self._statuses.get(stage.stage_index + 1))
             self.claims.handle_step_saved()
@@ -245,7 +245,7 @@ class Supervisor:
         member.service_s, member.return_s = message.service_s, message.return_s
         member.pipeline = message.pipeline
         self._wiring.handle_report(member.node_id, message.pipeline)
-        if flow_control := self.flow.create_message(member.node_id):
+        if flow_control := self.flow.get_message(member.node_id):
             self.stage.send(member.node_id, flow_control)
         self._is_roster_changed |= was_working != self._is_working(member)
         for batch_id, loss in message.losses:

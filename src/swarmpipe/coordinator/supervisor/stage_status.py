@@ -1,14 +1,16 @@
 """The figures of a StageStatus, from the untrusted reports of the stage's members."""
 
 import statistics
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Mapping
 
 from swarmpipe.coordinator.stage_context import Member, StageContext
 from swarmpipe.coordinator.supervisor.duty_monitor import is_corroborated
+from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.runlog.messages import ReplicaStatus, StageTraffic
 
 MIN_SERVICE_S = 1e-6
 MAX_MEDIAN_RATIO = 3.0
+MAX_UNCONFIRMED_RATIO = 1.5  # A capacity may exceed the share of saved hops by this ratio, so that the share can grow.
 
 
 def get_reported_median(values: Collection[float]) -> float:
@@ -17,15 +19,24 @@ def get_reported_median(values: Collection[float]) -> float:
     return statistics.median_low(reported) if is_corroborated(len(reported), len(values)) else 0.0
 
 
+def record_saved_hops(members: Mapping[int, Member], record: StageRecord) -> None:
+    hop_counts = {work.node_id: sum(len(update.batch_ids) for update in work.updates) for work in record.work}
+    for node_id, member in members.items():
+        if hop_counts.get(node_id) or member.saved_hops.sample_count:
+            member.saved_hops.add(hop_counts.get(node_id, 0))
+
+
 def describe_replicas(
     stage: StageContext, members: Collection[Member], get_condition: Callable[[Member], str]
 ) -> list[ReplicaStatus]:
     typical_service_s = stage.typical_service_s
-    minimum_s = max(MIN_SERVICE_S, typical_service_s / 4)
+    typical_hop_count = _get_median(member.saved_hops.value for member in members) or 1.0
 
     def estimate_capacity(member: Member) -> float:
-        """A member's own report can raise its capacity to at most four times the median."""
-        return 1 / max(member.service_s or typical_service_s, minimum_s) if typical_service_s else 0.0
+        """A report of more than the median capacity counts only as far as the log confirms it."""
+        max_ratio = max(1.0, MAX_UNCONFIRMED_RATIO * member.saved_hops.value / typical_hop_count)
+        service_s = max(member.service_s or typical_service_s, typical_service_s / max_ratio, MIN_SERVICE_S)
+        return 1 / service_s if typical_service_s else 0.0
 
     return [
         ReplicaStatus(
@@ -49,15 +60,12 @@ def describe_traffic(members: Collection[Member]) -> StageTraffic:
     reports = [member.pipeline for member in members if member.pipeline.busy_s]
     # The mean includes the few long queues that a median would hide, and the limit bounds the effect of a false one.
     max_queue_s = MAX_MEDIAN_RATIO * _get_median(report.queue_s for report in reports)
-    service_s = _get_median(report.busy_s for report in reports)
-    capacities = [1 / max(report.busy_s, service_s / 2, MIN_SERVICE_S) for report in reports]
     return StageTraffic(
         queue_s=statistics.fmean([min(report.queue_s, max_queue_s) for report in reports] or [0.0]),
-        service_s=service_s,
-        utilization=statistics.fmean([report.utilization for report in reports], capacities) if reports else 0.0,
+        service_s=_get_median(report.busy_s for report in reports),
+        link_s=get_reported_median([member.pipeline.link_s for member in members]),
         round_trip_s=_get_median(report.round_trip_s for report in reports),
-        window_size=_get_median(report.window_size for report in reports),
-        window_usage=_get_median(report.open_count / report.window_size for report in reports if report.window_size),
+        step_upload_s=get_reported_median([member.pipeline.step_upload_s for member in members]),
     )
 
 

@@ -51,8 +51,9 @@ class HoardWindow(FalseReport):
         return replace(heartbeat, service_s=MIN_REPORTED_S)
 
     def intercept_incoming(self, handler: Callable[..., Any], connection: Connection, message: Message) -> Any:
-        is_ignored = isinstance(message, FlowControl) and self.plan.is_active()
-        return handler(connection, FlowControl(1.0) if is_ignored else message)
+        if isinstance(message, FlowControl) and self.plan.is_active():
+            message = replace(message, window_size=1.0)
+        return handler(connection, message)
 
     async def _lease_batches(self) -> None:
         while True:
@@ -63,16 +64,16 @@ class HoardWindow(FalseReport):
 
 
 class FalseLoad(FalseReport):
-    """Reports the queueing that shrinks the window most, and the return delay that postpones the cutoff most."""
+    """Reports the figures that inflate the window most, and the delays that postpone the cutoff most."""
 
     def falsify_heartbeat(self, heartbeat: Heartbeat) -> Heartbeat:
         report = replace(
             heartbeat.pipeline,
             queue_s=MAX_REPORTED_S,
             busy_s=MIN_REPORTED_S,
-            utilization=1.0,
+            link_s=MAX_REPORTED_S,
             round_trip_s=MIN_REPORTED_S,
-            open_count=0,
+            step_upload_s=MAX_REPORTED_S,
         )
         return replace(heartbeat, return_s=MAX_REPORTED_S, pipeline=report)
 

@@ -2,7 +2,6 @@
 
 from dataclasses import dataclass
 
-from swarmpipe.config.flow import get_critical_batch_tokens
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.planning.requirements import count_hop_operations, count_hop_passes
@@ -47,9 +46,8 @@ def describe_emulated_machine(scenario: Scenario) -> tuple[RunConfig, float, flo
     assert emulation is not None
     emulated = emulation.create_config(run.model.stage_count)
     settings = {key: run.get_values()[key] for key in (*EMULATED_KEYS, "queue_factor", "max_staleness")}
-    settings["critical_batch_tokens"] = round(
-        get_critical_batch_tokens(run) * emulated.microbatch_tokens / run.microbatch_tokens
-    )
+    if tokens := run.pipeline.critical_batch_tokens:
+        settings["critical_batch_tokens"] = tokens * emulated.microbatch_tokens // run.microbatch_tokens
     config = emulated.replace_values(step_interval_s=run.optimizer.step_interval_s * emulation.time_scale, **settings)
     costs = compute_stage_costs(emulation, max(3, run.model.stage_count), 1)
     step_s = (config.optimizer.local_steps * (costs.encode_s + costs.load_s) + costs.step_s) * emulation.time_scale

@@ -163,7 +163,7 @@ class SimulatedConnection:
             self._departure_times = [max(time, end_time) for time in self._departure_times]
 
         def depart(departure_time: float) -> None:
-            self.local.upload_busy_s += duration_s if priority != Priority.IDLE else 0.0
+            self.local.upload_busy_s += duration_s if priority < Priority.BULK else 0.0
             departure_time = self._departure_times[priority] = max(
                 departure_time, self._departure_times[priority] + 1e-7
             )

@@ -20,7 +20,7 @@ from swarmpipe.protocol.peer_messages import (
 )
 from swarmpipe.protocol.session_messages import MAX_REPORTED_FAILURES, HopFailure, Wiring
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.runtime.averages import MovingAverage
+from swarmpipe.runtime.averages import DurationAverage
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.worker.pipeline.effects import Call, Connect, Send
 from swarmpipe.worker.pipeline.open_hop import EXCHANGE_PHASES, OpenHop, Phase
@@ -39,7 +39,7 @@ class Exchange:
         self._failures: list[HopFailure] = []  # The next heartbeat reports these.
         self._permit: Signed | None = None
         self._routing_times: dict[OpenHop, float] = {}  # of the hops that wait for a successor, oldest first
-        self._return_latency = MovingAverage(state.initial_latency_s)
+        self._return_latency = DurationAverage(state.initial_latency_s)
 
     def handle_wiring(self, message: Wiring) -> None:
         added = [contact for contact in message.successors if contact.node_id not in self._router.successors]

@@ -3,18 +3,18 @@
 import math
 import statistics
 from collections import deque
+from typing import NamedTuple
 
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.protocol.session_messages import FlowControl, Leases, RequestLeases
 from swarmpipe.protocol.work import Ticket
-from swarmpipe.runtime.averages import MovingAverage
+from swarmpipe.runtime.averages import DurationAverage
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.worker.pipeline.effects import Call
 from swarmpipe.worker.pipeline.hops import HopLifeCycle
 from swarmpipe.worker.pipeline.open_hop import OpenHop
 from swarmpipe.worker.pipeline.state import PipelineState
-from swarmpipe.worker.pipeline.statistics import RecentQuantile
 from swarmpipe.worker.work_items import Hop
 
 MAX_LOCAL_QUEUE = 2  # microbatches, so that a slow first-stage replica does not fill its window with its own queue
@@ -22,7 +22,8 @@ MIN_BUFFER_STEPS = 0.15  # bounds the supervisor's requests a step from each rep
 LEASE_TIMEOUT_S = 5.0
 RETRY_DELAY_S = 0.3
 RETURN_QUANTILE = 0.95  # the cutoff waits for this share of the last microbatches of a version; journal/step-timing.md
-PACING_GAIN = 1.1  # of the rate at which the window turns over
+RETURN_SAMPLE_COUNT, RETURN_SAMPLE_STEPS = 64, 4  # Older samples are dropped at whichever limit comes first.
+MAX_RETURN_MEDIAN_RATIO = 3.0  # This limits the quantile, so that the samples of one outage do not outlast it.
 MAX_RELEASE_INTERVAL_STEPS = 3  # one slow pass can make a replica's share tiny, and only new passes correct that
 # Until it has its share of the window, a replica feeds this share of what it and a successor sustain. Unpaced,
 # a window enters at 4 to 8 times the capacity, while new nodes' audits lower that; journal/operating-point.md.
@@ -30,35 +31,49 @@ STARTUP_UTILIZATION = 0.5
 MAX_STAGE_RATIO = 3.0  # of a successor's reported service time to this replica's
 
 
+class ReturnDelay(NamedTuple):
+    step: int
+    delay_s: float
+    is_lost: bool
+
+
 class Feeder:
     def __init__(self, state: PipelineState, hops: HopLifeCycle) -> None:
         initial_size = state.config.model.stage_count / (2 if state.config.pipeline.has_long_passes else 1) + 2
         self.window_size = float(min(state.config.pipeline.max_window_size, initial_size))
-        self.round_trip = MovingAverage(0.0, 0.15)
+        self.round_trip = DurationAverage(0.0, 0.15)
         self._state = state
         self._hops = hops
         self._leases: deque[tuple[Ticket, bytes]] = deque()
         self._request_time = 0.0  # the earliest for the next RequestLeases; infinite while one is unanswered
         self._release_time = 0.0  # of the latest microbatch, as scheduled
-        self._is_window_assigned = False
-        self._return_delays = RecentQuantile(RETURN_QUANTILE)
+        self._rate = 0.0  # The supervisor assigns these microbatches a second.
+        self._return_delays: deque[ReturnDelay] = deque(maxlen=RETURN_SAMPLE_COUNT)
 
     @property
     def return_s(self) -> float:
-        """How long after a commit gradients of the previous step still return to this replica."""
-        if self._return_delays.samples:
-            return self._return_delays.value
-        return max((self._state.now - item.start_time for item in self._state.open_hops.values()), default=0.0)
+        """How long after a commit gradients of the previous step still return to this replica.
+
+        Timeouts count only in the median. A few mean failed nodes, and many mean that the steps are too short.
+        """
+        if not self._return_delays:
+            return max((self._state.now - item.start_time for item in self._state.open_hops.values()), default=0.0)
+        median_s = statistics.median_high(item.delay_s for item in self._return_delays)
+        delays = sorted(item.delay_s for item in self._return_delays if not item.is_lost) or [median_s]
+        return max(median_s, min(delays[int(RETURN_QUANTILE * len(delays))], MAX_RETURN_MEDIAN_RATIO * median_s))
 
     def handle_flow_control(self, message: FlowControl) -> None:
-        self.window_size, self._is_window_assigned = message.window_size, True
+        self.window_size, self._rate = message.window_size, message.rate
 
     def handle_closed_hop(self, open_hop: OpenHop, is_lost: bool) -> None:
         state = self._state
-        if not is_lost and open_hop.hop.forward:
+        if open_hop.hop.forward:
             version = open_hop.hop.forward.receipt.version  # a later stage could lower the hop's to delay the cutoffs
             superseded_time = state.replica.commit_times.get(version + 1, state.now)
-            self._return_delays.samples.append(state.now - min(open_hop.start_time, superseded_time))
+            delays, step = self._return_delays, state.replica.saved_step
+            delays.append(ReturnDelay(step, state.now - min(open_hop.start_time, superseded_time), is_lost))
+            while delays[0].step < step - RETURN_SAMPLE_STEPS:
+                delays.popleft()
         if open_hop.hop.backward:
             latency_s = state.now - open_hop.start_time
             self.round_trip.add(latency_s)
@@ -87,9 +102,8 @@ class Feeder:
 
     def _get_release_interval_s(self) -> float:
         state = self._state
-        if self._is_window_assigned and self.round_trip.sample_count:
-            max_interval_s = MAX_RELEASE_INTERVAL_STEPS * state.replica.view.step_interval_s
-            return min(self.round_trip.value / (PACING_GAIN * self.window_size), max_interval_s)
+        if self._rate:
+            return min(1 / self._rate, MAX_RELEASE_INTERVAL_STEPS * state.replica.view.step_interval_s)
         reported = [item.service_s for item in state.router.successors.values() if item.service_s]
         successor_s = min(statistics.median_low(reported or [math.inf]), MAX_STAGE_RATIO * state.expected_service_s)
         return max(state.expected_service_s, successor_s) / STARTUP_UTILIZATION
@@ -116,15 +130,8 @@ class Feeder:
         return target - lease_count if lease_count <= 0.6 * target else 0
 
     def _list_current_leases(self) -> deque[tuple[Ticket, bytes]]:
-        """A lease of an earlier step delays a cutoff or makes its gradient stale, so it serves only until its renewal.
-
-        Where a request takes much of a step, too many leases would be discarded.
-        """
-        replica = self._state.replica
-        is_slow = 3 * replica.supervisor_round_trip_s > MIN_BUFFER_STEPS * replica.view.step_interval_s
-        if is_slow and not self._state.config.pipeline.has_long_passes:
-            return self._leases
-        return deque(item for item in self._leases if item[0].lease_step >= replica.saved_step)
+        """A lease of an earlier step delays a cutoff or makes its gradient stale, so it serves only until renewal."""
+        return deque(item for item in self._leases if item[0].lease_step >= self._state.replica.saved_step)
 
     def _handle_leases(self, reply: Leases | UnavailableError) -> None:
         self._request_time = self._state.now

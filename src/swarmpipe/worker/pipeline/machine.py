@@ -77,16 +77,12 @@ class PipelineMachine:
         state, feeder = self.state, self.feeder
         state.now = now
         state.router.recover_successors(now, state.replica.view.step_interval_s)
-        state.statistics.sample_utilization(now, state.upload_s)
         state.classify_passes()
         self.hops.forget_stale_batches()
         return PipelineReport(
             queue_s=state.statistics.queue_time.value,
             busy_s=state.statistics.cpu_time.value and max(state.statistics.cpu_time.value, state.upload_s),
-            utilization=state.statistics.utilization.value,
             round_trip_s=feeder.round_trip.value if feeder else 0.0,
-            open_count=len(state.open_hops),
-            window_size=feeder.window_size if feeder else 0.0,
             failures=self.exchange.take_failures(),
             upload_rate=min(state.replica.get_upload_rate(), 1e15),
             false_receipts=self._rejections.take_false_receipts(),

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import ForwardAck
-from swarmpipe.runtime.averages import MovingAverage
+from swarmpipe.runtime.averages import DurationAverage, MovingAverage
 
 MAX_OUTSTANDING_COUNT = 8
 MIN_TIMEOUT_S = 3.0
@@ -62,7 +62,7 @@ class Router:
 
     def __init__(self, generator: random.Random, initial_latency_s: float, initial_round_trip_s: float) -> None:
         self.successors: dict[int, Successor] = {}
-        self.round_trip = MovingAverage(initial_round_trip_s)  # from sending an activation to its gradient
+        self.round_trip = DurationAverage(initial_round_trip_s)  # from sending an activation to its gradient
         self._random = generator
         self._initial_latency_s = initial_latency_s
         self._recovery_time: float | None = None
@@ -80,7 +80,7 @@ class Router:
         for contact in contacts:
             successor = previous.get(contact.node_id)
             if successor is None or successor.contact != contact:
-                successor = Successor(contact, MovingAverage(self._initial_latency_s, 0.2))
+                successor = Successor(contact, DurationAverage(self._initial_latency_s, 0.2))
             self.successors[contact.node_id] = successor
 
     def sample_successors(self, now: float, excluded_ids: Collection[int]) -> list[Successor]:

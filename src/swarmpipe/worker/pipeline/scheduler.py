@@ -86,9 +86,6 @@ class Scheduler:
         max_job_count = 1 if self._state.has_long_passes else MAX_SHORT_JOB_COUNT
         while self._job_count < max_job_count and self._start_next_job():
             pass
-        self._state.statistics.set_busy(
-            self._state.now, self.has_other_job or self._is_accumulating or self._job_count > 0
-        )
 
     def _start_next_job(self) -> bool:
         holds_passes = self._config.pipeline.holds_passes or self._state.has_long_passes

@@ -61,7 +61,7 @@ class PipelineState:
         self.queued_hops: set[OpenHop] = set()
         self.is_accepting = False
         self.has_long_passes = config.pipeline.has_long_passes  # or as measured
-        self.statistics = HopStatistics(self.layout, now)
+        self.statistics = HopStatistics(self.layout)
         self.initial_latency_s = max(0.6, config.optimizer.step_interval_s / 20)
         remaining_stage_count = config.model.stage_count - 1 - self.layout.stage_index
         initial_round_trip_s = max(

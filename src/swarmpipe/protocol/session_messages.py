@@ -66,6 +66,7 @@ class StageView(Message, frozen=True):
     min_version: int = 0  # after a rollback or new settings, older work is stale, whatever max_staleness is
     phase: RunPhase = "training"
     settings_step: int = 0  # when it changes, the receiver registers again to get the new configuration
+    replica_count: int = 1
     key_generations: dict[int, int] = {}  # by the id of a lab node: the oldest that is accepted
     checked_tile_indices: list[int] | None = None  # in a large stage, the only tiles of saved rounds that are needed
 

@@ -43,7 +43,7 @@ HANDOVER_STEP_COUNT = 3
 SIDE_THREAD_COUNT = 3
 REPLY_PRIORITIES: dict[type, Priority | Callable[[Any], Priority]] = {
     FetchChunks: lambda request: Priority.BULK if request.is_bulk else Priority.URGENT_FETCH,  # screens delay saves
-    FetchPublished: Priority.URGENT_FETCH,  # any peer can request these without limit, so they get only a share
+    FetchPublished: Priority.URGENT_FETCH,
 }
 
 
@@ -252,6 +252,8 @@ class Worker:
             raise UnavailableError(f"coordinator {peer.node_id} is not this node's supervisor")
         if peer.node_id in self.replica.context.flagged_ids:
             raise ProtocolError(f"node {peer.node_id} is flagged")
+        if peer.role == "worker" and type(message) in REPLY_PRIORITIES:
+            return self.replica.serve_peer(connection, message)
         return self.replica.handlers[type(message)][0](connection, message)
 
     def _handle_rejection(self, peer: Peer, reason: str) -> None:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from swarmpipe.protocol.contact import COORDINATORS
 from swarmpipe.protocol.encoding import unpack_ids
-from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
+from swarmpipe.protocol.peer_messages import Chunks, FetchChunks, FetchPublished
 from swarmpipe.protocol.session_messages import Heartbeat, StageView
 from swarmpipe.replication.download import select_chunks
 from swarmpipe.replication.saved_weights import SavedWeights
@@ -19,6 +19,7 @@ from swarmpipe.worker.auditor import Auditor
 from swarmpipe.worker.averaging.averager import Averager
 from swarmpipe.worker.compute import ComputeThread, Urgency
 from swarmpipe.worker.context import Handlers, ReplicaContext
+from swarmpipe.worker.fetch_budget import FetchBudget
 from swarmpipe.worker.pipeline.driver import Pipeline
 from swarmpipe.worker.pipeline.trainer import Trainer
 from swarmpipe.worker.pipeline.update_schedule import UpdateSchedule
@@ -57,6 +58,7 @@ class Replica:
         self._close_lock = asyncio.Lock()
         self._close_duration_s = 0.0  # the recent maximum
         self._uplink_meter = UplinkMeter(context.saved_step, context.endpoint.get_upload_busy_s())
+        self._fetch_budget = FetchBudget(context.layout.parameter_count)
         self._cleanup_step = context.saved_step + 2
         self.handlers: Handlers = {
             StageView: (self.handle_view, COORDINATORS),
@@ -111,6 +113,15 @@ class Replica:
         context.last_submit_time = time.monotonic() + view.cutoff_in_s - self._get_submit_margin_s()
         self.refresh_acceptance()
         context.changes.notify()
+
+    async def serve_peer(self, connection: Connection, request: FetchChunks | FetchPublished) -> Chunks:
+        """Answer a worker's fetch within its budget."""
+        context, peer_id = self.context, connection.peer.node_id
+        self._fetch_budget.check_peer(peer_id, time.monotonic(), context.get_upload_rate(), context.view.replica_count)
+        result = self.handlers[type(request)][0](connection, request)
+        reply: Chunks = result if isinstance(result, Chunks) else await result
+        self._fetch_budget.charge_peer(peer_id, sum(map(len, reply.chunks)) + len(reply.digests))
+        return reply
 
     async def handle_fetch(self, connection: Connection, request: FetchChunks) -> Chunks:
         if blob := self.evidence.get(request.root):

@@ -410,6 +410,7 @@ class Supervisor:
             min_version=state.min_version,
             phase=state.phase,
             settings_step=state.settings_step,
+            replica_count=len(stage.members),
             key_generations=state.key_generations,
             checked_tile_indices=self.audits.list_checked_tiles(),
         )

@@ -12,7 +12,7 @@ from swarmpipe.testbed.launch.machine import CoreAllocator
 from swarmpipe.testbed.plan import NodePlan
 from swarmpipe.testbed.report.builder import ReportBuilder
 from swarmpipe.testbed.report.distributions import describe_values
-from swarmpipe.testbed.results.activity import summarize_machine
+from swarmpipe.testbed.results.activity import NodeTask, summarize_machine, summarize_node
 
 ORIGIN_TIME = 1000.0
 CONFIG = create_config({"model": "tiny", "stage_count": 2, "max_staleness": 1, "audit_rate": 0.0})
@@ -107,6 +107,12 @@ def test_cheating_and_credit_figures(report):
     assert report["dishonest_credit_fraction"] == pytest.approx(1 / 9, abs=1e-6)
     assert report["honest_unpaid_fraction"] == 1 / 5
     assert report["audit_compute_fraction"] == pytest.approx(0.1)
+
+
+@pytest.mark.parametrize(("is_honest", "expected_waits"), [(True, [("rejoin", None)]), (False, [])])
+def test_only_an_honest_worker_counts_as_never_useful(tmp_path, is_honest, expected_waits):
+    (path := tmp_path / "events.jsonl").touch()
+    assert summarize_node(NodeTask(path, is_honest, [0, 5], [(5, "rejoin")], [])).waits == expected_waits
 
 
 def test_timing_figures(report):

@@ -97,8 +97,8 @@ def summarize_node(task: NodeTask) -> Activity:
             usages[bisect.bisect(task.start_times, event_time)] = record
         elif event == "cheated":
             _record_cheat(activity.cheating.setdefault(record["node_id"], Cheating(first_time=event_time)), record)
-    activity.waits += [(kind, None) for _, kind in marks]
-    if task.is_honest:
+    if task.is_honest:  # The run refuses a flagged cheater after its restart.
+        activity.waits += [(kind, None) for _, kind in marks]
         activity.add_counts("honest_hops", {lease_step: len(batch_ids) for lease_step, batch_ids in hops.items()})
     activity.add_counts("latencies", latencies)
     activity.add_counts("dropped_hops", dropped_hops)

@@ -6,6 +6,8 @@ import urllib.request
 
 import pytest
 
+from swarmpipe.operations.runs import locate_run
+from swarmpipe.runlog.replica import load_state
 from swarmpipe.testbed.cheaters.factory import CheatPlan, create_cheater_class
 from swarmpipe.volunteer import runner
 from tests.cli.commands import get_error, run_command
@@ -21,7 +23,7 @@ def install_cheater():
     runner.Worker = create_cheater_class(runner.Worker, plan)
 
 
-def check_flag_and_overturn(run):
+def check_flag(run):
     run.start_worker("cheater", run.create_invite("cheater"), prepare=install_cheater)
     (flag,) = run.wait_for_status(lambda status: status["flags"])["flags"]
     assert flag["account"] == "cheater" and run.wait_for_exit("cheater") == 1
@@ -30,8 +32,7 @@ def check_flag_and_overturn(run):
     path = run.directory / "evidence.bin"
     assert "is confirmed" in run_command("admin", "evidence", run.lab, flag["node_id"], "--output", path)
     assert flag["evidence_id"] in run_command("admin", "replay", path)
-    run_command("admin", "overturn", run.lab, flag["node_id"])
-    assert run.get_status()["flags"] == []
+    return flag["node_id"]
 
 
 def read_files(directory):
@@ -49,7 +50,7 @@ def test_run_is_administered_backed_up_and_restored_after_losing_every_machine(t
         run.start_lab("coordinator-0", "referee", "relay-0")
         assert "stage 0" in run.wait_for_status(lambda status: status["pause_reasons"])["pause_reasons"][0]
         run.start_lab_workers()
-        check_flag_and_overturn(run)
+        cheater_id = check_flag(run)
         run.wait_for_status(lambda status: status["step"] >= 5 and status["heldout_losses"] and status["token_count"])
         assert "swarmpipe_heldout_loss " in read_url(f"http://127.0.0.1:{run.port + 3}/metrics")
 
@@ -62,6 +63,7 @@ def test_run_is_administered_backed_up_and_restored_after_losing_every_machine(t
         # With only the admin directory, everything comes over the network.
         admin = shutil.copytree(run.lab / "admin", tmp_path / "laptop")
         live = [f"127.0.0.1:{run.port}", "--admin-directory", admin]
+        late_invite = run.create_invite("late")
         run_command("admin", "pause", *live)
         assert "the operator paused the run" in run_command("status", *live)
         run_command("admin", "backup", *live, "--output-directory", tmp_path / "backup")
@@ -73,23 +75,36 @@ def test_run_is_administered_backed_up_and_restored_after_losing_every_machine(t
         assert not [path for path in (tmp_path / "backup").rglob("*") if path.suffix in (".key", ".secret")]
         expected_ledger = run_command("ledger", "export", *live, "--to-step", step)
         run_command("admin", "resume", *live)
+        run.start_worker("late", late_invite)  # the backup's log lacks its node
+        run.wait_for_status(lambda status: status["admitted_node_count"] == 8)
         lost_step = run.wait_for_steps(2)["step"]
         run.check_logs()
 
-        run.kill_processes()
+        for name in ("coordinator-0", "referee", "relay-0"):
+            run.stop_process(name, signal.SIGKILL)
         assert "no coordinator answered" in get_error("status", *live)
+        authority = shutil.move(run.lab / "coordinator-0/authority", tmp_path / "offline")
         shutil.rmtree(run.lab)
-        run_command("admin", "restore", tmp_path / "backup", run.path, "--output-directory", run.lab)
+        restore = ["admin", "restore", tmp_path / "backup", run.path, "--output-directory"]
+        assert "holds no intact authority.key" in get_error(*restore, run.lab, "--authority", admin)
+        assert "every invite is revoked" in run_command(*restore, tmp_path / "keyless")
+        state = load_state(locate_run(str(tmp_path / "keyless")).open_stored_archive())
+        assert state.revoked_invite_ids == state.invites.keys()
+        assert "stay valid" in run_command(*restore, run.lab, "--authority", authority)
         run.start_lab("coordinator-0", "referee", "relay-0")
         restored_status = run.wait_for_status(bool)
         assert restored_status["step"] in (step, step + 1)  # a pause lets the step in progress be saved
         assert "belongs to another run" in get_error("invite", "list", *live)
         run_command("admin", "resume", run.lab)
-        run.start_lab_workers("new-worker")
+        run.wait_for_status(lambda status: sum(len(stage["replicas"]) for stage in status["stages"]) == 7)
+        assert run.get_status()["admitted_node_count"] == 8
         run.wait_for_status(lambda status: status["token_count"] > restored_status["token_count"])
         steps = [int(line.split()[0]) for line in run_command("admin", "steps", run.lab).splitlines()[1:]]
         assert min(later for later in steps if later > restored_status["step"]) > lost_step
         assert run_command("ledger", "export", run.lab, "--to-step", step) == expected_ledger
+        assert "1 replayed flags" in run_command("check", run.lab)
+        run_command("admin", "overturn", run.lab, cheater_id)
+        assert run.get_status()["flags"] == []
         assert [run.stop_process(name, signal.SIGTERM) for name in ("relay-0", "referee", "coordinator-0")] == [0] * 3
         run.check_logs()
 

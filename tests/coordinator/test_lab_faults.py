@@ -4,9 +4,12 @@ import contextlib
 
 import pytest
 
+from swarmpipe.operations.client import AdminClient
+from swarmpipe.operations.runs import locate_run
 from swarmpipe.runlog import entries
 from swarmpipe.testbed.scenario import Event, Scenario, SwarmTable
 from swarmpipe.testbed.simulation.environment import START_UNIX_TIME
+from swarmpipe.testbed.simulation.network import SimulatedEndpoint
 from swarmpipe.testbed.simulation.run import Simulation
 from swarmpipe.testbed.simulation.settings import MINIMAL_MODEL, SimulationSettings
 
@@ -132,3 +135,18 @@ def test_wrong_clock_of_the_leader_does_not_reach_the_log(start_simulation, offs
     simulation.faults.set_condition(simulation.world.coordinators[0], Event(action="clock_skew", offset_s=offset_s))
     simulation.wait_until(lambda: oracle.step >= 1, lambda: "step 1")
     assert oracle.state.last_saved.unix_time == pytest.approx(START_UNIX_TIME + oracle.save_times[-1], abs=1.0)
+
+
+def test_log_is_not_read_through_a_coordinator_without_a_quorum(start_simulation):
+    simulation = start_simulation()
+    world = simulation.world
+    location, (isolated, *majority) = locate_run(str(world.directory)), world.coordinators
+    simulation.faults.cut_links([isolated, world.scheduler.environment.machine], majority)
+
+    async def copy_log():
+        endpoint = SimulatedEndpoint(world.network, location.live.admin.credentials)
+        await location._copy_live_log(AdminClient(endpoint, location.live.coordinators))
+
+    task = world.scheduler.environment.create_task(copy_log())
+    simulation.wait_until(task.done, lambda: "the end of the command")
+    assert "has a quorum, so its log may be out of date" in str(task.exception())

@@ -3,10 +3,17 @@ import os
 
 import pytest
 from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from nacl.signing import SigningKey
 
 from swarmpipe.runtime.errors import ProtocolError, UserError
-from swarmpipe.transport.certificates import CertificateAuthority, Credentials, Peer
+from swarmpipe.transport.certificates import (
+    CertificateAuthority,
+    Credentials,
+    Peer,
+    list_fingerprints,
+    verify_certificate,
+)
 from tests.transport.network import issue_credentials
 
 
@@ -48,3 +55,16 @@ def test_damaged_credentials_are_a_user_error(tmp_path, file_name, damage):
 def test_invalid_public_key_is_a_protocol_error():
     with pytest.raises(ProtocolError, match="public_key has 31 bytes"):
         CertificateAuthority.create("run").issue(os.urandom(31), 100, "worker")
+
+
+def test_invite_accepts_only_authorities_that_its_own_has_endorsed():
+    first = CertificateAuthority.create("first")
+    second = CertificateAuthority.create("second", first)
+    third = CertificateAuthority.create("third", second)
+    assert list_fingerprints(third.certificate_pem) == [third.fingerprint, second.fingerprint, first.fingerprint]
+    wrong_key = CertificateAuthority(Ed25519PrivateKey.generate(), first.certificate_pem)
+    unendorsed = CertificateAuthority.create("unendorsed", wrong_key)
+    assert list_fingerprints(unendorsed.certificate_pem) == [unendorsed.fingerprint]
+    old_certificate = x509.load_pem_x509_certificate(first.issue(bytes(32), 1, "coordinator"))
+    with pytest.raises(ProtocolError, match="another run"):
+        verify_certificate(old_certificate, second.certificate_pem, first.fingerprint)

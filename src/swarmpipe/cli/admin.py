@@ -34,7 +34,7 @@ def add_commands(subparsers: Subparsers) -> None:
         ("evidence", "download the evidence for a flag and replay it on this machine", run_evidence),
         ("overturn", "remove a flag and restore the credit that it voided", run_overturn),
         ("retire-keys", "refuse every key of a lab node that is older than the one that it runs with", run_retire_keys),
-        ("backup", "copy the log and the latest saved step to a directory", run_backup),
+        ("backup", "copy the log, the evidence and the latest saved step to a directory", run_backup),
     ]:
         parsers[name] = add_command(commands, name, summary)
         add_run_arguments(parsers[name])
@@ -77,6 +77,13 @@ def add_commands(subparsers: Subparsers) -> None:
         metavar="DIR",
         type=Path,
         help="a coordinator's, admin or backup directory whose log has every payout period that was exported",
+    )
+    parser.add_argument(
+        "--authority",
+        metavar="DIR",
+        type=Path,
+        help="an old coordinator's directory or its authority/, whose key keeps the invites valid "
+        "(default: search --log and the directory that the backup was read through)",
     )
     parser.set_defaults(run=run_restore)
 
@@ -253,7 +260,7 @@ def run_backup(arguments: argparse.Namespace) -> None:
     from swarmpipe.operations.backup import back_up_run
 
     step = back_up_run(get_run_location(arguments), arguments.output_directory, print)
-    print(f"Wrote the log and step {step} to {arguments.output_directory}.")
+    print(f"Wrote the log, the evidence and step {step} to {arguments.output_directory}.")
 
 
 def run_restore(arguments: argparse.Namespace) -> None:
@@ -263,8 +270,7 @@ def run_restore(arguments: argparse.Namespace) -> None:
     from swarmpipe.operations.runs import locate_run
 
     backup, run_file = locate_run(arguments.backup), load_run_file(arguments.path)
-    restore_run(backup, run_file, arguments.log, arguments.output_directory, print)
-    print("The run has new keys, so volunteers need new invites and empty directories.")
+    restore_run(backup, run_file, arguments.log, arguments.authority, arguments.output_directory, print)
     print(describe_startup(arguments.output_directory))
 
 

@@ -1,10 +1,11 @@
-"""Backup of a run's log and latest step to a directory outside the swarm, and restoration as a new run."""
+"""Backup of a run's log, evidence and latest step to a directory outside the swarm, and restoration as a new run."""
 
 import contextlib
 import dataclasses
 import functools
 import math
 import os
+import shutil
 import time
 from collections.abc import Callable, Sequence
 from contextlib import closing
@@ -12,24 +13,32 @@ from pathlib import Path
 
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.ledger.statements import require_state
+from swarmpipe.operations.client import AdminClient
 from swarmpipe.operations.provisioning import create_output_directory, provision_lab
+from swarmpipe.operations.restored_log import RESTORED_MARKER_NAME
 from swarmpipe.operations.run_file import RunFile
 from swarmpipe.operations.runs import LOG_CACHE_FILE_NAME, RunLocation
 from swarmpipe.operations.saved_steps import SavedStep
 from swarmpipe.operations.update import find_changes
 from swarmpipe.protocol.encoding import encode, encode_json
+from swarmpipe.referee.verdicts import fetch_evidence, find_evidence_path, get_evidence_path, has_evidence
 from swarmpipe.replication.initial_step import list_owner_directories
-from swarmpipe.runlog.entries import RunRestored, StepSaved
-from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, DESCRIPTION_FILE_NAME
+from swarmpipe.runlog.entries import Flag, InviteRevoked, RunRestored, StepSaved
+from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, AUTHORITY_DIRECTORY_NAME, DESCRIPTION_FILE_NAME
 from swarmpipe.runlog.migration import decode_entry
 from swarmpipe.runlog.replica import READ_LIMIT, Replay, create_rollback
 from swarmpipe.runlog.state import RunState
-from swarmpipe.runtime.errors import UserError
+from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.archive import Archive
-from swarmpipe.storage.files import write_durably
-from swarmpipe.storage.log import OrderedLog
+from swarmpipe.storage.files import create_directory, sync_file, write_durably
+from swarmpipe.transport.certificates import (
+    AUTHORITY_FILE,
+    AUTHORITY_KEY_FILE,
+    CertificateAuthority,
+    compute_fingerprint,
+    list_fingerprints,
+)
 
-RESTORED_MARKER_NAME = "restored"
 ORIGIN_FILE_NAME = "origin"  # the directory that the backup was read through; it may hold a later log
 STEP_RATE_MARGIN = 2  # step_interval_s is a minimum, but a failover or a rollback can shorten one interval
 
@@ -40,10 +49,13 @@ def back_up_run(location: RunLocation, output_directory: Path, report_progress: 
     saved_step = SavedStep.open(location, archive)
     with create_output_directory(output_directory) as directory:
         _copy_weights(saved_step, lambda stage_index: [directory], report_progress)
+        _copy_evidence(location, saved_step.state, lambda stage_index: [directory], report_progress)
         _copy_log(archive, saved_step.state, directory / ARCHIVE_FILE_NAME)
         write_durably(directory / DESCRIPTION_FILE_NAME, [encode_json(location.load_description())])
         origin = location.live.admin.path if location.live and not location.archive_paths else Path(location.name)
         write_durably(directory / ORIGIN_FILE_NAME, [os.fsencode(origin.resolve())])
+        for path in _find_files(origin, AUTHORITY_FILE)[:1]:
+            write_durably(directory / AUTHORITY_FILE, [path.read_bytes()])
     return saved_step.state.step
 
 
@@ -51,13 +63,14 @@ def restore_run(
     backup: RunLocation,
     run_file: RunFile,
     log_directory: Path | None,
+    authority_directory: Path | None,
     output_directory: Path,
     report_progress: Callable[[str], None],
 ) -> None:
     """Create a lab that rolls the longest known log back to the backup's weights.
 
-    The lab gets a new certificate authority, so no process of the old run can join it. Its step numbers start above
-    any that the old lab can have reached.
+    The lab gets a new certificate authority, so no process of the old lab can join it. The old authority endorses the
+    new one, so workers follow. Step numbers start above any that the old lab can have reached.
     """
     backup_archive = backup.open_archive()
     saved_step = SavedStep.open(backup, backup_archive)
@@ -71,16 +84,35 @@ def restore_run(
         raise UserError(f"dataset={run_file.dataset} is not the one that the backed-up run trained on")
     restored = RunRestored(get_unused_step(state, time.time()), covers_payouts)
     new_entries = [encode(restored), encode(create_rollback(archive, step))]
+    predecessor = _find_authority(backup, log_directory, authority_directory)
+    if predecessor is None:
+        new_entries += [encode(InviteRevoked(key)) for key in state.invites if key not in state.revoked_invite_ids]
     with create_output_directory(output_directory) as directory:
-        provision_lab(run_file, directory)
+        provision_lab(run_file, directory, predecessor)
         counts = state.config.model.stage_count, len(run_file.referees)
-        _copy_weights(saved_step, functools.partial(list_owner_directories, directory, *counts), report_progress)
+        list_directories = functools.partial(list_owner_directories, directory, *counts)
+        _copy_weights(saved_step, list_directories, report_progress)
+        survivors = [path.parent for path in _find_files(log_directory or _read_origin(backup), DESCRIPTION_FILE_NAME)]
+        sources = dataclasses.replace(backup, node_directories=backup.node_directories + survivors)
+        _copy_evidence(sources, state, list_directories, report_progress)
         for node_directory in directory.glob("coordinator-*"):
             _copy_log(archive, state, node_directory / ARCHIVE_FILE_NAME, new_entries)
             write_durably(node_directory / RESTORED_MARKER_NAME, [b"%d" % (state.entry_count + len(new_entries))])
     report_progress(
         f"The log reaches step {state.step}. Step {restored.next_step} will have the weights of step {step}."
     )
+    old_addresses = {(contact.host, contact.port) for contact in backup.load_description().coordinators}
+    if predecessor is None:
+        report_progress(
+            "The old lab's authority key was not found, so every invite is revoked, and volunteers need new invites "
+            "and empty directories. To keep both, repeat this command with --authority."
+        )
+    elif old_addresses.isdisjoint(run_file.coordinators):
+        report_progress(
+            "No coordinator has its old address, so volunteers need new invites. They keep their directories."
+        )
+    else:
+        report_progress("Invites and worker directories stay valid, and running workers rejoin by themselves.")
     if not covers_payouts:
         report_progress("The old lab may have paid its pending credit, so that credit is void; see --log.")
 
@@ -88,18 +120,49 @@ def restore_run(
 def get_unused_step(state: RunState, unix_time: float) -> int:
     """Return a snapshot step that a lab with this log cannot have reached by unix_time."""
     assert state.last_saved is not None
-    config, elapsed_s = state.config, max(0.0, unix_time - state.last_saved.unix_time)
+    config, elapsed_s = state.config, abs(unix_time - state.last_saved.unix_time)  # either clock may be wrong
     step = state.next_step + math.ceil(STEP_RATE_MARGIN * elapsed_s / config.optimizer.step_interval_s)
     return (step // config.membership.snapshot_steps + 1) * config.membership.snapshot_steps
 
 
+def _read_origin(backup: RunLocation) -> Path | None:
+    path = Path(backup.name) / ORIGIN_FILE_NAME
+    return Path(os.fsdecode(path.read_bytes())) if path.exists() else None
+
+
+def _find_files(directory: Path | None, name: str) -> list[Path]:
+    """Search a node's directory, a lab's directory or the output of `local`."""
+    return [path for depth in range(3) for path in sorted(directory.glob("*/" * depth + name))] if directory else []
+
+
+def _find_authority(
+    backup: RunLocation, log_directory: Path | None, authority_directory: Path | None
+) -> CertificateAuthority | None:
+    """Return the authority of the lab that was backed up. A backup of 0.3.0 or earlier does not say which that is."""
+    directories = (
+        [authority_directory] if authority_directory else [log_directory, _read_origin(backup), Path(backup.name)]
+    )
+    expected_pems = [path.read_bytes() for path in _find_files(Path(backup.name), AUTHORITY_FILE)[:1]]
+    for directory in directories:
+        for name in (AUTHORITY_KEY_FILE, f"{AUTHORITY_DIRECTORY_NAME}/{AUTHORITY_KEY_FILE}"):
+            for path in _find_files(directory, name):
+                with contextlib.suppress(UserError):
+                    authority = CertificateAuthority.load(path.parent)
+                    if set(map(compute_fingerprint, expected_pems)) <= set(
+                        list_fingerprints(authority.certificate_pem)
+                    ):
+                        return authority
+    if authority_directory:
+        raise UserError(f"--authority {authority_directory} holds no intact {AUTHORITY_KEY_FILE} of the backup's lab")
+    return None
+
+
 def _select_log(backup: RunLocation, archive: Archive, log_directory: Path | None) -> tuple[Archive, bool]:
     """Return the longest log that continues archive, and whether it has every payout period that was exported."""
-    origin_path = Path(backup.name) / ORIGIN_FILE_NAME
-    directory = log_directory or (Path(os.fsdecode(origin_path.read_bytes())) if origin_path.exists() else None)
+    directory = log_directory or _read_origin(backup)
     last_index, logs = archive.count_entries() - 1, []
     for name in (ARCHIVE_FILE_NAME, LOG_CACHE_FILE_NAME):
-        for path in [path for depth in range(3) for path in directory.glob("*/" * depth + name)] if directory else ():
+        for path in _find_files(directory, name):
             with contextlib.suppress(UserError):  # the failure that made the restore necessary may have damaged it
                 log = Archive(path, read_only=True)
                 if log.read_entries(last_index, 1) == archive.read_entries(last_index, 1):
@@ -107,20 +170,6 @@ def _select_log(backup: RunLocation, archive: Archive, log_directory: Path | Non
     if log_directory and not logs:
         raise UserError(f"--log {log_directory} holds no log that continues that of {backup.name}")
     return max(logs, key=lambda item: item[0].count_entries(), default=(archive, False))
-
-
-async def refill_log(coordinator_directory: Path, log: OrderedLog) -> None:
-    """Append a restored archive to the new, empty log. Coordinators may do so concurrently: their entries are equal.
-
-    Only a restored directory may do this. An archive that merely lags would take the run back to an earlier step.
-    """
-    marker_path = coordinator_directory / RESTORED_MARKER_NAME
-    entry_count = int(marker_path.read_bytes())
-    with closing(Archive(coordinator_directory / ARCHIVE_FILE_NAME, read_only=True)) as archive:
-        for start in range(0, entry_count, READ_LIMIT):
-            for index, entry in enumerate(archive.read_entries(start, min(READ_LIMIT, entry_count - start)), start):
-                await log.append(index, entry)  # False: another coordinator has finished and compacted the log.
-    marker_path.unlink()
 
 
 def _copy_weights(
@@ -131,6 +180,36 @@ def _copy_weights(
         for directory in list_directories(stage_index):
             saved_step.copy_checkpoints(stage_index, directory)
         report_progress(f"step {saved_step.state.step}: verified {stage_index + 1} of {stage_count} stages")
+
+
+def _copy_evidence(
+    source: RunLocation,
+    state: RunState,
+    list_directories: Callable[[int], list[Path]],
+    report_progress: Callable[[str], None],
+) -> None:
+    """Copy the evidence of each flag from the disks of source, or else from its live referees."""
+    missing: list[tuple[Flag, Path]] = []
+    for flag in state.flags.values():
+        holder = next((directory for directory in source.node_directories if has_evidence(directory, flag)), None)
+        for directory in list_directories(state.nodes[flag.node_id].stage_index):
+            create_directory((path := get_evidence_path(directory, flag.node_id)).parent)
+            if holder:
+                sync_file(shutil.copyfile(find_evidence_path(holder, flag.node_id, flag), path))
+            else:
+                missing.append((flag, directory))
+
+    async def download_missing(client: AdminClient) -> None:
+        referees = await client.fetch_referees()
+        for flag, directory in missing:
+            with contextlib.suppress(UnavailableError):
+                await fetch_evidence(client.endpoint, referees, directory, flag)
+
+    if missing and source.live:
+        with contextlib.suppress(UnavailableError):
+            source.live.execute(download_missing)
+    if node_ids := sorted({flag.node_id for flag, directory in missing if not has_evidence(directory, flag)}):
+        report_progress(f"No evidence was found for the flags of {len(node_ids)} nodes, such as node {node_ids[0]}.")
 
 
 def _copy_log(source: Archive, state: RunState, path: Path, new_entries: Sequence[bytes] = ()) -> None:

@@ -10,8 +10,8 @@ from typing import Any
 from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings, open_log
 from swarmpipe.coordinator.supervisor_host import SupervisorHost, SupervisorHostSettings
 from swarmpipe.dashboard.server import serve_dashboard
-from swarmpipe.operations.backup import RESTORED_MARKER_NAME, refill_log
 from swarmpipe.operations.etcd_files import get_client_tls, get_client_url, get_listen_host
+from swarmpipe.operations.restored_log import RESTORED_MARKER_NAME, refill_log
 from swarmpipe.operations.run_file import DASHBOARD_PORT_OFFSET
 from swarmpipe.operations.service import OperatorService
 from swarmpipe.runlog.lab_directories import Address, LabDirectory, format_address

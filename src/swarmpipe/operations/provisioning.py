@@ -45,7 +45,7 @@ from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.etcd_client import EtcdClient
 from swarmpipe.storage.files import create_directory, sync_directory, write_durably
-from swarmpipe.transport.certificates import Credentials
+from swarmpipe.transport.certificates import CertificateAuthority, Credentials
 
 # Long enough that the client's hedged copies, which a membership change must not get, are rare.
 MEMBERSHIP_TIMEOUT_S = 20.0
@@ -68,7 +68,7 @@ def create_output_directory(path: Path) -> Iterator[Path]:
     sync_directory(path.parent)
 
 
-def provision_lab(run_file: RunFile, directory: Path) -> None:
+def provision_lab(run_file: RunFile, directory: Path, predecessor: CertificateAuthority | None = None) -> None:
     create_lab_directories(
         directory,
         store_initial_weights(run_file.config, directory, len(run_file.referees)),
@@ -77,6 +77,7 @@ def provision_lab(run_file: RunFile, directory: Path) -> None:
         run_file.referees,
         run_file.relays,
         run_file.weights,
+        predecessor,
     )
     contacts = LabDirectory.open(directory / "admin").description.coordinators
     if len(contacts) > 1:
@@ -92,6 +93,9 @@ def describe_startup(lab_directory: Path) -> str:
             lines.append(f"  (cd {directory} && etcd --config-file etcd/etcd.yaml)")
         if directory.name != "admin":
             lines.append(f"  swarmpipe {directory.name.partition('-')[0]} {directory}")
+    lines.append(
+        f"Keep an offline copy of {lab_directory}/coordinator-0/authority: with it, a restore keeps all invites."
+    )
     return "\n".join([*lines, f"Then invite volunteers: swarmpipe invite create {lab_directory} --account NAME"])
 
 

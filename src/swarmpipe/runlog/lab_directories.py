@@ -117,6 +117,7 @@ def create_lab_directories(
     referees: Sequence[Address],
     relays: Sequence[Address] = (),
     weights: Mapping[str, float] | None = None,
+    predecessor: CertificateAuthority | None = None,
 ) -> None:
     """Write the directory of each process, and admin, under output_directory, each with only the secrets it needs."""
     referee_contacts = [Contact(REFEREE_IDS[index], *address) for index, address in enumerate(referees)]
@@ -129,7 +130,7 @@ def create_lab_directories(
         other_referees=referee_contacts[1:],
         relays=[Contact(FIRST_RELAY_ID + index, *address) for index, address in enumerate(relays)],
     )
-    authority = CertificateAuthority.create(f"swarmpipe-{secrets.token_hex(4)}")
+    authority = CertificateAuthority.create(f"swarmpipe-{secrets.token_hex(4)}", predecessor)
     run_secret = secrets.token_bytes(32)
     members: list[tuple[str, int, Role]] = [("admin", ADMIN_ID, "admin")]
     members += [(get_referee_name(i), REFEREE_IDS[i], "referee") for i in range(len(referees))]

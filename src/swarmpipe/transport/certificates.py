@@ -1,5 +1,6 @@
 """The run's certificate authority, and the Ed25519 certificates that fix a node's id and role."""
 
+import contextlib
 import datetime
 import ssl
 from pathlib import Path
@@ -10,6 +11,7 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
 from cryptography.x509.oid import NameOID
 
 from swarmpipe.protocol.contact import ANONYMOUS_ID, Role
@@ -19,6 +21,9 @@ from swarmpipe.storage.files import write_durably
 # Certificates are valid at every clock setting. Exclusion is the ledger's decision, not an expiry date.
 VALID_FROM = datetime.datetime(1950, 1, 1, tzinfo=datetime.UTC)
 VALID_UNTIL = datetime.datetime(9999, 12, 31, 23, 59, 59, tzinfo=datetime.UTC)
+# The extension of a restored lab's authority: its predecessor's signature of its key, and that one's certificate.
+PREDECESSOR_OID = x509.ObjectIdentifier("2.25.48191533241839398826778824626510265093")
+SIGNATURE_SIZE = 64
 
 AUTHORITY_FILE = "authority.pem"
 AUTHORITY_KEY_FILE = "authority.key"
@@ -56,10 +61,30 @@ def compute_fingerprint(certificate_pem: bytes) -> bytes:
     return x509.load_pem_x509_certificate(certificate_pem).fingerprint(hashes.SHA256())
 
 
+def list_fingerprints(authority_pem: bytes) -> list[bytes]:
+    """Return the fingerprints of an authority and of those that it succeeds, the oldest last."""
+    certificate, fingerprints = x509.load_pem_x509_certificate(authority_pem), []
+    with contextlib.suppress(x509.ExtensionNotFound, x509.DuplicateExtension, InvalidSignature, ValueError):
+        while True:
+            fingerprints.append(certificate.fingerprint(hashes.SHA256()))
+            endorsement = certificate.extensions.get_extension_for_oid(PREDECESSOR_OID).value.public_bytes()
+            statement = _encode_succession(certificate.public_key())
+            certificate = x509.load_der_x509_certificate(endorsement[SIGNATURE_SIZE:])
+            if not isinstance(public_key := certificate.public_key(), Ed25519PublicKey):
+                break
+            public_key.verify(endorsement[:SIGNATURE_SIZE], statement)
+    return fingerprints
+
+
+def _encode_succession(public_key: CertificatePublicKeyTypes) -> bytes:
+    key_format = serialization.PublicFormat.SubjectPublicKeyInfo
+    return b"swarmpipe successor " + public_key.public_bytes(serialization.Encoding.DER, key_format)
+
+
 def verify_certificate(certificate: x509.Certificate, authority_pem: bytes, authority_fingerprint: bytes) -> None:
-    """Raise ProtocolError unless authority_pem has authority_fingerprint and issued certificate."""
+    """Raise ProtocolError unless authority_pem issued certificate, and has or succeeds authority_fingerprint."""
     try:
-        if compute_fingerprint(authority_pem) != authority_fingerprint:
+        if authority_fingerprint not in list_fingerprints(authority_pem):
             raise ValueError("its certificate authority has another fingerprint")
         certificate.verify_directly_issued_by(x509.load_pem_x509_certificate(authority_pem))
     except (ValueError, TypeError, InvalidSignature) as error:
@@ -85,11 +110,17 @@ def _load_key_pair(key_path: Path, certificate_path: Path) -> tuple[Ed25519Priva
 
 
 def _sign_certificate(
-    subject: x509.Name, public_key: Ed25519PublicKey, issuer: x509.Name, issuer_key: Ed25519PrivateKey
+    subject: x509.Name,
+    public_key: Ed25519PublicKey,
+    issuer: x509.Name,
+    issuer_key: Ed25519PrivateKey,
+    endorsement: bytes = b"",
 ) -> bytes:
     builder = x509.CertificateBuilder(issuer, subject, public_key, x509.random_serial_number())
     builder = builder.not_valid_before(VALID_FROM).not_valid_after(VALID_UNTIL)
     builder = builder.add_extension(x509.BasicConstraints(ca=subject == issuer, path_length=None), critical=True)
+    if endorsement:
+        builder = builder.add_extension(x509.UnrecognizedExtension(PREDECESSOR_OID, endorsement), critical=False)
     return builder.sign(issuer_key, None).public_bytes(serialization.Encoding.PEM)
 
 
@@ -101,10 +132,14 @@ class CertificateAuthority:
         self.fingerprint = compute_fingerprint(certificate_pem)
 
     @classmethod
-    def create(cls, run_name: str) -> Self:
-        key = Ed25519PrivateKey.generate()
+    def create(cls, run_name: str, predecessor: "CertificateAuthority | None" = None) -> Self:
+        """Invites that pin predecessor accept the new authority. No certificate of predecessor is valid under it."""
+        key, endorsement = Ed25519PrivateKey.generate(), b""
+        if predecessor:
+            signature = predecessor._key.sign(_encode_succession(key.public_key()))
+            endorsement = signature + ssl.PEM_cert_to_DER_cert(predecessor.certificate_pem.decode())
         name = x509.Name([x509.NameAttribute(NameOID.ORGANIZATION_NAME, f"swarmpipe run {run_name}")])
-        return cls(key, _sign_certificate(name, key.public_key(), name, key))
+        return cls(key, _sign_certificate(name, key.public_key(), name, key, endorsement))
 
     @classmethod
     def load(cls, directory: Path) -> Self:

@@ -18,8 +18,8 @@ from swarmpipe.protocol.session_messages import JoinReply, JoinRequest
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.files import check_format_version, write_durably
-from swarmpipe.transport.anonymous import call_anonymously
-from swarmpipe.transport.certificates import Credentials
+from swarmpipe.transport.anonymous import AuthorityCertificate, GetAuthority, call_anonymously
+from swarmpipe.transport.certificates import Credentials, list_fingerprints
 from swarmpipe.transport.hedging import call_first_available
 from swarmpipe.transport.link import Link
 from swarmpipe.worker.settings import WorkerSettings
@@ -30,7 +30,9 @@ JOIN_TIMEOUT_S = 120.0
 CALL_TIMEOUT_S = 8.0
 HEDGE_DELAY_S = 2.0
 MAX_BACKOFF_S = 4.0
+MAX_RESTORE_POLL_S = 30.0
 
+T = TypeVar("T")
 Reply = TypeVar("Reply", JoinReply, IncarnationReply)
 
 
@@ -69,7 +71,12 @@ async def open_identity(
     if is_restart:
         identity = read_identity(settings.directory)
         if identity.authority_fingerprint != invite.authority_fingerprint:
-            raise UserError(f"{settings.directory} belongs to another run; use another directory for this invite")
+            if identity.authority_fingerprint not in await _fetch_fingerprints(invite, link):
+                raise UserError(
+                    f"{settings.directory} belongs to another run, unless this invite is of a restored lab that "
+                    "does not answer now; use another directory for another run"
+                )
+            identity.authority_fingerprint, identity.is_admitted = invite.authority_fingerprint, False
     identity.incarnation, identity.coordinators = identity.incarnation + 1, invite.coordinators
     route, was_admitted = (invite, link, report_error), identity.is_admitted
     try:
@@ -93,6 +100,50 @@ async def open_identity(
     return identity, credentials
 
 
+async def wait_for_restore(settings: WorkerSettings, link: Link | None, has_session: Callable[[], bool]) -> None:
+    """Return once a restored lab answers at the invite's addresses. The next start joins it with the same key."""
+    directory, delay_s = settings.directory, MAX_BACKOFF_S
+    while True:
+        had_session = has_session()
+        await asyncio.sleep(delay_s * random.uniform(1, 2))
+        if had_session or has_session() or not Credentials.is_stored(directory):
+            delay_s = MAX_BACKOFF_S
+            continue
+        delay_s = min(MAX_RESTORE_POLL_S, 1.5 * delay_s)
+        fingerprints = await _fetch_fingerprints(settings.invite, link)
+        # A process of an earlier lab may still run, and the worker must not return to it.
+        if fingerprints and fingerprints[0] not in list_fingerprints(Credentials.load(directory).authority_pem):
+            identity = msgspec.structs.replace(read_identity(directory), is_admitted=False)
+            with contextlib.suppress(OSError):
+                return write_durably(directory / IDENTITY_FILE_NAME, [msgspec.json.encode(identity)], private=True)
+
+
+async def _fetch_fingerprints(invite: Invite, link: Link | None) -> list[bytes]:
+    """Return those of the lab's authority and its predecessors, or none if no coordinator answers."""
+    try:
+        return list_fingerprints((await _call_any_coordinator(invite, link, GetAuthority(), AuthorityCertificate))[1])
+    except UnavailableError:
+        return []
+
+
+async def _call_any_coordinator(
+    invite: Invite, link: Link | None, request: msgspec.Struct, reply_type: type[T]
+) -> tuple[T, bytes]:
+    """Return the first reply, and the authority's PEM certificate."""
+
+    def call_coordinator(contact: Contact) -> Awaitable[tuple[T, bytes]]:
+        fingerprint = invite.authority_fingerprint
+        return call_anonymously(contact.host, contact.port, fingerprint, request, reply_type, CALL_TIMEOUT_S, link)
+
+    contacts = random.sample(invite.coordinators, len(invite.coordinators))
+    try:
+        return await call_first_available(contacts, call_coordinator, HEDGE_DELAY_S)
+    except UserError as error:
+        raise UserError(
+            f"no coordinator matches this invite and release ({error}); if the lab has new keys, ask for a new invite"
+        ) from error
+
+
 async def _call_coordinators(
     invite: Invite,
     link: Link | None,
@@ -101,20 +152,12 @@ async def _call_coordinators(
     reply_type: type[Reply],
     timeout_s: float,
 ) -> tuple[Reply, bytes]:
-    """Retry until a coordinator answers. Return its reply and the authority's PEM certificate."""
-
-    def call_coordinator(contact: Contact) -> Awaitable[tuple[Reply, bytes]]:
-        fingerprint = invite.authority_fingerprint
-        return call_anonymously(contact.host, contact.port, fingerprint, request, reply_type, CALL_TIMEOUT_S, link)
-
+    """Retry until a coordinator answers."""
     loop = asyncio.get_running_loop()
     deadline, backoff_s = loop.time() + timeout_s, 0.25
     while True:
-        contacts = random.sample(invite.coordinators, len(invite.coordinators))
         try:
-            reply, authority_pem = await call_first_available(contacts, call_coordinator, HEDGE_DELAY_S)
-        except UserError as error:
-            raise UserError(f"no coordinator matches this invite and release ({error})") from error
+            reply, authority_pem = await _call_any_coordinator(invite, link, request, reply_type)
         except UnavailableError as error:
             if loop.time() > deadline:
                 raise UserError(f"this machine was not admitted in {timeout_s:.0f} s: {error}") from error

@@ -30,7 +30,7 @@ from swarmpipe.transport.link import Link
 from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.contact_discovery import ContactDiscovery
 from swarmpipe.worker.context import ReplicaContext
-from swarmpipe.worker.identity import open_identity
+from swarmpipe.worker.identity import open_identity, wait_for_restore
 from swarmpipe.worker.memory import get_heap_budget_bytes
 from swarmpipe.worker.replica import Replica
 from swarmpipe.worker.session import Session
@@ -80,7 +80,7 @@ class Worker:
         self._start_error = ""
 
     async def run(self) -> None:
-        """Work until leave() is called or the run has finished. Raises UserError if the run refuses this machine."""
+        """Work until leave(), the end of the run or its restore. Raises UserError if the run refuses this machine."""
         with lock_directory(self.settings.directory):
             asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(SIDE_THREAD_COUNT))
             configure_process(self.settings.thread_count)
@@ -88,7 +88,8 @@ class Worker:
             self.events = EventLog(self.settings.directory, self.settings.is_verbose)
             self.events.emit("started")
             self._tasks = TaskSet()
-            tasks = [asyncio.create_task(coroutine) for coroutine in (self._serve(), self._wait_for_departure())]
+            restore = wait_for_restore(self.settings, self.link, lambda: bool(self.node_id and self.session.supervisor))
+            tasks = list(map(asyncio.create_task, (self._serve(), self._wait_for_departure(), restore)))
             try:
                 await next(asyncio.as_completed(tasks))
             finally:

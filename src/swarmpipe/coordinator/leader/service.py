@@ -133,9 +133,9 @@ class LeaderService:
         """Any coordinator passes these requests on to the leader, which their senders may not reach."""
 
         async def handle_request(connection: Connection, message: M) -> T:
-            if self.leader is None and connection.peer.role == role and self._state.leader_index >= 0:
-                contact = self._lab.description.coordinators[self._state.leader_index]
-                return await self._endpoint.call(contact, message, reply_type, 2 * REQUEST_TIMEOUT_S)
+            contacts, index = self._lab.description.coordinators, self._state.leader_index
+            if self.leader is None and connection.peer.role == role and index in range(len(contacts)):
+                return await self._endpoint.call(contacts[index], message, reply_type, 2 * REQUEST_TIMEOUT_S)
             return await handler(message)
 
         self._endpoint.register(message_type, handle_request, [role, "coordinator"])

@@ -1,14 +1,14 @@
 """What a lab relies on when it pays or excludes a volunteer: the payout periods, and the evidence of each flag."""
 
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from contextlib import closing
 from pathlib import Path
 
 from swarmpipe.ledger.statements import WHOLE_RUN, Period, Statements
 from swarmpipe.operations.runs import RunLocation
 from swarmpipe.referee.verdicts import find_evidence_path, has_evidence
-from swarmpipe.runlog.entries import Flag
+from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.testbed.checker.findings import Findings, Promise
 from swarmpipe.verification.evidence import EarlierEvidenceError, replay_evidence
@@ -22,7 +22,7 @@ def examine_settlement(location: RunLocation, referee_directories: Sequence[Path
         if len(statements.saves) > 1:
             _check_periods(statements, findings)
     if referee_directories:
-        _check_evidence(referee_directories, statements.state.flags.values(), findings)
+        _check_evidence(referee_directories, statements.state, findings)
     return findings
 
 
@@ -45,10 +45,13 @@ def _check_periods(statements: Statements, findings: Findings) -> None:
             )
 
 
-def _check_evidence(referee_directories: Sequence[Path], flags: Iterable[Flag], findings: Findings) -> None:
-    """flags are the latest of each node."""
-    for flag in flags:
+def _check_evidence(referee_directories: Sequence[Path], state: RunState, findings: Findings) -> None:
+    for flag in state.flags.values():
         directory = max(referee_directories, key=lambda directory: has_evidence(directory, flag))
+        flag_step = max(0, state.ledger.get_balance(flag.node_id).flag_step)
+        if flag_step < state.restored_step and not has_evidence(directory, flag):
+            findings.add_warning(f"the evidence against node {flag.node_id} was lost with the lab before a restore")
+            continue
         try:
             replay = replay_evidence(find_evidence_path(directory, flag.node_id, flag))
         except EarlierEvidenceError:

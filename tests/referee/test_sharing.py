@@ -116,14 +116,19 @@ def test_loss_and_norms_do_not_depend_on_which_referees_compute_them(tmp_path, m
             statuses=statuses,
             get_step=lambda contact, index: 0 if index in statuses.get(contact.node_id, ()) else -1,
         )
-        dataset = SimpleNamespace(read_heldout=lambda *_, start: tokens)
+        dataset = SimpleNamespace(read_heldout=lambda config, split, count, start: tokens[start : start + count])
         threads = {"report": AccountedThread(defaultdict(float))}
         lead, *_ = [
-            evaluation.Evaluator(endpoint, monitor, lambda _: config, create_stages(i, stages), dataset, threads)
+            evaluation.Evaluator(
+                endpoint, monitor, lambda _: config, create_stages(i, stages), lambda _: dataset, threads
+            )
             for i, (endpoint, stages) in enumerate(zip(endpoints, assignments, strict=True))
         ]
         request = Evaluation(0, 0, "report", 0, 3)
         assert await lead.compute_loss(request) == expected_loss
+        with monkeypatch.context() as patch:
+            patch.setattr(evaluation, "MAX_ACTIVATION_BYTES", 1)  # one sequence at a time
+            assert await lead.compute_loss(request) == expected_loss
         assert len(read_counts.keys() - {None}) > 2
         del statuses[REFEREE_IDS[3]]
         assert await asyncio.gather(lead.compute_loss(request), lead.measure_norms(request)) == [

@@ -31,7 +31,7 @@ def add_commands(subparsers: Subparsers) -> None:
     parsers["coordinator"].add_argument(
         "--public-dashboard", metavar="HOST:PORT", help="also serve a view without accounts, nodes or addresses"
     )
-    parsers["referee"].add_argument("--threads", metavar="N", type=parse_count, default=1, help="(default: 1)")
+    parsers["referee"].add_argument("--threads", metavar="N", type=parse_count, help="(default: every usable core)")
     parsers["referee"].add_argument("--device", default="cpu", help="cpu, cuda or cuda:N (default: cpu)")
     parsers["referee"].add_argument(
         "--retained-steps",
@@ -70,12 +70,13 @@ def run_referee(arguments: argparse.Namespace) -> None:
     listen_host = select_listen_host(LabDirectory.open(arguments.directory, "referee"), arguments.listen_host)
 
     from swarmpipe.referee.process import Referee, RefereeSettings
+    from swarmpipe.runtime.machine import count_usable_cpus
 
     settings = RefereeSettings(
         directory=arguments.directory,
         listen_host=listen_host,
         dataset=arguments.dataset,
-        thread_count=arguments.threads,
+        thread_count=arguments.threads or count_usable_cpus(),
         device=arguments.device,
         retained_steps=arguments.retained_steps,
     )

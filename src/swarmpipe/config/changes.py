@@ -8,7 +8,7 @@ import msgspec
 from swarmpipe.config.run import RunConfig
 from swarmpipe.runtime.errors import UserError
 
-# Only coordinators act on these, so they apply at once.
+# Only the lab acts on these, so they apply at once.
 IMMEDIATE_KEYS = (
     "queue_factor",
     "critical_batch_tokens",
@@ -19,6 +19,7 @@ IMMEDIATE_KEYS = (
     "decay_fraction",
     "decay_start_step",
     "pause_on_divergence",
+    "heldout_token_count",
 )
 # Passes depend on these. They change when a step is saved, and no work of an earlier version is accepted afterwards.
 PASS_KEYS = (

@@ -13,5 +13,6 @@ class VerificationConfig(msgspec.Struct, frozen=True, kw_only=True):
     screening: bool = True
     screen_interval_hops: Count = 32  # between random screens, besides one screen a replica at each cutoff
     probe_rate: Fraction = 0.002
+    heldout_token_count: Count | None = None  # of each dataset; None follows the model's size
     audit_deadline_s: Positive = 72 * 3600.0
     holding_steps: Count  # create_config derives it from HOLDING_S

@@ -74,7 +74,7 @@ class Mixture:
         counts, later_counts = _count_batches(phase, batch_id), _count_batches(phase, batch_id + 1)
         index = next(index for index, count in enumerate(counts) if later_counts[index] > count)
         dataset_batch_id = self._get_start_id(phase_index, index) + counts[index]
-        return self._open_dataset(index).read_batch(self._get_config(phase), dataset_batch_id)
+        return self.open_dataset(index).read_batch(self._get_config(phase), dataset_batch_id)
 
     def _get_start_id(self, phase_index: int, index: int) -> int:
         """Return the first batch of a dataset that no earlier phase has used, in the shape of this phase."""
@@ -87,7 +87,7 @@ class Mixture:
                     continue
                 if used_phase:
                     configs = self._get_config(used_phase), self._get_config(phase)
-                    start_id = self._open_dataset(index).convert_position(start_id, *configs)
+                    start_id = self.open_dataset(index).convert_position(start_id, *configs)
                 if following:
                     start_id += _count_batches(phase, following.first_batch_id)[index]
                 used_phase = phase
@@ -98,7 +98,9 @@ class Mixture:
         shape = {"sequence_length": phase.sequence_length, "microbatch_size": phase.microbatch_size}
         return self._config.replace_values(**shape)
 
-    def _open_dataset(self, index: int) -> Dataset:
+    def open_dataset(self, index: int) -> Dataset:
+        if index >= len(self._phases[-1].datasets):
+            raise UserError(f"this copy of the log has no dataset with {index=} yet")
         record = self._phases[-1].datasets[index]
         if record.digest not in self._datasets:
             dataset = Dataset.open(record.location, self._cache_directory)

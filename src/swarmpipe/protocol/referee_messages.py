@@ -93,6 +93,7 @@ class Evaluation(Message, frozen=True):
     precision: Precision = "fp32"
     is_backward: bool = False  # measures norms
     has_parent: bool = False  # step is an update of the previous one
+    dataset_index: int = 0  # in the mix
 
 
 class WriteTensor(Message, frozen=True):

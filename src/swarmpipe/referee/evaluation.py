@@ -18,13 +18,14 @@ from swarmpipe.referee.metrics import measure_norms
 from swarmpipe.referee.stages import AccountedThread, StageCopy
 from swarmpipe.runlog.referees import POLL_INTERVAL_S, RefereeMonitor
 from swarmpipe.runtime.arrays import Floats
-from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.transport.endpoint import Endpoint, Priority
 from swarmpipe.verification.materials import MissingWeightsError, TileReader
 
 PART_BYTES = 4 << 20
 PART_TIMEOUT_S = 60.0
 COMPUTE_TIMEOUT_S = 24 * 3600.0  # the monitor ends the wait for a lost referee
+MAX_ACTIVATION_BYTES = 1 << 30  # of the sequences that pass a stage together
 MAX_BUFFER_COUNT = 4  # those of abandoned evaluations are dropped, oldest first
 
 Result = tuple[Floats, dict[str, float]]  # activations, gradients or each sequence's loss, and the norms
@@ -55,7 +56,7 @@ class Evaluator:
         monitor: RefereeMonitor,
         get_config: Callable[[int], RunConfig],
         stages: Sequence[StageCopy],
-        dataset: Dataset,
+        open_dataset: Callable[[int], Dataset],
         threads: Mapping[str, AccountedThread],
     ) -> None:
         """threads has one for the split "report" and one for "scoring"."""
@@ -63,7 +64,7 @@ class Evaluator:
         self._monitor = monitor
         self._get_config = get_config
         self._stages = stages
-        self._dataset = dataset
+        self._open_dataset = open_dataset
         self._threads = threads
         self._node_id = endpoint.credentials.peer.node_id
         self._buffers: dict[bytes, bytearray] = {}  # the input, and then the output, of each transfer
@@ -76,10 +77,19 @@ class Evaluator:
         return min(max(self._get_steps(index).values(), default=-1) for index in range(len(self._stages)))
 
     async def compute_loss(self, evaluation: Evaluation) -> float:
-        inputs: list[Floats] = []
-        for contact, indices in self._split_stages(evaluation.step):
-            inputs = [(await self._compute_range(contact, evaluation, indices, inputs))[0]]
-        return float(inputs[0].mean(dtype=np.float64))
+        return float((await self.compute_sequence_losses(evaluation)).mean(dtype=np.float64))
+
+    async def compute_sequence_losses(self, evaluation: Evaluation) -> Floats:
+        model, losses = self._get_config(evaluation.settings_step).model, []
+        group_size = max(1, MAX_ACTIVATION_BYTES // (4 * model.sequence_length * model.width))
+        for start in range(0, evaluation.sequence_count, group_size):
+            count = min(group_size, evaluation.sequence_count - start)
+            group = replace(evaluation, first_sequence=evaluation.first_sequence + start, sequence_count=count)
+            values: list[Floats] = []
+            for contact, indices in self._split_stages(evaluation.step):
+                values = [(await self._compute_range(contact, group, indices, values))[0]]
+            losses += values
+        return np.concatenate(losses)
 
     async def measure_norms(self, evaluation: Evaluation) -> dict[str, float]:
         ranges = self._split_stages(evaluation.step)
@@ -128,14 +138,21 @@ class Evaluator:
         config, step = self._get_config(evaluation.settings_step), evaluation.step
 
         def compute() -> Result:
-            tokens = self._dataset.read_heldout(
-                config, evaluation.split, evaluation.sequence_count, start=evaluation.first_sequence
-            )
+            try:
+                tokens = self._open_dataset(evaluation.dataset_index).read_heldout(
+                    config, evaluation.split, evaluation.sequence_count, start=evaluation.first_sequence
+                )
+            except UserError as error:
+                if not evaluation.dataset_index:  # without the first dataset, this referee cannot work at all
+                    raise
+                raise MissingWeightsError(str(error)) from error
             activations = inputs[0] if indices.start else None
             if evaluation.is_backward:
                 gradient = inputs[-1] if indices.stop < config.model.stage_count else None
                 stages = self._stages[indices.start : indices.stop]
-                return measure_norms(stages, step, tokens, evaluation.has_parent, activations, gradient)
+                return measure_norms(
+                    stages, step, tokens, evaluation.has_parent, activations, gradient, evaluation.precision
+                )
 
             def get_weights(index: int) -> TileReader:
                 return self._stages[index].open_step(step)

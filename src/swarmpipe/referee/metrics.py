@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 
+from swarmpipe.config.types import Precision
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.referee.stages import StageCopy
 from swarmpipe.runlog import entries
@@ -32,7 +33,8 @@ class MetricsWriter:
                 scalars |= {"loss/training": entry.training_loss} if entry.training_loss else {}
             self.write_scalars(entry.step, scalars, entry.unix_time)
         elif isinstance(entry, entries.HeldoutMeasured):
-            self.write_scalars(entry.step, {"loss/heldout": entry.loss})
+            scalars = {f"loss/heldout_dataset_{item.dataset_index}": item.loss for item in entry.datasets[1:]}
+            self.write_scalars(entry.step, {"loss/heldout": entry.loss, **scalars})
 
     def write_scalars(self, step: int, scalars: Mapping[str, float], unix_time: float | None = None) -> None:
         """A full disk loses these scalars, but it stops neither the verdicts nor later scalars."""
@@ -64,6 +66,7 @@ def measure_norms(
     has_parent: bool,
     activations: Floats | None,
     gradient: Floats | None,
+    precision: Precision = "fp32",
 ) -> tuple[Floats, dict[str, float]]:
     """Return the gradient before stages, and the L2 norms of each one's weights, update and gradient on tokens.
 
@@ -77,7 +80,7 @@ def measure_norms(
         norms[f"{name}/stage_{stage.layout.stage_index:02d}"] = float(np.sqrt(sum(squares)))
 
     def load_stage(stage: StageCopy, weights: Floats) -> StageExecutor:
-        executor = StageExecutor(stage.layout, "fp32")
+        executor = StageExecutor(stage.layout, precision)
         executor.load_weights(weights)
         return executor
 

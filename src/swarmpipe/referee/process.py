@@ -12,7 +12,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from swarmpipe.data.dataset import Dataset
-from swarmpipe.model.evaluation import count_evaluated_sequences
+from swarmpipe.data.mixture import Mixture
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.self_test import verify_kernels
 from swarmpipe.model.stage import configure_process
@@ -21,7 +21,6 @@ from swarmpipe.protocol.contact import COORDINATORS
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.peer_messages import Message
 from swarmpipe.protocol.referee_messages import (
-    Evaluation,
     FetchEvidence,
     GetRefereeStatus,
     PathLosses,
@@ -34,6 +33,7 @@ from swarmpipe.protocol.referee_messages import (
     ScoreUpdates,
 )
 from swarmpipe.referee.evaluation import Evaluator
+from swarmpipe.referee.heldout import HeldoutMeter, compute_idle_s, create_evaluation
 from swarmpipe.referee.metrics import MetricsWriter
 from swarmpipe.referee.scoring import Scorer
 from swarmpipe.referee.stages import AccountedThread, StageCopy
@@ -59,7 +59,6 @@ POLL_INTERVAL_S = 0.5
 MAX_LOG_AGE_S = 8.0  # beyond it, the other referees take over
 USAGE_INTERVAL_S = 5.0
 MAX_CONNECTIONS = 4096
-EVALUATION_IDLE_RATIO = 3
 
 
 @dataclass(frozen=True)
@@ -157,7 +156,8 @@ class Referee:
             settings.directory, state, self._stages, endpoint, monitor, service, self.events, self._changes
         )
         threads = {"report": evaluation, "scoring": scoring}
-        self._evaluator = Evaluator(endpoint, monitor, state.get_config, self._stages, self._dataset, threads)
+        mixture = Mixture(self._dataset, state.config, state.data_phases, settings.directory / "dataset-cache")
+        self._evaluator = Evaluator(endpoint, monitor, state.get_config, self._stages, mixture.open_dataset, threads)
         self._scorer = scorer = Scorer(
             state.get_config, self._stages, self._evaluator, endpoint, scoring, settings.directory / "spill"
         )
@@ -262,28 +262,27 @@ class Referee:
 
     async def _evaluate_steps(self) -> None:
         """Evaluate the latest step, idling in between. Steps are skipped when they come faster."""
-        state, config = self._state, self._state.get_config(0)  # losses stay comparable when the shape changes
-        sequence_count, step = count_evaluated_sequences(config), -1
+        state, step = self._state, -1
+        meter = HeldoutMeter(state, self._evaluator, self.events.emit)
         while True:
             step = await self._wait_for_step(step + 1)
-            start_time, evaluation = time.monotonic(), Evaluation(step, 0, "report", 0, sequence_count)
-            try:
-                loss = await self._evaluator.compute_loss(evaluation)
-            except MissingWeightsError as error:
-                self.events.emit("evaluation_failed", step=step, reason=str(error))
+            start_time, evaluation = time.monotonic(), create_evaluation(state, step)
+            if not (losses := await meter.measure_datasets(evaluation)):
                 step -= 1  # a finished or paused run saves no later one
                 await asyncio.sleep(POLL_INTERVAL_S)
                 continue
-            self.events.emit("heldout_loss", step=step, loss=loss)
+            self.events.emit("heldout_loss", step=step, loss=losses[0].loss)
             self._send_report()
-            self._tasks.spawn(self._client.call(ReportLoss(step, loss), type(None), math.inf))
+            self._tasks.spawn(self._client.call(ReportLoss(step, losses), type(None), math.inf))
             if self._metrics:
                 has_parent = step > 0 and step not in state.rollbacks
-                evaluation = replace(evaluation, sequence_count=config.pipeline.microbatch_size, has_parent=has_parent)
+                count = state.get_config(0).pipeline.microbatch_size
+                evaluation = replace(evaluation, sequence_count=count, has_parent=has_parent)
                 with contextlib.suppress(MissingWeightsError):
                     self._metrics.write_scalars(step, await self._evaluator.measure_norms(evaluation))
-            if not is_loss_elevated(state, loss):  # otherwise the next measurements decide whether the run pauses
-                await asyncio.sleep(EVALUATION_IDLE_RATIO * (time.monotonic() - start_time))
+            if not is_loss_elevated(state, losses[0].loss):  # otherwise the next losses decide whether the run pauses
+                idle_s = compute_idle_s(time.monotonic() - start_time)
+                await self._changes.wait_until(lambda: state.has_training_ended, idle_s)
 
     async def _score_steps(self) -> None:
         step, scorer = 0, self._scorer

@@ -202,6 +202,12 @@ class Flag(Record, frozen=True):
     entry_count: int = 0  # The log's length when the failed check was assigned. A later overturn invalidates the flag.
 
 
+class DatasetLoss(Record, frozen=True):
+    dataset_index: int  # in the mix
+    loss: float
+    standard_error: float | None  # of the change since the referee's previous evaluation, on the same sequences
+
+
 class BaseEntry(msgspec.Struct, frozen=True, tag=True):
     pass
 
@@ -270,6 +276,7 @@ class StepSaved(BaseEntry, frozen=True, rename={"cutoff_delay_s": "cut_delay_s"}
 
 class NodesFlagged(BaseEntry, frozen=True):
     flags: list[Flag]
+    unix_time: float = 0.0  # 0 before 0.4.0
 
 
 class FlagOverturned(BaseEntry, frozen=True):
@@ -338,6 +345,7 @@ class HeldoutMeasured(BaseEntry, frozen=True):
     step: int
     loss: float
     pause_reason: str = ""  # pauses the run: the loss has diverged
+    datasets: list[DatasetLoss] = []  # loss is that of the first
 
 
 class RollbackRequested(BaseEntry, frozen=True):

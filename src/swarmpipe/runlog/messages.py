@@ -2,7 +2,7 @@
 
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Message
-from swarmpipe.runlog.entries import AuditsRecorded, Flag, OperatorEntry, StageRecord
+from swarmpipe.runlog.entries import AuditsRecorded, DatasetLoss, Flag, OperatorEntry, StageRecord
 
 
 class CountEntries(Message, frozen=True):
@@ -120,7 +120,7 @@ class ReportLoss(Message, frozen=True):
     """From the referee to the leader. Reply: None, once the held-out loss is in the log."""
 
     step: int
-    loss: float
+    datasets: list[DatasetLoss]  # starting with the first dataset
 
 
 class RecordAudits(Message, frozen=True):

@@ -4,6 +4,8 @@ from typing import TypeVar
 
 import msgspec
 
+from swarmpipe.runlog.entries import DatasetLoss
+
 MAX_POINT_COUNT = 512
 RECENT_POINT_COUNT = 16
 RECENT_LOSS_COUNT = 256  # the reference of a divergence; a slow rise, as from overfitting, moves it
@@ -15,6 +17,7 @@ class StepPoint(msgspec.Struct, frozen=True, array_like=True, gc=False):
     token_count: float  # saved so far
     worker_count: int  # 0 if the log lacks it, like round_trip_s
     round_trip_s: float
+    training_loss: float = 0.0
 
 
 class LossPoint(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -28,6 +31,7 @@ Point = TypeVar("Point", StepPoint, LossPoint)
 class Progress(msgspec.Struct):
     steps: list[StepPoint] = []
     losses: list[LossPoint] = []  # held-out
+    dataset_losses: list[DatasetLoss] = []  # at the last of losses
 
 
 def append_point(points: list[Point], point: Point, recent_count: int = RECENT_POINT_COUNT) -> None:

@@ -304,7 +304,7 @@ class RunState(msgspec.Struct):
             case entries.StepSaved():
                 self._apply_step(entry, records)
             case entries.NodesFlagged():
-                unix_time = self.last_saved.unix_time if self.last_saved else 0.0
+                unix_time = entry.unix_time or (self.last_saved.unix_time if self.last_saved else 0.0)
                 for flag in entry.flags:
                     self._set_flag(flag.node_id, flag)
                     self.ledger.apply_flag(self.step, unix_time, flag.node_id)
@@ -342,6 +342,7 @@ class RunState(msgspec.Struct):
                 self.added_referees.append(entry.contact)
             case entries.HeldoutMeasured():
                 append_point(self.progress.losses, LossPoint(entry.step, entry.loss), RECENT_LOSS_COUNT)
+                self.progress.dataset_losses = entry.datasets
                 self.divergence = self.divergence or entry.pause_reason
             case entries.RollbackRequested():
                 self.rollback = entry
@@ -461,7 +462,9 @@ class RunState(msgspec.Struct):
             elapsed_s = entry.unix_time - self.last_saved.unix_time
             self.training_s += min(max(0.0, elapsed_s), MAX_COUNTED_INTERVALS * entry.step_interval_s)
         self.last_saved = entry
-        point = StepPoint(entry.step, entry.unix_time, self.token_count, entry.worker_count, entry.round_trip_s)
+        point = StepPoint(
+            entry.step, entry.unix_time, self.token_count, entry.worker_count, entry.round_trip_s, entry.training_loss
+        )
         append_point(self.progress.steps, point)
         self.batches.close_leases(
             max(self.min_version, entry.step - config.pipeline.max_staleness), config.model.stage_count

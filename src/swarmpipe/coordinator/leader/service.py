@@ -163,6 +163,8 @@ class LeaderService:
         if proposal := leader.propose_entry(time.monotonic(), self._get_unix_time()):
             if isinstance(proposal[0], entries.StepSaved):
                 self._events.emit("step_proposed", step=proposal[0].step)
+            if isinstance(proposal[0], entries.NodesFlagged):
+                return msgspec.structs.replace(proposal[0], unix_time=self._get_unix_time()), []
             return proposal
         requests, self._pending_joins = list(self._pending_joins.values()), {}
         entry = leader.propose_admissions(requests, time.monotonic()) if requests else None
@@ -200,12 +202,12 @@ class LeaderService:
             raise UnavailableError(f"the flag of node {node_id} is not in the log yet")
 
     async def _handle_loss(self, message: ReportLoss) -> None:
-        state, step, loss = self._state, message.step, message.loss
+        state, step, loss = self._state, message.step, message.datasets[0].loss
 
         def propose(leader: Leader) -> Proposal | None:
             if step <= state.evaluated_step:
                 return None
-            return entries.HeldoutMeasured(step, loss, find_divergence(state, step, loss)), []
+            return entries.HeldoutMeasured(step, loss, find_divergence(state, step, loss), message.datasets), []
 
         await self._append(propose)
 

@@ -8,7 +8,7 @@ import msgspec
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.dataset import Dataset
-from swarmpipe.model.evaluation import compute_heldout_loss, count_evaluated_sequences
+from swarmpipe.model.evaluation import compute_heldout_loss, count_evaluated_sequences, select_evaluation_precision
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import configure_process
 from swarmpipe.protocol.session_messages import StepSummary
@@ -50,7 +50,9 @@ def record_final_loss(directory: Path, config: RunConfig, histories: Histories) 
 
     for step_count in range(len(histories[0]), 0, -1)[:RECENT_STEP_COUNT]:
         try:
-            loss = compute_heldout_loss(config, get_weights, tokens, "fp32", len(os.sched_getaffinity(0)))
+            loss = compute_heldout_loss(
+                config, get_weights, tokens, select_evaluation_precision(config), len(os.sched_getaffinity(0))
+            )
         except MissingWeightsError:
             continue
         append_history(directory, "heldout_loss", step=histories[0][step_count - 1].step, loss=loss)

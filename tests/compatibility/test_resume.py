@@ -13,10 +13,10 @@ import pytest
 
 from swarmpipe.operations.runs import open_archive
 from swarmpipe.protocol.invite import format_invite, parse_invite
-from swarmpipe.referee.verdicts import get_evidence_path
 from swarmpipe.runlog.replica import load_state
 from swarmpipe.testbed.launch.preparation import find_free_ports
-from swarmpipe.verification.evidence import EarlierEvidenceError, read_evidence_id, replay_evidence
+from swarmpipe.verification.evidence import EarlierEvidenceError, replay_evidence
+from swarmpipe.verification.evidence_directory import get_evidence_path, read_evidence_id
 from tests.cli.commands import run_command
 from tests.compatibility.archives import assert_exports_unchanged, extract_archive, parse_rows
 from tests.testbed import local_runs

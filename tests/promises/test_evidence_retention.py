@@ -1,8 +1,8 @@
 """Every flag in the log names evidence that the referee still has."""
 
-from swarmpipe.referee.verdicts import find_evidence_path, get_evidence_path, retain_evidence
 from swarmpipe.runlog.entries import Flag
 from swarmpipe.storage.files import write_durably
+from swarmpipe.verification.evidence_directory import find_evidence_path, get_evidence_path, retain_evidence
 
 
 def test_second_conviction_keeps_the_evidence_of_the_first(tmp_path):

@@ -6,9 +6,9 @@ import json
 import pytest
 
 from swarmpipe.operations.runs import open_archive
-from swarmpipe.referee.verdicts import get_evidence_path
 from swarmpipe.runlog.replica import load_state
 from swarmpipe.verification.evidence import replay_evidence
+from swarmpipe.verification.evidence_directory import get_evidence_path
 from tests.testbed.local_runs import read_report, run_command
 
 pytestmark = pytest.mark.swarm

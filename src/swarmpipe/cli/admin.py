@@ -204,7 +204,7 @@ def run_evidence(arguments: argparse.Namespace) -> None:
     if flag is None:
         raise UserError(f"node {node_id} is not flagged; `swarmpipe admin flags` lists the nodes that are")
 
-    from swarmpipe.verification.evidence import download_evidence
+    from swarmpipe.verification.evidence_directory import download_evidence
 
     path = arguments.output or Path(f"evidence-{node_id}.bin")
     referees = live.execute(lambda client: client.fetch_referees())

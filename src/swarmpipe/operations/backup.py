@@ -21,7 +21,6 @@ from swarmpipe.operations.runs import LOG_CACHE_FILE_NAME, RunLocation
 from swarmpipe.operations.saved_steps import SavedStep
 from swarmpipe.operations.update import find_changes
 from swarmpipe.protocol.encoding import encode, encode_json
-from swarmpipe.referee.verdicts import fetch_evidence, find_evidence_path, get_evidence_path, has_evidence
 from swarmpipe.replication.initial_step import list_owner_directories
 from swarmpipe.runlog.entries import Flag, InviteRevoked, RunRestored, StepSaved
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, AUTHORITY_DIRECTORY_NAME, DESCRIPTION_FILE_NAME
@@ -37,6 +36,12 @@ from swarmpipe.transport.certificates import (
     CertificateAuthority,
     compute_fingerprint,
     list_fingerprints,
+)
+from swarmpipe.verification.evidence_directory import (
+    fetch_evidence,
+    find_evidence_path,
+    get_evidence_path,
+    has_evidence,
 )
 
 ORIGIN_FILE_NAME = "origin"  # the directory that the backup was read through; it may hold a later log

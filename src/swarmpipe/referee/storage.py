@@ -9,7 +9,7 @@ from pathlib import Path
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.referee.stages import StageCopy
-from swarmpipe.referee.verdicts import VerdictService, fetch_evidence
+from swarmpipe.referee.verdicts import VerdictService
 from swarmpipe.replication.download import select_chunks
 from swarmpipe.replication.retention import list_return_steps
 from swarmpipe.runlog.messages import ListSteps
@@ -19,6 +19,7 @@ from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier, TaskSet
 from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
+from swarmpipe.verification.evidence_directory import fetch_evidence
 from swarmpipe.verification.materials import MissingWeightsError
 
 RETRY_DELAY_S = 0.25

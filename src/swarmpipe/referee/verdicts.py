@@ -29,9 +29,14 @@ from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier
-from swarmpipe.storage.files import create_directory, sync_directory
-from swarmpipe.transport.endpoint import Endpoint
-from swarmpipe.verification.evidence import download_evidence, read_evidence_id, write_evidence
+from swarmpipe.storage.files import create_directory
+from swarmpipe.verification.evidence import write_evidence
+from swarmpipe.verification.evidence_directory import (
+    find_evidence_path,
+    get_evidence_path,
+    has_evidence,
+    retain_evidence,
+)
 from swarmpipe.verification.materials import (
     ChunkFetcher,
     ExecutorCache,
@@ -55,45 +60,6 @@ MAX_QUEUE_SHARE = 0.5  # of a assignment's timeout; the rest remains for its dow
 LOG_WAIT_S = 5.0
 FORGIVEN_MISMATCH_COUNT = 2  # desktops have no ECC memory
 EVIDENCE_PART_BYTES = 4 << 20
-
-
-def get_evidence_path(referee_directory: Path, node_id: int) -> Path:
-    """Return the path of the latest evidence against node_id."""
-    return referee_directory / "evidence" / f"node-{node_id}.evidence"
-
-
-def _get_flag_path(referee_directory: Path, flag: Flag) -> Path:
-    return referee_directory / "evidence" / f"flag-{flag.evidence_id.hex()}.evidence"
-
-
-def retain_evidence(referee_directory: Path, flag: Flag) -> None:
-    """Link the latest evidence under its id. A conviction after an overturn or a restart replaces the node's file."""
-    path = _get_flag_path(referee_directory, flag)
-    with contextlib.suppress(FileExistsError):
-        path.hardlink_to(get_evidence_path(referee_directory, flag.node_id))
-    sync_directory(path.parent)
-
-
-def find_evidence_path(referee_directory: Path, node_id: int, flag: Flag | None) -> Path:
-    """Prefer the evidence that flag names. An earlier version of the referee kept only the node's file."""
-    if flag and (path := _get_flag_path(referee_directory, flag)).exists():
-        return path
-    return get_evidence_path(referee_directory, node_id)
-
-
-def has_evidence(referee_directory: Path, flag: Flag) -> bool:
-    """Two referees can convict one node at once. Only the evidence that the log names counts."""
-    is_linked = _get_flag_path(referee_directory, flag).exists()
-    return is_linked or read_evidence_id(get_evidence_path(referee_directory, flag.node_id)) == flag.evidence_id
-
-
-async def fetch_evidence(endpoint: Endpoint, referees: Sequence[Contact], referee_directory: Path, flag: Flag) -> None:
-    if not has_evidence(referee_directory, flag):
-        path = _get_flag_path(referee_directory, flag)
-        await download_evidence(endpoint, referees, flag.node_id, path)
-        if read_evidence_id(path) != flag.evidence_id:  # the other referee's log has a later flag of the node
-            path.unlink()
-        sync_directory(path.parent)
 
 
 class TaskReplayer:

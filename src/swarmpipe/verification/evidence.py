@@ -5,12 +5,11 @@ fp32 weights of each step that it lists. A flag's evidence id is the hash of the
 """
 
 import asyncio
-import contextlib
 import itertools
 import mmap
 import struct
 import tempfile
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
@@ -25,14 +24,12 @@ from swarmpipe.model.self_test import verify_kernels
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.protocol.audit_messages import Task, Verdict
 from swarmpipe.protocol.blobs import Chunk, hash_bytes
-from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
-from swarmpipe.protocol.referee_messages import EvidencePart, FetchEvidence
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
-from swarmpipe.storage.files import sync_file, write_durably
-from swarmpipe.transport.endpoint import Endpoint
+from swarmpipe.storage.files import write_durably
+from swarmpipe.verification.evidence_directory import PREFIX
 from swarmpipe.verification.materials import (
     ChunkFetcher,
     ExecutorCache,
@@ -48,8 +45,6 @@ T = TypeVar("T")
 
 MAGIC = b"SWPEVID2"
 EARLIER_MAGIC = b"SWPEVID1"  # of releases up to 0.3.0, whose passes had other formats and another arithmetic
-DOWNLOAD_TIMEOUT_S = 60.0
-_PREFIX = struct.Struct("<8sQ")
 
 
 class EarlierEvidenceError(UserError):
@@ -93,38 +88,8 @@ def write_evidence(
     )
     encoded = encode(header)
     weights = (read_tile(tile).tobytes() for read_tile in steps.values() for tile in layout.tiles)
-    write_durably(path, itertools.chain([_PREFIX.pack(MAGIC, len(encoded)), encoded], chunks.values(), weights))
+    write_durably(path, itertools.chain([PREFIX.pack(MAGIC, len(encoded)), encoded], chunks.values(), weights))
     return hash_bytes(encoded)
-
-
-def read_evidence_id(path: Path) -> bytes:
-    """Return b"" for a file that is absent or has no header."""
-    with contextlib.suppress(FileNotFoundError, struct.error), path.open("rb") as file:
-        _, header_size = _PREFIX.unpack(file.read(_PREFIX.size))
-        return hash_bytes(file.read(min(header_size, path.stat().st_size)))
-    return b""
-
-
-async def download_evidence(endpoint: Endpoint, referees: Sequence[Contact], node_id: int, path: Path) -> None:
-    """Copy the evidence against node_id from the first of referees that has it. A failure leaves path unchanged."""
-    errors, partial_path = [], path.with_name(f".{path.name}.partial")
-    for referee in referees:
-        try:
-            with partial_path.open("wb") as file:
-                while True:
-                    request = FetchEvidence(node_id, file.tell())
-                    part = await endpoint.call(referee, request, EvidencePart, DOWNLOAD_TIMEOUT_S)
-                    file.write(part.data)
-                    if not part.data or file.tell() >= part.file_size:
-                        break
-            await asyncio.to_thread(sync_file, partial_path)
-            partial_path.replace(path)
-            return
-        except UnavailableError as error:
-            errors.append(str(error))
-        finally:
-            partial_path.unlink(missing_ok=True)
-    raise UnavailableError(f"no referee supplied the evidence against node {node_id} ({'; '.join(errors)})")
 
 
 class LocalReplayer:
@@ -176,15 +141,15 @@ def replay_evidence(path: Path) -> EvidenceReplay:
     try:
         with path.open("rb") as file:
             data = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
-        magic, header_size = _PREFIX.unpack_from(data)
+        magic, header_size = PREFIX.unpack_from(data)
         if magic == EARLIER_MAGIC:
             raise EarlierEvidenceError(f"{path} was written before release 0.4.0; replay it with swarmpipe 0.3.0")
         if magic != MAGIC:
             raise ValueError(f"it starts with {magic!r}; expected {MAGIC!r}")
-        encoded = data[_PREFIX.size :][:header_size]
+        encoded = data[PREFIX.size :][:header_size]
         header = decode(encoded, EvidenceHeader)
         layout = create_layout(header.config, header.stage_index)
-        parts = _split_parts(data[_PREFIX.size + header_size :], header, layout)
+        parts = _split_parts(data[PREFIX.size + header_size :], header, layout)
         chunks = {(root, index): next(parts) for root, index, _ in header.chunks}
         steps = {step: np.frombuffer(next(parts), np.float32) for step in header.weights_digests}
         for step, digest in header.weights_digests.items():

@@ -7,11 +7,11 @@ from pathlib import Path
 
 from swarmpipe.ledger.statements import WHOLE_RUN, Period, Statements
 from swarmpipe.operations.runs import RunLocation
-from swarmpipe.referee.verdicts import find_evidence_path, has_evidence
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.testbed.checker.findings import Findings, Promise
 from swarmpipe.verification.evidence import EarlierEvidenceError, replay_evidence
+from swarmpipe.verification.evidence_directory import find_evidence_path, has_evidence
 
 
 def examine_settlement(location: RunLocation, referee_directories: Sequence[Path]) -> Findings:

@@ -22,6 +22,7 @@ from swarmpipe.operations.saved_steps import SavedStep
 from swarmpipe.operations.update import find_changes
 from swarmpipe.protocol.encoding import encode, encode_json
 from swarmpipe.replication.initial_step import list_owner_directories
+from swarmpipe.replication.retention import list_contestable_flags
 from swarmpipe.runlog.entries import Flag, InviteRevoked, RunRestored, StepSaved
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, AUTHORITY_DIRECTORY_NAME, DESCRIPTION_FILE_NAME
 from swarmpipe.runlog.migration import decode_entry
@@ -193,9 +194,9 @@ def _copy_evidence(
     list_directories: Callable[[int], list[Path]],
     report_progress: Callable[[str], None],
 ) -> None:
-    """Copy the evidence of each flag from the disks of source, or else from its live referees."""
+    """Copy the evidence of each contestable flag from the disks of source, or else from its live referees."""
     missing: list[tuple[Flag, Path]] = []
-    for flag in state.flags.values():
+    for flag in list_contestable_flags(state):
         holder = next((directory for directory in source.node_directories if has_evidence(directory, flag)), None)
         for directory in list_directories(state.nodes[flag.node_id].stage_index):
             create_directory((path := get_evidence_path(directory, flag.node_id)).parent)

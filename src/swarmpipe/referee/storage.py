@@ -11,7 +11,7 @@ from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.referee.stages import StageCopy
 from swarmpipe.referee.verdicts import VerdictService
 from swarmpipe.replication.download import select_chunks
-from swarmpipe.replication.retention import list_return_steps
+from swarmpipe.replication.retention import MAX_OLD_EVIDENCE_BYTES, list_contestable_flags, list_return_steps
 from swarmpipe.runlog.messages import ListSteps
 from swarmpipe.runlog.referees import RefereeMonitor
 from swarmpipe.runlog.state import RunState
@@ -19,7 +19,7 @@ from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier, TaskSet
 from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
-from swarmpipe.verification.evidence_directory import fetch_evidence
+from swarmpipe.verification.evidence_directory import fetch_evidence, prune_evidence
 from swarmpipe.verification.materials import MissingWeightsError
 
 RETRY_DELAY_S = 0.25
@@ -58,7 +58,7 @@ class StageStorage:
     def start_services(self, tasks: TaskSet) -> None:
         for stage in self._stages:
             tasks.spawn_service(self._follow_stage(stage))
-        for coroutine in (self._prepare_rollbacks(), self._repair_stages(), self._copy_evidence()):
+        for coroutine in (self._prepare_rollbacks(), self._repair_stages(), self._maintain_evidence()):
             tasks.spawn_service(coroutine)
 
     def request_repair(self) -> None:
@@ -174,11 +174,16 @@ class StageStorage:
         if not self._verdicts.task_counts[index] and await stage.release_files():
             self._events.emit("stage_released", stage_index=index)
 
-    async def _copy_evidence(self) -> None:
-        """The owners of a flagged node's stage each keep its evidence. A restored run has flags without any."""
+    async def _maintain_evidence(self) -> None:
+        """The owners of a flagged node's stage each keep its evidence while the flag is contestable."""
         while True:
             await self._changes.wait_until(lambda: self._monitor.statuses)
-            for flag in list(self._state.flags.values()):
+            flags, previous_times = list_contestable_flags(self._state), self._evidence_times
+            self._evidence_times = {flag.evidence_id: previous_times.get(flag.evidence_id, 0.0) for flag in flags}
+            if self._evidence_times.keys() != previous_times.keys():
+                with contextlib.suppress(OSError):
+                    await asyncio.to_thread(prune_evidence, self._directory, flags, MAX_OLD_EVIDENCE_BYTES)
+            for flag in flags:
                 is_due = self._evidence_times.get(flag.evidence_id, 0.0) <= time.monotonic()
                 if is_due and self._is_owner(self._state.nodes[flag.node_id].stage_index):
                     self._evidence_times[flag.evidence_id] = time.monotonic() + EVIDENCE_RETRY_INTERVAL_S

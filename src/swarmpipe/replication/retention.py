@@ -1,10 +1,12 @@
-"""The earlier steps that the referee keeps, so that the operator can return to them."""
+"""The earlier steps and the evidence that a referee keeps, so that the operator can return to them."""
 
 from swarmpipe.runlog.divergence import find_best_loss
+from swarmpipe.runlog.entries import Flag
 from swarmpipe.runlog.state import RunState
 
 # In snapshot intervals. With 32 steps of 200 s, the older milestone of each is 14-28 hours, 5-9 or 38-76 days old.
 MILESTONE_SPACINGS = (8, 64, 512)
+MAX_OLD_EVIDENCE_BYTES = 64 << 30  # For all flags that are no longer contestable. A flag of `20b` takes over 3 GB.
 
 
 def list_milestones(step: int, snapshot_steps: int) -> set[int]:
@@ -19,3 +21,10 @@ def list_return_steps(state: RunState) -> set[int]:
     if best := find_best_loss(state):
         steps.add(best[0])
     return steps | {state.rollback.step} if state.rollback else steps
+
+
+def list_contestable_flags(state: RunState) -> list[Flag]:
+    """Return the flags whose evidence must exist: the recent ones, and those with an open appeal from that time."""
+    flag_steps = {n: state.ledger.read_balance(n).flag_step for n in state.open_appeal_ids if n in state.flags}
+    appealed_ids = {n for n, step in flag_steps.items() if state.appeals[n].step <= step + state.flag_lifetime_steps}
+    return [state.flags[node_id] for node_id in sorted(appealed_ids.union(state.recent_flag_steps))]

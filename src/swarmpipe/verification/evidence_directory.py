@@ -3,7 +3,8 @@
 import asyncio
 import contextlib
 import struct
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from swarmpipe.protocol.blobs import hash_bytes
@@ -11,7 +12,7 @@ from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.referee_messages import EvidencePart, FetchEvidence
 from swarmpipe.runlog.entries import Flag
 from swarmpipe.runtime.errors import UnavailableError
-from swarmpipe.storage.files import sync_directory, sync_file
+from swarmpipe.storage.files import delete_file, sync_directory, sync_file
 from swarmpipe.transport.endpoint import Endpoint
 
 DOWNLOAD_TIMEOUT_S = 60.0
@@ -85,3 +86,16 @@ async def download_evidence(endpoint: Endpoint, referees: Sequence[Contact], nod
         finally:
             partial_path.unlink(missing_ok=True)
     raise UnavailableError(f"no referee supplied the evidence against node {node_id} ({'; '.join(errors)})")
+
+
+def prune_evidence(referee_directory: Path, kept_flags: Iterable[Flag], max_bytes: int) -> None:
+    """Delete the oldest evidence other than that of kept_flags, until at most max_bytes of it remain."""
+    kept_paths = {find_evidence_path(referee_directory, flag.node_id, flag) for flag in kept_flags}
+    links: defaultdict[tuple[int, int, int], list[Path]] = defaultdict(list)  # A file has up to two names.
+    for path in get_evidence_path(referee_directory, 0).parent.glob("*.evidence"):
+        status = path.stat()
+        links[status.st_mtime_ns, status.st_ino, status.st_size].append(path)
+    for (_, _, size), paths in sorted(links.items(), reverse=True):
+        if kept_paths.isdisjoint(paths) and (max_bytes := max_bytes - size) < 0:
+            for path in paths:
+                delete_file(path)

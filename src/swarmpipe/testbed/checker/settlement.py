@@ -7,6 +7,7 @@ from pathlib import Path
 
 from swarmpipe.ledger.statements import WHOLE_RUN, Period, Statements
 from swarmpipe.operations.runs import RunLocation
+from swarmpipe.replication.retention import list_contestable_flags
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.testbed.checker.findings import Findings, Promise
@@ -46,8 +47,11 @@ def _check_periods(statements: Statements, findings: Findings) -> None:
 
 
 def _check_evidence(referee_directories: Sequence[Path], state: RunState, findings: Findings) -> None:
+    contestable_flags = set(list_contestable_flags(state))
     for flag in state.flags.values():
         directory = max(referee_directories, key=lambda directory: has_evidence(directory, flag))
+        if flag not in contestable_flags and not has_evidence(directory, flag):
+            continue
         flag_step = max(0, state.ledger.get_balance(flag.node_id).flag_step)
         if flag_step < state.restored_step and not has_evidence(directory, flag):
             findings.add_warning(f"the evidence against node {flag.node_id} was lost with the lab before a restore")

@@ -32,22 +32,6 @@ fi
 
 rm -rf "$packages/swarmpipe"
 cp -r src/swarmpipe "$packages"
-# The extensions and flags are those that setup.py selects on Windows.
-python - "$prefix" <<'PROGRAM'
-import runpy, subprocess, sys
-from concurrent.futures import ThreadPoolExecutor
-from unittest import mock
-
-prefix = sys.argv[1]
-with mock.patch("setuptools.setup") as setup, mock.patch("platform.system", return_value="Windows"):
-    runpy.run_path("setup.py")
-
-def compile_extension(extension):
-    output = f"{prefix}/Lib/site-packages/{extension.name.replace('.', '/')}.pyd"
-    macros = [f"-D{name}={value}" for name, value in extension.define_macros]
-    options = [*macros, *extension.extra_compile_args, *extension.extra_link_args, f"-I{prefix}/include", "-DMS_WIN64"]
-    subprocess.run(["x86_64-w64-mingw32-gcc", "-shared", *options, *extension.sources, f"{prefix}/python3.dll", "-o", output], check=True)
-
-list(ThreadPoolExecutor().map(compile_extension, setup.call_args.kwargs["ext_modules"]))
-PROGRAM
+python benchmarks/cross_compile.py --system Windows --output-directory "$packages" --suffix .pyd -- \
+    x86_64-w64-mingw32-gcc "-I$prefix/include" -DMS_WIN64 "$prefix/python3.dll"
 "$directory/python" -m swarmpipe doctor --model tiny --directory "$directory/worker"

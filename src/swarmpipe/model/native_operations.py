@@ -13,6 +13,7 @@ from swarmpipe.model.operations import Chunk, Indices
 from swarmpipe.model.threads import GetArguments, run_ranges
 from swarmpipe.native.kernels import load_kernels
 from swarmpipe.runtime.arrays import Floats
+from swarmpipe.runtime.stopwatch import count_time
 
 Weights = NDArray[np.float32 | np.uint16]  # uint16 holds bfloat16
 
@@ -160,6 +161,7 @@ class NativeOperations:
     def _map_rows(self, kernel: Callable[..., None], *arrays: NDArray[Any], numbers: tuple[float, ...] = ()) -> None:
         self._map_ranges(kernel, lambda start, stop: (*[array[start:stop] for array in arrays], *numbers), arrays[0])
 
+    @count_time("attention")
     def _map_head_groups(self, kernel: Callable[..., None], chunk: Chunk, head_width: int, *arrays: Floats) -> None:
         heads, rows = arrays[:2]
         group_count = chunk.sequence_count * (heads.shape[1] - rows.shape[1]) // (2 * head_width)
@@ -169,6 +171,7 @@ class NativeOperations:
 
         run_ranges(kernel, get_arguments, group_count, 2 * rows.size * chunk.stop, self._thread_count)
 
+    @count_time("products")
     def _multiply_into(self, target: Floats, left: Floats, right: Weights, *, accumulate: bool) -> None:
         is_tall = target.shape[0] >= target.shape[1]
 

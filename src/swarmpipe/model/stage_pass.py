@@ -15,6 +15,7 @@ from swarmpipe.model.layout import StageLayout
 from swarmpipe.model.operations import Array, Chunk, Indices, Operations
 from swarmpipe.model.weight_gradients import GradientSlice, WeightGradients
 from swarmpipe.runtime.arrays import Floats, Tokens
+from swarmpipe.runtime.stopwatch import count_time
 
 CHUNK_ALIGNMENT = 32  # tokens; the kernels' sums over tokens are defined in blocks of this size
 HEAD_BAND_ROWS = BLOCK_DEPTH  # rows of logits that exist at one time, unless their gradient is deferred
@@ -69,6 +70,7 @@ class StagePass:
         """Return the output of the stage's last block for the next chunk."""
         return self._export_rows(self._run_blocks(inputs), len(inputs))
 
+    @count_time("recomputation")
     def recompute(self, inputs: Floats | Tokens) -> None:
         """Do only the part of forward that backward needs."""
         self._run_blocks(inputs, needs_outputs=False)

@@ -2,12 +2,14 @@
 
 import collections
 import functools
+import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
 
 from swarmpipe.model.layout import Tile
 from swarmpipe.native.kernels import SETTINGS
+from swarmpipe.runtime.stopwatch import STOPWATCH
 
 T = TypeVar("T")
 
@@ -27,9 +29,16 @@ def map_tiles(function: Callable[[Tile], T], tiles: Sequence[Tile]) -> Iterator[
         yield from map(function, tiles)
         return
     pending: collections.deque[Future[T]] = collections.deque()
+    cpu_seconds: list[float] = []
+
+    def call_function(tile: Tile) -> T:
+        start_s, result = time.thread_time(), function(tile)
+        cpu_seconds.append(time.thread_time() - start_s)
+        return result
+
     try:
         for tile in tiles:
-            pending.append(_get_pool(thread_count).submit(function, tile))
+            pending.append(_get_pool(thread_count).submit(call_function, tile))
             if len(pending) > PENDING_TILES_PER_THREAD * thread_count:
                 yield pending.popleft().result()
         while pending:
@@ -37,6 +46,7 @@ def map_tiles(function: Callable[[Tile], T], tiles: Sequence[Tile]) -> Iterator[
     finally:
         for future in [future for future in pending if not future.cancel()]:
             future.exception()
+        STOPWATCH.delegated_cpu_s += sum(cpu_seconds)
 
 
 def visit_tiles(function: Callable[[Tile], None], tiles: Sequence[Tile]) -> None:

@@ -11,6 +11,10 @@ from collections.abc import Callable
 from enum import IntEnum
 from typing import Any, NamedTuple, TypeVar
 
+from swarmpipe.native.kernels import SETTINGS
+from swarmpipe.runtime.stopwatch import STOPWATCH
+from swarmpipe.worker.core_time import CoreTime
+
 T = TypeVar("T")
 
 
@@ -48,6 +52,8 @@ class ComputeThread:
 
     def __init__(self) -> None:
         self.cpu_seconds: dict[str, float] = defaultdict(float)
+        self.core_time = CoreTime(SETTINGS.thread_count)
+        self._loop_cpu_s = time.thread_time()
         self.queued_count = 0
         self._loop = asyncio.get_running_loop()
         self._jobs: queue.PriorityQueue[tuple[int, int, int, float, Job | None]] = queue.PriorityQueue()
@@ -80,7 +86,21 @@ class ComputeThread:
 
     async def run_beside(self, kind: str, function: Callable[..., T], *arguments: Any) -> T:
         """Run a function that does not touch the executor on another thread, without waiting for a pass."""
-        return await asyncio.to_thread(self._call_accounted, kind, function, *arguments)
+
+        def call_function() -> T:
+            start_s = time.thread_time() + STOPWATCH.delegated_cpu_s
+            try:
+                return self._call_accounted(kind, function, *arguments)
+            finally:
+                self.core_time.add_side_time(kind, time.thread_time() + STOPWATCH.delegated_cpu_s - start_s)
+
+        return await asyncio.to_thread(call_function)
+
+    def get_core_seconds(self) -> dict[str, float]:
+        """Return the seconds of this worker's cores since its start, by category. Call this on the event loop."""
+        previous_s, self._loop_cpu_s = self._loop_cpu_s, time.thread_time()
+        self.core_time.add_side_time("network", self._loop_cpu_s - previous_s)
+        return self.core_time.get_core_seconds()
 
     def execute(self, job: Callable[[], T]) -> T:
         """Run one job on the compute thread. The testbed overrides this to emulate a slower machine."""
@@ -116,11 +136,16 @@ class ComputeThread:
 
     def _run_job(self, job: Job, queue_time: float) -> tuple[object, JobTimes]:
         start_time, start_cpu_s, run_count, result = time.monotonic(), self.get_cpu_time(), 0, None
+        is_pass = job.kind in ("forward", "backward")
+        self.core_time.switch_category("other_kernels" if is_pass else job.kind)
         try:
             while not job.is_cancelled() and (not run_count or (job.should_repeat() and self._jobs.empty())):
                 result = self.execute(functools.partial(self._call_accounted, job.kind, job.function))
                 run_count += 1
         except Exception as error:
             return error, JobTimes(0.0, 0.0, 0.0)
+        finally:
+            parts = STOPWATCH.take_seconds()
+            self.core_time.switch_category("idle_event_loop", parts if is_pass else None)
         run_s, cpu_s, divisor = time.monotonic() - start_time, self.get_cpu_time() - start_cpu_s, max(1, run_count)
         return result, JobTimes(start_time - queue_time, run_s / divisor, cpu_s / divisor)

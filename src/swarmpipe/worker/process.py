@@ -319,6 +319,7 @@ class Worker:
         self.events.emit(
             "usage",
             compute_s={kind: round(seconds, 3) for kind, seconds in self._compute.cpu_seconds.copy().items()},
+            core_s={category: round(seconds, 3) for category, seconds in self._compute.get_core_seconds().items()},
             sent_bytes=dict(self.endpoint.sent_bytes),
             relayed_byte_count=self.endpoint.relayed_byte_count,
             rejection_count=self.endpoint.rejection_count,

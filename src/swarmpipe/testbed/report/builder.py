@@ -169,6 +169,7 @@ class ReportBuilder:
         return {
             "audit_compute_fraction": compute_fraction(audit_s, sum(worker_s.values()) + sum(referee_s.values())),
             "compute_s": {kind: round(seconds, 3) for kind, seconds in worker_s.items()},
+            "core_s": {key: round(seconds, 3) for key, seconds in self._activity.get_counts("core_s").items()},
             "referee_compute_s": {kind: round(seconds, 3) for kind, seconds in referee_s.items()},
         }
 

@@ -106,6 +106,7 @@ def summarize_node(task: NodeTask) -> Activity:
     for usage in usages.values():
         is_referee = task.path.parent.name.startswith("referee")
         activity.add_counts("referee_compute_s" if is_referee else "compute_s", usage.get("compute_s", {}))
+        activity.add_counts("core_s", usage.get("core_s", {}))
         activity.add_counts("referee_sent_bytes" if is_referee else "sent_bytes", usage.get("sent_bytes", {}))
     return activity
 

@@ -103,6 +103,7 @@ class Pipeline:
             return
         for effect in effects:
             self.execute_effect(effect)
+        self.context.compute.core_time.set_idle_cause(self.machine.scheduler.get_idle_cause())
         self._changes.notify()
         if self.state.wake_time < self._timer_time:
             if self._timer:

@@ -42,6 +42,17 @@ class Scheduler:
     def has_critical_work(self) -> bool:
         return not all(map(self._is_early, self._hops))
 
+    def get_idle_cause(self) -> str:
+        """Return the category of worker/core_time.py that applies while the compute thread has no job."""
+        state = self._state
+        if self._job_count or self._is_accumulating:
+            return "idle_event_loop"
+        if not state.is_accepting:
+            return "idle_not_accepting"
+        if self.has_critical_work:
+            return "idle_partial_input"
+        return "idle_uplink" if state.replica.get_upload_backlog_s() > state.upload_s else "idle_no_microbatch"
+
     def add_hop(self, open_hop: OpenHop) -> None:
         self._hops[open_hop] = None
 

@@ -33,6 +33,7 @@ from swarmpipe.protocol.work import (
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runtime.arrays import Floats, Tokens
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.stopwatch import count_time
 from swarmpipe.worker.context import ReplicaContext
 from swarmpipe.worker.pipeline.effects import JobKind
 from swarmpipe.worker.pipeline.kept_passes import KeptPass, KeptPasses
@@ -105,7 +106,7 @@ class Trainer:
         current = self.get_pass(hop)
         current.is_streaming = True
         output = self.compute_forward(hop, self.decode_inputs(hop, index, chunks))
-        current.outputs.append(encoded := encode_tensor(self.config, output, is_gradient=False))
+        current.outputs.append(encoded := self._encode_segment(output, is_gradient=False))
         is_kept = current.keeps_traces and current.traced_count == self.config.pipeline.sequence_chunk_count
         if len(current.outputs) == self.config.pipeline.sequence_chunk_count:
             hop.input = self._register_input(hop.input)
@@ -151,7 +152,7 @@ class Trainer:
         current.is_streaming = True
         input_gradient = self.compute_backward(hop, gradient)
         if input_gradient is not None:
-            current.outputs.insert(0, encode_tensor(config, input_gradient, is_gradient=True))
+            current.outputs.insert(0, self._encode_segment(input_gradient, is_gradient=True))
         if index == 0:
             self._finish_backward(hop, current)
         return JobOutput(current.outputs[0] if current.outputs else [])
@@ -379,6 +380,11 @@ class Trainer:
     def _register_input(self, blob: Blob | None) -> Blob | None:
         return blob and self.context.evidence.register_chunks(cast(list[bytes], blob.chunks))
 
+    @count_time("codecs")
+    def _encode_segment(self, values: Floats, *, is_gradient: bool) -> list[bytes]:
+        return encode_tensor(self.config, values, is_gradient=is_gradient)
+
+    @count_time("codecs")
     def _decode_segment(self, blob: Blob | None, index: int, chunks: Chunks) -> Floats:
         config = self.config
         values = decode_tensor(config, chunks or get_segment(config, cast(Blob, blob).chunks, index))

@@ -11,7 +11,6 @@ import contextlib
 import dataclasses
 import functools
 import itertools
-import math
 import sys
 from collections.abc import Callable, Iterator
 from types import SimpleNamespace
@@ -26,7 +25,6 @@ from swarmpipe.coordinator.leader.decisions import Leader
 from swarmpipe.coordinator.offenses import OffenseTracker
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
 from swarmpipe.coordinator.supervisor import aggregators, grants, holders
-from swarmpipe.coordinator.supervisor.duty_monitor import DutyMonitor
 from swarmpipe.coordinator.supervisor.grants import GrantTable
 from swarmpipe.coordinator.supervisor.round import Round
 from swarmpipe.coordinator.supervisor.stage_wiring import StageWiring
@@ -144,7 +142,7 @@ def branch_on_reason(original, tracker, entry, cause):
     original(tracker, entry, cause._replace(verdict=replace(cause.verdict, errors=errors)))
 
 
-TILE_OFFENSES = ("withheld_tiles", "missed_aggregate", "missed_storage", "wasted_work")
+TILE_OFFENSES = ("aggregating", "storing", "contributing")
 REVERSIONS: dict[str, list[Patch]] = {
     # The faults of 0.2.0
     "receiver_accepts_invalid_gradient": [(hop_inputs, "read_gradient", check_only_in_verifier)],
@@ -161,7 +159,7 @@ REVERSIONS: dict[str, list[Patch]] = {
     "holders_on_one_host": [(module, "select_independent", count_every_holder) for module in (hosts, holders)],
     "withhold_tiles": [
         (OffenseTracker, "record_offense", functools.partial(forget_offenses, TILE_OFFENSES)),
-        (Round, "handle_missing", do_nothing),
+        (Round, "_schedule_review", do_nothing),
     ],
     "withhold_evidence": [(TaskTracker, "_penalize_holder", do_nothing)],
     "forged_momentum": [
@@ -186,7 +184,6 @@ REVERSIONS: dict[str, list[Patch]] = {
         (Rejections, "list_refused_ids", lambda *arguments: []),
     ],
     "abort_and_reconnect": [(StageWiring, "record_session", do_nothing)],
-    "omit_contribution": [(DutyMonitor, "_add_party", lambda *arguments: math.inf)],
     "slow_evidence": [(ChunkFetcher, "measure_delay_s", lambda *arguments: 0.0)],
     # The mechanisms of the five promises
     "storage_proof": [(holders, "is_proof_valid", lambda *arguments: True)],

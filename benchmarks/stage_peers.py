@@ -146,7 +146,7 @@ class Peers:
         )
 
     async def create_initial_step(self):
-        result = messages.RoundResult(b"initial", 0, 0.0, b"", [])
+        result = messages.RoundResult(b"initial", 0, 0.0, b"")
         await self.commit_step(result, await self.store_step(result))
 
     async def run_round(self):
@@ -157,11 +157,14 @@ class Peers:
         self._resolved_sequence = updates[-1].header.sequence
         admitted = [(update.update_id, len(update.header.batch_ids)) for update in updates]
         update_ids = [update_id for update_id, _ in admitted]
-        duties = [messages.TileDuty(t.index, self._state_roots.get(t.index, b""), self.contacts[1]) for t in own_tiles]
-        duty = messages.AggregatorDuty(duties, {c.node_id: admitted for c in self.contacts}, self.contacts)
-        backup_indices = [tile.index for tile in tiles if self._tile_owners[tile.index] == 1]  # as many as it sends
-        arguments = update_ids, self._aggregators, self._tile_owners, duty, TIMEOUT_S, TIMEOUT_S, backup_indices
-        averager.handle_plan(None, messages.RoundPlan(round_id, step, *arguments))
+        backup_ids = {0: NODE_ID + 1, 1: NODE_ID}  # by owner, so the replica holds as many backups as it sends
+        duties = [
+            messages.TileDuty(NODE_ID + owner, self._state_roots.get(index, b""), backup_ids.get(owner, 0))
+            for index, owner in enumerate(self._tile_owners)
+        ]
+        contributors = {contact.node_id: admitted for contact in self.contacts}
+        schedule = messages.RoundSchedule(TIMEOUT_S, TIMEOUT_S, TIMEOUT_S)
+        averager.start_round(messages.RoundPlan(round_id, step, self.contacts, contributors, duties, schedule))
         for tile in own_tiles:
             payload = self._encode_noise(tile, get_contribution_bits(config, tile))
             if is_whitened(config, tile):
@@ -183,15 +186,15 @@ class Peers:
                 digests[tile.index] = hash_bytes(payload)
                 await averager.handle_publication(connection, Publish(round_id, tile.index, payload))
                 await asyncio.sleep(0)
-            if tile.index in backup_indices:
+            if duties[tile.index].backup_id == NODE_ID:
                 state = decode_state(tile, None)
                 state.step_count = step * len(tiles) + tile.index  # makes its root unique
                 await averager.handle_backup(connection, BackUpState(round_id, tile.index, encode_state(state)))
         packed_digests = b"".join(digests[tile.index] for tile in tiles)
-        return messages.RoundResult(round_id, step, config.optimizer.learning_rate, packed_digests, [])
+        return messages.RoundResult(round_id, step, config.optimizer.learning_rate, packed_digests)
 
     async def store_step(self, result):
-        self.replica.saver.handle_result(None, result)
+        self.replica.averager.collect_result(result)
         return (await self._receive(messages.StepStored)).weights_root
 
     async def commit_step(self, result, weights_root):

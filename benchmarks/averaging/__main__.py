@@ -32,6 +32,7 @@ def parse_arguments() -> argparse.Namespace:
     coordinator.add_argument("--download-mbps", type=float, default=200.0)
     coordinator.add_argument("--rtt-ms", type=float, nargs=2, default=[50.0, 200.0])
     coordinator.add_argument("--slow-fraction", type=float, default=0.0, help="of replicas with half the upload rate")
+    coordinator.add_argument("--limited-fraction", type=float, default=0.0, help="of replicas with 200 connections")
     coordinator.add_argument("--busy", action="store_true", help="each replica also multiplies matrices throughout")
     coordinator.add_argument("--hop-interval-s", type=float, default=0.0, help="0 sends no activations or gradients")
     coordinator.add_argument("--seed", type=int, default=0)
@@ -58,6 +59,7 @@ def main() -> None:
             download_mbps=arguments.download_mbps,
             rtt_range_ms=tuple(arguments.rtt_ms),
             slow_fraction=arguments.slow_fraction,
+            limited_fraction=arguments.limited_fraction,
             is_busy=arguments.busy,
             hop_interval_s=arguments.hop_interval_s,
             seed=arguments.seed,

@@ -23,13 +23,23 @@ from benchmarks.averaging.protocol import (
 )
 from swarmpipe.config.run import RunConfig
 from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
-from swarmpipe.coordinator.supervisor.round import Round, RoundTiming
-from swarmpipe.model.layout import create_layout
+from swarmpipe.coordinator.supervisor.admission import NodeAdmission
+from swarmpipe.coordinator.supervisor.aggregators import TileCustody
+from swarmpipe.coordinator.supervisor.round import Failed, Round, Storing
+from swarmpipe.coordinator.supervisor.state_records import create_tile_records
+from swarmpipe.model.layout import create_layout, get_quantized_size
+from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, WORKERS, Contact
-from swarmpipe.protocol.encoding import unpack_ids
+from swarmpipe.protocol.encoding import encode, unpack_ids
 from swarmpipe.protocol.secret import RunSecret
-from swarmpipe.protocol.session_messages import PipelineReport, StatesHeld, TilesAggregated, TilesMissing
-from swarmpipe.protocol.work import AggregateStatement, UpdateHeader
+from swarmpipe.protocol.session_messages import (
+    DocumentMissing,
+    PipelineReport,
+    StatesHeld,
+    TilesAggregated,
+    TilesMissing,
+)
+from swarmpipe.protocol.work import UpdateHeader
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.state import RunState
 from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
@@ -38,6 +48,7 @@ from swarmpipe.transport.endpoint import Connection, Endpoint
 TICK_S = 0.05
 ENROL_TIMEOUT_S = 120.0
 COLLECTION_TIMEOUT_RATIO = 3  # of the time until the result; replicas that are then unfinished are reported
+CONNECTION_COUNTS = 200, 512  # of a limited replica and of the others
 ROUND_GAP_S = 5.0  # optimizer-state backups finish in it
 
 
@@ -52,6 +63,7 @@ class Experiment:
     download_mbps: float
     rtt_range_ms: tuple[float, float]
     slow_fraction: float  # of the replicas, which have half the upload rate
+    limited_fraction: float  # of the replicas, which have few connections
     is_busy: bool
     hop_interval_s: float
     seed: int
@@ -62,14 +74,12 @@ class Observations:
     """Times are in seconds since the cutoff."""
 
     cutoff_time: float
-    result_s: float = 0.0
-    statements: list[tuple[int, AggregateStatement]] = field(default_factory=list)  # with the aggregator's id
+    lab_bytes: int = 0
     collected: dict[int, tuple[float, Collected]] = field(default_factory=dict)
-    failed_ids: set[int] = field(default_factory=set)
     departed_ids: set[int] = field(default_factory=set)
 
     def list_finished_ids(self) -> set[int]:
-        return self.collected.keys() | self.failed_ids | self.departed_ids
+        return self.collected.keys() | self.departed_ids
 
 
 class Driver:
@@ -82,19 +92,27 @@ class Driver:
             layout=create_layout(config, STAGE_INDEX),
             secret=RunSecret(bytes(32)),
             random=random.Random(experiment.seed),
-            send=lambda node_id, message: endpoint.send(self.contacts[node_id], message),
+            send=self.send_message,
             emit=lambda event, **fields: None,
             now=time.monotonic(),
         )
         self.contacts: dict[int, Contact] = {}
         self.round: Round | None = None
-        self.timing = RoundTiming()
+        self.custody = TileCustody(self.stage)
         self.observations = Observations(0.0)
         endpoint.register(Enrol, self.handle_enrol, WORKERS)
         endpoint.register(Alive, self.handle_alive, WORKERS)
-        endpoint.register(StatesHeld, lambda *_: None, WORKERS)
-        for message_type in (TilesAggregated, TilesMissing, Collected):
+        endpoint.register(StatesHeld, self.handle_states, WORKERS)
+        for message_type in (TilesAggregated, TilesMissing, DocumentMissing, Collected):
             endpoint.register(message_type, self.handle_round_message, WORKERS)
+
+    def send_message(self, node_id: int, message: msgspec.Struct) -> None:
+        self.observations.lab_bytes += len(encode(message))
+        self.endpoint.send(self.contacts[node_id], message)
+
+    def handle_states(self, connection: Connection, message: StatesHeld) -> None:
+        if member := self.stage.members.get(connection.peer.node_id):
+            member.state_roots = set(message.roots)
 
     def handle_enrol(self, connection: Connection, message: Enrol) -> Setup:
         experiment, peer = self.experiment, connection.peer
@@ -105,7 +123,8 @@ class Driver:
         if upload_mbps and len(self.contacts) <= experiment.slow_fraction * experiment.replica_count:
             upload_mbps /= 2
         rtt_ms = self.stage.random.uniform(*experiment.rtt_range_ms)
-        load = experiment.is_busy, experiment.hop_interval_s
+        is_limited = self.stage.random.random() < experiment.limited_fraction
+        load = experiment.is_busy, experiment.hop_interval_s, CONNECTION_COUNTS[not is_limited]
         return Setup(experiment.config, upload_mbps, experiment.download_mbps, rtt_ms, *load)
 
     def handle_alive(self, connection: Connection, message: Alive) -> None:
@@ -113,6 +132,7 @@ class Driver:
         if self.round is None and node_id not in stage.members:
             member = stage.members[node_id] = Member(self.contacts[node_id], str(node_id), "", 0, 0, is_accepting=True)
             member.pipeline = PipelineReport(upload_rate=message.upload_rate)
+            member.max_connection_count = message.max_connection_count
             for sequence, update_id in enumerate(message.update_ids):
                 batch_ids = stage.state.batches.select_batches(HOPS_PER_UPDATE)
                 stage.state.batches.open_lease(0, batch_ids)
@@ -121,19 +141,21 @@ class Driver:
         if node_id in stage.members:
             stage.members[node_id].heard_time = time.monotonic()
         if self.round and message.is_reconnected:
-            self.round.resend_plan(node_id)
+            self.round.resend_documents(node_id)
 
-    def handle_round_message(self, connection: Connection, message: TilesAggregated | TilesMissing | Collected) -> None:
+    def handle_round_message(
+        self, connection: Connection, message: TilesAggregated | TilesMissing | DocumentMissing | Collected
+    ) -> None:
         current, observations, node_id = self.round, self.observations, connection.peer.node_id
         if current is None or message.round_id != current.round_id or node_id not in current.replicas:
             return
         self.stage.now = time.monotonic()
         if isinstance(message, TilesAggregated):
-            accepted = current.handle_aggregates(node_id, message)
-            observations.statements += [(node_id, signed.read(AggregateStatement)) for signed in accepted]
+            current.handle_aggregates(node_id, message)
         elif isinstance(message, TilesMissing):
-            current.handle_missing(node_id, message)
-            observations.failed_ids.add(node_id)
+            current.handle_storage(node_id, message)
+        elif isinstance(message, DocumentMissing):
+            current.resend_documents(node_id)
         else:
             observations.collected[node_id] = self.stage.now - observations.cutoff_time, message
 
@@ -152,14 +174,13 @@ class Driver:
     async def run_round(self, parent_step: int) -> dict[str, object]:
         stage, config = self.stage, self.experiment.config
         stage.state.last_saved = entries.StepSaved(parent_step, [], 0.0, config.optimizer.step_interval_s, 0.0, 1.0)
-        for member in stage.members.values():
-            for update in member.submitted.values():
-                update.header = msgspec.structs.replace(update.header, version=parent_step)
         stage.now = time.monotonic()
         self.observations = observations = Observations(stage.now)
-        self.round = current = Round(stage, list(stage.members.values()), (), self.timing)
+        replicas = list(stage.members.values())
+        admissions = {member.node_id: NodeAdmission(0, list(member.submitted.values())) for member in replicas}
+        self.round = current = Round(stage, replicas, admissions, self.custody.assign_tiles(replicas, ()))
         replica_count, departure_times_s = len(stage.members), sorted(self.experiment.departure_times_s)
-        while not current.failure and current.replicas.keys() - observations.list_finished_ids():
+        while not isinstance(current.phase, Failed) and current.replicas.keys() - observations.list_finished_ids():
             await asyncio.sleep(TICK_S)
             stage.now = time.monotonic()
             if departure_times_s and stage.now >= observations.cutoff_time + departure_times_s[0]:
@@ -169,18 +190,21 @@ class Driver:
                 if stage.now > member.heard_time + config.membership.heartbeat_timeout_s:
                     del stage.members[member.node_id]
                     current.remove_replica(member.node_id)
-            if current.holders is None:  # afterwards it would wait for storage proofs, which need the weights
-                current.tick()
-            elif not observations.result_s:
-                observations.result_s = stage.now - observations.cutoff_time
-            elif stage.now > observations.cutoff_time + COLLECTION_TIMEOUT_RATIO * observations.result_s:
-                break
+            current.advance_phase()
+            if isinstance(phase := current.phase, Storing):
+                reports = observations.collected.items()
+                observations.collected = {
+                    key: item for key, item in reports if item[1].revision == phase.tally.revision
+                }
+                if stage.now > observations.cutoff_time + COLLECTION_TIMEOUT_RATIO * current.phase_times["result_s"]:
+                    break
         for node_id in observations.departed_ids:
             stage.members.pop(node_id, None)
-        self.timing = current.get_next_timing()
-        if not current.failure:
-            self.record_states()
-        return {"replica_count": replica_count, "failure": current.failure, **self.summarize_round(current)}
+        lineage = stage.state.stages[STAGE_INDEX].optimizer  # the next round starts from this one's states
+        previous = lineage.list_tiles(len(stage.layout.tiles))
+        lineage.tiles = create_tile_records(stage, previous, current.assignments, current.statements)
+        failure = current.phase.reason if isinstance(current.phase, Failed) else ""
+        return {"replica_count": replica_count, "failure": failure, **self.summarize_round(current)}
 
     def remove_aggregator(self) -> None:
         departed_ids = self.observations.departed_ids
@@ -189,29 +213,25 @@ class Driver:
         departed_ids.add(member.node_id)
         self.endpoint.send(member.contact, Depart())
 
-    def record_states(self) -> None:
-        """Let the next round start from this round's optimizer states."""
-        records = [entries.TileRecord()] * len(self.stage.layout.tiles)
-        for node_id, statement in self.observations.statements:
-            records[statement.tile_index] = entries.TileRecord(node_id, statement.state_root, node_id)
-        self.stage.state.stages[STAGE_INDEX].optimizer.tiles = records
-
     def summarize_round(self, current: Round) -> dict[str, object]:
         observations, layout = self.observations, self.stage.layout
-        sizes = [layout.tiles[statement.tile_index].size for _, statement in observations.statements]
-        counts = [len(unpack_ids(statement.contributor_ids)) for _, statement in observations.statements]
+        sizes = [layout.tiles[statement.tile_index].size for statement in current.statements.values()]
+        counts = [len(unpack_ids(statement.contributor_ids)) for statement in current.statements.values()]
         applied_size = sum(size * count for size, count in zip(sizes, counts, strict=True))
+        published_bytes = get_quantized_size(layout, layout.config.optimizer.published_bits)
         summary: dict[str, object] = {
             "parameter_count": layout.parameter_count,
             "departed_count": len(observations.departed_ids),
             "remaining_count": len(self.stage.members),
-            "aggregator_count": len({node_id for node_id, _ in observations.statements}),
-            "result_s": round(observations.result_s, 1),
+            "aggregator_count": len({duty.aggregator_id for duty in current.plan.tiles}),
+            "result_s": round(current.phase_times.get("result_s", 0.0), 1),
+            "tile_count": len(layout.tiles),
+            "round_mb": round((get_contribution_size(layout) + published_bytes) / 1e6, 1),
+            "lab_mb": round(observations.lab_bytes / 1e6, 2),
             "tile_share": round(sum(sizes) / layout.parameter_count, 4),
             "contribution_share": round(applied_size / layout.parameter_count / len(current.admitted), 4),
             "collected_count": len(observations.collected),
             "unfinished_count": len(current.replicas.keys() - observations.list_finished_ids()),
-            "failed_count": len(observations.failed_ids),
         }
         if collected := sorted(observations.collected.values(), key=lambda item: item[0]):
             reports = [report for _, report in collected]
@@ -223,6 +243,18 @@ class Driver:
                 "mean_cpu_s": _average_fields([report.cpu_s for report in reports], 1),
                 "mean_sent_mb": _average_fields([dict(report.sent_bytes) for report in reports], 1e6),
             }
+            limited_ids = {
+                key for key, item in current.replicas.items() if item.max_connection_count < CONNECTION_COUNTS[1]
+            }
+            if limited_ids := limited_ids & observations.collected.keys():
+                counts = [
+                    len(limited_ids.intersection(unpack_ids(item.contributor_ids)))
+                    for item in current.statements.values()
+                ]
+                summary["limited_share"] = round(sum(counts) / len(limited_ids) / len(layout.tiles), 4)
+                summary["limited_connection_count"] = max(
+                    observations.collected[key][1].connection_count for key in limited_ids
+                )
             if delays_s := sorted(delay_s for report in reports for delay_s in report.hop_delays_s):
                 summary["hop_delay_s"] = {
                     f"p{percent}": round(delays_s[(len(delays_s) - 1) * percent // 100], 2) for percent in (50, 99, 100)

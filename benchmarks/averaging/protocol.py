@@ -27,6 +27,7 @@ class Setup(msgspec.Struct, frozen=True):
     rtt_ms: float
     is_busy: bool
     hop_interval_s: float  # 0: no hop traffic
+    max_connection_count: int
 
 
 class Alive(msgspec.Struct, frozen=True):
@@ -35,6 +36,7 @@ class Alive(msgspec.Struct, frozen=True):
     update_ids: list[bytes]
     is_reconnected: bool  # the previous one failed, after which a worker would register again
     upload_rate: float
+    max_connection_count: int
 
 
 class Hop(msgspec.Struct, frozen=True):
@@ -49,9 +51,11 @@ class Depart(msgspec.Struct, frozen=True):
 
 class Collected(msgspec.Struct, frozen=True):
     round_id: bytes
+    revision: int
     update_root: bytes
+    connection_count: int
     cpu_s: dict[str, float]  # cumulative, by kind of work
-    sent_bytes: dict[str, int]  # cumulative, by message
+    sent_bytes: dict[str, int]  # since the plan arrived, by message
     hop_delays_s: list[float]  # until each Hop of this round was acknowledged
 
 

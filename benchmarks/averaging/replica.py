@@ -1,4 +1,4 @@
-"""A replica that runs the production averager and collector on synthetic local updates. It holds no weights."""
+"""A replica that runs the production averager on synthetic local updates. It holds no weights."""
 
 import asyncio
 import contextlib
@@ -7,6 +7,7 @@ import random
 import shutil
 import threading
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -31,7 +32,7 @@ from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.contact import COORDINATORS, WORKERS, Contact
 from swarmpipe.protocol.encoding import encode_blob
-from swarmpipe.protocol.session_messages import RoundResult, StageView, TilesMissing
+from swarmpipe.protocol.session_messages import RoundPlan, StageView
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.work import UpdateHeader
 from swarmpipe.runtime.errors import UnavailableError
@@ -40,7 +41,7 @@ from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
 from swarmpipe.transport.endpoint import Endpoint, Priority
 from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.averaging.averager import Averager
-from swarmpipe.worker.averaging.collector import Collector
+from swarmpipe.worker.averaging.machine import StoreStep
 from swarmpipe.worker.compute import ComputeThread
 from swarmpipe.worker.context import ReplicaContext
 from swarmpipe.worker.process import REPLY_PRIORITIES, SIDE_THREAD_COUNT
@@ -64,6 +65,14 @@ def create_update(layout: StageLayout, signer: Signer, sequence: int) -> LocalUp
     header = UpdateHeader(STAGE_INDEX, sequence, 0, list(range(HOPS_PER_UPDATE)), b"", tiles.root, b"")
     signed_header = signer.sign(header)
     return LocalUpdate(header, signed_header, encode_blob(signed_header), tiles, Blob([]))
+
+
+class MeteredAverager(Averager):
+    initial_bytes: Counter[str]  # that the endpoint had sent before the latest round
+
+    def start_round(self, plan: RoundPlan) -> None:
+        self.initial_bytes = self.context.endpoint.sent_bytes.copy()
+        super().start_round(plan)
 
 
 def multiply_forever() -> None:
@@ -91,7 +100,7 @@ async def send_hops(context: ReplicaContext, averager: Averager, interval_s: flo
         if neighbours:
             context.tasks.spawn(send_segment(generator.choice(neighbours)))
         elif averager.round:
-            others = [contact for contact in averager.round.plan.aggregators if contact.node_id != context.node_id]
+            others = averager.round.sources
             neighbours = generator.sample(others, min(len(others), 2 * config.pipeline.successor_count))
 
 
@@ -111,7 +120,8 @@ async def run_replica(node_id: int, coordinator: Contact, port: int, authority: 
     setup = await request_setup(enrolment, coordinator, port)
     await enrolment.close()
     link_settings = LinkSettings(str(node_id), setup.upload_mbps, setup.download_mbps, setup.rtt_ms)
-    endpoint = Endpoint(credentials, link=ShapedLink(link_settings) if setup.upload_mbps else None)
+    link = ShapedLink(link_settings) if setup.upload_mbps else None
+    endpoint = Endpoint(credentials, link=link, max_connections=setup.max_connection_count)
     await endpoint.listen("0.0.0.0", port)
     session = Session(endpoint, [coordinator], 0)
     session.supervisor = coordinator
@@ -135,29 +145,25 @@ async def run_replica(node_id: int, coordinator: Contact, port: int, authority: 
         create_update(context.layout, context.signer, sequence)
         for sequence in range(setup.config.optimizer.local_steps)
     ]
-    averager = Averager(context, lambda: updates)
+    averager = MeteredAverager(context, lambda: updates)
     hop_delays_s: list[float] = []
 
-    async def collect_tiles(result: RoundResult) -> None:
-        if averager.round is None or averager.round.plan.round_id != result.round_id:
-            return session.send(TilesMissing(result.round_id, []))
-        update = await Collector(context, averager.round, result).collect_tiles()
-        cpu_s = {**context.compute.cpu_seconds, "event_loop": time.thread_time()}
-        session.send(Collected(result.round_id, update.root, cpu_s, dict(endpoint.sent_bytes), hop_delays_s.copy()))
+    def report_update(effect: StoreStep) -> None:
+        result, cpu_s = effect.result, {**context.compute.cpu_seconds, "event_loop": time.thread_time()}
+        usage = endpoint.connection_count, cpu_s, dict(endpoint.sent_bytes - averager.initial_bytes)
+        session.send(Collected(result.round_id, result.revision, effect.update.root, *usage, hop_delays_s.copy()))
         hop_delays_s.clear()
 
     async def send_heartbeats() -> None:
         is_reconnected = False
         while True:
-            message = Alive([update.update_id for update in updates], is_reconnected, endpoint.get_upload_rate())
+            update_ids = [update.update_id for update in updates]
+            message = Alive(update_ids, is_reconnected, endpoint.get_upload_rate(), endpoint.max_connections)
             is_reconnected = True
             with contextlib.suppress(UnavailableError):
                 await endpoint.call(coordinator, message, type(None), setup.config.membership.heartbeat_timeout_s / 2)
                 is_reconnected = False
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
-
-    def handle_result(_: object, result: RoundResult) -> None:
-        context.tasks.spawn(collect_tiles(result))
 
     def exit_process(delay_s: float) -> None:
         time.sleep(delay_s)  # blocks the event loop, so that peers get neither an answer nor a reset
@@ -166,7 +172,7 @@ async def run_replica(node_id: int, coordinator: Contact, port: int, authority: 
 
     for message_type, (handler, roles) in averager.handlers.items():
         endpoint.register(message_type, handler, roles, REPLY_PRIORITIES.get(message_type, Priority.CONTROL))
-    endpoint.register(RoundResult, handle_result, COORDINATORS)
+    averager.store_step = report_update
     endpoint.register(Depart, lambda *_: exit_process(FREEZE_S), COORDINATORS)
     endpoint.register(Stop, lambda *_: exit_process(0.0), COORDINATORS)
     endpoint.register(Hop, lambda *_: None, WORKERS)

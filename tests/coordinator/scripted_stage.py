@@ -22,6 +22,7 @@ from swarmpipe.runlog import entries
 from swarmpipe.runlog.messages import StagePrepared
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import ProtocolError
+from swarmpipe.verification.round_rules import EMPTY_DIGEST
 
 CONFIG = create_config({"model": "tiny", "stage_count": 2, "screening": False, "audit_rate": 0, "tile_rows": 32})
 LAYOUT = create_layout(CONFIG, 1)
@@ -59,28 +60,29 @@ class ScriptedMember:
     def create_heartbeat(self):
         return messages.Heartbeat(self.stage.state.step, 0.1, 0.0, self.is_accepting)
 
-    def select_contributors(self, duty):
-        return [node_id for node_id in duty.contributors if self.stage.members[node_id].contributes_to(self.node_id)]
+    def select_contributors(self, plan):
+        return [node_id for node_id in plan.contributors if self.stage.members[node_id].contributes_to(self.node_id)]
 
     def contributes_to(self, aggregator_id):
         return True
 
-    def create_statement(self, plan, tile):
-        assert not tile.parent_root or tile.parent_root in self.roots
-        root = hash_bytes(encode((plan.round_id, tile.tile_index)))
-        contributor_ids = pack_ids(self.select_contributors(plan.duty))
-        return AggregateStatement(
-            plan.round_id, 1, tile.tile_index, contributor_ids, root, tile.parent_root, root, root
-        )
+    def list_own_indices(self, plan):
+        return [index for index, duty in enumerate(plan.tiles) if duty.aggregator_id == self.node_id]
+
+    def create_statement(self, plan, index):
+        parent_root, root = plan.tiles[index].parent_root, hash_bytes(encode((plan.round_id, index)))
+        assert not parent_root or parent_root in self.roots
+        contributor_ids = pack_ids(self.select_contributors(plan))
+        digest = root if contributor_ids else EMPTY_DIGEST
+        return AggregateStatement(plan.round_id, 1, index, contributor_ids, root, parent_root, root, digest)
 
     def handle_plan(self, plan):
-        if plan.duty:
-            statements = [self.create_statement(plan, tile) for tile in plan.duty.tiles]
+        if statements := [self.create_statement(plan, index) for index in self.list_own_indices(plan)]:
             self.send(messages.TilesAggregated(plan.round_id, list(map(self.signer.sign, statements))))
-            for tile, statement in zip(plan.duty.tiles, statements, strict=True):
+            for statement in statements:
                 self.roots.add(statement.state_root)
-                if tile.backup_target:
-                    self.send_backup(self.stage.members[tile.backup_target.node_id], statement.state_root)
+                if backup_id := plan.tiles[statement.tile_index].backup_id:
+                    self.send_backup(self.stage.members[backup_id], statement.state_root)
 
     def handle_tiles_due(self):
         pass
@@ -93,7 +95,7 @@ class ScriptedMember:
         self.send(messages.StatesHeld(list(self.roots)))
 
     def handle_result(self, result):
-        self.send(messages.StepStored(result.round_id, WEIGHTS.root, {}, result.revision))
+        self.send(messages.StepStored(result.round_id, WEIGHTS.root, result.revision))
 
     def handle_challenge(self, challenge):
         snapshot = WEIGHTS.get_snapshot()
@@ -112,7 +114,7 @@ class ScriptedStage:
             self.state.apply_entry(entry)
         self.events, self.refusals, self.statuses = [], [], {}
         self.record = None
-        self._outbox = deque()
+        self._outbox, self._documents = deque(), {}
         self.context = StageContext(
             state=self.state,
             layout=LAYOUT,
@@ -169,6 +171,10 @@ class ScriptedStage:
             member.submitted[step] = SubmittedUpdate(node_id, hash_bytes(encode(header)), header)
 
     def _deliver_message(self, node_id, message: msgspec.Struct):
+        if isinstance(message, messages.RoundPlan | messages.RoundResult):
+            self._documents[hash_bytes(encode(message))] = message
+        elif isinstance(message, messages.RoundNotice):
+            message = self._documents[message.digest]
         if isinstance(message, StagePrepared):
             self.record = message.record
         elif isinstance(message, messages.RoundPlan):

@@ -142,7 +142,7 @@ def test_states_survive_the_crash_of_an_aggregator_and_its_backup_holder(stage):
 
 def test_outage_that_penalizes_every_aggregator_loses_no_state(stage):
     for node_id in stage.members:
-        stage.context.offenses.record_offense("missed_aggregate", node_id)
+        stage.context.offenses.suspend_node("aggregating", node_id, "")
     save_continuous_step(stage)
     save_continuous_step(stage)
 
@@ -183,7 +183,7 @@ def test_aggregator_cannot_reset_a_state(stage):
 def test_replica_that_blocks_backups_alone_is_penalized(stage, method_name):
     setattr(stage.members[100], method_name, lambda *_: None)
     stage.save_steps(8)
-    assert stage.list_offenses() == {(100, "missed_aggregate")}
+    assert stage.list_offenses() == {(100, "aggregating")}
     assert get_lineage(stage).reset_count == 0
 
 

@@ -1,11 +1,12 @@
 import msgspec
 import pytest
 
-from swarmpipe.coordinator.supervisor.holders import select_deferred_ids
+from swarmpipe.coordinator.supervisor.round_plan import select_deferred_ids
 from swarmpipe.coordinator.supervisor.stage_status import get_reported_median
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.blobs import get_digest
 from swarmpipe.protocol.hosts import count_independent, get_network
+from swarmpipe.protocol.round_schedule import GRACE_S
 from swarmpipe.runlog import entries
 from swarmpipe.verification.round_rules import EMPTY_DIGEST
 from tests.coordinator.scripted_stage import LAYOUT, ScriptedStage
@@ -27,12 +28,11 @@ def list_aggregator_ids(record):
 def withhold_tiles(stage, aggregator_id, receivers):
     def patch_member(member, handle_result):
         def report_missing(result):
-            plan = stage.supervisor.round._plans[member.node_id]
-            owner_ids = [plan.aggregators[position].node_id for position in plan.tile_owners]
+            owner_ids = [duty.aggregator_id for duty in stage.supervisor.round.plan.tiles]
             indices = [
                 index
                 for index, owner_id in enumerate(owner_ids)
-                if owner_id == aggregator_id and get_digest(result.digests, index) != EMPTY_DIGEST
+                if owner_id == aggregator_id and get_digest(result.digests, index) not in (b"", EMPTY_DIGEST)
             ]
             if indices:
                 return member.send(messages.TilesMissing(result.round_id, indices, result.revision))
@@ -50,14 +50,14 @@ def test_withheld_tiles_are_dropped_without_a_restart_and_the_penalty_outlasts_t
     for _ in range(5):
         stage.members[CHEATER_ID].register()
         assert list_aggregator_ids(stage.save_steps()[0]).isdisjoint({0, CHEATER_ID})
-    assert stage.list_offenses() == {(CHEATER_ID, "withheld_tiles"), (CHEATER_ID, "registering")}
+    assert stage.list_offenses() == {(CHEATER_ID, "aggregating"), (CHEATER_ID, "registering")}
     assert not stage.list_events("round_restarted") and stage.state.stages[1].optimizer.reset_count == 0
 
 
-def test_false_reports_of_missing_tiles_cost_only_their_senders(stage):
+def test_false_reports_of_missing_tiles_drop_no_tile(stage):
     withhold_tiles(stage, 102, [stage.members[100], stage.members[101]])
     assert all(102 in list_aggregator_ids(record) for record in stage.save_steps(4))
-    assert stage.list_offenses() == {(100, "missed_storage"), (101, "missed_storage")}
+    assert stage.list_offenses() == set()
 
 
 def test_silent_aggregator_delays_one_step(stage):
@@ -65,56 +65,37 @@ def test_silent_aggregator_delays_one_step(stage):
     start_time = stage.context.now
     stage.save_steps(5)
     assert stage.context.now - start_time < 2.5
-    assert stage.list_offenses() == {(CHEATER_ID, "missed_aggregate")}
+    assert stage.list_offenses() == {(CHEATER_ID, "aggregating")}
 
 
-def test_aggregator_whose_tiles_are_always_late_loses_its_duty(stage):
-    for member in stage.members.values():
-        send, late_ids = member.send, [CHEATER_ID, 101] if member.node_id == CHEATER_ID else [CHEATER_ID]
-        member.send = lambda message, send=send, late_ids=late_ids: send(
-            msgspec.structs.replace(message, late_ids=late_ids) if isinstance(message, messages.StepStored) else message
-        )
-    assert CHEATER_ID not in list_aggregator_ids(stage.save_steps(4)[-1])
-    assert stage.list_offenses() == {(CHEATER_ID, "missed_aggregate")}
-
-
-@pytest.mark.parametrize(
-    ("kept_count", "period", "step_count"),
-    [*((count, period, 4) for count in (1, 5) for period in (7, 8)), (7, 7, 4), (7, 8, 6)],
-)
+@pytest.mark.parametrize(("kept_count", "period", "step_count"), [(1, 7, 4), (1, 8, 4), (5, 7, 8), (5, 8, 8)])
 def test_aggregator_that_drops_contributions_loses_its_duty(stage, kept_count, period, step_count):
-    """With kept_count=7 and period=8 it omits one victim twice in a row, which the victim could also have caused."""
     member = stage.members[CHEATER_ID]
-    member.select_contributors = lambda duty: sorted(
-        duty.contributors, key=lambda node_id: (node_id + stage.state.step) % period if node_id != CHEATER_ID else -1
+    member.select_contributors = lambda plan: sorted(
+        plan.contributors, key=lambda node_id: (node_id + stage.state.step) % period if node_id != CHEATER_ID else -1
     )[:kept_count]
     assert CHEATER_ID not in list_aggregator_ids(stage.save_steps(step_count)[-1])
-    assert stage.list_offenses() == {(CHEATER_ID, "missed_aggregate")}
+    assert stage.list_offenses() == {(CHEATER_ID, "aggregating")}
 
 
 @pytest.mark.parametrize("cheater_ids", [[100], [100, 101]])
 @pytest.mark.parametrize("is_aggregator", [False, True])
-def test_isolated_omissions_cost_their_victim_no_duty_and_stop_delaying_rounds(stage, cheater_ids, is_aggregator):
+def test_isolated_omissions_cost_their_victim_no_duty(stage, cheater_ids, is_aggregator):
     victim_id = 105
     for member in map(stage.members.get, cheater_ids):
         if is_aggregator:
-            member.select_contributors = lambda duty: [node_id for node_id in duty.contributors if node_id != victim_id]
+            member.select_contributors = lambda plan: [node_id for node_id in plan.contributors if node_id != victim_id]
         else:
             member.contributes_to = lambda aggregator_id: aggregator_id != victim_id
     assert all(victim_id in list_aggregator_ids(record) for record in stage.save_steps(12))
     assert stage.list_offenses() == set()
-    aggregator_id, contributor_id = (CHEATER_ID, victim_id) if is_aggregator else (victim_id, CHEATER_ID)
-    plans = []
-    stage.members[aggregator_id].handle_plan = plans.append
-    stage.prepare_record()
-    assert plans[0].duty.unawaited_ids == [contributor_id]
 
 
-def test_contributor_that_omits_another_aggregator_in_each_round_loses_its_wiring(stage):
+def test_contributor_that_omits_another_aggregator_in_each_round_frames_none(stage):
     stage.members[CHEATER_ID].contributes_to = lambda aggregator_id: aggregator_id != 101 + stage.state.step % 7
-    stage.save_steps(10)
-    assert (CHEATER_ID, "wasted_work") in stage.list_offenses()
-    assert {node_id for node_id, _ in stage.list_offenses()} == {CHEATER_ID}
+    for record in stage.save_steps(20):
+        assert {work.delivered_share for work in record.work if work.node_id != CHEATER_ID} == {1.0}
+    assert {node_id for node_id, _ in stage.list_offenses()} <= {CHEATER_ID}
 
 
 def test_aggregator_that_restarts_after_each_report_fails_three_rounds_even_as_one_of_three_hosts():
@@ -122,7 +103,7 @@ def test_aggregator_that_restarts_after_each_report_fails_three_rounds_even_as_o
     stage.save_steps(2)
     member = stage.members[CHEATER_ID]
     handle_plan = member.handle_plan
-    member.handle_plan = lambda plan: (handle_plan(plan), plan.duty and member.register())
+    member.handle_plan = lambda plan: (handle_plan(plan), member.list_own_indices(plan) and member.register())
     assert CHEATER_ID not in list_aggregator_ids(stage.save_steps()[0])
     assert len(stage.list_events("round_restarted")) == 3
     assert (CHEATER_ID, "registering") in stage.list_offenses()
@@ -153,14 +134,14 @@ def test_round_is_redone_without_an_update_that_has_a_mismatch(stage):
 def test_contributor_that_withholds_its_contributions_loses_its_wiring(stage):
     stage.members[CHEATER_ID].contributes_to = lambda aggregator_id: aggregator_id == CHEATER_ID
     stage.save_steps(3)
-    assert stage.list_offenses() == {(CHEATER_ID, "wasted_work")}
+    assert stage.list_offenses() == {(CHEATER_ID, "contributing")}
 
 
 def test_false_root_is_outvoted_and_penalized(stage):
     member = stage.members[CHEATER_ID]
     member.handle_result = lambda result: member.send(messages.StepStored(result.round_id, bytes(32)))
     assert stage.save_steps()[0].weights_root != bytes(32)
-    assert stage.list_offenses() == {(CHEATER_ID, "false_root")}
+    assert stage.list_offenses() == {(CHEATER_ID, "proven")}
 
 
 def test_three_colluders_cannot_choose_the_root_while_the_others_are_slow():
@@ -176,7 +157,7 @@ def test_false_storage_is_never_a_holder():
     member = stage.members[CHEATER_ID]
     member.handle_challenge = lambda challenge: member.send(messages.StorageProof(challenge.round_id, b"", b"", b""))
     assert all(holder.node_id != CHEATER_ID for record in stage.save_steps(3) for holder in record.holders)
-    assert stage.list_offenses() == {(CHEATER_ID, "false_storage")}
+    assert stage.list_offenses() == {(CHEATER_ID, "proven")}
 
 
 def test_replica_that_blocks_a_save_is_not_counted_as_a_host():
@@ -241,21 +222,17 @@ def test_aggregator_without_a_quorum_is_told_to_close_before_its_deadline(stage)
     assert stage.list_offenses() == set()
 
 
-def test_aggregator_that_always_holds_its_complete_tiles_until_they_are_due_loses_its_duty(stage):
-    member, plans = stage.members[CHEATER_ID], []
-    handle_plan = member.handle_plan
-    member.handle_plan = lambda plan: plans.append(plan) if plan.duty else None
-    member.handle_tiles_due = lambda: handle_plan(plans[-1])
-    assert CHEATER_ID not in list_aggregator_ids(stage.save_steps(8)[-1])
-    assert stage.list_offenses() == {(CHEATER_ID, "missed_aggregate")}
-
-
-def test_grace_period_shrinks_to_the_duration_of_rounds(stage):
-    stage.save_steps(12)
-    stage.members[CHEATER_ID].handle_plan = lambda plan: None
-    start_time = stage.context.now
-    stage.save_steps()
-    assert stage.context.now - start_time < 0.5
+def test_three_of_eight_replicas_cannot_delay_a_save_beyond_the_deadlines(stage):
+    late, silent, withholder = (stage.members[node_id] for node_id in (100, 101, 102))
+    handle_plan, plans = late.handle_plan, []
+    late.handle_plan, late.handle_tiles_due = plans.append, lambda: handle_plan(plans[-1])
+    silent.handle_plan = silent.handle_result = late.handle_challenge = lambda message: None
+    withhold_tiles(stage, withholder.node_id, list(stage.members.values())[3:])
+    for _ in range(12):
+        start_time = stage.context.now
+        assert stage.save_steps()[0].has_work
+        assert stage.context.now - start_time < 4 * GRACE_S
+    assert not stage.list_events("round_restarted")
 
 
 def test_holders_that_leave_during_a_late_commit_are_replaced_within_the_round(stage):
@@ -298,12 +275,7 @@ def delay_reports(stage, delays_s):
         patch_member(member, member.handle_plan, member.create_heartbeat)
 
 
-def test_timeout_that_most_aggregators_barely_meet_grows_and_costs_no_duty(stage):
-    stage.prepare_record()
-    timeout_s = stage.supervisor.round._timeout_s
-    delay_reports(stage, {node_id: (1.1 if node_id < 102 else 0.9) * timeout_s for node_id in stage.members})
-    _, first, *later = stage.save_steps(6)
-    assert 0 in list_aggregator_ids(first)
-    assert all(list_aggregator_ids(record) >= {100, 101} for record in later)
-    assert all(0 not in list_aggregator_ids(record) for record in later)
+def test_deadline_follows_a_slow_majority_and_costs_no_duty(stage):
+    delay_reports(stage, {node_id: 7.0 if node_id < 102 else 5.5 for node_id in stage.members})
+    assert all(list_aggregator_ids(record) == stage.members.keys() for record in stage.save_steps(4))
     assert not stage.list_offenses()

@@ -9,7 +9,6 @@ from swarmpipe.coordinator.audit.reputation import NodeStates
 from swarmpipe.coordinator.leader.decisions import RECORD_LIFETIME_S, Leader
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.coordinator.supervisor.leases import LeasePool
-from swarmpipe.coordinator.supervisor.round import MAX_TIMEOUT_SCALE, TIMEOUT_BACKOFF, Round, RoundTiming
 from swarmpipe.coordinator.supervisor.stage import Supervisor
 from swarmpipe.model.layout import create_initial_weights, create_layout
 from swarmpipe.protocol import session_messages as messages
@@ -216,22 +215,39 @@ def test_new_session_gets_the_plan_of_the_current_round_again():
     assert stage.take_messages(messages.RoundPlan) == [(101, plans[101])]
 
 
-def test_round_timeout_grows_while_rounds_time_out():
+def start_leader_with_flag():
+    """Return a stage, its record for step 1, and a leader with a pending flag and a cutoff at time 1."""
     stage = Stage()
-    stage.commit_first_step()
-    stage.advance_time(400)
-    timeouts = [plan.timeout_s for node_id, plan in stage.take_messages(messages.RoundPlan) if node_id == 100]
-    assert timeouts[1] == pytest.approx(TIMEOUT_BACKOFF * timeouts[0])
-    assert timeouts[-2] == timeouts[-1] == pytest.approx(MAX_TIMEOUT_SCALE * timeouts[0])
+    work = entries.NodeWork(100, 1, [entries.SavedUpdate(1, b"id", 0, [0], False)], 1.0, {})
+    record = msgspec.structs.replace(stage.commit_first_step(), step=1, update_root=b"update", work=[work])
+    leader = Leader(stage.state, stage.statuses, 0.0)
+    leader.handle_entry(stage.state.last_saved, 0.0)
+    leader.pending_flags[100] = entries.Flag(100, "forward", b"")
+    return stage, record, leader
 
 
-def test_round_timeout_shrinks_after_a_fast_round():
-    stage = Stage()
-    current = Round(stage.context, list(stage.context.members.values()), (), RoundTiming(8.0))
-    stage.context.now += 1
-    assert current.get_next_timing().timeout_scale == 1.0
-    stage.context.now += 9
-    assert 3 < current.get_next_timing().timeout_scale < 4
+def is_flag_proposed(leader, now):
+    proposal = leader.propose_entry(now, 0.0)
+    return bool(proposal) and isinstance(proposal[0], entries.NodesFlagged)
+
+
+def test_verdict_after_the_cutoff_is_logged_directly_after_the_commit():
+    stage, record, leader = start_leader_with_flag()
+    assert is_flag_proposed(leader, 0.9) and not is_flag_proposed(leader, 1.1)
+    records = [msgspec.structs.replace(record, stage_index=index) for index in range(2)]
+    for item in records:
+        leader.handle_prepared(StagePrepared(item.stage_index, item), 1.5)
+    entry, _ = leader.propose_entry(1.5, 0.0)
+    stage.state.apply_entry(entry, records)
+    leader.handle_entry(entry, 1.5)
+    assert stage.state.step == 1 and is_flag_proposed(leader, 1.5)
+
+
+def test_verdict_does_not_wait_for_a_save_that_stalls():
+    stage, _, leader = start_leader_with_flag()
+    assert not is_flag_proposed(leader, 30.0) and is_flag_proposed(leader, 40.0)
+    stage.statuses[1] = msgspec.structs.replace(stage.statuses[1], pause_reason="too few hosts")
+    assert is_flag_proposed(leader, 1.1)
 
 
 def test_step_interval_follows_the_first_round_trips_at_once():

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 from types import SimpleNamespace
 
-import msgspec
 import numpy as np
 import pytest
 
@@ -17,10 +16,10 @@ from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.peer_messages import Contribute, Publish
 from swarmpipe.protocol.session_messages import (
-    AggregatorDuty,
     ContributorLost,
     RoundPlan,
     RoundResult,
+    RoundSchedule,
     TileDuty,
     TilesMissing,
 )
@@ -32,9 +31,8 @@ from swarmpipe.transport.certificates import CertificateAuthority, Credentials
 from swarmpipe.transport.endpoint import Endpoint
 from swarmpipe.transport.errors import RefusedError
 from swarmpipe.worker.audit.evidence import EvidenceStore
-from swarmpipe.worker.averaging import aggregator, collector, contributor, sender
+from swarmpipe.worker.averaging import contributor, machine, sender
 from swarmpipe.worker.averaging.averager import Averager
-from swarmpipe.worker.averaging.collector import Collector
 from swarmpipe.worker.averaging.sender import Phase, TileSender, Transfer
 from swarmpipe.worker.compute import ComputeThread
 
@@ -57,6 +55,7 @@ class Node:
             config=CONFIG,
             layout=LAYOUT,
             stage_index=1,
+            saved_step=0,
             node_id=node_id,
             directory=directory,
             spill_directory=directory,
@@ -95,20 +94,19 @@ class Stage:
         self.contacts = contacts
         self.tile_owners = [tile.index % len(nodes) for tile in LAYOUT.tiles]
 
-    def start_round(self, node_count=None, grace_s=NEVER_S):
+    def start_round(self, node_slice=slice(None), contribution_s=NEVER_S, publication_s=NEVER_S):
         contributors = {node.context.node_id: [(node.update.update_id, 1)] for node in self.nodes}
-        for position, node in enumerate(self.nodes[:node_count]):
-            tiles = [TileDuty(index, b"", None) for index, owner in enumerate(self.tile_owners) if owner == position]
-            duty = AggregatorDuty(tiles, contributors, self.contacts)
-            update_ids = [node.update.update_id]
-            plan = RoundPlan(ROUND_ID, 1, update_ids, self.contacts, self.tile_owners, duty, TIMEOUT_S, grace_s)
-            node.averager.handle_plan(None, plan)
+        duties = [TileDuty(NODE_IDS[owner]) for owner in self.tile_owners]
+        schedule = RoundSchedule(contribution_s, publication_s, TIMEOUT_S)
+        for node in self.nodes[node_slice]:
+            handle_plan, _ = node.averager.handlers[RoundPlan]
+            handle_plan(None, RoundPlan(ROUND_ID, 1, self.contacts, contributors, duties, schedule))
 
     async def receive_result(self):
         statements = [statement for node in self.nodes for statement in await node.receive_statements()]
         statements.sort(key=lambda statement: statement.tile_index)
         digests = b"".join(statement.payload_digest for statement in statements)
-        return RoundResult(ROUND_ID, 1, 0.1, digests, self.contacts), statements
+        return RoundResult(ROUND_ID, 1, 0.1, digests), statements
 
     def report_loss(self, node_id):
         for node in self.nodes:
@@ -133,7 +131,10 @@ async def open_stage(directory):
 
 
 async def collect_tiles(node, result):
-    return await Collector(node.context, node.averager.round, result).collect_tiles()
+    effects = asyncio.Queue()
+    node.averager.store_step = effects.put_nowait
+    node.averager.collect_result(result)
+    return (await effects.get()).update
 
 
 def list_contributors(statements):
@@ -141,7 +142,7 @@ def list_contributors(statements):
 
 
 def test_every_replica_collects_the_aggregate_of_all_contributions(tmp_path, monkeypatch):
-    monkeypatch.setattr(collector, "VALIDATION_BATCH_SIZE", LAYOUT.parameter_count // 4)
+    monkeypatch.setattr(machine, "VALIDATION_BATCH_SIZE", LAYOUT.parameter_count // 4)
 
     async def run():
         async with open_stage(tmp_path) as stage:
@@ -160,11 +161,11 @@ def test_every_replica_collects_the_aggregate_of_all_contributions(tmp_path, mon
 
 
 @pytest.mark.parametrize("is_reported", [True, False])
-def test_silent_contributor_is_left_out_when_reported_or_after_the_grace_period(tmp_path, is_reported):
+def test_silent_contributor_is_left_out_when_reported_or_at_the_deadline(tmp_path, is_reported):
     async def run():
         async with open_stage(tmp_path) as stage:
             stage.nodes[0].updates = []
-            stage.start_round(grace_s=NEVER_S if is_reported else 0.05)
+            stage.start_round(contribution_s=NEVER_S if is_reported else 0.05)
             if is_reported:
                 stage.report_loss(NODE_IDS[0])
             assert list_contributors((await stage.receive_result())[1]) == {frozenset(NODE_IDS[1:])}
@@ -173,28 +174,19 @@ def test_silent_contributor_is_left_out_when_reported_or_after_the_grace_period(
 
 
 @pytest.mark.parametrize("is_reported", [True, False])
-def test_tiles_of_a_departed_aggregator_spread_from_one_copy(tmp_path, monkeypatch, is_reported):
-    monkeypatch.setattr(collector, "RETRY_DELAY_FRACTION", 0.01 / NEVER_S)
-
+def test_tiles_of_a_departed_aggregator_spread_from_one_copy(tmp_path, is_reported):
     async def run():
         async with open_stage(tmp_path) as stage:
             departing, holder, *others = stage.nodes
             for node in others:
                 node.refuse_publications(lambda node_id: node_id == NODE_IDS[0])
-            stage.start_round()
+            duration_s = NEVER_S if is_reported else 1.0
+            stage.start_round(contribution_s=duration_s, publication_s=duration_s)
             result, _ = await stage.receive_result()
-            for node in stage.nodes[1:]:
-                indices = set(range(len(LAYOUT.tiles))) - (
-                    set(range(0, len(LAYOUT.tiles), 4)) if node in others else set()
-                )
-                state = node.averager.round
-                await state.changes.wait_until(lambda state=state, indices=indices: indices <= state.published_indices)
+            expected = await collect_tiles(holder, result)
             await departing.endpoint.close()
-            for node in () if is_reported else others:
-                node.averager.round.plan = msgspec.structs.replace(node.averager.round.plan, grace_s=0.05)
             if is_reported:
                 stage.report_loss(NODE_IDS[0])
-            expected = await collect_tiles(holder, result)
             for node in others:
                 assert (await collect_tiles(node, result)).chunks == expected.chunks
 
@@ -204,27 +196,12 @@ def test_tiles_of_a_departed_aggregator_spread_from_one_copy(tmp_path, monkeypat
 def test_late_and_repeated_plans_lose_no_contribution(tmp_path):
     async def run():
         async with open_stage(tmp_path) as stage:
-            stage.start_round(node_count=3)
+            stage.start_round(slice(3))
             first_states = [node.averager.round for node in stage.nodes[:3]]
             await asyncio.sleep(0.1)
             stage.start_round()
             assert [node.averager.round for node in stage.nodes[:3]] == first_states
             assert list_contributors((await stage.receive_result())[1]) == {frozenset(NODE_IDS)}
-
-    asyncio.run(run())
-
-
-def test_long_round_reports_tiles_only_after_they_have_copies(tmp_path, monkeypatch):
-    monkeypatch.setattr(aggregator, "LONG_ROUND_S", 0.0)
-    monkeypatch.setattr(aggregator, "COPY_TIMEOUT_FRACTION", 1e6)
-
-    async def run():
-        async with open_stage(tmp_path) as stage:
-            stage.start_round()
-            for node in stage.nodes:
-                for statement in await node.receive_statements():
-                    holders = [other for other in stage.nodes if other.averager.find_tile(statement.payload_digest)]
-                    assert len(holders) >= 1 + len(NODE_IDS) // 2
 
     asyncio.run(run())
 
@@ -240,10 +217,9 @@ def test_tiles_above_the_public_bound_are_reported(tmp_path):
             stage.nodes[0].averager.compute_aggregate = create_huge_tile
             stage.start_round()
             result, _ = await stage.receive_result()
-            with pytest.raises(UnavailableError, match="are invalid"):
-                await collect_tiles(stage.nodes[1], result)
+            stage.nodes[1].averager.collect_result(result)
             expected_indices = [index for index, owner in enumerate(stage.tile_owners) if owner == 0]
-            assert stage.nodes[1].reports.get_nowait() == TilesMissing(ROUND_ID, expected_indices)
+            assert await stage.nodes[1].reports.get() == TilesMissing(ROUND_ID, expected_indices)
 
     asyncio.run(run())
 

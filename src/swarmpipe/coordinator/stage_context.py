@@ -53,7 +53,7 @@ class Member:
     saved_hops: MovingAverage = field(default_factory=lambda: MovingAverage(0.0))  # Each saved step adds a count.
     submitted: dict[int, SubmittedUpdate] = field(default_factory=dict)  # unresolved, by sequence
     draining_until_step: int = -2
-    handover_until_step: int = -2  # after losing the duty for slowness, it may keep the tiles whose state only it holds
+    max_connection_count: int = 0  # 0 is no limit
     state_roots: set[bytes] = field(default_factory=set)  # the optimizer states that it says it holds
     state_sizes: dict[bytes, int] = field(default_factory=dict)  # in bytes, by root
 
@@ -78,6 +78,7 @@ class StageContext:
     members: dict[int, Member] = field(default_factory=dict)
     is_referee_available: bool = True  # the driver sets it
     typical_service_s: float = 0.0  # the members' median at the latest status, or 0
+    failed_round_count: int = 0  # the rounds since the latest saved step in which no three hosts stored a tile
     offenses: OffenseTracker = field(init=False)
 
     def __post_init__(self) -> None:

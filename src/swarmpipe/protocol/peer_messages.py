@@ -96,6 +96,12 @@ class Abort(Message, frozen=True):
     is_failure: bool  # False for a probe, a lost claim or a stale microbatch
 
 
+class RelayDocument(Message, frozen=True):
+    """An encoded RoundPlan or RoundResult, whose digest the receiver gets from its supervisor. One-way."""
+
+    document: bytes
+
+
 class Contribute(Message, frozen=True):
     """One contribution tile, to its aggregator. Reply: None."""
 

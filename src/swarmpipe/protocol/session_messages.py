@@ -14,6 +14,7 @@ from swarmpipe.protocol.work import MAX_UPDATE_HOPS, Count, Digest, PathSignatur
 RunPhase = Literal["training", "finishing", "settling", "finished"]
 MAX_REPORTED_NEIGHBOURS = 32
 MAX_REPORTED_FAILURES = 256
+ROOT_PREFIX_SIZE = 8  # bytes; a collision would only keep an obsolete file for one more step
 
 Label = Annotated[str, msgspec.Meta(max_length=128)]
 
@@ -118,6 +119,7 @@ class Heartbeat(Message, frozen=True):
     is_accepting: bool  # False while it drains, is paused or is out of disk
     losses: Annotated[list[tuple[int, float]], msgspec.Meta(max_length=4096)] = []  # (batch_id, loss); last stage only
     pipeline: PipelineReport = PipelineReport()
+    max_connection_count: Count = 0  # 0 is no limit
 
 
 class Leave(Message, frozen=True):
@@ -191,33 +193,45 @@ class StatesHeld(Message, frozen=True):
 
 
 class TileDuty(Message, frozen=True):
-    tile_index: int
-    parent_root: bytes  # the optimizer state to start from, which the aggregator holds; none for the zero state
-    backup_target: Contact | None  # of the next state
+    aggregator_id: int
+    parent_root: bytes = b""  # the optimizer state to start from, which the aggregator holds; none for the zero state
+    backup_id: int = 0  # the replica that gets a copy of the next state, if any
     is_backup_required: bool = True  # otherwise it may use only idle uplink time
 
 
-class AggregatorDuty(Message, frozen=True):
-    tiles: list[TileDuty]
-    contributors: dict[int, list[tuple[bytes, int]]]  # node id -> (update id, hop count) of its admitted updates
-    replicas: list[Contact]
-    unawaited_ids: list[int] = []  # contributors for which no tile waits
+class RoundSchedule(Message, frozen=True):
+    """The durations from which each node derives its deadlines, counted from when it got the plan."""
+
+    contribution_s: float
+    publication_s: float
+    timeout_s: float  # of a phase in which most nodes are late
 
 
 class RoundPlan(Message, frozen=True):
-    """Starts a round, and cancels any earlier one. round_id is the hash of the admission plan."""
+    """Starts a round, and cancels any earlier one. It is the same for all replicas, which relay it to each other."""
 
     round_id: bytes
     step: int
-    update_ids: list[bytes]  # the receiver's admitted updates
-    aggregators: list[Contact]
-    tile_owners: list[int]  # for each tile, an index into aggregators
-    duty: AggregatorDuty | None
-    timeout_s: float
-    grace_s: float  # the shortest wait for a replica that is later than the others
-    backup_indices: list[int] = []  # the tiles whose next optimizer state the receiver is to hold
-    retained_roots: list[bytes] = []  # those of its optimizer states that the log still names
+    replicas: list[Contact]
+    contributors: dict[int, list[tuple[bytes, int]]]  # node id -> (update id, hop count) of its admitted updates
+    tiles: list[TileDuty]
+    schedule: RoundSchedule
+    retained_prefixes: list[bytes] = []  # of the roots of the optimizer states that the log still names
     deferred_ids: list[int] = []  # the replicas that get the published tiles last, since the step needs only a majority
+
+
+class RoundNotice(Message, frozen=True):
+    """Stands for a RoundPlan or a RoundResult that other replicas will relay."""
+
+    round_id: bytes
+    digest: bytes
+    is_plan: bool
+
+
+class DocumentMissing(Message, frozen=True):
+    """Asks for the round's plan and latest result, because no replica has relayed one of them."""
+
+    round_id: Digest
 
 
 class ContributorLost(Message, frozen=True):
@@ -235,15 +249,14 @@ class TilesDue(Message, frozen=True):
 
 class TilesAggregated(Message, frozen=True):
     round_id: Digest
-    statements: list[Signed]  # AggregateStatement, by tile index; a tile without its parent state is left out
+    statements: list[Signed]  # AggregateStatement; a tile without its parent state is left out
 
 
 class RoundResult(Message, frozen=True):
     round_id: bytes
     step: int
     learning_rate: float
-    digests: bytes  # of the published tiles; a tile that missed its deadline is the empty chunk
-    sources: list[Contact]
+    digests: bytes  # of the published tiles; an omitted tile is the empty chunk. Empty if all are omitted
     revision: int = 0  # each later one replaces the result with one that omits unavailable tiles
 
 
@@ -257,7 +270,7 @@ class RestoreWeights(Message, frozen=True):
 
 
 class TilesMissing(Message, frozen=True):
-    """The sender could get no valid copy of these tiles."""
+    """The sender could get no valid copy of these tiles. Without tile_indices, it cannot write to its disk."""
 
     round_id: Digest
     tile_indices: list[Count]
@@ -265,13 +278,11 @@ class TilesMissing(Message, frozen=True):
 
 
 class StepStored(Message, frozen=True):
-    """The sender has fsynced the round's step. agreements gives the cosine of each tile with its own contribution."""
+    """The sender has fsynced the round's step."""
 
     round_id: Digest
     weights_root: Digest
-    agreements: dict[int, float] = {}
     revision: Count = 0
-    late_ids: list[Count] = []  # aggregators whose tiles arrived long after the others, or through other replicas
 
 
 class StorageChallenge(Message, frozen=True):

@@ -73,7 +73,7 @@ class Endpoint:
         self.on_close: Callable[[Connection], None] | None = None
         self.listen_address: tuple[str, int] | None = None
         self._link = link
-        self._max_connections = max_connections
+        self.max_connections = max_connections
         self._node = NodeState(Scheduler(link, None), max_frame_bytes)
         self._pool = ConnectionPool(credentials.peer.node_id, max_connections)
         self._session_id = os.urandom(8)
@@ -271,7 +271,7 @@ class Endpoint:
     def accept_stream(self) -> Stream:
         stream = self._create_stream(False, self._finish_inbound_handshake)
         stream.pacer = self._pacer
-        if len(self._inbound_handshakes) >= self._max_connections + 64:
+        if len(self._inbound_handshakes) >= self.max_connections + 64:
             next(iter(self._inbound_handshakes)).close("too many handshakes are in progress")
         self._inbound_handshakes[stream] = None
         return stream

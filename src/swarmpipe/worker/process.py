@@ -293,7 +293,7 @@ class Worker:
         last_step = context.saved_step + HANDOVER_STEP_COUNT
         handover_deadline = time.monotonic() + DRAIN_STEP_COUNT * context.view.step_interval_s
         while self._is_draining:
-            if (current := replica.averager.round) and current.plan.duty:
+            if (current := replica.averager.round) and current.machine.own_indices:
                 handover_step = min(last_step, current.plan.step + 1)
             is_aggregator = context.saved_step < handover_step and time.monotonic() < handover_deadline
             # While the compute thread closes an update, neither the accumulator nor the updates hold its hops.

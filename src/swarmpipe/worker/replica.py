@@ -144,7 +144,15 @@ class Replica:
         return_s = machine.feeder.return_s if machine.feeder else 0.0
         return_s = return_s and return_s + self._get_submit_margin_s()
         step = self.saver.follower.durable_step
-        return Heartbeat(step, machine.state.service_s, return_s, self._is_able(), losses, report)
+        return Heartbeat(
+            step,
+            machine.state.service_s,
+            return_s,
+            self._is_able(),
+            losses,
+            report,
+            self.context.endpoint.max_connections,
+        )
 
     def refresh_acceptance(self) -> None:
         is_accepting = (

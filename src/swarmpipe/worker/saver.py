@@ -4,14 +4,10 @@ import asyncio
 import random
 from dataclasses import dataclass
 
-import numpy as np
-
-from swarmpipe.compression.tiles import decode_tile
 from swarmpipe.model.layout import Tile
 from swarmpipe.model.tile_threads import map_tiles
-from swarmpipe.optimization.contributions import decode_contribution
 from swarmpipe.protocol.blobs import Blob, hash_bytes
-from swarmpipe.protocol.contact import COORDINATORS, Contact
+from swarmpipe.protocol.contact import COORDINATORS
 from swarmpipe.protocol.session_messages import (
     GetSources,
     RestoreWeights,
@@ -21,6 +17,7 @@ from swarmpipe.protocol.session_messages import (
     StepSummary,
     StorageChallenge,
     StorageProof,
+    TilesMissing,
 )
 from swarmpipe.protocol.weights_tree import create_proof, hash_weight_tile
 from swarmpipe.replication.catch_up import StageFollower
@@ -30,8 +27,7 @@ from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.worker.averaging.averager import Averager
-from swarmpipe.worker.averaging.collector import Collector
-from swarmpipe.worker.averaging.round_state import RoundState
+from swarmpipe.worker.averaging.machine import StoreStep
 from swarmpipe.worker.context import Handlers, ReplicaContext
 from swarmpipe.worker.restorer import Restorer
 
@@ -54,6 +50,7 @@ class Saver:
         self.context = context
         self.saved = saved
         self.averager = averager
+        averager.store_step = self._start_storing
         self.checkpoints = Checkpoints(context.directory / "checkpoints", context.layout)
         self.follower = StageFollower(context.endpoint, saved, self.checkpoints)
         self.follower.find_tile = averager.find_tile
@@ -62,10 +59,9 @@ class Saver:
         self.restorer = Restorer(context, self.checkpoints)
         self.error = ""  # why this replica cannot reach the saved step
         self._candidate: Candidate | None = None
-        self._result: RoundResult | None = None
+        self._finished_result: RoundResult | None = None  # the latest that was stored, or that the disk refused
         self._store_task: asyncio.Task[None] | None = None
         self.handlers: Handlers = {
-            RoundResult: (self.handle_result, COORDINATORS),
             RestoreWeights: (self.restorer.handle_request, COORDINATORS),
             StorageChallenge: (self.handle_challenge, COORDINATORS),
         }
@@ -87,12 +83,6 @@ class Saver:
                 await asyncio.sleep(delay_s * random.uniform(1, 2))
                 delay_s = min(MAX_RETRY_DELAY_S, 1.5 * delay_s)
             context.changes.notify()
-
-    def handle_result(self, connection: Connection, result: RoundResult) -> None:
-        if self._store_task:
-            self._store_task.cancel()
-        self._result = result
-        self._store_task = self.context.tasks.spawn(self._store_step(result))
 
     async def handle_challenge(self, connection: Connection, challenge: StorageChallenge) -> None:
         if (result := self._candidate and self._candidate.result) and result.round_id == challenge.round_id:
@@ -126,66 +116,55 @@ class Saver:
 
     async def _get_sources(self) -> Sources:
         """A replica that took part in the round needs nothing more from the supervisor."""
-        context, result = self.context, self._result
+        context, result = self.context, self.averager.result
         if result and not self.error and result.step == context.saved_step <= self.follower.durable_step + 1:
-            if self._store_task:
-                await asyncio.wait([self._store_task], timeout=context.view.step_interval_s / 2)
-            return Sources(context.view.recent_steps, self._exclude_self(result.sources))
+            await context.changes.wait_until(lambda: self._finished_result is result, context.view.step_interval_s / 2)
+            if self._finished_result is result and (driver := self.averager.find_round(result.round_id)):
+                return Sources(context.view.recent_steps, driver.sources)
         sources = await context.session.call(GetSources(context.stage_index), Sources)
-        return Sources(sources.history, self._exclude_self(sources.contacts))
+        return Sources(sources.history, [contact for contact in sources.contacts if contact.node_id != context.node_id])
 
-    def _exclude_self(self, contacts: list[Contact]) -> list[Contact]:
-        return [contact for contact in contacts if contact.node_id != self.context.node_id]
+    def _start_storing(self, effect: StoreStep) -> None:
+        if self._store_task:
+            self._store_task.cancel()
+        self._store_task = self.context.tasks.spawn(self._store_step(effect.result, effect.update))
 
-    async def _store_step(self, result: RoundResult) -> None:
-        context, current, late_ids = self.context, self.averager.round, []
+    async def _store_step(self, result: RoundResult, update: Blob) -> None:
+        context = self.context
         try:
-            if result.step == 0:
-                if context.saved_step < 0 and self.saved.step < 0:
-                    await context.compute.run_beside("saving", self.checkpoints.create_initial_step, self.saved)
-                update = Blob([b""] * len(context.layout.tiles))
-            elif current and current.plan.round_id == result.round_id:
-                collector = Collector(context, current, result)
-                update, late_ids = await collector.collect_tiles(), collector.collection.list_late_ids()
+            if result.step:
                 await context.changes.wait_until(lambda: self.follower.durable_step >= result.step - 1)
                 await context.compute.run_beside("saving", self.persist_update, result, update)
-            else:
-                return
+            elif context.saved_step < 0 and self.saved.step < 0:
+                await context.compute.run_beside("saving", self.checkpoints.create_initial_step, self.saved)
         except OSError as error:
             if result.step == 0:
                 self.saved.reset()
             context.events.emit("store_failed", step=result.step, reason=str(error))
+            context.session.send(TilesMissing(result.round_id, [], result.revision))
+        else:
+            await self._report_candidate(result, update)
+        self._finished_result = result
+        context.changes.notify()
+
+    async def _report_candidate(self, result: RoundResult, update: Blob) -> None:
+        context = self.context
+        if context.saved_step >= result.step:
             return
-        if context.saved_step < result.step:
-            tile_roots, agreements = await context.compute.run_beside(
-                "saving", self._hash_step, result, update, current
-            )
-            if context.saved_step >= result.step:
-                return  # the parent may have been replaced meanwhile, and a reverted tile has another hash
+        tile_roots = await context.compute.run_beside("saving", self._hash_step, result, update)
+        if context.saved_step < result.step:  # or the parent may have been replaced, which changes the hashes
             self._candidate = Candidate(result, update, tile_roots)
             context.events.emit("step_stored", step=result.step, weights_root=hash_bytes(tile_roots))
-            context.session.send(
-                StepStored(result.round_id, hash_bytes(tile_roots), agreements, result.revision, late_ids)
-            )
+            context.session.send(StepStored(result.round_id, hash_bytes(tile_roots), result.revision))
 
     def _compute_tile(self, result: RoundResult, update: Blob, tile: Tile) -> Floats:
         """Return a tile of the candidate step. It is never held whole, which saves a copy of the stage."""
         return self.saved.read_successor_tile(tile, max(0, result.step - 1), [(result.learning_rate, update)])
 
-    def _hash_step(
-        self, result: RoundResult, update: Blob, current: RoundState | None
-    ) -> tuple[bytes, dict[int, float]]:
-        """Return the candidate's tile roots, and the cosine of sampled tiles with this replica's contribution."""
-        config, tiles = self.context.config, self.context.layout.tiles
-        digests = map_tiles(lambda tile: hash_weight_tile(view_bytes(self._compute_tile(result, update, tile))), tiles)
-        tile_roots = b"".join(digests)
-        agreements = {}
-        for index, contribution in current.own_contributions.copy().items() if current and result.step else ():
-            if payload := update.chunks[index]:
-                shape = tiles[index].row_count, tiles[index].column_count
-                own = decode_contribution(config, tiles[index], contribution).ravel()
-                published = decode_tile(payload, *shape, config.optimizer.published_bits).ravel()
-                norms = float(np.linalg.norm(own)) * float(np.linalg.norm(published))
-                if own.any():  # rows of rare tokens may have no gradient here
-                    agreements[index] = float(own @ published) / norms if norms else 0.0
-        return tile_roots, agreements
+    def _hash_step(self, result: RoundResult, update: Blob) -> bytes:
+        """Return the candidate's tile roots."""
+
+        def hash_tile(tile: Tile) -> bytes:
+            return hash_weight_tile(view_bytes(self._compute_tile(result, update, tile)))
+
+        return b"".join(map_tiles(hash_tile, self.context.layout.tiles))

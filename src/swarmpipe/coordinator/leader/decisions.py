@@ -35,8 +35,8 @@ DRAIN_STEPS = 3
 MAX_DRAIN_STEPS = 8  # while the movers hold every copy of an optimizer state
 ARRIVAL_TIMEOUT_S = 15.0
 MIN_IMBALANCE_S = 10.0
-MIN_FLAG_GAP_STEPS = 1 / 16
-MAX_FLAG_GAP_STEPS = 3
+MAX_VERDICT_DELAY_STEPS = 3  # with the next one, bounds how long a verdict waits for a commit
+MAX_VERDICT_DELAY_HEARTBEATS = 8  # in units of heartbeat_timeout_s, which the timeouts of a round's phases include
 LAST_STEP_TIMEOUT_STEPS = 5
 MIN_LAST_STEP_TIMEOUT_S = 20.0
 RECORD_LIFETIME_S = 5.0  # a supervisor repeats its record every second, for as long as its holders are online
@@ -58,8 +58,7 @@ class Leader:
         self._audits_entry_count = state.entry_count  # a RecordAudits of an earlier state is obsolete
         self._start_time = self._cutoff_time = now
         self._commit_times: deque[float] = deque(maxlen=state.config.pipeline.max_staleness)
-        self._flag_gap_steps = 0.0
-        self._flag_time = now
+        self._verdict_time = now
         self._finish_time = now
         self._balanced_time = now
         self._placement_time = now
@@ -82,12 +81,11 @@ class Leader:
         if isinstance(entry, entries.AuditsRecorded):
             self.pending_audits.pop(entry.stage_index, None)
         if isinstance(entry, entries.StepSaved):
-            self._prepared, self._flag_gap_steps = {}, 0.0
+            self._prepared = {}
             self._commit_times.append(now)
             self._cutoff_time = now + entry.cutoff_delay_s
         elif isinstance(entry, entries.NodesFlagged):
-            self._flag_gap_steps = min(max(2 * self._flag_gap_steps, MIN_FLAG_GAP_STEPS), MAX_FLAG_GAP_STEPS)
-            self._flag_time = now
+            self._verdict_time = now
         elif isinstance(entry, entries.FinishRequested):
             self._finish_time = now
         elif isinstance(entry, entries.NodesAdmitted):
@@ -105,6 +103,8 @@ class Leader:
         if proposal := self._propose_step(now, unix_time):
             return proposal
         for message in self.pending_audits.values():
+            if message.entry.audits.mismatches and self._is_saving(now):
+                continue
             if self._audits_entry_count <= message.entry_count <= self.state.entry_count:
                 return message.entry, []
         if end := self._propose_end(now):
@@ -170,12 +170,21 @@ class Leader:
         return entries.TrainingEnded() if (state.has_last_step and not state.is_paused) or is_forgone else None
 
     def _propose_flags(self, now: float) -> entries.NodesFlagged | None:
-        """Each flag can force a redo. The gap between flags doubles within a step, until a round fits into it."""
         self.pending_flags = {n: flag for n, flag in self.pending_flags.items() if self.state.accepts_flag(flag)}
-        is_deferred = now < self._flag_time + self._flag_gap_steps * self.state.step_interval_s
-        return (
-            entries.NodesFlagged(list(self.pending_flags.values())) if self.pending_flags and not is_deferred else None
-        )
+        if self.pending_flags and not self._is_saving(now):
+            return entries.NodesFlagged(list(self.pending_flags.values()))
+        return None
+
+    def _is_saving(self, now: float) -> bool:
+        """Return whether a step is between its cutoff and its commit. A verdict would invalidate its rounds."""
+        state = self.state
+        max_delay_s = MAX_VERDICT_DELAY_STEPS * state.step_interval_s
+        max_delay_s += MAX_VERDICT_DELAY_HEARTBEATS * state.config.membership.heartbeat_timeout_s
+        if state.stop_reason or is_step_empty(state, self._statuses):
+            return False
+        if self._verdict_time <= self._cutoff_time and any(status.pause_reason for status in self._statuses.values()):
+            return False
+        return self._cutoff_time <= now < max(self._cutoff_time, self._verdict_time) + max_delay_s
 
     def _propose_step(self, now: float, unix_time: float) -> Proposal | None:
         state, config = self.state, self.state.config

@@ -4,13 +4,15 @@ A state is only ever pushed, as a backup, and a tile goes to a replica that repo
 names the parent state, so an aggregator can neither reset it nor choose an older one.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 from swarmpipe.coordinator.stage_context import Member, StageContext
 from swarmpipe.coordinator.supervisor.stage_status import get_reported_median
-from swarmpipe.optimization.state import get_backup_steps, get_state_size
+from swarmpipe.optimization.state import get_backup_steps, get_state_size, get_transfer_steps
+from swarmpipe.protocol.round_schedule import MAX_AGGREGATOR_COUNT
+from swarmpipe.protocol.work import AggregateStatement
 from swarmpipe.runlog.entries import TileRecord
 
 MAX_SLOWNESS = 1.8  # a new aggregator's service time, relative to the stage's median
@@ -20,6 +22,8 @@ MIN_UPLOAD_RATIO = 0.7
 MIN_INCUMBENT_UPLOAD_RATIO = 0.6
 SHORT_UPLOAD_FRACTION = 0.1  # of step_interval_s; a contribution that leaves sooner does not delay a step
 MIN_ALLOWED_FRACTION = 0.25  # of the replicas; below it, barred ones aggregate too, or a few uplinks would carry all
+OTHER_CONNECTION_COUNT = 40  # of an aggregator: to the lab, the neighbouring stages and joiners
+MAX_HANDOVER_ROUND_COUNT = 4  # in which a barred or excluded member keeps the tiles whose states only it holds
 
 
 @dataclass(frozen=True)
@@ -29,6 +33,14 @@ class TileAssignment:
     backup_target: Member | None
     is_backup_required: bool  # otherwise it uses only idle uplink time
     pending_root: bytes = b""  # of an earlier backup that is in transit; the tile gets no other meanwhile
+
+
+@dataclass(frozen=True)
+class PendingBackup:
+    state_root: bytes
+    owner: Member
+    target: Member
+    due_step: int
 
 
 def index_state_holders(members: Iterable[Member]) -> dict[bytes, list[Member]]:
@@ -66,6 +78,7 @@ def select_aggregators(stage: StageContext, members: Sequence[Member], incumbent
     candidates = list(members)
     for requirement in (
         lambda member: member.contact.reachability != "relayed",
+        lambda member: not 0 < member.max_connection_count < len(stage.members) + OTHER_CONNECTION_COUNT,
         lambda member: member.is_accepting and member.draining_until_step < stage.state.step,
         has_spare_upload,
         is_fast,
@@ -73,62 +86,114 @@ def select_aggregators(stage: StageContext, members: Sequence[Member], incumbent
         selected = list(filter(requirement, candidates))
         if len(selected) >= max(2, MIN_ALLOWED_FRACTION * len(members)):
             candidates = selected
-    return candidates
-
-
-def assign_tiles(
-    stage: StageContext,
-    previous: Sequence[TileRecord],
-    members: Sequence[Member],
-    overdue: Sequence[Member],
-    pending_roots: Collection[bytes],
-    blocking_ids: Collection[int] = (),
-) -> list[TileAssignment]:
-    """A tile that should move stays with a holder of its state for this round, and is backed up to its next owner.
-
-    Members with an overdue audit keep only the tiles whose state nobody else holds. So do barred members
-    during an outage or a handover, except blocking_ids, whose tiles continue from a backup or from a zero state.
-    """
-    allowed = list_allowed_aggregators(stage, members)
-    candidates = select_aggregators(stage, allowed, {record.state_holder_id for record in previous})
     stage.random.shuffle(candidates)
-    is_outage = 2 * len(allowed) <= len(members)  # only a fault of the lab bars so many
-    departing = [member for member in members if is_outage or stage.state.step < member.handover_until_step]
-    departing = [member for member in departing if member.node_id not in blocking_ids]
-    departing += [member for member in overdue if stage.offenses.is_allowed(member.node_id, "aggregate")]
-    holders_by_root = index_state_holders(dict.fromkeys([*allowed, *departing]))
-    parent_roots, holders = [], []
-    for tile, record in zip(stage.layout.tiles, previous, strict=True):
-        parent_root, parent_holders = _select_parent_state(record, get_state_size(tile), holders_by_root)
-        parent_roots.append(parent_root)
-        holders.append(parent_holders)
-    preferred = _balance_tiles(stage, holders, candidates)
-    # A fixed secret order, through which each tile's backups rotate, so that no replica can block them for long.
-    rotation = sorted(
-        candidates if len({member.host_id for member in candidates}) > 1 else members,
-        key=lambda member: stage.secret.sample("backup", member.node_id),
-    )
-    step, candidate_set, assignments = stage.state.step + 1, set(candidates), []
-    backup_steps = get_backup_steps(stage.layout, len(candidates))
-    for index, record in enumerate(previous):
-        owner, target = preferred[index], None
-        turn_count, turn_phase = divmod(step + index, backup_steps)
-        if holders[index] and owner not in holders[index]:
-            if len(holders[index]) > 1 or turn_count % 2:  # otherwise the next owner may be refusing backups
-                target = owner
-            owner = min(holders[index], key=lambda member: member not in candidate_set)
-        if target is None:
-            others = (rotation[(turn_count + offset) % len(rotation)] for offset in range(len(rotation)))
-            target = next((member for member in others if member.host_id != owner.host_id), None)
-        roots = record.list_roots(parent_roots[index])
-        if pending_root := next((root for root in roots if root in pending_roots), b""):
-            assignments.append(TileAssignment(owner, parent_roots[index], None, False, pending_root))
-            continue
-        copy_holders = (member for root in roots for member in holders_by_root.get(root, ()) if member is not owner)
-        has_copy = not candidate_set.isdisjoint(copy_holders)
-        is_required = not turn_phase or owner not in candidate_set or not has_copy
-        assignments.append(TileAssignment(owner, parent_roots[index], target, is_required))
-    return assignments
+    return sorted(candidates, key=lambda member: member.node_id not in incumbent_ids)[:MAX_AGGREGATOR_COUNT]
+
+
+class TileCustody:
+    """Chooses each tile's aggregator, parent state and backup, and follows the required backups until they arrive."""
+
+    def __init__(self, stage: StageContext) -> None:
+        self._stage = stage
+        self._backups: dict[int, PendingBackup] = {}  # by tile index
+        self._failed_target_ids: set[int] = set()  # they lack their latest backup, and may be refusing all
+        self._handover_counts: Counter[int] = Counter()  # of rounds, by node id
+
+    def assign_tiles(self, replicas: Sequence[Member], excluded_ids: Collection[int]) -> list[TileAssignment]:
+        """A tile that should move stays with a holder of its state for this round, and is backed up to the next one."""
+        stage = self._stage
+        previous = stage.state.stages[stage.stage_index].optimizer.list_tiles(len(stage.layout.tiles))
+        members = [member for member in replicas if member.node_id not in excluded_ids] or replicas
+        allowed = list_allowed_aggregators(stage, members)
+        candidates = select_aggregators(stage, allowed, {record.state_holder_id for record in previous})
+        parents = self._select_parent_states(previous, replicas, allowed)
+        preferred = _balance_tiles(stage, [holders for _, holders in parents], candidates)
+        # A fixed secret order, through which each tile's backups rotate, so that no replica can block them for long.
+        rotation = sorted(
+            candidates if len({member.host_id for member in candidates}) > 1 else members,
+            key=lambda member: stage.secret.sample("backup", member.node_id),
+        )
+        candidate_set, copy_holders, assignments = set(candidates), index_state_holders(candidates), []
+        backup_steps = get_backup_steps(stage.layout, len(candidates))
+        for index, (parent_root, holders) in enumerate(parents):
+            owner, target = preferred[index], None
+            turn_count, turn_phase = divmod(stage.state.step + 1 + index, backup_steps)
+            if holders and owner not in holders:
+                if len(holders) > 1 or turn_count % 2:  # otherwise the next owner may be refusing backups
+                    target = owner
+                owner = min(holders, key=lambda member: member not in candidate_set)
+            if target is None:
+                others = (rotation[(turn_count + offset) % len(rotation)] for offset in range(len(rotation)))
+                target = next((member for member in others if member.host_id != owner.host_id), None)
+            roots, backup = previous[index].list_roots(parent_root), self._backups.get(index)
+            if backup and backup.state_root in roots and self._is_in_transit(backup):
+                assignments.append(TileAssignment(owner, parent_root, None, False, backup.state_root))
+                continue
+            has_copy = any(member is not owner for root in roots for member in copy_holders.get(root, ()))
+            is_required = not turn_phase or owner not in candidate_set or not has_copy
+            assignments.append(TileAssignment(owner, parent_root, target, is_required))
+        return assignments
+
+    def record_backups(
+        self, assignments: Sequence[TileAssignment], statements: Mapping[int, AggregateStatement]
+    ) -> None:
+        """Score the earlier backups that have arrived or are due, and remember those of the latest saved step."""
+        stage = self._stage
+        balances: Counter[tuple[int, bool]] = Counter()  # arrivals less failures, by node id and whether it sent them
+        for index, backup in list(self._backups.items()):
+            if (is_in_transit := self._is_in_transit(backup)) and stage.state.step < backup.due_step:
+                continue
+            del self._backups[index]
+            balance, target_id = -1 if is_in_transit else 1, backup.target.node_id
+            balances[target_id, False] += balance
+            if not (is_in_transit and target_id in self._failed_target_ids):
+                balances[backup.owner.node_id, True] += balance
+            (self._failed_target_ids.add if is_in_transit else self._failed_target_ids.discard)(target_id)
+        for node_id in {node_id for node_id, _ in balances}:
+            has_failed = min(balances[node_id, False], balances[node_id, True]) < 0
+            stage.offenses.record_outcome("aggregating", node_id, has_failed)
+        required = {index: assignments[index] for index in statements if assignments[index].is_backup_required}
+        sizes: Counter[Member] = Counter()
+        for index, item in required.items():
+            sizes[item.owner] += get_state_size(stage.layout.tiles[index])
+        for index, item in required.items():
+            if item.backup_target:
+                due_step = stage.state.step + get_transfer_steps(stage.layout, sizes[item.owner])
+                self._backups[index] = PendingBackup(
+                    statements[index].state_root, item.owner, item.backup_target, due_step
+                )
+
+    def _is_in_transit(self, backup: PendingBackup) -> bool:
+        are_present = all(self._stage.members.get(item.node_id) is item for item in (backup.owner, backup.target))
+        return are_present and backup.state_root not in backup.target.state_roots
+
+    def _select_parent_states(
+        self, previous: Sequence[TileRecord], replicas: Sequence[Member], allowed: Sequence[Member]
+    ) -> list[tuple[bytes, list[Member]]]:
+        """Return each tile's parent state and its holders.
+
+        A member that may not aggregate keeps a tile for a few rounds, to hand over a state that only it holds.
+        If it has missed the latest round, an earlier state of another member is preferred.
+        """
+        stage, counts = self._stage, self._handover_counts
+        for member in allowed:
+            del counts[member.node_id]
+        allowed_holders = index_state_holders(allowed)
+        all_holders = index_state_holders(
+            member
+            for member in (allowed if stage.failed_round_count else replicas)
+            if counts[member.node_id] < MAX_HANDOVER_ROUND_COUNT and stage.offenses.is_allowed(member.node_id, "hold")
+        )
+        parents, handover_ids = [], set()
+        for tile, record in zip(stage.layout.tiles, previous, strict=True):
+            root, holders = _select_parent_state(record, get_state_size(tile), allowed_holders)
+            newest_root, newest_holders = _select_parent_state(record, get_state_size(tile), all_holders)
+            if newest_root != root and (not holders or (record.aggregator_id and newest_root == record.state_root)):
+                root, holders = newest_root, newest_holders
+                handover_ids.update([member.node_id for member in holders])
+            parents.append((root, holders))
+        counts.update(handover_ids)
+        return parents
 
 
 def _select_parent_state(

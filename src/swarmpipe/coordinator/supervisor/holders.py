@@ -1,20 +1,21 @@
-"""Agreement on a step's weights root, and storage challenges to the replicas that claim to hold it."""
+"""Which tiles the replicas can store, their agreement on the weights root, and the challenges that prove copies."""
 
+import itertools
 import math
+import operator
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.coordinator.stage_context import Member, StageContext
-from swarmpipe.coordinator.supervisor.duty_monitor import DutyMonitor, is_corroborated
 from swarmpipe.protocol.hosts import count_independent, select_independent
 from swarmpipe.protocol.session_messages import StorageChallenge, StorageProof
 from swarmpipe.protocol.weights_tree import count_leaves, is_proof_valid
 from swarmpipe.runlog.entries import Holder
 
-CHALLENGED_HOST_COUNT = 5  # spares, so that one slow proof does not delay the save
+CHALLENGED_HOST_COUNT = 5  # two are spares, so that one slow proof does not delay the save
 CHALLENGE_TIMEOUT_S = 1.5  # after it, another replica is challenged too
-FIRST_RECEIVER_FRACTION = 0.6  # of the replicas: a majority, and spares for dishonest ones
+IDLE_WEIGHT = 0.25  # of a copy on a replica that has stopped training, as on a side that lacks another stage
 
 
 def count_hosts(members: Iterable[Member]) -> int:
@@ -22,128 +23,126 @@ def count_hosts(members: Iterable[Member]) -> int:
     return count_independent((member.host_key for member in members), MIN_HOLDER_COUNT)
 
 
-def select_deferred_ids(stage: StageContext, replicas: Collection[Member]) -> list[int]:
-    """Return the replicas that a save can do without. The others can agree on a root, hold it and compute fastest."""
-    barred_ids = stage.offenses.list_barred_ids((member.node_id for member in replicas), "hold")
-    ordered = sorted(
-        replicas,
-        key=lambda member: (member.node_id in barred_ids, not member.is_accepting, member.service_s or math.inf),
-    )
-    quorum = select_independent(ordered, lambda member: member.host_key, MIN_HOLDER_COUNT)
-    others = [member.node_id for member in ordered if member not in quorum]
-    return others[max(0, math.ceil(FIRST_RECEIVER_FRACTION * len(replicas)) - len(quorum)) :]
+def select_stored_tiles(held_masks: Mapping[Member, int], training_ids: Collection[int]) -> int:
+    """Return the set of tiles with the most copies, among those that three hosts hold completely, or no tile.
+
+    A mask has one bit for each tile. This drops a tile that its aggregator withheld, and in a partition it keeps the
+    tiles of one side. The candidates are each replica's own tiles, and those that the k best supplied replicas share.
+    """
+    groups: dict[int, list[Member]] = {}
+    for member, mask in held_masks.items():
+        groups.setdefault(mask, []).append(member)
+    masks = sorted(groups, key=int.bit_count, reverse=True)
+
+    def list_holders(candidate: int) -> list[Member]:
+        return [member for mask in masks if candidate & mask == candidate for member in groups[mask]]
+
+    def count_copies(candidate: int) -> float:
+        weights = (1.0 if member.node_id in training_ids else IDLE_WEIGHT for member in list_holders(candidate))
+        return candidate.bit_count() * sum(weights)
+
+    candidates = sorted({*masks, *itertools.accumulate(masks, operator.and_)}, key=count_copies, reverse=True)
+    return next((mask for mask in candidates if count_hosts(list_holders(mask)) >= MIN_HOLDER_COUNT), 0)
 
 
 class HolderTally:
-    """The root needs a majority of the round's replicas.
-
-    After plurality_time, a majority of those that reported suffices if it is over a third of the replicas. That
-    condition is dropped once rounds have timed out (is_retry), so that a stage of mostly full disks can still save.
-    """
+    """Counts the reports on one result. Unless weights_root is known in advance, a majority of voter_ids chooses it."""
 
     def __init__(
-        self,
-        stage: StageContext,
-        round_id: bytes,
-        revision: int,
-        replicas: Mapping[int, Member],
-        plurality_time: float,
-        is_retry: bool,
+        self, stage: StageContext, round_id: bytes, revision: int, replicas: Mapping[int, Member], weights_root: bytes
     ) -> None:
-        self.weights_root = b""
-        self.is_proven = False
+        self.revision = revision
+        self.weights_root = weights_root
+        self.voter_ids = set(replicas)
         self._stage = stage
         self._round_id = round_id
-        self._revision = revision
-        self._replicas = replicas
-        self._plurality_time = plurality_time
-        self._is_retry = is_retry
-        self._reported_roots: dict[int, bytes] = {}  # b"" for a replica that lacks tiles or failed its challenge
-        self._challenges: dict[int, tuple[StorageChallenge, float]] = {}
-        self._proven: dict[int, Member] = {}
+        self._replicas = replicas  # the round removes those that leave
+        self._reported_roots: dict[int, bytes] = {}  # b"" for a replica that failed its challenge
+        self._challenges: dict[int, tuple[StorageChallenge, float]] = {}  # with the time of sending
+        self._proven_ids: set[int] = set()
+        self._agreement_time = math.inf
         self._barred_ids = stage.offenses.list_barred_ids(replicas, "hold")
+
+    @property
+    def is_proven(self) -> bool:
+        return count_hosts(self._list_proven()) >= MIN_HOLDER_COUNT
 
     def list_holders(self) -> list[Holder]:
         return [Holder(member.node_id, member.host_id) for member in self._list_proven()]
 
     def handle_stored(self, node_id: int, weights_root: bytes) -> None:
-        if node_id not in self._challenges and not self._reported_roots.get(node_id):
-            self._reported_roots[node_id] = weights_root
+        self._reported_roots.setdefault(node_id, weights_root)
+        self.voter_ids.add(node_id)
 
     def handle_proof(self, node_id: int, proof: StorageProof) -> None:
-        if node_id not in self._challenges or node_id in self._proven or not self._reported_roots[node_id]:
+        if node_id not in self._challenges or node_id in self._proven_ids or not self._reported_roots[node_id]:
             return
         if is_proof_valid(self._challenges[node_id][0], proof, self.weights_root):
-            self._proven[node_id] = self._replicas[node_id]
+            self._proven_ids.add(node_id)
         else:
             self._reported_roots[node_id] = b""
-            self._stage.offenses.record_offense("false_storage", node_id, "its storage proof is invalid")
+            self._stage.offenses.penalize_node(node_id, "its storage proof is invalid")
             self._stage.emit("storage_proof_failed", member_id=node_id)
 
-    def advance(self) -> None:
-        self.is_proven = count_hosts(self._list_proven()) >= MIN_HOLDER_COUNT
-        if not self.is_proven:
-            self.weights_root = self.weights_root or self._find_agreed_root()
-            if self.weights_root:
-                self._challenge_holders()
-
-    def attribute_timeout(self) -> None:
-        """Penalize the replicas that stayed silent or contradicted the others, unless most were too slow."""
-        root = self.weights_root or self._get_leading_root()[0]
-        failed_ids = {node_id for node_id in self._replicas if self._reported_roots.get(node_id) not in (root, b"")}
-        failed_ids |= self._list_overdue_ids()
-        if 2 * len(failed_ids) <= len(self._replicas):
-            for node_id in sorted(failed_ids):
-                self._stage.offenses.record_offense("missed_storage", node_id, "the round timed out without its copy")
-
-    def attribute_failures(self, monitor: DutyMonitor) -> None:
-        """The step is saved with weights_root."""
-        for node_id, root in self._reported_roots.items():
-            if root not in (b"", self.weights_root):
-                self._stage.offenses.record_offense("false_root", node_id, f"it reported weights_root={root.hex()}")
-        failed_ids = {node_id for node_id, root in self._reported_roots.items() if not root}
-        failed_ids |= self._list_overdue_ids() | (self._challenges.keys() - self._replicas.keys())
-        monitor.record_round("storing", "missed_storage", self._reported_roots, failed_ids)
-
-    def _list_proven(self) -> list[Member]:
-        """A proof lapses when its sender leaves the round, since it may never return. Flagged nodes are removed too."""
-        return [member for node_id, member in self._proven.items() if node_id in self._replicas]
-
-    def _list_overdue_ids(self) -> set[int]:
-        return {
-            node_id
-            for node_id, (_, send_time) in self._challenges.items()
-            if node_id not in self._proven and self._stage.now >= send_time + CHALLENGE_TIMEOUT_S
-        }
-
-    def _get_leading_root(self) -> tuple[bytes, int]:
-        return (Counter(filter(None, self._reported_roots.values())).most_common(1) or [(b"", 0)])[0]
-
-    def _find_agreed_root(self) -> bytes:
-        root, count = self._get_leading_root()
-        has_plurality = (
-            self._stage.now >= self._plurality_time
-            and 2 * count > len(self._reported_roots)
-            and (self._is_retry or is_corroborated(count, len(self._replicas)))
-        )
-        return root if count >= MIN_HOLDER_COUNT and (has_plurality or 2 * count > len(self._replicas)) else b""
-
-    def _challenge_holders(self) -> None:
+    def send_challenges(self) -> None:
+        """Once the root is agreed, keep CHALLENGED_HOST_COUNT challenges open or proven. Barred replicas come last."""
+        self.weights_root = self.weights_root or self._find_agreed_root()
+        if not self.weights_root:
+            return
         stage, unusable_ids = self._stage, self._list_overdue_ids()
-        allowed = (member for node_id, member in self._replicas.items() if node_id not in self._barred_ids)
-        if self._barred_ids and stage.now < self._plurality_time and count_hosts(allowed) >= MIN_HOLDER_COUNT:
-            unusable_ids |= self._barred_ids
-        candidates = [
-            self._replicas[node_id]
-            for node_id, root in self._reported_roots.items()
-            if root == self.weights_root and node_id in self._replicas and node_id not in unusable_ids
-        ]
+        self._agreement_time = min(self._agreement_time, stage.now)
+        if self._barred_ids and stage.now < self._agreement_time + CHALLENGE_TIMEOUT_S:
+            allowed = (member for node_id, member in self._replicas.items() if node_id not in self._barred_ids)
+            unusable_ids |= self._barred_ids if count_hosts(allowed) >= MIN_HOLDER_COUNT else set()
+        candidates = [item for item in self._list_reporters(self.weights_root) if item.node_id not in unusable_ids]
         stage.random.shuffle(candidates)  # the fastest reports may be those of replicas that store nothing
         candidates.sort(key=lambda member: member.node_id not in self._challenges)
         for member in select_independent(candidates, lambda member: member.host_key, CHALLENGED_HOST_COUNT):
             if member.node_id not in self._challenges:
                 tile = stage.random.choice(stage.layout.tiles)
                 leaf_index = stage.random.randrange(count_leaves(tile.size))
-                challenge = StorageChallenge(self._round_id, tile.index, leaf_index, self._revision)
+                challenge = StorageChallenge(self._round_id, tile.index, leaf_index, self.revision)
                 self._challenges[member.node_id] = challenge, stage.now
                 stage.send(member.node_id, challenge)
+
+    def attribute_timeout(self) -> None:
+        """Penalize the replicas that stayed silent or contradicted the others, unless most were too slow."""
+        root = self.weights_root or self._get_leading_root()
+        failed_ids = {node_id for node_id in self._replicas if self._reported_roots.get(node_id) not in (root, b"")}
+        failed_ids |= self._list_overdue_ids()
+        if 2 * len(failed_ids) <= len(self._replicas):
+            for node_id in sorted(failed_ids):
+                self._stage.offenses.suspend_node("storing", node_id, "the round timed out without its copy")
+
+    def attribute_failures(self) -> None:
+        """Call this once the step is saved with weights_root."""
+        for node_id, root in self._reported_roots.items():
+            if root not in (b"", self.weights_root):
+                self._stage.offenses.penalize_node(node_id, f"it reported weights_root={root.hex()}")
+        failed_ids = self._list_overdue_ids() | (self._challenges.keys() - self._replicas.keys())
+        for node_id in self._challenges:
+            self._stage.offenses.record_outcome("storing", node_id, node_id in failed_ids)
+
+    def _list_proven(self) -> list[Member]:
+        """A proof lapses when its sender leaves the round, since it may never return. Flagged nodes are removed too."""
+        return [self._replicas[node_id] for node_id in sorted(self._proven_ids & self._replicas.keys())]
+
+    def _list_reporters(self, weights_root: bytes) -> list[Member]:
+        node_ids = (node_id for node_id, root in self._reported_roots.items() if root and root == weights_root)
+        return [self._replicas[node_id] for node_id in node_ids if node_id in self._replicas]
+
+    def _list_overdue_ids(self) -> set[int]:
+        return {
+            node_id
+            for node_id, (_, send_time) in self._challenges.items()
+            if node_id not in self._proven_ids and self._stage.now >= send_time + CHALLENGE_TIMEOUT_S
+        }
+
+    def _get_leading_root(self) -> bytes:
+        counts = Counter(filter(None, self._reported_roots.values()))
+        return max(counts, key=counts.__getitem__, default=b"")
+
+    def _find_agreed_root(self) -> bytes:
+        root = self._get_leading_root()
+        vote_count, voter_count = len(self._list_reporters(root)), len(self.voter_ids & self._replicas.keys())
+        return root if vote_count >= MIN_HOLDER_COUNT and 2 * vote_count > voter_count else b""

@@ -1,30 +1,29 @@
-"""One attempt of one stage to prepare the next step: admission, averaging, then proof of storage."""
+"""One stage's preparation of the next step. Its phases are Aggregating, Storing and Prepared, or else Failed.
+
+A round omits whatever misses a deadline: a contribution, a tile, or in the end the stage's whole update.
+"""
 
 import math
-import statistics
 from collections import Counter
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
-from swarmpipe.coordinator.offenses import OffenseKind
-from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
-from swarmpipe.coordinator.supervisor.admission import admit_updates
-from swarmpipe.coordinator.supervisor.aggregators import TileAssignment, assign_tiles
-from swarmpipe.coordinator.supervisor.duty_monitor import DutyMonitor, is_corroborated
-from swarmpipe.coordinator.supervisor.holders import HolderTally, count_hosts, select_deferred_ids
-from swarmpipe.coordinator.supervisor.state_records import create_tile_records, list_backup_requests
+from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.coordinator.supervisor.admission import NodeAdmission
+from swarmpipe.coordinator.supervisor.aggregators import TileAssignment
+from swarmpipe.coordinator.supervisor.holders import HolderTally, count_hosts, select_stored_tiles
+from swarmpipe.coordinator.supervisor.round_plan import DocumentSender, create_plan
+from swarmpipe.coordinator.supervisor.state_records import create_tile_records
 from swarmpipe.optimization.state import get_state_size
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode, merge_ids, pack_ids, unpack_ids
+from swarmpipe.protocol.round_schedule import GRACE_S, Deadline
 from swarmpipe.protocol.session_messages import (
-    AggregatorDuty,
     ContributorLost,
-    RoundPlan,
     RoundResult,
     StepStored,
     StorageProof,
-    TileDuty,
     TilesAggregated,
     TilesDue,
     TilesMissing,
@@ -35,265 +34,175 @@ from swarmpipe.runlog.entries import AuditOutcomes, NodeWork, SavedUpdate, Stage
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.round_rules import EMPTY_DIGEST, validate_aggregate
 
-SLOW_LINK_RATE = 1.25e6  # bytes a second; a round on links this slow still meets its timeout
-SLOW_COMPUTE_RATE = 1e7  # parameters a second, to encode and aggregate on a third of a core
-BASE_TIMEOUT_S = 5.0
-PEER_TIMEOUT_S = 0.02  # an aggregator's time for the handshake and the messages of one replica
-# A late contribution or published tile gets a grace period, and an aggregator, which waits for those, twice as long.
-MIN_GRACE_S = 0.15
-MAX_GRACE_S = 0.8  # beyond it, waits grow with the time that the other replicas take
-GRACE_PER_REPLICA_S = 0.005  # raises that limit, since the last of many replicas is later than the last of few
-GRACE_SMOOTHING = 0.2
-DUE_FRACTION = 0.6  # of an aggregator's grace period; it is then told to close its tiles
-LATE_FRACTION = 0.8
-MAX_SOURCE_COUNT = 16
+DUE_RATIO = 1.2  # of the time until half of the tiles were reported; the other aggregators must then close theirs
+CLOSING_FRACTION = 0.25  # of the time until then, for aggregating the tiles that were still open
+COLLECTING_RATIO = 3.0  # of the time until the result; replicas may wait nearly as long before they report tiles
 LOSS_NOTICE_INTERVAL_PER_REPLICA_S = 0.001  # a partition would otherwise cost a message for each pair of replicas
-TIMEOUT_BACKOFF = 1.5
-MAX_TIMEOUT_SCALE = 16.0
-RETRY_TIMEOUT_SCALE = 2.0  # two rounds in a row have timed out
+SCORED_PARTNER_COUNT = 16  # aggregators for each contributor; scoring every pair would be quadratic in the stage
 
 
-@dataclass(frozen=True)
-class RoundTiming:
-    """What one round learns for the next."""
+@dataclass
+class Aggregating:
+    """Replicas contribute, and the supervisor waits for the aggregators' statements."""
 
-    timeout_scale: float = 1.0
-    grace_s: float = MAX_GRACE_S
+    awaited_counts: Counter[int]  # of tiles, by aggregator id
+    deadline: Deadline
+    reporter_count: int = 0
+    end_time: float = math.inf  # it is set at the deadline, when the awaited aggregators get TilesDue
+
+
+@dataclass
+class Storing:
+    """The result is announced. Replicas store it, or report the tiles that they lack."""
+
+    tally: HolderTally
+    end_time: float
+    review_time: float = math.inf  # when the result is compared with the tiles that the replicas hold
+
+
+@dataclass
+class Prepared:
+    """Three hosts have proven their copies. If too many of them leave, the round returns to Storing."""
+
+    tally: HolderTally
+
+
+@dataclass
+class Failed:
+    """The stage cannot save, so the supervisor reports reason and starts another round when it can."""
+
+    reason: str
+
+
+def _create_mask(tile_indices: Iterable[int]) -> int:
+    return sum(1 << index for index in set(tile_indices))
 
 
 class Round:
-    """`failure` names why the round must be redone. create_record succeeds once enough holders are proven."""
+    phase: Aggregating | Storing | Prepared | Failed
 
     def __init__(
         self,
         stage: StageContext,
         replicas: Sequence[Member],
-        excluded_ids: Collection[int],
-        timing: RoundTiming,
-        overdue_ids: Collection[int] = (),
-        unawaited_ids: Mapping[int, list[int]] | None = None,
-        pending_roots: Collection[bytes] = (),
-        blocking_ids: Collection[int] = (),
+        admissions: Mapping[int, NodeAdmission],
+        assignments: Sequence[TileAssignment],
     ) -> None:
+        """assignments is empty if no update is admitted."""
         self.stage = stage
-        self._unawaited_ids = unawaited_ids or {}  # by aggregator
-        self._pending_roots = pending_roots  # the optimizer states whose backups are in transit
-        self._blocking_ids = blocking_ids  # the aggregators that have repeatedly failed this step's rounds
         self.step = stage.state.next_step
         self.replicas = {member.node_id: member for member in replicas}
-        self.failure = ""
-        self.phase_times: dict[str, float] = {}  # since the cutoff
-        self.holders: HolderTally | None = None
-        self._overdue = [member for member in replicas if member.node_id in overdue_ids]
-        eligible = [member for member in replicas if member.node_id not in excluded_ids]
-        self.admissions = admit_updates(stage.state, stage.stage_index, eligible)
-        self.admitted: dict[int, list[SubmittedUpdate]] = {
-            node_id: admission.admitted for node_id, admission in self.admissions.items() if admission.admitted
-        }
-        update_ids = [update.update_id for updates in self.admitted.values() for update in updates]
-        self.round_id = hash_bytes(encode((stage.stage_index, self.step, stage.random.randbytes(16), update_ids)))
-        config, layout = stage.config, stage.layout
-        round_bytes = (
-            layout.parameter_count * (config.optimizer.contribution_bits + config.optimizer.published_bits) / 8
-        )
-        self._timeout_scale, self._grace_s = timing.timeout_scale, timing.grace_s
-        round_bytes *= max(1.0, len(replicas) / len(layout.tiles))  # with few tiles, few uplinks carry the round
-        base_timeout_s = BASE_TIMEOUT_S + PEER_TIMEOUT_S * len(replicas) + round_bytes / SLOW_LINK_RATE
-        base_timeout_s += layout.parameter_count / SLOW_COMPUTE_RATE
-        self._timeout_s = timing.timeout_scale * base_timeout_s
-        self._has_timed_out = False
+        self.admissions = admissions
+        self.admitted = {node_id: item.admitted for node_id, item in admissions.items() if item.admitted}
+        self.assignments = assignments
+        self.round_id = hash_bytes(encode((stage.stage_index, self.step, stage.random.randbytes(16))))
+        self.plan = create_plan(stage, self.round_id, replicas, self.admitted, assignments)
+        self.statements: dict[int, AggregateStatement] = {}  # of the result's tiles, by index
+        self.phase_times: dict[str, float] = {}  # in seconds since the cutoff
         self._start_time = stage.now
-        self._deadline = stage.now + self._timeout_s
-        self._due_time = math.inf
-        self._reminded_ids: set[int] = set()  # the aggregators that got TilesDue
-        self._unfinished_ids: set[int] = set()  # the aggregators that a timeout left without their grace period
-        self._lineage = stage.state.stages[stage.stage_index].optimizer
-        self._previous_tiles = self._lineage.list_tiles(len(layout.tiles))
-        self._assignments: list[TileAssignment] = []
-        self._plans: dict[int, RoundPlan] = {}
-        self._awaited_ids: set[int] = set()
-        self._report_times: dict[int, float] = {}  # by aggregator
-        self._statements: dict[int, AggregateStatement] = {}
-        self._missing_reporters: dict[int, set[int]] = {}  # by aggregator
-        self._late_ids: dict[int, set[int]] = {}  # by reporter
-        self._lost_ids: list[int] = []  # not yet announced
+        self._timeout_s = self.plan.schedule.timeout_s
+        self._documents = DocumentSender(stage, self.plan)
+        self._previous_tiles = stage.state.stages[stage.stage_index].optimizer.list_tiles(len(stage.layout.tiles))
+        self._reported: dict[int, AggregateStatement] = {}  # by tile index
+        self._missing_masks: dict[int, int] = {}  # by node id: one bit for each tile that the replica lacks
+        self._lost_ids: list[int] = []  # the replicas whose departure is not yet announced
         self._loss_notice_time = 0.0
-        self._revision = -1
-        self._update_root = b""
-        if self.step == 0 and not stage.state.imposed_roots:
-            self._announce_result()
-        else:
-            self._send_plans(eligible)
-
-    @property
-    def participant_ids(self) -> set[int]:
-        """The nodes whose updates or aggregates the round contains, or will if they answer."""
-        reported_ids = {self._get_owner_id(index) for index in self._statements}
-        return self.admitted.keys() | self._awaited_ids | reported_ids
-
-    def get_next_timing(self) -> RoundTiming:
-        """Timeouts grow until a slow round fits, and shrink to twice the duration of a round that succeeds.
-
-        The grace period follows twice the time of the median aggregator, and doubles when it was too short for someone.
-        """
-        if self.failure:
-            is_slow = self._has_timed_out or bool(self._missing_reporters)
-            scale = min(MAX_TIMEOUT_SCALE, self._timeout_scale * (TIMEOUT_BACKOFF if is_slow else 1.0))
-            return RoundTiming(scale, scale * MAX_GRACE_S)
-        scale = self._timeout_scale * min(1.0, 2 * (self.stage.now - self._start_time) / self._timeout_s)
-        if self._unfinished_ids:
-            scale = min(MAX_TIMEOUT_SCALE, self._timeout_scale * TIMEOUT_BACKOFF)
-        grace_s = self._grace_s
-        if any(
-            node_ids.difference(self._unawaited_ids.get(key, ())) for key, node_ids in self._list_omitted_ids().items()
-        ):
-            grace_s *= 2
-        elif self._report_times:
-            typical_s = statistics.median_low(self._report_times.values()) - self._start_time
-            grace_s += GRACE_SMOOTHING * (2 * typical_s - grace_s)
-        max_grace_s = max(MAX_GRACE_S, GRACE_PER_REPLICA_S * len(self.replicas))
-        return RoundTiming(max(1.0, scale), min(max_grace_s, max(MIN_GRACE_S, grace_s)))
+        self._start_phases()
 
     def list_dependencies(self) -> bytes:
+        """Return the nodes whose work the round contains, or will if they answer."""
         paths = [update.header.dependencies for updates in self.admitted.values() for update in updates]
-        return merge_ids([*paths, pack_ids(self.participant_ids)])
+        indices = self.statements if isinstance(self.phase, Prepared) else range(len(self.assignments))
+        return merge_ids([*paths, pack_ids({*self.admitted, *map(self._get_owner_id, indices)})])
 
-    def depends_on_flagged(self) -> bool:
-        """Return whether a flag has ruled out this round's updates, aggregates or optimizer states."""
-        is_state_discarded = not self._lineage.tiles and any(tile.state_root for tile in self._previous_tiles)
-        return is_state_discarded or self.stage.state.depends_on_flagged(self.list_dependencies())
+    def resend_documents(self, node_id: int) -> None:
+        """Serve a replica whose relays failed, or whose connection was replaced. It ignores duplicates."""
+        if node_id in self.replicas:
+            self._documents.resend_documents(node_id)
 
     def handle_aggregates(self, node_id: int, message: TilesAggregated) -> list[Signed]:
         """Accept an aggregator's statements, all or none. Return the accepted ones."""
-        if node_id not in self._awaited_ids:
+        if not isinstance(phase := self.phase, Aggregating) or node_id not in phase.awaited_counts:
             return []
-        try:
-            statements = {
-                item.tile_index: item for item in (self._read_statement(node_id, s) for s in message.statements)
-            }
-            if len(statements) < len(message.statements):
-                raise ProtocolError(f"node {node_id} reported a tile twice")
-        except ProtocolError:
-            self._stop_awaiting(node_id)
-            raise
+        del phase.awaited_counts[node_id]
+        statements = {item.tile_index: item for item in (self._read_statement(node_id, s) for s in message.statements)}
+        if len(statements) < len(message.statements):
+            raise ProtocolError(f"node {node_id} reported a tile twice")
         member = self.replicas[node_id]
-        for index, assignment in enumerate(self._assignments):
+        for index, assignment in enumerate(self.assignments):
             if assignment.owner is member and index not in statements:
                 member.state_roots.discard(assignment.parent_root)
-                self.stage.offenses.record_offense("missed_aggregate", node_id, f"it left out tile {index}")
+                self.stage.offenses.suspend_node("aggregating", node_id, f"it left out tile {index}")
         for index, statement in statements.items():
             member.state_roots.add(statement.state_root)
             member.state_sizes[statement.state_root] = get_state_size(self.stage.layout.tiles[index])
-        self._statements.update(statements)
-        self._report_times[node_id] = self.stage.now
-        self._stop_awaiting(node_id)
+        self._reported.update({index: item for index, item in statements.items() if item.contributor_ids})
+        has_contributors = len(self.admitted.keys() & self.replicas.keys()) >= MIN_HOLDER_COUNT
+        if has_contributors and not any(item.contributor_ids for item in statements.values()):
+            self.stage.offenses.suspend_node("aggregating", node_id, "it included no contribution")
+        phase.reporter_count += 1
         return message.statements
 
-    def handle_missing(self, node_id: int, message: TilesMissing) -> None:
-        """Revise the result without an aggregator's tiles once more replicas lack them than can be dishonest."""
-        if any(index >= len(self._previous_tiles) for index in message.tile_indices):
-            raise ProtocolError(f"node {node_id} reported a tile outside tile_count={len(self._previous_tiles)}")
-        if self.holders is None or self.holders.is_proven or message.revision != self._revision:
-            return
-        self.holders.handle_stored(node_id, b"")
-        failed_ids = set()
-        for owner_id in {self._get_owner_id(index) for index in message.tile_indices if index in self._statements}:
-            reporters = self._missing_reporters.setdefault(owner_id, set())
-            reporters.add(node_id)
-            if is_corroborated(len(reporters), len(self.replicas)):
-                failed_ids.add(owner_id)
-        for owner_id in sorted(failed_ids):
-            kind: OffenseKind = "withheld_tiles" if owner_id in self.replicas else "missed_aggregate"
-            self.stage.offenses.record_offense(kind, owner_id, "its tiles are unavailable or invalid")
-            self.stage.emit("round_repaired", step=self.step, aggregator_id=owner_id)
-        if failed_ids:
-            self._statements = {
-                i: item for i, item in self._statements.items() if self._get_owner_id(i) not in failed_ids
-            }
-            self._announce_result()
-
-    def handle_storage(self, node_id: int, message: StepStored | StorageProof) -> None:
-        if self.holders is None or message.revision != self._revision:
+    def handle_storage(self, node_id: int, message: TilesMissing | StepStored | StorageProof) -> None:
+        tile_count = len(self._previous_tiles)
+        if isinstance(message, TilesMissing) and any(index >= tile_count for index in message.tile_indices):
+            raise ProtocolError(f"node {node_id} reported a tile outside tile_count={tile_count}")
+        if not isinstance(phase := self.phase, Storing | Prepared) or message.revision != phase.tally.revision:
             return
         if isinstance(message, StorageProof):
-            self.holders.handle_proof(node_id, message)
+            phase.tally.handle_proof(node_id, message)
+        elif isinstance(message, StepStored):
+            self._missing_masks[node_id] = self._missing_masks.get(node_id, 0) & ~_create_mask(self.statements)
+            phase.tally.handle_stored(node_id, message.weights_root)
+        elif not message.tile_indices:
+            phase.tally.voter_ids.discard(node_id)
         else:
-            self.holders.handle_stored(node_id, message.weights_root)
-            self._late_ids.setdefault(node_id, self._report_times.keys() & message.late_ids)
-        self.holders.advance()
-        for name, has_ended in (("stored_s", self.holders.weights_root), ("proven_s", self.holders.is_proven)):
-            if has_ended:
-                self.phase_times.setdefault(name, self.stage.now - self._start_time)
-
-    def resend_plan(self, node_id: int) -> None:
-        """A connection that was replaced may have lost the plan. The replica ignores a duplicate."""
-        if self.holders is None and node_id in self.replicas:
-            self.stage.send(node_id, self._plans[node_id])
+            self._missing_masks[node_id] = self._missing_masks.get(node_id, 0) | _create_mask(message.tile_indices)
+            self._schedule_review()
 
     def remove_replica(self, node_id: int) -> None:
         if self.replicas.pop(node_id, None) is None:
             return
         self._lost_ids.append(node_id)
-        if node_id in self._awaited_ids:
-            if self.stage.state.nodes[node_id].stage_index == self.stage.stage_index:  # or the leader has moved it
-                self.stage.offenses.record_offense("missed_aggregate", node_id, "it left during its duty")
-            self._stop_awaiting(node_id)
-        if self.holders:
-            if self.holders.is_proven:  # the step may have waited for other stages, and a new challenge needs time
-                self._deadline = max(self._deadline, self.stage.now + BASE_TIMEOUT_S)
-            self.holders.advance()
+        stage, phase = self.stage, self.phase
+        if isinstance(phase, Aggregating) and node_id in phase.awaited_counts:
+            del phase.awaited_counts[node_id]
+            if stage.state.nodes[node_id].stage_index == stage.stage_index:  # or the leader has moved it
+                stage.offenses.suspend_node("aggregating", node_id, "it left during its duty")
+        elif isinstance(phase, Prepared) and not phase.tally.is_proven:
+            self.phase = Storing(phase.tally, stage.now + self._timeout_s)
+        self._schedule_review()
 
-    def tick(self) -> None:
-        if self._lost_ids and self.stage.now >= self._loss_notice_time:
-            message, self._lost_ids = ContributorLost(self.round_id, self._lost_ids), []
-            self._loss_notice_time = self.stage.now + LOSS_NOTICE_INTERVAL_PER_REPLICA_S * len(self.replicas)
-            for node_id in self.replicas:
-                self.stage.send(node_id, message)
-        self._has_timed_out = self.stage.now >= self._deadline
-        if self.holders is None:
-            if self._has_timed_out:
-                self._announce_result()
-            elif self.stage.now >= self._due_time:
-                self._due_time, self._reminded_ids = math.inf, self._awaited_ids.copy()
-                for node_id in sorted(self._awaited_ids):
-                    self.stage.send(node_id, TilesDue(self.round_id))
-            return
-        self.holders.advance()
-        if not self.holders.is_proven:
-            if count_hosts(self.replicas.values()) < MIN_HOLDER_COUNT:
-                self.failure = f"fewer than {MIN_HOLDER_COUNT} hosts remain in the round"
-            elif self._has_timed_out:
-                self.failure = f"fewer than {MIN_HOLDER_COUNT} hosts stored step {self.step} in time"
-                self.holders.attribute_timeout()
+    def advance_phase(self) -> None:
+        """Call this after each message, and regularly."""
+        self._announce_losses()
+        if isinstance(self.phase, Aggregating):
+            self._advance_aggregating(self.phase)
+        if isinstance(self.phase, Storing):
+            self._advance_storing(self.phase)
 
-    def attribute_failures(self, monitor: DutyMonitor) -> None:
-        """Score the replicas' duties, once this round has failed or its step is saved."""
-        if self.failure:
-            missing_indices = set(range(len(self._assignments))) - self._statements.keys()
-            monitor.record_failed_round(set(map(self._get_owner_id, missing_indices)), len(self._plans))
-        if self.holders is None or not self._statements:
-            return
-        if self.failure:  # an uncorroborated report of missing tiles counts against both sides
-            reporter_ids = set().union(*self._missing_reporters.values())
-            monitor.record_round("storing", "missed_storage", reporter_ids, reporter_ids)
-            monitor.record_round("publishing", "missed_aggregate", self._missing_reporters, self._missing_reporters)
-            return
-        self.holders.attribute_failures(monitor)
-        monitor.record_omissions(self.admitted.keys() & self.replicas.keys(), omitted_ids := self._list_omitted_ids())
-        monitor.record_backups(list_backup_requests(self.stage.layout, self.step, self._assignments, self._statements))
-        counts = Counter(node_id for node_ids in self._late_ids.values() for node_id in node_ids)
-        late_ids = {node_id for node_id, count in counts.items() if is_corroborated(count, len(self._late_ids))}
-        typical_time = statistics.median_low(self._report_times.values())
-        late_time = typical_time + LATE_FRACTION * self._get_aggregator_grace_s(typical_time)
-        late_ids |= {node_id for node_id, report_time in self._report_times.items() if report_time > late_time}
-        late_ids |= {
-            node_id for node_id in self._reminded_ids if omitted_ids.get(node_id) == set()
-        }  # it lacked nothing
-        aggregator_ids = [*self._report_times, *sorted(self._unfinished_ids)]
-        monitor.record_round("aggregating in time", "missed_aggregate", aggregator_ids, late_ids | self._unfinished_ids)
+    def attribute_failures(self) -> None:
+        """Record the outcomes of the replicas' duties, once the step is saved. Either party can cause an omission."""
+        stage, offenses = self.stage, self.stage.offenses
+        if isinstance(self.phase, Storing | Prepared):
+            self.phase.tally.attribute_failures()
+        included_ids: dict[int, set[int]] = {}  # by aggregator: the contributors that all its tiles include
+        for index, statement in self.statements.items():
+            node_ids = set(unpack_ids(statement.contributor_ids))
+            included_ids.setdefault(self._get_owner_id(index), node_ids).intersection_update(node_ids)
+        group_count = math.ceil(len(included_ids) / SCORED_PARTNER_COUNT)
+        groups: dict[int, set[int]] = {}
+        for node_id in self.replicas:
+            groups.setdefault(int(group_count * stage.secret.sample("partners", node_id)), set()).add(node_id)
+        for group in groups.values():
+            for aggregator_id in group & included_ids.keys():
+                for node_id in (group & self.admitted.keys()) - {aggregator_id}:
+                    is_omitted = node_id not in included_ids[aggregator_id]
+                    offenses.record_outcome("contributing", node_id, is_omitted, aggregator_id)
+                    offenses.record_outcome("aggregating", aggregator_id, is_omitted, node_id)
 
     def create_record(self, audits: AuditOutcomes) -> StageRecord:
-        assert self.holders is not None and self.holders.is_proven
+        assert isinstance(self.phase, Prepared)
         shares = self._measure_shares()
         work = []
         for node_id, admission in self.admissions.items():
@@ -309,135 +218,148 @@ class Round:
             self.stage.stage_index,
             self.step,
             self.round_id,
-            self._update_root,
-            self.holders.weights_root,
-            self.holders.list_holders(),
+            hash_bytes(self._join_digests()) if self.step else b"",
+            self.phase.tally.weights_root,
+            self.phase.tally.list_holders(),
             work,
             self.list_dependencies(),
-            create_tile_records(self.stage, self._previous_tiles, self._assignments, self._statements),
+            create_tile_records(self.stage, self._previous_tiles, self.assignments, self.statements),
             audits,
         )
 
-    def _send_plans(self, eligible: Sequence[Member]) -> None:
+    def _start_phases(self) -> None:
+        if not self.assignments:
+            return self._announce_result({})
+        deadline = Deadline(self.stage.now, self.plan.schedule.contribution_s, self._timeout_s)
+        self.phase = Aggregating(Counter(item.owner.node_id for item in self.assignments), deadline)
+        return self._documents.send_document(self.plan, self.replicas)
+
+    def _announce_losses(self) -> None:
         stage = self.stage
-        if self.admitted:
-            self._assignments = assign_tiles(
-                stage, self._previous_tiles, eligible, self._overdue, self._pending_roots, self._blocking_ids
-            )
-        duties: dict[Member, list[TileDuty]] = {}
-        backup_indices: dict[Member | None, list[int]] = {}
-        for index, item in enumerate(self._assignments):
-            target = item.backup_target.contact if item.backup_target else None
-            duties.setdefault(item.owner, []).append(TileDuty(index, item.parent_root, target, item.is_backup_required))
-            backup_indices.setdefault(item.backup_target, []).append(index)
-        positions = {member: position for position, member in enumerate(duties)}
-        named_roots = {root for tile in self._previous_tiles for root in tile.list_roots()}
-        self._awaited_ids = {member.node_id for member in positions}
-        contributors = {
-            node_id: [(update.update_id, len(update.header.batch_ids)) for update in updates]
-            for node_id, updates in self.admitted.items()
+        if not self._lost_ids or stage.now < self._loss_notice_time:
+            return
+        message, self._lost_ids = ContributorLost(self.round_id, self._lost_ids), []
+        self._loss_notice_time = stage.now + LOSS_NOTICE_INTERVAL_PER_REPLICA_S * len(self.replicas)
+        for node_id in self.replicas:
+            stage.send(node_id, message)
+        if count_hosts(self.replicas.values()) < MIN_HOLDER_COUNT:
+            self.phase = Failed(f"fewer than {MIN_HOLDER_COUNT} hosts remain in the round")
+
+    def _advance_aggregating(self, phase: Aggregating) -> None:
+        stage = self.stage
+        has_most_tiles = len(self._reported) >= phase.awaited_counts.total()
+        if has_most_tiles and phase.reporter_count >= max(2, len(phase.awaited_counts)):
+            phase.deadline.record_quorum(stage.now)
+        if phase.end_time == math.inf and stage.now >= phase.deadline.get_time(DUE_RATIO):
+            phase.end_time = stage.now + CLOSING_FRACTION * (stage.now - self._start_time) + GRACE_S
+            for node_id in sorted(phase.awaited_counts):
+                stage.send(node_id, TilesDue(self.round_id))
+        if not phase.awaited_counts or stage.now >= phase.end_time:
+            self._suspend_aggregators(phase.awaited_counts, "it missed the deadline")
+            self._announce_result(self._reported)
+
+    def _advance_storing(self, phase: Storing) -> None:
+        stage, tally = self.stage, phase.tally
+        if tally.is_proven:
+            self.phase, self.phase_times["proven_s"] = Prepared(tally), stage.now - self._start_time
+        elif stage.now >= phase.end_time:
+            tally.attribute_timeout()
+            if self.statements:
+                self._announce_result({})
+            else:
+                stage.failed_round_count += 1
+                self.phase = Failed(f"fewer than {MIN_HOLDER_COUNT} hosts stored step {self.step} in time")
+        elif stage.now >= phase.review_time:
+            self._review_result(phase)
+        else:
+            tally.send_challenges()
+            if tally.weights_root:
+                self.phase_times.setdefault("stored_s", stage.now - self._start_time)
+
+    def _schedule_review(self) -> None:
+        """The other replicas get GRACE_S to report too, since the review assumes that a silent one lacks nothing."""
+        if isinstance(self.phase, Storing) and not self._has_supplied_majority():
+            self.phase.review_time = min(self.phase.review_time, self.stage.now + GRACE_S)
+
+    def _review_result(self, phase: Storing) -> None:
+        """If most replicas lack tiles, choose the tiles again, and leave the root to the replicas that hold those."""
+        stage, phase.review_time = self.stage, math.inf
+        if self._has_supplied_majority():
+            return
+        reported_mask = _create_mask(self._reported)
+        held_masks = {item: reported_mask & ~self._missing_masks.get(key, 0) for key, item in self.replicas.items()}
+        resolved = {node_id: admission.resolved_sequence for node_id, admission in self.admissions.items()}
+        training_ids = {
+            key for key, item in self.replicas.items() if max(item.submitted, default=-1) > resolved.get(key, -1)
         }
-        replica_contacts = [member.contact for member in self.replicas.values()]
-        aggregators = [member.contact for member in positions]
-        tile_owners = [positions[item.owner] for item in self._assignments]
-        deferred_ids = select_deferred_ids(stage, self.replicas.values())
-        for node_id, member in self.replicas.items():
-            self._plans[node_id] = RoundPlan(
-                self.round_id,
-                self.step,
-                [update_id for update_id, _ in contributors.get(node_id, ())],
-                aggregators,
-                tile_owners,
-                AggregatorDuty(duties[member], contributors, replica_contacts, self._unawaited_ids.get(node_id, []))
-                if member in duties
-                else None,
-                self._timeout_s,
-                self._grace_s,
-                backup_indices.get(member, []),
-                sorted(member.state_roots & named_roots),
-                deferred_ids,
-            )
-            stage.send(node_id, self._plans[node_id])
-        if not self._awaited_ids:
-            self._announce_result()
+        mask = select_stored_tiles(held_masks, training_ids)
+        if mask != _create_mask(self.statements):
+            stage.emit("round_repaired", step=self.step, tile_count=mask.bit_count())
+            dropped_indices = (index for index in self.statements if not mask >> index & 1)
+            copy_counts = {index: sum(item >> index & 1 for item in held_masks.values()) for index in dropped_indices}
+            failed_ids = {self._get_owner_id(i) for i, count in copy_counts.items() if 2 * count <= len(held_masks)}
+            self._suspend_aggregators(failed_ids, "most replicas lack its tiles")
+            statements = {index: statement for index, statement in self._reported.items() if mask >> index & 1}
+            self._announce_result(statements, phase.end_time if statements else math.inf)
+        if isinstance(self.phase, Storing):
+            self.phase.tally.voter_ids &= {member.node_id for member in self.list_supplied_replicas()}
+
+    def _suspend_aggregators(self, node_ids: Collection[int], reason: str) -> None:
+        if 2 * len(node_ids) <= len(self.plan.replicas):  # otherwise the lab or the network is at fault
+            for node_id in sorted(node_ids):
+                self.stage.offenses.suspend_node("aggregating", node_id, reason)
+
+    def _has_supplied_majority(self) -> bool:
+        supplied = self.list_supplied_replicas()
+        return 2 * len(supplied) > len(self.replicas) and count_hosts(supplied) >= MIN_HOLDER_COUNT
+
+    def list_supplied_replicas(self) -> list[Member]:
+        """Return the replicas that have reported no tile of the result as missing."""
+        mask = _create_mask(self.statements)
+        return [member for node_id, member in self.replicas.items() if not self._missing_masks.get(node_id, 0) & mask]
+
+    def _announce_result(self, statements: Mapping[int, AggregateStatement], end_time: float = math.inf) -> None:
+        """Without statements, the step has unchanged weights. Twice in a row, that would waste the others' work."""
+        stage, history = self.stage, self.stage.state.stages[self.stage.stage_index].history
+        stage.failed_round_count += bool(self.assignments) and not statements
+        if self.assignments and not statements and len({summary.weights_root for summary in history[-2:]}) == 1:
+            self.phase = Failed(f"no {MIN_HOLDER_COUNT} hosts could exchange and store the tiles of step {self.step}")
+            return
+        self.statements = dict(statements)
+        self.phase_times.setdefault("result_s", stage.now - self._start_time)
+        revision = self.phase.tally.revision + 1 if self.assignments and isinstance(self.phase, Storing) else 0
+        known_root = history[-1].weights_root if history and not statements else b""
+        tally = HolderTally(stage, self.round_id, revision, self.replicas, known_root)
+        timeout_s = self._timeout_s + COLLECTING_RATIO * self.phase_times["result_s"] * bool(statements)
+        self.phase = Storing(tally, min(end_time, stage.now + timeout_s))
+        digests = self._join_digests() if statements else b""
+        result = RoundResult(self.round_id, self.step, stage.state.next_learning_rate, digests, revision)
+        self._documents.send_document(result, self.replicas)
+
+    def _join_digests(self) -> bytes:
+        digests = {index: statement.payload_digest for index, statement in self.statements.items()}
+        return b"".join(digests.get(tile.index, EMPTY_DIGEST) for tile in self.stage.layout.tiles)
 
     def _get_owner_id(self, tile_index: int) -> int:
-        return self._assignments[tile_index].owner.node_id
-
-    def _list_omitted_ids(self) -> dict[int, set[int]]:
-        """Return, for each aggregator, the remaining contributors that some of its tiles lack."""
-        contributor_ids = self.admitted.keys() & self.replicas.keys()
-        omitted_ids: dict[int, set[int]] = {}
-        for index, statement in self._statements.items():
-            missing_ids = contributor_ids.difference(unpack_ids(statement.contributor_ids))
-            omitted_ids.setdefault(self._get_owner_id(index), set()).update(missing_ids)
-        return omitted_ids
+        return self.plan.tiles[tile_index].aggregator_id
 
     def _read_statement(self, node_id: int, signed: Signed) -> AggregateStatement:
         statement = signed.verify(AggregateStatement, self.stage.state.nodes[node_id].public_key)
         index = statement.tile_index
-        if index >= len(self._assignments) or not signed.signer_id == node_id == self._get_owner_id(index):
+        if index >= len(self.assignments) or not signed.signer_id == node_id == self._get_owner_id(index):
             raise ProtocolError(f"node {node_id} does not aggregate tile {index}")
-        expected = self.round_id, self.stage.stage_index, self._assignments[index].parent_root
+        expected = self.round_id, self.stage.stage_index, self.assignments[index].parent_root
         if (statement.round_id, statement.stage_index, statement.parent_state_root) != expected:
             raise ProtocolError(f"the aggregate of tile {index} has another round, stage or parent state than the plan")
         validate_aggregate(statement, self.admitted)
         return statement
 
-    def _get_aggregator_grace_s(self, typical_time: float) -> float:
-        return max(2 * self._grace_s, (typical_time - self._start_time) / 2)
-
-    def _stop_awaiting(self, node_id: int) -> None:
-        self._awaited_ids.remove(node_id)
-        if not self._awaited_ids:
-            self._announce_result()
-        elif 2 * len(self._statements) >= len(self._assignments) and len(self._report_times) > 1:
-            now, grace_s = self.stage.now, self._get_aggregator_grace_s(self.stage.now)
-            if now + grace_s < self._deadline:
-                self._deadline, self._due_time = now + grace_s, now + DUE_FRACTION * grace_s
-
-    def _open_tally(self, plurality_time: float) -> HolderTally:
-        self._revision += 1
-        self._deadline = self.stage.now + self._timeout_s
-        is_retry = self._timeout_scale >= RETRY_TIMEOUT_SCALE
-        self.holders = HolderTally(self.stage, self.round_id, self._revision, self.replicas, plurality_time, is_retry)
-        return self.holders
-
-    def _is_timeout_short(self) -> bool:
-        """Return whether most aggregators missed the timeout, or met it with less than a grace period to spare."""
-        if 2 * len(self._awaited_ids) > len(self.replicas):
-            return True
-        if len(self._report_times) < 2:
-            return False
-        typical_time = statistics.median_low(self._report_times.values())
-        return typical_time + self._get_aggregator_grace_s(typical_time) > self._start_time + self._timeout_s
-
-    def _announce_result(self) -> None:
-        stage = self.stage
-        if self._is_timeout_short():
-            self._unfinished_ids = self._awaited_ids
-        else:
-            for node_id in sorted(self._awaited_ids):
-                stage.offenses.record_offense("missed_aggregate", node_id, "it missed the deadline")
-        self._awaited_ids = set()
-        delivered_size = sum(stage.layout.tiles[index].size for index in self._statements)
-        if self._assignments and 2 * delivered_size < stage.layout.parameter_count:
-            self.failure = "most tiles missed their deadline"
-            return
-        digests = b"".join(
-            self._statements[tile.index].payload_digest if tile.index in self._statements else EMPTY_DIGEST
-            for tile in stage.layout.tiles
-        )
-        self.phase_times["result_s"] = stage.now - self._start_time
-        self._update_root = hash_bytes(digests) if self.step else b""
-        self._open_tally(stage.now + self._timeout_s / 2)
-        contacts, learning_rate = [member.contact for member in self.replicas.values()], stage.state.next_learning_rate
-        for node_id in self.replicas:
-            sources = stage.random.sample(contacts, min(len(contacts), MAX_SOURCE_COUNT))
-            stage.send(node_id, RoundResult(self.round_id, self.step, learning_rate, digests, sources, self._revision))
-
     def _measure_shares(self) -> dict[int, float]:
+        """Return for each contributor the share of the stage's parameters whose tiles include it."""
+        group_sizes: Counter[bytes] = Counter()  # most tiles have the same contributors
+        for index, statement in self.statements.items():
+            group_sizes[statement.contributor_ids] += self.stage.layout.tiles[index].size
         sizes: Counter[int] = Counter()
-        for index, statement in self._statements.items():
-            sizes.update(dict.fromkeys(unpack_ids(statement.contributor_ids), self.stage.layout.tiles[index].size))
+        for contributor_ids, size in group_sizes.items():
+            sizes.update(dict.fromkeys(unpack_ids(contributor_ids), size))
         return {node_id: size / self.stage.layout.parameter_count for node_id, size in sizes.items()}

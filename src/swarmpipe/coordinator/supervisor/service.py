@@ -50,6 +50,7 @@ STALL_THRESHOLD_S = 0.5
 STATUS_LIFETIME_S = 2.5
 LEASE_TIMEOUT_S = 2.0
 MAX_SOURCE_COUNT = 32
+STALLED_STEP_COUNT = 3
 EMPTY_QUOTA_STEPS = 10
 
 
@@ -274,7 +275,10 @@ class SupervisorService:
             supervisor.audits.on_referee_started(running_ids)
 
     def _handle_sources(self, connection: Connection, message: messages.GetSources) -> messages.Sources:
-        """Referees serve only a paused stage: after a restore from backup, they hold the only copies."""
+        """Referees serve only a run that stalls.
+
+        After a restore they hold the only copies. In a partition, the stages may have saved on different sides.
+        """
         state = self._state
         if not self._is_serving or message.stage_index >= state.config.model.stage_count:
             raise UnavailableError(f"this coordinator cannot list the sources of stage {message.stage_index}")
@@ -286,7 +290,9 @@ class SupervisorService:
         ]
         contacts = [contact for contact in contacts if contact.node_id != connection.peer.node_id]
         contacts = random.sample(contacts, min(len(contacts), MAX_SOURCE_COUNT))
-        if (not contacts or state.rollback or (status and status.pause_reason)) and connection.peer.role != "referee":
+        is_overdue = time.monotonic() > self._cutoff_time + STALLED_STEP_COUNT * state.step_interval_s
+        is_stalled = bool(status and status.pause_reason) or (is_overdue and is_step_empty(state, self._statuses))
+        if (not contacts or state.rollback or is_stalled) and connection.peer.role != "referee":
             contacts += self.referees.monitor.list_owners(message.stage_index)
         return messages.Sources(state.stages[message.stage_index].history, contacts)
 

@@ -8,13 +8,13 @@ from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.coordinator.leader.decisions import is_step_empty
 from swarmpipe.coordinator.stage_context import Member, StageContext
 from swarmpipe.coordinator.supervisor.admission import AdmissionControl
-from swarmpipe.coordinator.supervisor.duty_monitor import DutyMonitor
+from swarmpipe.coordinator.supervisor.aggregators import TileCustody
 from swarmpipe.coordinator.supervisor.flow_control import FlowController
 from swarmpipe.coordinator.supervisor.grants import GrantTable
 from swarmpipe.coordinator.supervisor.holders import count_hosts
 from swarmpipe.coordinator.supervisor.outcome_recorder import OutcomeRecorder
 from swarmpipe.coordinator.supervisor.rollback import RollbackRound
-from swarmpipe.coordinator.supervisor.round import Round, RoundTiming
+from swarmpipe.coordinator.supervisor.round import Failed, Prepared, Round
 from swarmpipe.coordinator.supervisor.stage_status import (
     describe_replicas,
     describe_traffic,
@@ -39,12 +39,17 @@ STATUS_INTERVAL_PER_MEMBER_S = 0.005
 AUDIT_INTERVAL_PER_MEMBER_S = 0.001
 RESEND_INTERVAL_S = 1.0
 REDO_DELAY_S = 0.2
-SALVAGE_STEPS = 0.6  # for replicas to repeat the backward passes of one step in their idle time
 SILENCE_FRACTION = 0.5  # of heartbeat_timeout_s
 FIRST_CUTOFF_WAIT_STEPS = 20
 RECENT_STEP_COUNT = 2
 
-ROUND_MESSAGE_TYPES = (messages.TilesAggregated, messages.TilesMissing, messages.StepStored, messages.StorageProof)
+ROUND_MESSAGE_TYPES = (
+    messages.DocumentMissing,
+    messages.TilesAggregated,
+    messages.TilesMissing,
+    messages.StepStored,
+    messages.StorageProof,
+)
 MEMBER_MESSAGE_TYPES = (
     messages.Heartbeat,
     messages.StatesHeld,
@@ -75,7 +80,6 @@ class Supervisor:
         self.flow = FlowController(stage)
         self.round: Round | None = None
         self._recorder = OutcomeRecorder(stage, self.audits)
-        self._duty_monitor = DutyMonitor(stage)
         self._statuses = statuses
         self._publish_status = publish_status
         self._record: StageRecord | None = None
@@ -86,7 +90,8 @@ class Supervisor:
         self._wiring = StageWiring(stage)
         self._failure = ""
         self._stop_reason = stage.state.stop_reason
-        self._timing = RoundTiming()
+        self._lagging: set[Member] = set()  # they lacked tiles of the latest step, and may be unable to get them
+        self._custody = TileCustody(stage)
         self._training_loss = TrainingLoss()
         # After a failover, an empty roster must not unwire the stage or produce an empty step.
         inherited = statuses.get(stage.stage_index)
@@ -150,14 +155,15 @@ class Supervisor:
                     }
             self.audits.on_step_saved(record)
             if self.round and self.round.round_id == record.round_id:
-                self.round.attribute_failures(self._duty_monitor)
-            self.round, self._record, self._failure = None, None, ""
+                self.round.attribute_failures()
+                self._lagging = set(self.round.replicas.values()).difference(self.round.list_supplied_replicas())
+                self._custody.record_backups(self.round.assignments, self.round.statements)
+            self.round, self._record, self._failure, stage.failed_round_count = None, None, "", 0
             record_saved_hops(stage.members, record)
             self._commit_time, self._cutoff_time = stage.now, stage.now + entry.cutoff_delay_s
             self._wiring.handle_step_saved(self._statuses.get(stage.stage_index + 1))
             self.claims.handle_step_saved()
             stage.offenses.handle_step_saved()
-            self._duty_monitor.handle_step_saved()
         if isinstance(entry, entries.NodesDraining):
             for node_id in stage.members.keys() & entry.node_ids:
                 stage.members[node_id].draining_until_step = entry.until_step
@@ -166,18 +172,15 @@ class Supervisor:
             for node_id in list(stage.members):
                 if state.get_rejection(node_id) or state.nodes[node_id].stage_index != stage.stage_index:
                     self.remove_member(node_id, "dismissed")
-        is_flag = isinstance(entry, entries.NodesFlagged)
-        if is_flag and self.round and self.round.depends_on_flagged():
-            self._redo_round("the round depends on a flagged node")
-        if is_flag and self.round is None:
-            self._wait_for_salvage()
+        if isinstance(entry, entries.NodesFlagged) and self.round and not state.imposed_roots:
+            self._abandon_round("a flag was logged during the round")  # only in a race with the cutoff, or in a stall
         if isinstance(entry, entries.RollbackRequested | entries.RollbackCancelled | entries.TrainingEnded):
             self.round, self._failure, self._cutoff_time = None, "", stage.now
             self._withdraw_record()
         if isinstance(entry, entries.AuditsRecorded) and entry.stage_index == stage.stage_index:
             self.audits.on_outcomes_recorded(entry.audits)
-            if entry.audits.mismatches and self.round and self._has_mismatch(self.round):
-                self._redo_round("the round contains an update with a mismatch")
+            if entry.audits.mismatches and self.round and self.round.assignments:
+                self._abandon_round("a mismatch was logged during the round")
         if isinstance(entry, entries.RolesAssigned):
             self._record_send_time = 0.0
         is_stop_changed, self._stop_reason = state.stop_reason != self._stop_reason, state.stop_reason
@@ -215,7 +218,6 @@ class Supervisor:
         if self.round is None and self._is_cutoff_due() and not self._find_pause_reason():
             self._start_round()
         if self.round:
-            self.round.tick()
             self._advance_round(self.round)
 
     def _check_liveness(self) -> None:
@@ -238,12 +240,12 @@ class Supervisor:
         if not member.is_confirmed:
             self.audits.on_member_joined(member.node_id)
             self._wiring.resend_successors(member.node_id)
-        if not member.is_confirmed and self.round and not self.round.failure:
-            self.round.resend_plan(member.node_id)
+        if not member.is_confirmed and self.round:
+            self.round.resend_documents(member.node_id)
         member.is_confirmed = True
         member.step = max(-1, min(message.step, self.stage.state.step))
         member.service_s, member.return_s = message.service_s, message.return_s
-        member.pipeline = message.pipeline
+        member.pipeline, member.max_connection_count = message.pipeline, message.max_connection_count
         self._wiring.handle_report(member.node_id, message.pipeline)
         if flow_control := self.flow.get_message(member.node_id):
             self.stage.send(member.node_id, flow_control)
@@ -257,21 +259,17 @@ class Supervisor:
         if isinstance(message, messages.TilesAggregated):
             if statements := current.handle_aggregates(node_id, message):
                 self.audits.on_aggregates(current.round_id, statements)
-        elif isinstance(message, messages.TilesMissing):
-            current.handle_missing(node_id, message)
+        elif isinstance(message, messages.DocumentMissing):
+            current.resend_documents(node_id)
         else:
             current.handle_storage(node_id, message)
-            if isinstance(message, messages.StepStored):
-                self.audits.on_agreements(current.round_id, node_id, message.agreements)
         self._advance_round(current)
 
     def _list_replicas(self) -> list[Member]:
         stage = self.stage
-        members = (member for member in stage.members.values() if not member.is_silent)
+        lagging = {member for member in self._lagging if member.step < stage.state.step and not stage.state.rollback}
+        members = (member for member in stage.members.values() if not member.is_silent and member not in lagging)
         return [member for member in members if stage.state.rollback or stage.is_synced(member)]
-
-    def _has_mismatch(self, current: Round) -> bool:
-        return any(self.audits.has_mismatch(update) for updates in current.admitted.values() for update in updates)
 
     def _is_record_empty(self) -> bool:
         state = self.stage.state
@@ -332,37 +330,29 @@ class Supervisor:
         return "" if state.is_started else "step 0 waits for the other stages and for start_worker_count workers"
 
     def _start_round(self) -> None:
-        stage = self.stage
+        stage, replicas, excluded_ids = self.stage, self._list_replicas(), self.audits.excluded_ids
         if stage.state.imposed_roots:
-            self.round = RollbackRound(stage, self._list_replicas(), self._timing)
+            self.round = RollbackRound(stage, replicas, {}, [])
         else:
-            excluded_ids, overdue_ids = self.audits.excluded_ids, self.audits.excluded_ids - self.audits.suspect_ids
-            unawaited_ids, pending_roots = (
-                self._duty_monitor.list_unawaited_ids(),
-                self._duty_monitor.list_pending_roots(),
-            )
-            replicas, blocking_ids = self._list_replicas(), self._duty_monitor.list_blocking_ids()
-            self.round = Round(
-                stage, replicas, excluded_ids, self._timing, overdue_ids, unawaited_ids, pending_roots, blocking_ids
-            )
+            admissions = self.admission.select_updates(replicas)
+            contributors = [stage.members[node_id] for node_id, item in admissions.items() if item.admitted]
+            # A partition may have cut the last round's aggregators off from the replicas that still get microbatches.
+            candidates = contributors if stage.failed_round_count else replicas
+            assignments = self._custody.assign_tiles(candidates, excluded_ids) if contributors else []
+            self.round = Round(stage, replicas, admissions, assignments)
         stage.emit("round_started", step=self.round.step, round_id=self.round.round_id)
         self.audits.on_round_started(self.round.round_id, self.round.admitted)
 
     def _advance_round(self, current: Round) -> None:
         stage = self.stage
-        if current.failure:
-            self._timing = current.get_next_timing()
-            current.attribute_failures(self._duty_monitor)
-            return self._redo_round(current.failure)
+        current.advance_phase()
+        if isinstance(current.phase, Failed):
+            self._failure = current.phase.reason
+            return self._abandon_round(self._failure)
+        if not isinstance(current.phase, Prepared):
+            return None
         if self._record is None:
-            if not (current.holders and current.holders.is_proven) or self.audits.is_blocking():
-                return None
-            if not current.participant_ids.isdisjoint(self.audits.suspect_ids):
-                return self._redo_round("the round contains a suspect")
-            if self._has_mismatch(current):
-                return self._redo_round("the round contains an update with a mismatch")
             self._record, self._record_send_time = current.create_record(self.audits.get_outcomes()), 0.0
-            self._timing = current.get_next_timing()
             self._is_roster_changed |= self._is_record_empty()
             phase_times = {name: round(time_s, 3) for name, time_s in current.phase_times.items()}
             stage.emit("round_prepared", step=current.step, **phase_times)
@@ -371,22 +361,10 @@ class Supervisor:
             self._send_prepared()
         return None
 
-    def _redo_round(self, reason: str) -> None:
+    def _abandon_round(self, reason: str) -> None:
         self.stage.emit("round_restarted", reason=reason)
-        self.round, self._failure = None, reason
-        self._cutoff_time = self.stage.now + REDO_DELAY_S
+        self.round, self._cutoff_time = None, self.stage.now + REDO_DELAY_S
         self._withdraw_record()
-
-    def _wait_for_salvage(self) -> None:
-        """Without this delay, a flag that most updates depend on would leave the next step nearly empty."""
-        stage = self.stage
-        headers = [update.header for member in stage.members.values() for update in member.submitted.values()]
-        hop_count = sum(len(header.batch_ids) for header in headers)
-        dropped_count = sum(
-            len(item.batch_ids) for item in headers if stage.state.depends_on_flagged(item.dependencies)
-        )
-        delay_s = SALVAGE_STEPS * stage.state.step_interval_s * dropped_count / max(1, hop_count)
-        self._cutoff_time = max(self._cutoff_time, stage.now + delay_s)
 
     def _withdraw_record(self) -> None:
         if self._record:

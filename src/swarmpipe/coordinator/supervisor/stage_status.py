@@ -4,7 +4,6 @@ import statistics
 from collections.abc import Callable, Collection, Iterable, Mapping
 
 from swarmpipe.coordinator.stage_context import Member, StageContext
-from swarmpipe.coordinator.supervisor.duty_monitor import is_corroborated
 from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.runlog.messages import ReplicaStatus, StageTraffic
 
@@ -16,7 +15,7 @@ MAX_UNCONFIRMED_RATIO = 1.5  # A capacity may exceed the share of saved hops by 
 def get_reported_median(values: Collection[float]) -> float:
     """Return the median of one value a member, where 0 is no report; or 0 while a few members could choose it."""
     reported = [value for value in values if value]
-    return statistics.median_low(reported) if is_corroborated(len(reported), len(values)) else 0.0
+    return statistics.median_low(reported) if len(reported) > max(1, len(values) / 3) else 0.0
 
 
 def record_saved_hops(members: Mapping[int, Member], record: StageRecord) -> None:

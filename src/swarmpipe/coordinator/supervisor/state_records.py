@@ -1,6 +1,5 @@
-"""What a round leaves of the optimizer states: their records in the log, and the backups that are owed."""
+"""What the log records of each tile's optimizer state after a round."""
 
-from collections import Counter
 from collections.abc import Mapping, Sequence
 from itertools import takewhile
 
@@ -8,28 +7,10 @@ import msgspec
 
 from swarmpipe.coordinator.stage_context import Member, StageContext
 from swarmpipe.coordinator.supervisor.aggregators import TileAssignment, index_state_holders
-from swarmpipe.coordinator.supervisor.duty_monitor import BackupRequest
-from swarmpipe.model.layout import StageLayout
-from swarmpipe.optimization.state import get_state_size, get_transfer_steps
 from swarmpipe.protocol.work import AggregateStatement
 from swarmpipe.runlog.entries import TileRecord
 
 Statements = Mapping[int, AggregateStatement]  # by tile index; a tile without one gets a zero update
-
-
-def list_backup_requests(
-    layout: StageLayout, step: int, assignments: Sequence[TileAssignment], statements: Statements
-) -> list[BackupRequest]:
-    required = {index: assignments[index] for index in statements if assignments[index].is_backup_required}
-    sizes: Counter[Member] = Counter()
-    for index, item in required.items():
-        sizes[item.owner] += get_state_size(layout.tiles[index])
-    due_steps = {owner: step + get_transfer_steps(layout, size) for owner, size in sizes.items()}
-    return [
-        BackupRequest(statements[index].state_root, item.owner.node_id, target.node_id, due_steps[item.owner])
-        for index, item in required.items()
-        if (target := item.backup_target)
-    ]
 
 
 def create_tile_records(

@@ -15,9 +15,9 @@ from swarmpipe.protocol.session_messages import (
     HopFailure,
     Leases,
     RequestLeases,
-    RoundPlan,
     StepStored,
     StorageChallenge,
+    TilesMissing,
 )
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.testbed.cheaters.interception import Interceptor, Message
@@ -89,23 +89,15 @@ class ToggleDraining(FalseReport):
 
 
 class BlamePeers(FalseReport):
-    """Reports all successors as losing microbatches, all aggregators as late, and all tiles as opposed to its own."""
-
-    _aggregator_ids: frozenset[int] = frozenset()
+    """Reports all successors as losing microbatches, and all tiles as missing."""
 
     def falsify_heartbeat(self, heartbeat: Heartbeat) -> Heartbeat:
         failures = [HopFailure(node_id, 0, node_id) for node_id in self.pipeline.state.router.successors]
         return replace(heartbeat, pipeline=replace(heartbeat.pipeline, failures=failures))
 
-    def intercept_incoming(self, handler: Callable[..., Any], connection: Connection, message: Message) -> Any:
-        if isinstance(message, RoundPlan):
-            self._aggregator_ids = frozenset(contact.node_id for contact in message.aggregators)
-        return handler(connection, message)
-
     def intercept_send(self, contact: Contact, message: Message) -> Iterator[Message]:
         if isinstance(message, StepStored) and self.sample_cheat():
-            agreements = dict.fromkeys(range(len(self.context.layout.tiles)), -1.0)
-            message = replace(message, agreements=agreements, late_ids=sorted(self._aggregator_ids))
+            message = TilesMissing(message.round_id, list(range(len(self.context.layout.tiles))), message.revision)
         yield message
 
 

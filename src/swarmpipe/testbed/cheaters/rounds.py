@@ -25,7 +25,7 @@ class RotateOmissions(Interceptor):
 
     def intercept_incoming(self, handler: Callable[..., Any], connection: Connection, message: Message) -> Any:
         if isinstance(message, RoundPlan):
-            node_ids = sorted({contact.node_id for contact in message.aggregators} - {self.context.node_id})
+            node_ids = sorted({duty.aggregator_id for duty in message.tiles} - {self.context.node_id})
             is_cheating = node_ids and self.try_cheat(step=message.step)
             self._victim_id = node_ids[message.step % len(node_ids)] if is_cheating else 0
         return handler(connection, message)
@@ -62,11 +62,11 @@ class FloodFetches(Interceptor):
     _digest = b""
 
     def intercept_incoming(self, handler: Callable[..., Any], connection: Connection, message: Message) -> Any:
-        if isinstance(message, RoundResult) and message.step and self.try_cheat(step=message.step):
+        if isinstance(message, RoundResult) and message.digests and self.try_cheat(step=message.step):
             tile = max(self.context.layout.tiles, key=lambda tile: tile.size)
             self._digest = get_digest(message.digests, tile.index)
-            if self._victim is None:
-                self._victim = next(item for item in message.sources if item.node_id != self.context.node_id)
+            if self._victim is None and self.averager.round:
+                self._victim = self.averager.round.sources[0]
                 for _ in range(OPEN_FETCH_COUNT):
                     self.context.tasks.spawn(self._fetch_repeatedly(self._victim))
         return handler(connection, message)

@@ -260,7 +260,7 @@ class SimulatedConnection:
 class SimulatedEndpoint:
     """Messages are encoded and decoded as on the wire, and a contact's address decides who receives them."""
 
-    relayed_byte_count = rejection_count = 0
+    relayed_byte_count = rejection_count = max_connections = 0
     upload_busy_s = 0.0
 
     def __init__(self, network: Network, credentials: Credentials | None) -> None:

@@ -1,6 +1,5 @@
 """Starts a replica's parts of each averaging round, and checks and routes the round's messages."""
 
-import asyncio
 import time
 from collections.abc import Callable, Sequence
 
@@ -11,7 +10,7 @@ from swarmpipe.optimization.state import decode_state
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.contact import COORDINATORS, WORKERS
 from swarmpipe.protocol.peer_messages import BackUpState, Chunks, Contribute, FetchPublished, Publish
-from swarmpipe.protocol.session_messages import ContributorLost, RoundPlan, StatesHeld, TilesDue
+from swarmpipe.protocol.session_messages import ContributorLost, RoundPlan, RoundResult, StatesHeld, TilesDue
 from swarmpipe.protocol.work import AggregateInput, ContributionStatement
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.runtime.tasks import Notifier
@@ -19,7 +18,9 @@ from swarmpipe.transport.endpoint import Connection
 from swarmpipe.worker.averaging.aggregator import Aggregator
 from swarmpipe.worker.averaging.backups import BackupPermits, BackupSender
 from swarmpipe.worker.averaging.contributor import Contributor
-from swarmpipe.worker.averaging.round_state import RoundState
+from swarmpipe.worker.averaging.documents import DocumentReceiver
+from swarmpipe.worker.averaging.driver import RoundDriver
+from swarmpipe.worker.averaging.machine import StoreStep
 from swarmpipe.worker.averaging.sender import TileSender
 from swarmpipe.worker.averaging.tile_states import TileStates
 from swarmpipe.worker.context import Handlers, ReplicaContext
@@ -32,16 +33,16 @@ class Averager:
         self.config = context.config
         self.tiles = context.layout.tiles
         self.states = TileStates(context.directory / "optimizer")
-        self.round: RoundState | None = None
-        self._aggregator: Aggregator | None = None
-        self._round_tasks: list[asyncio.Task[None]] = []
+        self.round: RoundDriver | None = None
+        self.result: RoundResult | None = None  # the latest
+        self.store_step: Callable[[StoreStep], None] = lambda effect: None
         self._round_changes = Notifier()
-        self._previous_round: RoundState | None = None
+        self._previous_round: RoundDriver | None = None
         self._get_updates = get_updates
         self._backups = BackupSender(context)
         self._backup_permits = BackupPermits()
         self.handlers: Handlers = {
-            RoundPlan: (self.handle_plan, COORDINATORS),
+            **DocumentReceiver(context, self.start_round, self.collect_result).handlers,
             ContributorLost: (self.handle_contributor_lost, COORDINATORS),
             TilesDue: (self.handle_tiles_due, COORDINATORS),
             Contribute: (self.handle_contribution, WORKERS),
@@ -51,73 +52,70 @@ class Averager:
         }
 
     def find_tile(self, digest: bytes) -> bytes | None:
-        rounds = (state for state in (self.round, self._previous_round) if state and digest in state.published)
-        return next((state.published[digest] for state in rounds), None)
+        tables = (driver.machine.published for driver in (self.round, self._previous_round) if driver)
+        return next((table[digest] for table in tables if digest in table), None)
 
     def report_states(self) -> None:
         roots = self.states.list_roots()
         self.context.session.send(StatesHeld(roots, [self.states.sizes[root] for root in roots]))
 
-    def handle_plan(self, connection: Connection, plan: RoundPlan) -> None:
-        context = self.context
-        if previous := self.round:
-            if previous.plan.round_id == plan.round_id:
-                return
-            self._previous_round = previous
-            if previous.plan.step == plan.step:  # the round is redone; a finished one may still be publishing
-                for task in self._round_tasks:
-                    task.cancel()
-        self.round = state = RoundState(context.layout, plan, time.monotonic())
-        self.states.apply_retention(retained_roots := set(plan.retained_roots))
-        self._backups.cancel_obsolete(retained_roots)
-        self._backup_permits.add_plan(plan)
-        self._aggregator, self._round_tasks = None, []
-        sender = TileSender(context.endpoint, plan.timeout_s)
-        if plan.duty:
-            self._aggregator = Aggregator(
-                context, state, plan.duty, sender, self.states, self._backups, self.compute_aggregate
-            )
-            self._round_tasks.append(context.tasks.spawn(self._aggregator.run()))
-        updates = [update for update in self._get_updates() if update.update_id in plan.update_ids]
-        if updates and len(updates) == len(plan.update_ids):
-            update_ids = [update_id.hex() for update_id in plan.update_ids]
+    def start_round(self, plan: RoundPlan) -> None:
+        context, self._previous_round = self.context, self.round
+        if self.round and self.round.plan.step == plan.step:  # it has failed; a saved one may still be publishing
+            self.round.cancel_tasks()
+        self.states.apply_retention(retained_prefixes := set(plan.retained_prefixes))
+        self._backups.cancel_obsolete(retained_prefixes)
+        self._backup_permits.add_plan(plan, context.node_id)
+        sender = TileSender(context.endpoint, plan.schedule.timeout_s)
+        aggregator = Aggregator(context, plan, sender, self.states, self._backups, self.compute_aggregate)
+        self.round = driver = RoundDriver(context, plan, aggregator, self._store_if_current)
+        if driver.machine.own_indices:
+            driver.start_task(aggregator.run(lambda message: driver.add_published(context.node_id, message)))
+        admitted_ids = [update_id for update_id, _ in plan.contributors.get(context.node_id, ())]
+        updates = [update for update in self._get_updates() if update.update_id in admitted_ids]
+        if updates and len(updates) == len(admitted_ids):
+            update_ids = [update_id.hex() for update_id in admitted_ids]
             context.events.emit("contributed", step=plan.step, round_id=plan.round_id, update_ids=update_ids)
-            contributor = Contributor(context, state, sender, lambda tile: self.encode_contribution(tile, updates))
-            self._round_tasks.append(context.tasks.spawn(contributor.run(self._aggregator)))
+            contributor = Contributor(context, plan, sender, lambda tile: self.encode_contribution(tile, updates))
+            driver.start_task(contributor.run(driver.add_input))
+        driver.perform_effects()
         self._round_changes.notify()
 
+    def collect_result(self, result: RoundResult) -> None:
+        """A result without tiles needs no plan."""
+        self.result = result
+        if not result.digests:
+            self.store_step(StoreStep(result, Blob([b""] * len(self.tiles))))
+        elif driver := self.find_round(result.round_id):
+            driver.machine.set_result(result, time.monotonic())
+            driver.perform_effects()
+
+    def find_round(self, round_id: bytes) -> RoundDriver | None:
+        """The previous round counts too, since a deferred publication may arrive after the next plan."""
+        drivers = (self.round, self._previous_round)
+        return next((driver for driver in drivers if driver and driver.plan.round_id == round_id), None)
+
     def handle_contributor_lost(self, connection: Connection, message: ContributorLost) -> None:
-        if self.round and self.round.plan.round_id == message.round_id:
-            self.round.lost_ids.update(message.node_ids)
-            self.round.changes.notify()
-            if self._aggregator:
-                for node_id in message.node_ids:
-                    self._aggregator.stop_awaiting(node_id)
+        if driver := self.find_round(message.round_id):
+            driver.remove_replicas(message.node_ids)
 
     def handle_tiles_due(self, connection: Connection, message: TilesDue) -> None:
-        if self._aggregator and self.round and self.round.plan.round_id == message.round_id:
-            self._aggregator.close_window()
+        if driver := self.find_round(message.round_id):
+            driver.stop_awaiting(list(driver.plan.contributors))
 
     async def handle_contribution(self, connection: Connection, message: Contribute) -> None:
         try:
             statement = message.statement.verify(ContributionStatement, connection.peer.public_key)
             if message.statement.signer_id != connection.peer.node_id:
                 raise ProtocolError(f"node {connection.peer.node_id} sent another node's contribution")
-            await self._wait_for_round(statement.round_id)
-            if self._aggregator is None:
-                raise ProtocolError(f"tile {statement.tile_index} has another aggregator in the admission plan")
-            self._aggregator.add_input(statement.tile_index, message)
+            (await self._wait_for_round(statement.round_id)).add_input(statement.tile_index, message)
         except ProtocolError:
-            if self._aggregator:
-                self._aggregator.stop_awaiting(connection.peer.node_id)
+            if self.round:
+                self.round.stop_awaiting([connection.peer.node_id])
             raise
 
     async def handle_publication(self, connection: Connection, message: Publish) -> None:
-        state = self._previous_round  # a deferred publication may arrive after the next plan
-        if state is None or state.plan.round_id != message.round_id:
-            state = await self._wait_for_round(message.round_id)
-        state.add_published(connection.peer.node_id, message.tile_index, message.payload, time.monotonic())
-        state.changes.notify()
+        (await self._wait_for_round(message.round_id)).add_published(connection.peer.node_id, message)
 
     def handle_fetch(self, connection: Connection, message: FetchPublished) -> Chunks:
         payload = self.find_tile(message.digest)
@@ -149,11 +147,14 @@ class Averager:
         contributions = [(item.payload, item.hop_counts) for item in inputs]
         return aggregate_tile(self.config, tile, contributions, state.chunks[0] if state else None)
 
-    async def _wait_for_round(self, round_id: bytes) -> RoundState:
+    def _store_if_current(self, effect: StoreStep) -> None:
+        if effect.result is self.result:
+            self.store_step(effect)
+
+    async def _wait_for_round(self, round_id: bytes) -> RoundDriver:
         """A peer may get the plan before this replica does, even by the time that a new session takes."""
-        await self._round_changes.wait_until(
-            lambda: self.round and self.round.plan.round_id == round_id, self.config.membership.heartbeat_timeout_s
-        )
-        if self.round is None or self.round.plan.round_id != round_id:
+        timeout_s = self.config.membership.heartbeat_timeout_s
+        await self._round_changes.wait_until(lambda: self.find_round(round_id), timeout_s)
+        if (driver := self.find_round(round_id)) is None:
             raise UnavailableError(f"round {round_id.hex()[:16]} is not current")
-        return self.round
+        return driver

@@ -5,7 +5,7 @@ from collections.abc import Collection
 
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.peer_messages import BackUpState
-from swarmpipe.protocol.session_messages import RoundPlan, TileDuty
+from swarmpipe.protocol.session_messages import ROOT_PREFIX_SIZE, RoundPlan
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.transport.endpoint import Priority
 from swarmpipe.worker.averaging.sender import Phase, TileSender, Transfer
@@ -23,9 +23,9 @@ class BackupPermits:
     def has_round(self, round_id: bytes) -> bool:
         return round_id in self._sender_ids
 
-    def add_plan(self, plan: RoundPlan) -> None:
+    def add_plan(self, plan: RoundPlan, node_id: int) -> None:
         self._sender_ids[plan.round_id] = {
-            i: plan.aggregators[plan.tile_owners[i]].node_id for i in plan.backup_indices
+            index: duty.aggregator_id for index, duty in enumerate(plan.tiles) if duty.backup_id == node_id
         }
         if len(self._sender_ids) > MAX_ROUND_COUNT:
             del self._sender_ids[next(iter(self._sender_ids))]
@@ -48,17 +48,17 @@ class BackupSender:
         self._context = context
         self._tasks: dict[asyncio.Task[None], bytes] = {}  # the root of each one's state
 
-    def start_backup(self, sender: TileSender, plan: RoundPlan, duty: TileDuty, state: Blob) -> None:
-        if duty.backup_target is None:
+    def start_backup(self, sender: TileSender, plan: RoundPlan, tile_index: int, state: Blob) -> None:
+        if not (duty := plan.tiles[tile_index]).backup_id:
             return
 
         async def create_backup(_: int) -> BackUpState:
-            return BackUpState(plan.round_id, duty.tile_index, bytes(state.chunks[0]))
+            return BackUpState(plan.round_id, tile_index, bytes(state.chunks[0]))
 
         context, interval_s = self._context, self._context.view.step_interval_s
         optional_priority = Priority.IDLE if context.config.pipeline.has_long_passes else Priority.BULK
         transfer = Transfer(
-            contact=duty.backup_target,
+            contact=next(contact for contact in plan.replicas if contact.node_id == duty.backup_id),
             phase=Phase.BACK_UP,
             peer_count=1,
             message_count=1,
@@ -66,13 +66,13 @@ class BackupSender:
             create_message=create_backup,
             priority=Priority.TENSOR if duty.is_backup_required else optional_priority,
             # By the next step's end, an optional backup is obsolete.
-            timeout_s=MAX_ROUND_COUNT * interval_s + plan.timeout_s if duty.is_backup_required else interval_s,
+            timeout_s=MAX_ROUND_COUNT * interval_s + plan.schedule.timeout_s if duty.is_backup_required else interval_s,
         )
         task = context.tasks.spawn(sender.send(transfer))
         self._tasks[task] = state.root
         task.add_done_callback(self._tasks.pop)
 
-    def cancel_obsolete(self, named_roots: Collection[bytes]) -> None:
+    def cancel_obsolete(self, retained_prefixes: Collection[bytes]) -> None:
         for task, root in self._tasks.items():
-            if root not in named_roots:
+            if root[:ROOT_PREFIX_SIZE] not in retained_prefixes:
                 task.cancel()

@@ -8,13 +8,11 @@ from swarmpipe.model.layout import Tile
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Contribute
+from swarmpipe.protocol.session_messages import RoundPlan
 from swarmpipe.protocol.work import ContributionStatement
-from swarmpipe.worker.averaging.aggregator import Aggregator
-from swarmpipe.worker.averaging.round_state import RoundState
 from swarmpipe.worker.averaging.sender import Phase, TileSender, Transfer
 from swarmpipe.worker.context import ReplicaContext
 
-SCREENED_TILE_COUNT = 16
 MAX_LOAD_RATIO = 1.25  # of an aggregator's usual parameter count to the mean
 # The side threads serve one FIFO queue. With a whole window of tiles in it, each of the aggregator's sequential jobs
 # would wait for all of them, and it would begin only after this contribution; journal/saturated-rounds.md.
@@ -25,33 +23,31 @@ class Contributor:
     """Tiles are encoded only when the window admits them, so the contribution is never held whole."""
 
     def __init__(
-        self, context: ReplicaContext, state: RoundState, sender: TileSender, encode_tile: Callable[[Tile], bytes]
+        self, context: ReplicaContext, plan: RoundPlan, sender: TileSender, encode_tile: Callable[[Tile], bytes]
     ) -> None:
         self._context = context
-        self._state = state
+        self._plan = plan
         self._sender = sender
         self._encode_tile = encode_tile
         self._encoding_slots = asyncio.Semaphore(MAX_ENCODING_COUNT)
-        tile_count = len(context.layout.tiles)
-        self._screened_indices = set(random.sample(range(tile_count), min(tile_count, SCREENED_TILE_COUNT)))
+        contacts = {contact.node_id: contact for contact in plan.replicas}
+        self._assignments: dict[Contact, list[Tile]] = {}
+        for tile, duty in zip(context.layout.tiles, plan.tiles, strict=True):
+            self._assignments.setdefault(contacts[duty.aggregator_id], []).append(tile)
 
-    async def run(self, own_aggregator: Aggregator | None) -> None:
-        plan = self._state.plan
-        assignments: dict[Contact, list[Tile]] = {contact: [] for contact in plan.aggregators}
-        for tile, owner in zip(self._context.layout.tiles, plan.tile_owners, strict=True):
-            assignments[plan.aggregators[owner]].append(tile)
+    async def run(self, add_own_input: Callable[[int, Contribute], None]) -> None:
+        assignments = self._assignments
 
         async def contribute_to(contact: Contact) -> None:
-            if own_aggregator is None or contact.node_id != self._context.node_id:
+            if contact.node_id != self._context.node_id:
                 return await self._send_tiles(contact, assignments[contact])
             for tile in assignments[contact]:
-                message = await self._create_message(tile)
-                own_aggregator.add_input(tile.index, message)
+                add_own_input(tile.index, await self._create_message(tile))
 
         # A random order spreads the first tiles of all contributors over all aggregators. One with an unusual load
         # comes first, because it needs longest to publish.
-        max_load = MAX_LOAD_RATIO * self._context.layout.parameter_count / len(plan.aggregators)
-        contacts = random.sample(plan.aggregators, len(plan.aggregators))
+        max_load = MAX_LOAD_RATIO * self._context.layout.parameter_count / len(assignments)
+        contacts = random.sample(list(assignments), len(assignments))
         contacts.sort(key=lambda contact: sum(tile.size for tile in assignments[contact]) <= max_load)
         await asyncio.gather(*map(contribute_to, contacts))
 
@@ -65,7 +61,7 @@ class Contributor:
         transfer = Transfer(
             contact=contact,
             phase=Phase.CONTRIBUTE,
-            peer_count=len(self._state.plan.aggregators),
+            peer_count=len(self._assignments),
             message_count=len(tiles),
             mean_message_bytes=mean_size * self._context.config.optimizer.contribution_bits // 8,
             create_message=create_message,
@@ -76,8 +72,7 @@ class Contributor:
         return await self._context.compute.run_beside("averaging", self._sign_tile, tile)
 
     def _sign_tile(self, tile: Tile) -> Contribute:
-        plan, payload = self._state.plan, self._encode_tile(tile)
-        if tile.index in self._screened_indices:
-            self._state.own_contributions[tile.index] = payload
-        statement = ContributionStatement(plan.round_id, tile.index, plan.update_ids, hash_bytes(payload))
+        plan, payload = self._plan, self._encode_tile(tile)
+        update_ids = [update_id for update_id, _ in plan.contributors[self._context.node_id]]
+        statement = ContributionStatement(plan.round_id, tile.index, update_ids, hash_bytes(payload))
         return Contribute(self._context.signer.sign(statement), payload)

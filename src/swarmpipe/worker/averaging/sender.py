@@ -40,7 +40,6 @@ class Transfer:
     mean_message_bytes: int
     create_message: Callable[[int], Awaitable[Message]]
     wait_until_ready: Callable[[int], Awaitable[object]] | None = None
-    on_delivered: Callable[[int], None] | None = None
     priority: Priority = Priority.AVERAGING
     timeout_s: float | None = None  # of each message; by default the round's
 
@@ -66,8 +65,6 @@ class TileSender:
                     async with self._reserve_window(transfer.phase, transfer.mean_message_bytes):
                         message = await transfer.create_message(position)
                         await self._endpoint.call(transfer.contact, message, type(None), timeout_s, transfer.priority)
-                    if transfer.on_delivered:
-                        transfer.on_delivered(position)
 
         concurrency = math.ceil(self._window_bytes / (transfer.peer_count * transfer.mean_message_bytes))
         await asyncio.gather(*(send_remaining() for _ in range(min(concurrency, transfer.message_count))))

@@ -6,6 +6,7 @@ from collections.abc import Collection
 from pathlib import Path
 
 from swarmpipe.protocol.blobs import Blob
+from swarmpipe.protocol.session_messages import ROOT_PREFIX_SIZE
 from swarmpipe.storage.blob_directory import BlobDirectory
 from swarmpipe.storage.files import delete_file
 
@@ -48,11 +49,11 @@ class TileStates:
             self.sizes.pop(root, None)
         return state
 
-    def apply_retention(self, retained_roots: Collection[bytes]) -> None:
+    def apply_retention(self, retained_prefixes: Collection[bytes]) -> None:
         """Called for each plan. Deletes the states that the log no longer names, or that a flag has discarded."""
         self._plan_count += 1
         for root, expiry_count in list(self._expiry_counts.items()):
-            if expiry_count < self._plan_count and root not in retained_roots:
+            if expiry_count < self._plan_count and root[:ROOT_PREFIX_SIZE] not in retained_prefixes:
                 del self._expiry_counts[root], self.sizes[root]
                 self._unwritten.pop(root, None)
                 with contextlib.suppress(OSError):

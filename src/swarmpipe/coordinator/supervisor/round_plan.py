@@ -1,0 +1,128 @@
+"""The plan of a round, and its distribution at a cost to the lab that hardly grows with the stage."""
+
+import math
+from collections import Counter
+from collections.abc import Collection, Mapping, Sequence
+
+from swarmpipe.config.membership import MIN_HOLDER_COUNT
+from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
+from swarmpipe.coordinator.supervisor.aggregators import TileAssignment
+from swarmpipe.coordinator.supervisor.stage_status import get_reported_median
+from swarmpipe.model.layout import get_quantized_size
+from swarmpipe.optimization.contribution_format import get_contribution_size
+from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.encoding import encode
+from swarmpipe.protocol.hosts import select_independent
+from swarmpipe.protocol.round_schedule import count_seeds
+from swarmpipe.protocol.session_messages import (
+    ROOT_PREFIX_SIZE,
+    RoundNotice,
+    RoundPlan,
+    RoundResult,
+    RoundSchedule,
+    TileDuty,
+)
+
+SLOW_LINK_RATE = 1.25e6  # bytes a second; a phase on links this slow still meets its timeout
+SLOW_LINK_SHARE = 0.25  # of a slower uplink; hops and audits may take the rest
+SLOW_COMPUTE_RATE = 1e7  # parameters a second, to encode and aggregate on a third of a core
+BASE_TIMEOUT_HEARTBEATS = 1.5  # in units of heartbeat_timeout_s, so that a phase outlasts the sessions of dead nodes
+MAX_TIMEOUT_DOUBLING_COUNT = 4
+PEER_TIMEOUT_S = 0.02  # an aggregator's time for the handshake and the messages of one replica
+AWAITED_UPLOAD_RATIO = 0.8  # of the median uplink; a phase always leaves a replica at this rate enough time
+FIRST_RECEIVER_FRACTION = 0.6  # of the replicas: a majority, and spares for dishonest ones
+
+
+def create_schedule(
+    stage: StageContext, replicas: Collection[Member], assignments: Sequence[TileAssignment]
+) -> RoundSchedule:
+    layout, config = stage.layout, stage.config
+    loads: Counter[Member] = Counter()
+    for tile, assignment in zip(layout.tiles, assignments, strict=False):
+        loads[assignment.owner] += tile.size
+    largest_share = max(loads.values(), default=0) / layout.parameter_count
+    contribution_bytes = get_contribution_size(layout) * (1 - 1 / len(replicas))
+    publication_bytes = (
+        get_quantized_size(layout, config.optimizer.published_bits) * largest_share * (len(replicas) - 1)
+    )
+    median_rate = get_reported_median([member.pipeline.upload_rate for member in replicas]) or math.inf
+    timeout_s = (
+        BASE_TIMEOUT_HEARTBEATS * config.membership.heartbeat_timeout_s
+        + PEER_TIMEOUT_S * len(replicas)
+        + layout.parameter_count / SLOW_COMPUTE_RATE
+        + (contribution_bytes + publication_bytes) / min(SLOW_LINK_RATE, SLOW_LINK_SHARE * median_rate)
+    )
+    timeout_s *= 2 ** min(stage.failed_round_count, MAX_TIMEOUT_DOUBLING_COUNT)
+    awaited_rate = AWAITED_UPLOAD_RATIO * median_rate
+    return RoundSchedule(contribution_bytes / awaited_rate, publication_bytes / awaited_rate, timeout_s)
+
+
+def select_deferred_ids(stage: StageContext, replicas: Collection[Member]) -> list[int]:
+    """Return the replicas that a save can do without. The others can agree on a root, hold it and compute fastest."""
+    barred_ids = stage.offenses.list_barred_ids((member.node_id for member in replicas), "hold")
+    ordered = sorted(
+        replicas,
+        key=lambda member: (member.node_id in barred_ids, not member.is_accepting, member.service_s or math.inf),
+    )
+    quorum = select_independent(ordered, lambda member: member.host_key, MIN_HOLDER_COUNT)
+    others = [member.node_id for member in ordered if member not in quorum]
+    return others[max(0, math.ceil(FIRST_RECEIVER_FRACTION * len(replicas)) - len(quorum)) :]
+
+
+def create_plan(
+    stage: StageContext,
+    round_id: bytes,
+    replicas: Collection[Member],
+    admitted: Mapping[int, Sequence[SubmittedUpdate]],
+    assignments: Sequence[TileAssignment],
+) -> RoundPlan:
+    """Aggregators come first, since they relay the plan and every replica has connections to them anyway."""
+    owners = {item.owner for item in assignments}
+    named_roots = [root for tile in stage.state.stages[stage.stage_index].optimizer.tiles for root in tile.list_roots()]
+    return RoundPlan(
+        round_id,
+        stage.state.next_step,
+        [member.contact for member in sorted(replicas, key=lambda member: member not in owners)],
+        {
+            node_id: [(update.update_id, len(update.header.batch_ids)) for update in updates]
+            for node_id, updates in admitted.items()
+        },
+        [
+            TileDuty(
+                item.owner.node_id,
+                item.parent_root,
+                item.backup_target.node_id if item.backup_target else 0,
+                item.is_backup_required,
+            )
+            for item in assignments
+        ],
+        create_schedule(stage, replicas, assignments),
+        [root[:ROOT_PREFIX_SIZE] for root in named_roots],
+        select_deferred_ids(stage, replicas),
+    )
+
+
+class DocumentSender:
+    """Sends a round's documents, the plan and the results, to a few seeds, and only their digests to the others."""
+
+    def __init__(self, stage: StageContext, plan: RoundPlan) -> None:
+        self._stage = stage
+        self._replica_ids = [contact.node_id for contact in plan.replicas]
+        self._documents: dict[type, RoundPlan | RoundResult] = {}  # the latest of each type
+        self._served_ids: set[int] = set()  # the replicas that have asked since the latest document
+
+    def send_document(self, document: RoundPlan | RoundResult, receiver_ids: Collection[int]) -> None:
+        self._documents[type(document)] = document
+        self._served_ids.clear()
+        data = encode(document)
+        notice = RoundNotice(document.round_id, hash_bytes(data), isinstance(document, RoundPlan))
+        seed_count = count_seeds(len(data)) if RoundPlan in self._documents else math.inf  # relays need the plan
+        for index, node_id in enumerate(self._replica_ids):
+            if node_id in receiver_ids:
+                self._stage.send(node_id, document if index < seed_count else notice)
+
+    def resend_documents(self, node_id: int) -> None:
+        if node_id not in self._served_ids:
+            self._served_ids.add(node_id)
+            for document in self._documents.values():
+                self._stage.send(node_id, document)

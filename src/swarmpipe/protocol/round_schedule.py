@@ -1,0 +1,46 @@
+"""The deadlines of a round, and the tree through which its replicas relay the plan and the result."""
+
+from dataclasses import dataclass
+
+GRACE_S = 0.5  # added to each deadline: a new connection and one message, at a round trip of 200 ms
+# Every replica has a connection to each aggregator. This leaves 40 for its other peers behind a router that allows 200.
+MAX_AGGREGATOR_COUNT = 160
+MIN_SEED_COUNT = 3
+MAX_SEEDED_BYTES = 200_000  # the supervisor's upload for one document, unless MIN_SEED_COUNT copies are larger
+RELAY_FANOUT = 6
+
+
+@dataclass
+class Deadline:
+    """When a phase stops waiting for the nodes that are late.
+
+    The phase lasts expected_s, which follows from its bytes and the uplinks. It lasts longer only if most of its
+    messages are late, and never longer than timeout_s. A minority of the nodes therefore cannot move the deadline.
+    """
+
+    start_time: float
+    expected_s: float
+    timeout_s: float
+    quorum_s: float | None = None  # from start_time until most messages had arrived
+
+    def record_quorum(self, now: float) -> None:
+        if self.quorum_s is None:
+            self.quorum_s = now - self.start_time
+
+    def get_time(self, quorum_ratio: float) -> float:
+        """Return the deadline for messages that may take quorum_ratio times as long as the quorum did."""
+        duration_s = self.timeout_s if self.quorum_s is None else max(self.expected_s, quorum_ratio * self.quorum_s)
+        return self.start_time + min(self.timeout_s, duration_s) + GRACE_S
+
+
+def count_seeds(document_size: int) -> int:
+    """Return how many of the plan's first replicas get a document of this many bytes from the supervisor."""
+    return max(MIN_SEED_COUNT, MAX_SEEDED_BYTES // document_size)
+
+
+def list_child_indices(replica_index: int, replica_count: int, document_size: int) -> list[int]:
+    """Return the indices of the replicas to which this one relays a document. Each has a second parent too."""
+    seed_count = count_seeds(document_size)
+    sibling_index = replica_index - replica_index % seed_count + (replica_index + 1) % seed_count
+    starts = (seed_count + RELAY_FANOUT * index for index in (replica_index, sibling_index))
+    return [index for start in starts for index in range(start, min(replica_count, start + RELAY_FANOUT))]

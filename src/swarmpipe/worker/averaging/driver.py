@@ -1,0 +1,120 @@
+"""Performs the effects of one round's state machine, and gives it the time."""
+
+import asyncio
+import contextlib
+import math
+import random
+import time
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+from swarmpipe.optimization.published import validate_published_tile
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.peer_messages import Chunks, Contribute, FetchPublished, Publish
+from swarmpipe.protocol.round_schedule import GRACE_S, MAX_AGGREGATOR_COUNT
+from swarmpipe.protocol.session_messages import RoundPlan, TilesMissing
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+from swarmpipe.transport.hedging import call_first_available
+from swarmpipe.worker.averaging.aggregator import Aggregator
+from swarmpipe.worker.averaging.machine import AggregateTile, FetchTile, RoundMachine, StoreStep, ValidateTiles
+from swarmpipe.worker.context import ReplicaContext
+
+FETCH_SOURCE_COUNT = 4  # the replicas that one attempt asks in turn
+
+
+class RoundDriver:
+    def __init__(
+        self, context: ReplicaContext, plan: RoundPlan, aggregator: Aggregator, store_step: Callable[[StoreStep], None]
+    ) -> None:
+        self.plan = plan
+        self.machine = RoundMachine(context.layout, context.node_id, plan, time.monotonic())
+        # The first replicas are the aggregators, to which this one has connections already.
+        self.sources = [item for item in plan.replicas[:MAX_AGGREGATOR_COUNT] if item.node_id != context.node_id]
+        self._context = context
+        self._aggregator = aggregator
+        self._store_step = store_step
+        self._tasks: list[asyncio.Task[None]] = []
+        self._timer: asyncio.Task[None] | None = None
+
+    def start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        self._tasks.append(task := self._context.tasks.spawn(coroutine))
+        task.add_done_callback(self._tasks.remove)
+        return task
+
+    def cancel_tasks(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+
+    def add_input(self, tile_index: int, message: Contribute) -> None:
+        """Accept a contribution whose signature is verified."""
+        self.machine.add_input(tile_index, message.statement, message.payload)
+        self.perform_effects()
+
+    def add_published(self, sender_id: int, message: Publish) -> None:
+        self.machine.add_published(sender_id, message.tile_index, message.payload)
+        self.perform_effects()
+
+    def stop_awaiting(self, node_ids: list[int]) -> None:
+        self.machine.stop_awaiting(node_ids)
+        self.perform_effects()
+
+    def remove_replicas(self, node_ids: list[int]) -> None:
+        self.sources = [contact for contact in self.sources if contact.node_id not in node_ids]
+        self.machine.remove_replicas(node_ids)
+        self.perform_effects()
+
+    def perform_effects(self, min_time: float = -math.inf) -> None:
+        """min_time is that of a timer, which the event loop may run slightly early."""
+        wake_time = self.machine.wake_time
+        for effect in self.machine.take_effects(max(min_time, time.monotonic())):
+            match effect:
+                case AggregateTile():
+                    self._aggregator.closed_tiles.put_nowait(effect)
+                case FetchTile():
+                    self.start_task(self._fetch_tile(effect))
+                case ValidateTiles():
+                    self.start_task(self._validate_tiles(effect.payloads))
+                case TilesMissing():
+                    self._context.session.send(effect)
+                case StoreStep():
+                    self._store_step(effect)
+        if self.machine.wake_time != wake_time:
+            if self._timer:
+                self._timer.cancel()
+            if self.machine.wake_time < math.inf:
+                self._timer = self.start_task(self._wake_machine(self.machine.wake_time))
+
+    async def _wake_machine(self, wake_time: float) -> None:
+        await asyncio.sleep(wake_time - time.monotonic())
+        self.perform_effects(wake_time)
+
+    async def _fetch_tile(self, fetch: FetchTile) -> None:
+        """Once the step is saved, the replica downloads what it lacks like any other step."""
+        context, timeout_s = self._context, self.plan.schedule.timeout_s
+
+        async def request_tile(contact: Contact) -> None:
+            reply = await context.endpoint.call(contact, FetchPublished(fetch.digest), Chunks, timeout_s)
+            self.machine.add_fetched(fetch, b"".join(reply.chunks[:1]))
+            if self.machine.is_awaited(fetch.tile_index):
+                raise UnavailableError(f"node {contact.node_id} lacks tile {fetch.tile_index}")
+            self.perform_effects()
+
+        while self.machine.is_awaited(fetch.tile_index) and self.sources and context.saved_step < self.plan.step:
+            sources = random.sample(self.sources, min(len(self.sources), FETCH_SOURCE_COUNT))
+            with contextlib.suppress(UnavailableError):
+                return await call_first_available(sources, request_tile)
+            await asyncio.sleep(GRACE_S / FETCH_SOURCE_COUNT)
+        return None
+
+    async def _validate_tiles(self, payloads: dict[int, bytes]) -> None:
+        self.machine.complete_validation(await self._context.compute.run_beside("saving", self._check_tiles, payloads))
+        self.perform_effects()
+
+    def _check_tiles(self, payloads: dict[int, bytes]) -> dict[int, bool]:
+        """Return by tile index whether the payload is valid."""
+        validities = dict.fromkeys(payloads, False)
+        for index, payload in payloads.items():
+            with contextlib.suppress(ProtocolError):
+                validate_published_tile(self._context.config, self._context.layout.tiles[index], payload)
+                validities[index] = True
+        return validities

@@ -1,0 +1,214 @@
+"""A replica's decisions in one round: when its own tiles close, and when it fetches, reports or stores the others.
+
+This is a state machine without I/O or a clock. After each input, and at wake_time, its driver performs take_effects.
+"""
+
+import math
+from dataclasses import dataclass, field
+
+from swarmpipe.compression.tiles import get_tile_size
+from swarmpipe.model.layout import StageLayout
+from swarmpipe.protocol.blobs import Blob, get_digest, hash_bytes
+from swarmpipe.protocol.round_schedule import GRACE_S, Deadline
+from swarmpipe.protocol.session_messages import RoundPlan, RoundResult, TilesMissing
+from swarmpipe.protocol.signing import Signed
+from swarmpipe.protocol.work import AggregateInput
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+from swarmpipe.verification.round_rules import EMPTY_DIGEST, validate_contribution
+
+# Messages that arrive at a steady rate are complete after 1 / QUORUM_FRACTION times the quorum's duration.
+QUORUM_FRACTION = 0.6
+QUORUM_RATIO = 2.0
+FETCH_FRACTION = 0.15  # of the round's duration so far, for a tile with few copies to spread from replica to replica
+VALIDATION_BATCH_SIZE = 1 << 24  # parameters; a larger stage is validated while its other tiles arrive
+
+
+@dataclass(frozen=True)
+class AggregateTile:
+    tile_index: int
+    inputs: list[AggregateInput]
+
+
+@dataclass(frozen=True)
+class FetchTile:
+    """Ask other replicas for as long as is_awaited(tile_index), and pass each reply to add_fetched."""
+
+    tile_index: int
+    digest: bytes
+
+
+@dataclass(frozen=True)
+class ValidateTiles:
+    """The outcome goes to complete_validation."""
+
+    payloads: dict[int, bytes]  # by tile index
+
+
+@dataclass(frozen=True)
+class StoreStep:
+    result: RoundResult
+    update: Blob
+
+
+Effect = AggregateTile | FetchTile | ValidateTiles | TilesMissing | StoreStep
+
+
+@dataclass
+class Gathering:
+    """Before the result: the replica gathers the contributions to its own tiles, if it has any."""
+
+    deadline: Deadline
+    inputs: dict[int, dict[int, AggregateInput]]  # by the index of an open tile, and by contributor
+    awaited_ids: dict[int, set[int]]  # by the index of an open tile
+    input_count: int = 0
+
+
+@dataclass
+class Collecting:
+    """After the result: the replica collects the published tiles that it names."""
+
+    result: RoundResult
+    deadline: Deadline
+    digests: dict[int, bytes]  # by the index of each tile that has an update
+    awaited_indices: set[int] = field(default_factory=set)
+    unvalidated: dict[int, bytes] = field(default_factory=dict)  # the payloads for the next ValidateTiles
+    report_time: float | None = None  # it is set when fetching begins
+
+
+@dataclass
+class Collected:
+    """The replica has every tile of the result. A revised result returns it to Collecting."""
+
+
+class RoundMachine:
+    def __init__(self, layout: StageLayout, node_id: int, plan: RoundPlan, now: float) -> None:
+        self.plan = plan
+        self.own_indices = [index for index, duty in enumerate(plan.tiles) if duty.aggregator_id == node_id]
+        self.published = {EMPTY_DIGEST: b""}  # by digest
+        self.wake_time = math.inf
+        self.phase: Gathering | Collecting | Collected = Gathering(
+            Deadline(now, plan.schedule.contribution_s, plan.schedule.timeout_s),
+            {index: {} for index in self.own_indices},
+            {index: set(plan.contributors) for index in self.own_indices},
+        )
+        self._layout = layout
+        self._start_time = now
+        self._published_indices: set[int] = set()
+        self._validities: dict[int, bool] = {}  # by tile index
+        self._lost_ids: set[int] = set()
+
+    def add_input(self, tile_index: int, statement: Signed, payload: bytes) -> None:
+        """Accept a contribution whose signature is verified. A repeated one is ignored."""
+        node_id, admitted = statement.signer_id, self.plan.contributors.get(statement.signer_id, ())
+        if tile_index not in self.own_indices:
+            raise ProtocolError(f"tile {tile_index} has another aggregator in the admission plan")
+        item = AggregateInput(statement, [hop_count for _, hop_count in admitted], payload)
+        validate_contribution(self._layout.config, self._layout.tiles[tile_index], self.plan.round_id, admitted, item)
+        if not isinstance(phase := self.phase, Gathering) or tile_index not in phase.inputs:
+            raise UnavailableError(f"tile {tile_index} is closed")
+        phase.input_count += phase.inputs[tile_index].setdefault(node_id, item) is item
+        phase.awaited_ids[tile_index].discard(node_id)
+
+    def stop_awaiting(self, node_ids: list[int]) -> None:
+        """Let the open tiles close without these contributors."""
+        if isinstance(self.phase, Gathering):
+            for awaited_ids in self.phase.awaited_ids.values():
+                awaited_ids.difference_update(node_ids)
+
+    def remove_replicas(self, node_ids: list[int]) -> None:
+        self._lost_ids.update(node_ids)
+        self.stop_awaiting(node_ids)
+
+    def add_published(self, sender_id: int, tile_index: int, payload: bytes) -> None:
+        """Keep the first payload that the tile's aggregator sends."""
+        if tile_index >= len(self.plan.tiles) or self.plan.tiles[tile_index].aggregator_id != sender_id:
+            raise ProtocolError(f"node {sender_id} does not aggregate tile {tile_index}")
+        tile = self._layout.tiles[tile_index]
+        if len(payload) > get_tile_size(
+            tile.row_count, tile.column_count, self._layout.config.optimizer.published_bits
+        ):
+            raise ProtocolError(f"published tile {tile_index} has size={len(payload)}")
+        if tile_index not in self._published_indices:
+            self._published_indices.add(tile_index)
+            self.published[hash_bytes(payload)] = payload
+            self._collect_tile(tile_index)
+
+    def add_fetched(self, fetch: FetchTile, payload: bytes) -> None:
+        if hash_bytes(payload) == fetch.digest:
+            self.published[fetch.digest] = payload
+            self._collect_tile(fetch.tile_index)
+
+    def is_awaited(self, tile_index: int) -> bool:
+        return isinstance(self.phase, Collecting) and tile_index in self.phase.awaited_indices
+
+    def set_result(self, result: RoundResult, now: float) -> None:
+        schedule, elapsed_s = self.plan.schedule, now - self._start_time
+        # The contributions have shown the real speed of the links. A revised result names only tiles that were overdue.
+        size_ratio = max(1.0, schedule.publication_s / (schedule.contribution_s or 1.0))
+        timeout_s = 0.0 if result.revision else QUORUM_RATIO * (size_ratio * elapsed_s + schedule.publication_s)
+        expected_s = schedule.contribution_s + schedule.publication_s - elapsed_s
+        deadline = Deadline(now, expected_s, min(timeout_s, schedule.timeout_s))
+        digests = {tile.index: get_digest(result.digests, tile.index) for tile in self._layout.tiles}
+        digests = {index: digest for index, digest in digests.items() if digest != EMPTY_DIGEST}
+        self.phase = Collecting(result, deadline, digests, set(digests))
+        for index in digests:
+            self._collect_tile(index)
+
+    def complete_validation(self, validities: dict[int, bool]) -> None:
+        self._validities.update(validities)
+
+    def take_effects(self, now: float) -> list[Effect]:
+        self.wake_time = math.inf
+        if isinstance(self.phase, Gathering):
+            return self._advance_gathering(self.phase, now)
+        return self._advance_collecting(self.phase, now) if isinstance(self.phase, Collecting) else []
+
+    def _collect_tile(self, index: int) -> None:
+        if isinstance(phase := self.phase, Collecting) and index in phase.awaited_indices:
+            if (payload := self.published.get(phase.digests[index])) is None:
+                return
+            phase.awaited_indices.remove(index)
+            if index not in self._validities:
+                phase.unvalidated[index] = payload
+
+    def _advance_gathering(self, phase: Gathering, now: float) -> list[Effect]:
+        awaited_count = sum(map(len, phase.awaited_ids.values()))
+        if phase.input_count >= QUORUM_FRACTION * (phase.input_count + awaited_count):
+            phase.deadline.record_quorum(now)
+        close_time = phase.deadline.get_time(QUORUM_RATIO)
+        effects: list[Effect] = []
+        for index in [index for index, node_ids in phase.awaited_ids.items() if not node_ids or now >= close_time]:
+            del phase.awaited_ids[index]
+            effects.append(AggregateTile(index, [item for _, item in sorted(phase.inputs.pop(index).items())]))
+        self.wake_time = close_time if phase.inputs else math.inf
+        return effects
+
+    def _advance_collecting(self, phase: Collecting, now: float) -> list[Effect]:
+        effects: list[Effect] = []
+        awaited_indices, result = phase.awaited_indices, phase.result
+        if len(awaited_indices) <= (1 - QUORUM_FRACTION) * len(phase.digests):
+            phase.deadline.record_quorum(now)
+        if phase.report_time is None:
+            self.wake_time = phase.deadline.get_time(QUORUM_RATIO)
+            if now >= self.wake_time or all(
+                self.plan.tiles[i].aggregator_id in self._lost_ids for i in awaited_indices
+            ):
+                phase.report_time = now + FETCH_FRACTION * (now - self._start_time) + GRACE_S
+                effects += [FetchTile(index, phase.digests[index]) for index in sorted(awaited_indices)]
+        batch_size = sum(self._layout.tiles[index].size for index in phase.unvalidated)
+        if batch_size >= (VALIDATION_BATCH_SIZE if phase.report_time is None else 1):
+            effects.append(ValidateTiles(phase.unvalidated))
+            phase.unvalidated = {}
+        if phase.report_time is None:
+            return effects
+        if not awaited_indices and all(map(self._validities.get, phase.digests)):
+            self.phase, self.wake_time = Collected(), math.inf
+            chunks = [self.published[phase.digests.get(tile.index, EMPTY_DIGEST)] for tile in self._layout.tiles]
+            return [StoreStep(result, Blob(chunks, result.digests))]
+        self.wake_time = phase.report_time if now < phase.report_time else math.inf
+        if now >= phase.report_time:
+            invalid_indices = {index for index in phase.digests if self._validities.get(index) is False}
+            if missing_indices := sorted(awaited_indices | invalid_indices):
+                phase.report_time = math.inf
+                effects.append(TilesMissing(result.round_id, missing_indices, result.revision))
+        return effects

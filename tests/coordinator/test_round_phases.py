@@ -1,0 +1,148 @@
+"""What a round omits when replicas fail, and what its plan costs the lab."""
+
+import random
+
+import pytest
+
+from swarmpipe.config.defaults import create_config
+from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
+from swarmpipe.coordinator.supervisor.admission import NodeAdmission
+from swarmpipe.coordinator.supervisor.aggregators import MAX_HANDOVER_ROUND_COUNT, TileCustody
+from swarmpipe.coordinator.supervisor.holders import select_stored_tiles
+from swarmpipe.coordinator.supervisor.round import Round
+from swarmpipe.model.layout import create_layout
+from swarmpipe.protocol import session_messages as messages
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.encoding import encode
+from swarmpipe.protocol.round_schedule import MAX_AGGREGATOR_COUNT, count_seeds, list_child_indices
+from swarmpipe.protocol.work import AggregateStatement, UpdateHeader
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.state import RunState
+from tests.coordinator.scripted_stage import WEIGHTS, ScriptedStage
+
+CHEATER_ID = 100
+
+
+def create_member(node_id, host_id=None, step=0):
+    relay = Contact(30, "relay.example.org", 7400)
+    contact = Contact(node_id, "198.51.100.100", 50_000, "punchable", relay)
+    return Member(contact, host_id or str(node_id), "", 0, 0.0, step=step, is_accepting=True)
+
+
+@pytest.mark.parametrize(
+    ("hosts", "masks", "expected_mask"),
+    [
+        ("abcde", [0b0011] * 2 + [0b1100] * 3, 0b1100),
+        ("aabbcde", [0b1110] * 4 + [0b0001] * 3, 0b0001),
+        ("abcdefghij", [0b111111] * 3 + [0b011111] * 3 + [0b101111] * 4, 0b001111),
+        ("abc", [0b001, 0b010, 0b100], 0),
+    ],
+    ids=["partition", "larger_side_on_two_hosts", "selective_withholding", "no_links"],
+)
+def test_revision_keeps_the_tiles_with_most_copies_that_three_hosts_hold(hosts, masks, expected_mask):
+    held_masks = {create_member(index, hosts[index]): mask for index, mask in enumerate(masks)}
+    assert select_stored_tiles(held_masks, ()) == expected_mask
+
+
+def test_colluders_that_withhold_their_tiles_cannot_choose_the_root():
+    stage = ScriptedStage(member_count=20)
+    stage.save_steps(2)
+    colluder_ids = {100, 101, 102}
+
+    def patch_member(member, store_result):
+        def handle_result(result):
+            duties = stage.supervisor.round.plan.tiles
+            if member.node_id in colluder_ids:
+                member.send(messages.StepStored(result.round_id, bytes(32), result.revision))
+            elif result.revision:
+                store_result(result)
+            else:
+                indices = [index for index, duty in enumerate(duties) if duty.aggregator_id in colluder_ids]
+                member.send(messages.TilesMissing(result.round_id, indices))
+
+        member.handle_result = handle_result
+
+    for member in stage.members.values():
+        patch_member(member, member.handle_result)
+    (record,) = stage.save_steps()
+    assert record.has_work and record.weights_root == WEIGHTS.root
+    assert {node_id for node_id, _ in stage.list_offenses()} == colluder_ids
+
+
+def test_three_hosts_save_while_most_disks_are_full():
+    stage = ScriptedStage()
+    stage.save_steps(2)
+    for member in list(stage.members.values())[3:]:
+        member.handle_result = lambda result, member=member: member.send(messages.TilesMissing(result.round_id, []))
+    assert stage.prepare_record(timeout_s=1).has_work
+
+
+def test_stage_that_cannot_aggregate_saves_unchanged_weights_once_and_then_pauses_the_run():
+    stage = ScriptedStage()
+    stage.save_steps(2)
+    history = stage.state.stages[1].history
+    history[0] = messages.StepSummary(0, 0.0, b"", b"another root")  # scripted members report one root for all steps
+    for member in stage.members.values():
+        member.handle_plan = lambda plan: None
+    (record,) = stage.save_steps()
+    assert (record.work, record.weights_root) == ([], WEIGHTS.root)
+    assert all(member.submitted for member in stage.context.members.values())
+    assert not stage.list_events("round_restarted") and not stage.list_offenses()
+    assert stage.prepare_record(timeout_s=15) is None
+    assert "could exchange and store the tiles" in stage.statuses[1].pause_reason
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_barred_holder_of_every_state_keeps_its_tiles_for_a_bounded_number_of_rounds(is_silent):
+    stage = ScriptedStage(member_count=4)
+    stage.save_steps(3)
+    roots = set().union(*(member.roots for member in stage.members.values()))
+    for node_id, member in stage.members.items():
+        member.roots = roots if node_id == CHEATER_ID else set()
+        member.send(messages.StatesHeld(list(member.roots)))
+    stage.context.offenses.suspend_node("aggregating", CHEATER_ID, "")
+    setattr(stage.members[CHEATER_ID], "handle_plan" if is_silent else "send_backup", lambda *_: None)
+    stage.events.clear()
+    while not {tile.aggregator_id for tile in stage.save_steps()[0].tiles}.isdisjoint({0, CHEATER_ID}):
+        assert len(stage.list_events("round_started")) <= MAX_HANDOVER_ROUND_COUNT
+    assert len(stage.list_events("round_started")) <= MAX_HANDOVER_ROUND_COUNT + 1
+
+
+@pytest.mark.parametrize("document_size", [2_000, 31_000, 150_000])
+def test_every_replica_but_the_seeds_has_two_earlier_relays(document_size):
+    parents = [[] for _ in range(417)]
+    for index in range(len(parents)):
+        for child_index in list_child_indices(index, len(parents), document_size):
+            assert index < min(child_index, MAX_AGGREGATOR_COUNT)
+            parents[child_index].append(index)
+    seed_count = count_seeds(document_size)
+    assert [len(set(indices)) for indices in parents] == [0] * seed_count + [2] * (len(parents) - seed_count)
+
+
+def test_round_of_417_replicas_of_20b_costs_the_lab_under_a_megabyte():
+    config, generator, sizes = create_config({"model": "20b", "stage_count": 24}), random.Random(0), []
+    state = RunState.create(entries.RunCreated(entries.LOG_FORMAT_VERSION, config, 10**6, b""))
+    stage = StageContext(
+        state=state,
+        layout=create_layout(config.replace_values(tile_rows=128), 1),
+        secret=ScriptedStage(3).context.secret,
+        random=generator,
+        send=lambda node_id, message: sizes.append(len(encode(message))),
+        emit=lambda event, **fields: None,
+        now=0.0,
+        members={node_id: create_member(node_id) for node_id in range(10_000, 10_417)},
+    )
+    state.apply_entry(entries.NodesAdmitted([entries.NodeRecord(i, b"", str(i), b"", "", 1) for i in stage.members]))
+    replicas = list(stage.members.values())
+    for tile in stage.layout.tiles:
+        holder, root = replicas[tile.index % MAX_AGGREGATOR_COUNT], generator.randbytes(32)
+        state.stages[1].optimizer.tiles.append(entries.TileRecord(0, root, holder.node_id, generator.randbytes(32)))
+        holder.state_roots.add(root)
+    update = SubmittedUpdate(0, bytes(32), UpdateHeader(1, 0, 0, [0, 1, 2], b"", b"", b""))
+    admissions = {node_id: NodeAdmission(0, [update] * 4) for node_id in stage.members}
+    current = Round(stage, replicas, admissions, TileCustody(stage).assign_tiles(replicas, ()))
+    statement = AggregateStatement(b"", 1, 0, b"", b"", b"", b"", bytes(32))
+    current._announce_result(dict.fromkeys(range(len(stage.layout.tiles)), statement))
+    assert len(stage.layout.tiles) == 960 and len(sizes) == 2 * len(replicas)
+    assert len({duty.aggregator_id for duty in current.plan.tiles}) == MAX_AGGREGATOR_COUNT
+    assert sum(sizes) < 1e6

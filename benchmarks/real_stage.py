@@ -23,7 +23,7 @@ from pathlib import Path
 import numpy as np
 import psutil
 
-from benchmarks.stage_peers import SEED, Peers
+from benchmarks.stage_peers import Peers
 from benchmarks.stage_rate import STAGE_INDICES, count_flops
 from swarmpipe.compression.segments import get_positions
 from swarmpipe.config.defaults import create_config
@@ -31,11 +31,12 @@ from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import StageExecutor, configure_process
 from swarmpipe.native.kernels import INSTRUCTION_SETS, restrict_kernels
 from swarmpipe.protocol.audit_messages import RetainEvidence, ScreenTask, UpdateTask
+from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.session_messages import Sources
+from swarmpipe.protocol.work import Admission, HopRecord
 from swarmpipe.replication.catch_up import StageFollower
 from swarmpipe.replication.checkpoints import Checkpoints
 from swarmpipe.runtime.event_loop import run_event_loop
-from swarmpipe.verification.tile_samples import list_audited_tiles
 from swarmpipe.worker.compute import Urgency
 from swarmpipe.worker.memory import estimate_memory_bytes
 from swarmpipe.worker.pipeline.scheduler import MAX_FORWARD_PASS_COUNT
@@ -143,7 +144,7 @@ class Benchmark:
         hop = self.peers.create_hop()
         if not self.layout.is_last:
             await self.compute(name, self.trainer.run_whole_forward, hop)
-            self.context.evidence.retain_hop(hop)
+            self.context.evidence.retain_pass(self.config, hop, hop.forward)
         return hop
 
     async def finish_hop(self, name, hop):
@@ -157,14 +158,14 @@ class Benchmark:
 
     async def close_update(self, is_sampled=False):
         update, hops = await self.compute("close_update", self.trainer.close_update)
-        self.context.evidence.retain_update(update, hops)
-        sequence, tiles = update.header.sequence, {update.update_id: list_audited_tiles(self.layout, SEED)}
-        answer = RetainEvidence([*tiles] * is_sampled, sequence, sequence, {}, self.layout.stage_index, tiles)
+        checked_ids = [update.update_id] * is_sampled
+        screened_ids = [item.signed_receipt.compute_id() for item in hops[0].list_passes()]
+        admission = self.peers.signers[0].sign(Admission(update.update_id, is_sampled))
+        answer = RetainEvidence(self.context.saved_step, -1, checked_ids, screened_ids, {}, [admission])
         self.context.evidence.apply_retention(answer)
         with self.measure("sampled_evidence" if is_sampled else "cleared_evidence"):
-            await self.context.evidence.sync_records()
+            await self.context.evidence.sync_bundles()
         await self.compute("load_weights", self.trainer.load_local_weights)
-        await self.context.evidence.flush()
         return update
 
     async def close_updates(self, update_count):
@@ -195,9 +196,9 @@ class Benchmark:
         with self.measure("apply"):
             await self.peers.commit_step(result, weights_root)
         await self.compute("rebase", self.trainer.rebase, result.step, self.context.view.resolved_sequence)
-        self.context.evidence.advance(result.step, self.context.view.resolved_sequence)
         checked_indices = range(result.step, len(self.layout.tiles), round(1 / self.config.verification.audit_rate))
-        self.context.evidence.release_unchecked_tiles(self.layout, self.context.view.resolved_sequence, checked_indices)
+        tiles, sequence = {b"%d" % index: index for index in checked_indices}, self.context.view.resolved_sequence
+        self.context.evidence.apply_retention(RetainEvidence(result.step, sequence, checked_tiles=tiles))
 
     async def run_real_update(self):
         self.trainer.is_skipping = False
@@ -229,10 +230,11 @@ class Benchmark:
         return passes
 
     async def verify_update(self, update):
-        node_id, header = self.context.node_id, update.header
+        stage_index, header = self.layout.stage_index, update.signed_header
+        record = decode(update.hop_records.chunks[0], HopRecord)
         tasks = {
-            "audit": UpdateTask(node_id, update.update_id),
-            "screen": ScreenTask(node_id, update.update_id, header.hops_root, 1, 0, b"", self.context.saved_step),
+            "audit": UpdateTask(stage_index, header),
+            "screen": ScreenTask(stage_index, header, self.context.saved_step, record.forward, [record.backward]),
         }
         verdicts = {}
         for name, task in tasks.items():

@@ -67,7 +67,7 @@ def run_swarm(directory: Path, dataset: Path, referee_count: int, arguments: arg
 def summarize_run(lab: Path, kill_time: float, duration_s: float) -> dict[str, Any]:
     """Rates and times are those of the half of duration_s before kill_time."""
     events = [record for path in lab.glob(f"*/{EVENTS_FILE_NAME}") for record in iterate_records(path)]
-    verdicts = [record for record in events if record["event"] == "audit_verdict" and record["kind"] == "audit"]
+    verdicts = [record for record in events if record["event"] == "audit_verdict" and record["task"] == "UpdateTask"]
     passes = [record for record in verdicts if record["outcome"] == "passed"]
     durations = [record["duration_s"] for record in passes if 0 < kill_time - record["time"] < duration_s / 2]
     interrupted = [r["time"] - kill_time for r in passes if r["time"] - r["duration_s"] < kill_time < r["time"]]

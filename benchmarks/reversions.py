@@ -19,8 +19,9 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from swarmpipe.coordinator.audit.scheduler import AuditScheduler
-from swarmpipe.coordinator.audit.tasks import TaskTracker
+from swarmpipe.coordinator.audit.check_table import CheckTable
+from swarmpipe.coordinator.audit.sampling import Sampler
+from swarmpipe.coordinator.audit.screening import ScreenTable
 from swarmpipe.coordinator.leader.decisions import Leader
 from swarmpipe.coordinator.offenses import OffenseTracker
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
@@ -29,7 +30,7 @@ from swarmpipe.coordinator.supervisor.grants import GrantTable
 from swarmpipe.coordinator.supervisor.round import Round
 from swarmpipe.coordinator.supervisor.stage_wiring import StageWiring
 from swarmpipe.protocol import hop_rules, hosts
-from swarmpipe.protocol.contact import REFEREE_ID
+from swarmpipe.protocol.audit_messages import Verdict
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.work import Receipt
 from swarmpipe.runlog import state
@@ -41,10 +42,7 @@ from swarmpipe.testbed.cheaters.names import STRATEGIES
 from swarmpipe.testbed.simulation.log import ModelLog
 from swarmpipe.testbed.simulation.search import create_pool, try_simulation
 from swarmpipe.testbed.simulation.settings import SimulationSettings, list_strategies, sample_settings
-from swarmpipe.verification import aggregates
-from swarmpipe.verification.materials import ChunkFetcher
-from swarmpipe.verification.task_context import TaskContext
-from swarmpipe.verification.tolerances import get_severity
+from swarmpipe.verification import updates, verifier
 from swarmpipe.worker import context
 from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.pipeline import hop_inputs, trainer
@@ -78,19 +76,15 @@ def check_only_in_verifier(original, *arguments):
         return original(*arguments)
 
 
-def trust_reported_step(original, scheduler, update, *arguments):
-    return scheduler._stage.members[update.node_id].step >= 0 and original(scheduler, update, *arguments)
+def trust_reported_step(original, sampler, statement, hop_count):
+    member = sampler._stage.members.get(statement.signer_id)
+    return (member is None or member.step >= 0) and original(sampler, statement, hop_count)
 
 
 def check_only_dependencies(original, table, node_id, header, encoded_grants):
     if not set(unpack_ids(header.dependencies)) <= table._stage.state.nodes.keys():
         raise ProtocolError("the update names an unknown node")
     return []
-
-
-def tolerate_update_errors(original, task, node_id, subject, errors):
-    if "update" not in errors or get_severity(errors) > 1:
-        original(task, node_id, subject, errors)
 
 
 def count_every_holder(original, items, get_key, max_count):
@@ -102,12 +96,12 @@ def forget_offenses(kinds, original, tracker, kind, *arguments):
         original(tracker, kind, *arguments)
 
 
-def ignore_state_errors(original, config, tile, claimed, expected):
-    return original(config, tile, (claimed[0], expected[1]), expected)
+async def pass_every_tile(original, context, task):
+    return None
 
 
-def pass_unjudged_audit(original, tracker, entry, cause):
-    tracker._record_pass(entry, cause._replace(node_id=REFEREE_ID))
+def pass_unjudged_audit(original, table, check, outcome, reason):
+    table._pass_check(check, Verdict("passed"))
 
 
 def assign_no_backup(original, *arguments):
@@ -126,9 +120,11 @@ async def store_blobs_locally(original, log, blobs):
     log.replica.archive.put_blobs(blobs)
 
 
-def expire_during_outage(original, tracker, entry, *arguments):
-    """The deadline then counts the time for which the referee delays an audit."""
-    return "deadline" if entry.was_delayed else original(tracker, entry, *arguments)
+def expire_during_outage(original, table, check):
+    """The deadline then counts the time for which the referee delays a check."""
+    original(table, check)
+    if check.progress.was_delayed:
+        table._close_unserved(check, "expired", "the deadline passed")
 
 
 def restart_sequences(original, worker, welcome):
@@ -137,9 +133,8 @@ def restart_sequences(original, worker, welcome):
     original(worker, welcome)
 
 
-def branch_on_reason(original, tracker, entry, cause):
-    errors = {"screen_update": float("screen_update" in cause.verdict.reason)}
-    original(tracker, entry, cause._replace(verdict=replace(cause.verdict, errors=errors)))
+def branch_on_reason(original, table, task, verdict):
+    return original(table, task, replace(verdict, errors={"screen_gradient": float("gradient" in verdict.reason)}))
 
 
 TILE_OFFENSES = ("aggregating", "storing", "contributing")
@@ -150,41 +145,38 @@ REVERSIONS: dict[str, list[Patch]] = {
         (hop_rules, "validate_backward_receipt", accept_any_path_suffix),
         (hop_inputs, "attach_gradient", adopt_path_of_receipt),
     ],
-    "false_heartbeat": [(AuditScheduler, "on_submitted", trust_reported_step)],
+    "false_heartbeat": [(Sampler, "sample_work", trust_reported_step)],
     "padded_update": [(GrantTable, "read_submission", check_only_dependencies)],
     "escrow_counts_updates": [
         (accounting, "release_credit", lambda _, *values: escrow.release_unpriced_credit(*values))
     ],
-    "partial_weight_gradient": [(TaskContext, "report_mismatch", tolerate_update_errors)],
+    "partial_weight_gradient": [(updates, "_compare_root", do_nothing)],
     "holders_on_one_host": [(module, "select_independent", count_every_holder) for module in (hosts, holders)],
     "withhold_tiles": [
         (OffenseTracker, "record_offense", functools.partial(forget_offenses, TILE_OFFENSES)),
         (Round, "_schedule_review", do_nothing),
     ],
-    "withhold_evidence": [(TaskTracker, "_penalize_holder", do_nothing)],
+    "withhold_evidence": [(CheckTable, "_close_unserved", pass_unjudged_audit)],
     "forged_momentum": [
-        (aggregates, "_measure_aggregate_error", ignore_state_errors),
+        (verifier, "verify_tile", pass_every_tile),
         (OptimizerLineage, "apply_flag", do_nothing),
     ],
     "flagged_work_in_momentum": [(OptimizerLineage, "apply_flag", do_nothing)],
     "unjudged_audit_is_paid": [
-        (TaskTracker, "_mark_unverified", pass_unjudged_audit),
-        (TaskTracker, "_forfeit_credit", pass_unjudged_audit),
+        (CheckTable, "_close_unserved", pass_unjudged_audit),
     ],
-    "power_cut_voids_credit": [(EvidenceStore, "_sync_records", do_nothing)],
+    "power_cut_voids_credit": [(EvidenceStore, "_sync_bundles", do_nothing)],
     "no_state_backup": [(aggregators, "TileAssignment", assign_no_backup)],
-    "audit_expires_early": [(TaskTracker, "_advance_deadline", expire_during_outage)],
+    "audit_expires_early": [(CheckTable, "_expire_attempt", expire_during_outage)],
     "restarted_worker_is_idle": [(Worker, "_start_replica", restart_sequences)],
-    "unanswered_screen": [(TaskTracker, "_check_screened_update", do_nothing)],
-    "branch_on_reason": [(TaskTracker, "_raise_alarm", branch_on_reason)],
+    "unanswered_screen": [(CheckTable, "open_check", do_nothing)],
+    "branch_on_reason": [(ScreenTable, "_select_task", branch_on_reason)],
     # Damage and framing that the search found
     "duplicate_forward": [(OffenseTracker, "record_edge", do_nothing)],
     "oversized_repair": [
         (Rejections, "take_false_receipts", lambda *arguments: []),
-        (Rejections, "list_refused_ids", lambda *arguments: []),
     ],
     "abort_and_reconnect": [(StageWiring, "record_session", do_nothing)],
-    "slow_evidence": [(ChunkFetcher, "measure_delay_s", lambda *arguments: 0.0)],
     # The mechanisms of the five promises
     "storage_proof": [(holders, "is_proof_valid", lambda *arguments: True)],
     "record_majority": [(ReplicatedLog, "_replicate_blobs", store_blobs_locally)],
@@ -197,9 +189,10 @@ REVERSIONS: dict[str, list[Patch]] = {
 }
 # In a seed, the audits of new keys catch these two cheats first. Their reversions must fail a test instead.
 REVERSION_TESTS = {
-    "unanswered_screen": "tests/verification/test_scheduler.py::"
+    "unanswered_screen": "tests/verification/test_screening.py::"
     "test_unanswered_screen_checks_the_screened_update_and_a_reconnect_does_not_end_that",
-    "branch_on_reason": "tests/verification/test_scheduler.py::test_reason_text_does_not_select_what_an_alarm_disputes",
+    "branch_on_reason": "tests/verification/test_screening.py::"
+    "test_alarm_disputes_only_a_statement_of_its_subject_whatever_its_text",
 }
 # The faults of 0.2.0 that are outside the simulated protocol.
 REGRESSION_TESTS = {

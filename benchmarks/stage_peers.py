@@ -142,7 +142,7 @@ class Peers:
     def create_task(self, task):
         public_keys = {node_id: signer.public_key for node_id, signer in self.signers.items()}
         return AuditAssignment(
-            b"", self.layout.stage_index, task, SEED, self.contacts, public_keys, TIMEOUT_S, False, 0
+            b"", self.layout.stage_index, task, SEED, self.contacts[0], public_keys, TIMEOUT_S, False, 0
         )
 
     async def create_initial_step(self):

@@ -43,9 +43,7 @@ def main() -> None:
         rows.append([f"{start_s}-{stop_s} s", *shares, sum(shares), upload_share])
     print_table(["Period", "Audits %", "Screens %", "Probes %", "Referee %", "Compute %", "Upload %"], rows)
     screens = [item for item in run.lab_events["audit_verdict"] if item["task"] == "ScreenTask"]
-    durations = sorted(item["duration_s"] for item in screens)
-    print(f"{len(screens)} screens, {sum(item['outcome'] != 'passed' for item in screens)} did not pass; ", end="")
-    print(f"median {durations[len(durations) // 2]} s, 95% {durations[int(0.95 * len(durations))]} s")
+    print(f"{len(screens)} screens, {sum(item['outcome'] != 'passed' for item in screens)} did not pass")
     print(f"goodput={run.report['goodput_tokens_per_s']}, save_s={run.report['save_s']}, {run.describe_safety()}")
 
 

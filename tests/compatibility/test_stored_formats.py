@@ -103,5 +103,5 @@ def test_worker_keeps_its_identity(run, monkeypatch):
     assert credentials.peer.public_key == run.state.nodes[WORKER_ID].public_key
 
 
-def test_worker_opens_its_stored_evidence(run):
-    assert EvidenceStore(run.worker / "evidence").pinned_count == 2
+def test_worker_drops_the_evidence_of_audits_that_the_upgrade_closed(run):
+    assert EvidenceStore(run.worker / "evidence").pinned_count == 0

@@ -4,10 +4,10 @@ import pytest
 
 from swarmpipe.protocol.audit_messages import AuditAssignment
 from swarmpipe.protocol.encoding import pack_ids
-from swarmpipe.protocol.session_messages import SubmitUpdate
 from swarmpipe.protocol.work import Grant, UpdateHeader
 from swarmpipe.runlog import entries
 from tests.coordinator.test_supervisor import CONFIG, Stage
+from tests.verification.audit_harness import create_submission
 
 
 @pytest.fixture
@@ -23,8 +23,8 @@ def submit_update(stage, sequence, paths):
     """Submit an update of node 100 with the given path for each batch id, and return its refusal."""
     dependencies = pack_ids(sorted({node_id for path in paths.values() for node_id in path}))
     header = UpdateHeader(0, sequence, 0, list(paths), dependencies, b"", b"", CONFIG.model.arithmetic)
-    grants = [stage.context.secret.sign_grant(Grant(key, 0, pack_ids(path), b"")).body for key, path in paths.items()]
-    stage.supervisor.handle(100, SubmitUpdate(stage.signers[100].sign(header), grants))
+    grants = [stage.context.secret.sign_grant(Grant(key, 0, pack_ids(path), b"")) for key, path in paths.items()]
+    stage.supervisor.handle(100, create_submission(stage.signers[100], header, grants))
     return stage.context.members[100].submitted[sequence].refusal
 
 

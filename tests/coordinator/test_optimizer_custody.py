@@ -152,7 +152,8 @@ def test_overdue_replica_hands_over_the_states_that_only_it_holds(stage):
     for member in list(stage.members.values())[1:]:
         member.roots -= roots
         member.register()
-    stage.supervisor.audits._tracker.list_overdue_ids = lambda: {100}
+    checks = stage.supervisor.audits._checks
+    checks.excluded_ids, checks._update_exclusions = {100}, lambda: None
     assert all(work.node_id != 100 for work in save_continuous_step(stage).work)
     assert all(tile.aggregator_id != 100 for tile in save_continuous_step(stage).tiles)
 

@@ -121,16 +121,6 @@ def test_reconnecting_in_every_step_costs_the_wiring_unless_the_whole_stage_does
     assert stage.context.offenses.is_allowed(CHEATER_ID, "wire") == (not expected)
 
 
-def test_round_is_redone_without_an_update_that_has_a_mismatch(stage):
-    record = stage.prepare_record()
-    (update,) = stage.context.members[CHEATER_ID].submitted.values()
-    update.is_mismatched, mismatch = True, entries.AuditMismatch(CHEATER_ID, update.header.sequence, update.update_id)
-    stage.apply_entry(entries.AuditsRecorded(1, entries.AuditOutcomes(mismatches=[mismatch]), False))
-    assert "mismatch" in stage.state.find_record_fault(record)
-    (work,) = (work for work in stage.save_steps()[0].work if work.node_id == CHEATER_ID)
-    assert (work.updates, work.refused_hops) == ([], {"mismatch": 1})
-
-
 def test_contributor_that_withholds_its_contributions_loses_its_wiring(stage):
     stage.members[CHEATER_ID].contributes_to = lambda aggregator_id: aggregator_id == CHEATER_ID
     stage.save_steps(3)

@@ -5,7 +5,7 @@ import msgspec
 import pytest
 
 from swarmpipe.config.defaults import create_config
-from swarmpipe.coordinator.audit.reputation import NodeStates
+from swarmpipe.coordinator.audit.verifiers import Verifiers
 from swarmpipe.coordinator.leader.decisions import RECORD_LIFETIME_S, Leader
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.coordinator.supervisor.leases import LeasePool
@@ -23,6 +23,7 @@ from swarmpipe.runlog import entries
 from swarmpipe.runlog.messages import BatchLease, ReplicaStatus, StagePrepared, StageStatus, StageTraffic
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+from tests.verification.audit_harness import create_submission
 
 CONFIG = create_config({"model": "tiny", "stage_count": 2, "screening": False})
 LAYOUT = create_layout(CONFIG, 0)
@@ -89,7 +90,7 @@ class Stage:
         self.state.batches.open_lease(0, [0])
         header = UpdateHeader(0, 1, 0, [0], pack_ids([100]), b"", b"", CONFIG.model.arithmetic)
         grant = self.context.secret.sign_grant(Grant(0, 0, pack_ids([100]), b""))
-        self.supervisor.handle(100, messages.SubmitUpdate(self.signers[100].sign(header), [grant.body]))
+        self.supervisor.handle(100, create_submission(self.signers[100], header, [grant]))
         return record
 
     def list_conditions(self):
@@ -128,10 +129,10 @@ def test_slow_member_is_the_last_choice_of_auditor():
     for node_id, member in stage.context.members.items():
         member.service_s = 1.0 if node_id == slow_id else 0.1
     stage.supervisor._create_status()
-    states = NodeStates(stage.context)
-    counts = Counter(states.select_auditor(subject_id, set()) for _ in range(300))
+    states = Verifiers(stage.context)
+    counts = Counter(states.select_verifier(subject_id, set()) for _ in range(300))
     assert counts[slow_id] < 10 and min(counts[node_id] for node_id in fast_ids) > 100
-    assert states.select_auditor(subject_id, set(fast_ids)) == slow_id
+    assert states.select_verifier(subject_id, set(fast_ids)) == slow_id
 
 
 def test_silent_member_is_unwired_before_its_session_ends():
@@ -179,7 +180,7 @@ def test_update_that_names_unknown_nodes_is_rejected():
     header = UpdateHeader(0, 1, 0, [0], pack_ids(range(100, 50_000)), b"", b"")
     grant = stage.context.secret.sign_grant(Grant(0, 0, pack_ids([100, 101]), b""))
     with pytest.raises(ProtocolError, match="other dependencies"):
-        stage.supervisor.handle(100, messages.SubmitUpdate(stage.signers[100].sign(header), [grant.body]))
+        stage.supervisor.handle(100, create_submission(stage.signers[100], header, [grant]))
 
 
 def test_only_the_last_stage_gets_a_grant():

@@ -64,11 +64,10 @@ def test_only_the_tasks_of_a_lost_referee_move_and_its_late_report_costs_nothing
     [(new_id, moved)] = harness.delivered[2:]
     assert (new_id, moved.task) == (second_id, first.task)
     harness.deliver_report(first_id, first, "withheld")
-    outcomes = harness.audits.get_outcomes()
-    assert (outcomes.passes, outcomes.expired_ids, outcomes.unverified_ids) == ([], [], [])
+    assert harness.list_outcomes() == []
     for assignment in (moved, second):
         harness.deliver_report(second_id, assignment, "passed")
-    assert len(harness.audits.get_outcomes().passes) == 2
+    assert harness.list_outcomes() == ["passed"] * 2
 
 
 def test_task_avoids_a_referee_that_lags_and_a_retry_goes_to_the_other_owner():

@@ -291,8 +291,8 @@ def test_ledger_that_ignores_an_open_audit(run, monkeypatch):
     assert list_violations(run) == []
     apply_work = accounting.Ledger._apply_work
 
-    def apply_work_without_audits(ledger, step, stage_index, price, work):
-        apply_work(ledger, step, stage_index, price, work)
+    def apply_work_without_audits(ledger, step, stage_index, price, work, *arguments):
+        apply_work(ledger, step, stage_index, price, work, *arguments)
         ledger.balances[work.node_id].open_audits.clear()
         ledger.balances[work.node_id].confirm_lots(step, work.resolved_sequence)
 

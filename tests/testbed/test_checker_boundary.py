@@ -98,11 +98,15 @@ def test_padded_update(tmp_path):
     assert_violation(run, Promise.CREDIT_AND_EXCLUSION, "has no grant")
 
 
+def create_check(node_id, sequence, outcome):
+    return [entries.CheckOpened(b"id", node_id, 0, sequence, b""), entries.CheckClosed(b"id", node_id, outcome)]
+
+
 def test_partial_weight_gradient_that_passes_its_audit(tmp_path):
     run = create_run(tmp_path, "partial_weight_gradient")
     run.train_batch(1, [run.cheater_id, run.path[1]], is_sampled=True)
-    audit_pass = entries.AuditPass(run.cheater_id, get_last_sequence(run, run.cheater_id), REFEREE_ID, 0)
-    run.edit_record(run.step, 0, audits=replace(run.records[run.step, 0].audits, passes=[audit_pass]))
+    checks = create_check(run.cheater_id, get_last_sequence(run, run.cheater_id), "passed")
+    run.edit_record(run.step, 0, audits=replace(run.records[run.step, 0].audits, checks=checks))
     assert_clean(run)
     run.emit(run.cheater_id, "cheated", batch_id=1)
     assert_violation(run, Rule.CHEATING_LOSES_MONEY, "passed an audit")
@@ -112,7 +116,9 @@ def test_partial_weight_gradient_that_passes_its_audit(tmp_path):
 def test_honest_credit_that_expires(run, fault):
     name = run.nodes[run.path[0]].name
     run.advance_step()
-    run.edit_record(run.step, 0, audits=replace(run.records[run.step, 0].audits, expired_ids=[run.path[0]]))
+    run.edit_record(
+        run.step, 0, audits=replace(run.records[run.step, 0].audits, checks=create_check(run.path[0], -1, "expired"))
+    )
     if fault == "departure":
         run.history.append({"event": "killed", "time": -run.config.verification.audit_deadline_s, "name": name})
         assert_clean(run)
@@ -136,11 +142,6 @@ def test_price_that_ignores_the_cost_of_a_stage(run):
     assert_clean(run)
     set_prices(run, [100, 100])
     assert_violation(run, Promise.CREDIT_AND_EXCLUSION, "do not follow the costs")
-
-
-def test_honest_update_with_a_mismatch(run):
-    set_prices(run, [100, 150], mismatches=[entries.AuditMismatch(run.path[0], 1, b"")])
-    assert_violation(run, Promise.CREDIT_AND_EXCLUSION, "void for a mismatch")
 
 
 def test_escrow_that_counts_updates_instead_of_hops(run, monkeypatch):

@@ -78,7 +78,7 @@ def test_workers_that_start_on_full_disks_answer_their_audits(simulation):
 
     def has_passed():
         events = iterate_records(world.coordinators[0].directory / EVENTS_FILE_NAME)
-        return any({"kind": "audit", "outcome": "passed"}.items() <= event.items() for event in events)
+        return any({"task": "UpdateTask", "outcome": "passed"}.items() <= event.items() for event in events)
 
     world.phase_actions["SubmitUpdate"] = restart_on_full_disks
     simulation.wait_until(has_passed, lambda: "a pass")

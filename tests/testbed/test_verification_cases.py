@@ -3,6 +3,29 @@
 from tests.testbed.trust_cases import start_case
 
 
+def test_gradient_that_differs_from_the_submitted_one_earns_nothing(tmp_path):
+    with start_case(tmp_path, "equivocated_gradient") as case:
+        case.wait_for_steps(6)
+        assert case.list_events("cheated")
+        assert case.sum_credit(case.list_cheater_ids()) == 0
+
+
+def test_zero_gradients_between_partners_cost_one_of_them_its_credit(tmp_path):
+    with start_case(tmp_path, "zero_gradient_pay", stage=0, count=2) as case:
+        case.wait_for_steps(8)
+        assert case.list_events("cheated")
+        assert min(case.sum_credit([node_id]) for node_id in case.list_cheater_ids()) == 0
+
+
+def test_withholding_the_evidence_of_contributions_costs_the_credit(tmp_path):
+    with start_case(tmp_path, "withheld_contribution", {"audit_rate": 0.2}) as case:
+        case.wait_for_steps(10)
+        (cheater_id,) = case.list_cheater_ids()
+        peer_ids = [key for key, node in case.state.nodes.items() if node.stage_index == 1 and key != cheater_id]
+        assert case.list_events("cheated")
+        assert case.sum_credit([cheater_id]) < case.sum_credit(peer_ids) / len(peer_ids) / 4
+
+
 def test_copies_of_an_update_do_not_delay_the_flag_of_a_later_forgery(tmp_path):
     with start_case(tmp_path, "audit_flood", stage=0) as case:
         case.wait_for_steps(8)

@@ -1,4 +1,4 @@
-"""One stage's AuditScheduler with a real log state and scripted verifiers."""
+"""One stage's admission and audit decisions, with a real log state and scripted workers and verifiers."""
 
 import itertools
 import random
@@ -8,44 +8,46 @@ from msgspec.structs import replace
 from swarmpipe.config.defaults import create_config
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.coordinator.offenses import OffenseTracker
-from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
+from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.coordinator.supervisor.admission import AdmissionControl
+from swarmpipe.coordinator.supervisor.grants import GrantTable
 from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol.audit_messages import (
     Attestation,
     AuditAssignment,
     AuditReport,
+    ReceiptsConsumed,
     RetainEvidence,
-    UpdateTask,
     Verdict,
 )
-from swarmpipe.protocol.blobs import hash_bytes
-from swarmpipe.protocol.contact import REFEREE_ID, Contact
-from swarmpipe.protocol.encoding import pack_ids
+from swarmpipe.protocol.blobs import Blob
+from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, REFEREE_ID, Contact
+from swarmpipe.protocol.encoding import encode, pack_ids
 from swarmpipe.protocol.secret import RunSecret
+from swarmpipe.protocol.session_messages import SubmitUpdate
 from swarmpipe.protocol.signing import Signer
-from swarmpipe.protocol.work import UpdateHeader
-from swarmpipe.runlog.entries import (
-    LOG_FORMAT_VERSION,
-    AuditOutcomes,
-    NodeRecord,
-    NodeWork,
-    RunCreated,
-    SavedUpdate,
-    StageRecord,
-    StepSaved,
-)
+from swarmpipe.protocol.work import Grant, HopRecord, Receipt, UpdateHeader
+from swarmpipe.runlog import entries
 from swarmpipe.runlog.state import RunState
 
 SUBJECT_ID = 100
+WITNESS = b"witness"
+
+
+def create_submission(signer, header, grants, receipts=None):
+    """Return the submission of header, with one hop for each grant. receipts are its backward receipts."""
+    receipts = receipts or grants
+    chunks = [encode(HopRecord(grant, None, None, None, item)) for grant, item in zip(grants, receipts, strict=True)]
+    return SubmitUpdate(signer.sign(replace(header, hops_root=Blob(chunks).root)), chunks)
 
 
 class Harness:
-    """Node 101 shares the subject's host and node 102 its account."""
+    """The supervisor of stage 1 of 3. Node 101 shares the subject's host, and node 102 its account."""
 
     def __init__(self, node_count=6, **settings):
         config = create_config({"model": "tiny", "stage_count": 3, "screening": False, **settings})
-        state = RunState.create(RunCreated(LOG_FORMAT_VERSION, config, 10**6, b""))
-        self.sent = []
+        state = RunState.create(entries.RunCreated(entries.LOG_FORMAT_VERSION, config, 10**6, b""))
+        self.sent, self.statuses = [], {}
         self.stage = StageContext(
             state=state,
             layout=create_layout(config, 1),
@@ -58,36 +60,65 @@ class Harness:
         self.signers = {node_id: Signer(node_id, bytes([node_id]) * 32) for node_id in range(100, 100 + node_count)}
         for node_id, signer in self.signers.items():
             host_id, account = str(100 if node_id == 101 else node_id), str(100 if node_id == 102 else node_id)
-            state.nodes[node_id] = NodeRecord(node_id, signer.public_key, account, b"", host_id, 1)
-            self.stage.members[node_id] = Member(Contact(node_id, "", 0), host_id, account, 0, 0.0, 0, True)
+            node = entries.NodeRecord(node_id, signer.public_key, account, b"", host_id, 1)
+            state.apply_entry(entries.NodesAdmitted([node]))
+            self.stage.members[node_id] = Member(Contact(node_id, "", 0), host_id, account, 1, 0.0, 0, True)
+        state.apply_entry(entries.RolesAssigned(0, [0, 1, 2]))
         self._sequences = itertools.count()
-        self.set_step(0)
         self.start_scheduler()
+        self.set_step(0)
 
     def start_scheduler(self):
         """Start, or fail over to, a supervisor that knows only the log."""
         self.sent.clear()
         self.stage.offenses = OffenseTracker(self.stage.state, self.stage.emit)
         self.audits = AuditScheduler(self.stage)
-        for node_id in self.stage.members:
+        self.admission = AdmissionControl(self.stage, GrantTable(self.stage), self.audits, self.statuses)
+        for node_id, member in self.stage.members.items():
+            member.submitted = {}
             self.audits.on_member_joined(node_id)
+        self.audits.tick()
 
-    def submit(self, node_id=SUBJECT_ID, hop_count=1):
-        sequence, state = next(self._sequences), self.stage.state
-        batch_ids = state.batches.select_batches(hop_count)
-        state.batches.open_lease(state.step, batch_ids)
-        header = UpdateHeader(1, sequence, state.step, batch_ids, pack_ids([node_id]), b"tiles", b"hops")
-        update = SubmittedUpdate(node_id, hash_bytes(b"%d" % sequence), header)
-        update.is_sampled = self.audits.on_submitted(update)
-        self.stage.members[node_id].submitted[sequence] = update
-        return update
+    def restart_member(self, node_id=SUBJECT_ID):
+        self.stage.members[node_id].incarnation += 1
+        self.audits.on_member_joined(node_id)
+
+    def sign_receipt(self, batch_id=None, node_id=SUBJECT_ID, output_root=b"output"):
+        """Return a backward receipt at the latest step, by default of a newly leased batch."""
+        state = self.stage.state
+        if batch_id is None:
+            state.batches.open_lease(state.step, batch_ids := state.batches.select_batches(1))
+            batch_id = batch_ids[0]
+        receipt = Receipt(batch_id, 1, True, state.step, b"", b"", state.step, b"", b"", b"", output_root)
+        return self.signers[node_id].sign(receipt)
+
+    def consume_receipt(self, receipt):
+        self.audits.handle(FIRST_COORDINATOR_ID, ReceiptsConsumed(1, [receipt]))
+
+    def submit(self, node_id=SUBJECT_ID, hop_count=1, receipts=None, upstream_id=None):
+        """Submit an update that commits to receipts. self.submission is then its message."""
+        stage, path = self.stage, [upstream_id or node_id, node_id]
+        receipts = receipts or [self.sign_receipt(node_id=node_id) for _ in range(hop_count)]
+        values = [signed.read(Receipt) for signed in receipts]
+        grants = [stage.secret.sign_grant(Grant(item.batch_id, item.version, pack_ids(path), b"")) for item in values]
+        batch_ids, dependencies = [item.batch_id for item in values], pack_ids(sorted(set(path)))
+        sequence, arithmetic = next(self._sequences), stage.config.model.arithmetic
+        header = UpdateHeader(1, sequence, values[0].version, batch_ids, dependencies, b"tiles", b"", arithmetic)
+        self.submission = create_submission(self.signers[node_id], header, grants, receipts)
+        self.admission.handle_submission(stage.members[node_id], self.submission)
+        return stage.members[node_id].submitted[sequence]
+
+    def resubmit(self, admission):
+        """Repeat the latest submission, as its worker does in a new session."""
+        member = self.stage.members[self.submission.header.signer_id]
+        self.admission.handle_submission(member, replace(self.submission, admission=admission))
+        return member.submitted[self.submission.header.read(UpdateHeader).sequence]
 
     def sample_updates(self, count, hop_count=1):
         samples = []
         for _ in range(count):
             samples.append(self.submit(hop_count=hop_count).is_sampled)
-            while self.count_tasks():
-                self.report("passed")
+            self.report_all("passed")
             self.save_step()
             self.sent.clear()
         return samples
@@ -99,47 +130,58 @@ class Harness:
     def count_tasks(self):
         return sum(isinstance(message, AuditAssignment) for _, message in self.sent)
 
-    def report(self, outcome, assignment=None, reason="", is_small_mismatch=False, delay_s=0.0, **errors):
+    def report(self, outcome, assignment=None, witness=WITNESS, **fields):
         """Answer the oldest assignment, and return its verifier and task."""
         verifier_id, assignment = assignment or self.pop_task()
-        attestation = None
-        if verifier_id != REFEREE_ID and isinstance(assignment.task, UpdateTask):
-            attestation = self.signers[verifier_id].sign(
-                Attestation(assignment.task.node_id, assignment.task.update_id, assignment.seed, b"")
-            )
-        verdict = Verdict(
-            outcome,
-            0 if outcome == "passed" else assignment.task.node_id,
-            reason,
-            errors,
-            is_small_mismatch=is_small_mismatch,
-            delay_s=delay_s,
-        )
+        verdict, attestation = Verdict(outcome, witness=witness if outcome == "passed" else b"", **fields), None
+        if verifier_id != REFEREE_ID:
+            attestation = self.signers[verifier_id].sign(Attestation(assignment.task_id, verdict.witness))
         self.audits.handle(verifier_id, AuditReport(assignment.task_id, 1, verdict, attestation))
         return verifier_id, assignment.task
 
-    def get_pins(self, holder_id=SUBJECT_ID):
-        pins = [message for node_id, message in self.sent if node_id == holder_id and type(message) is RetainEvidence]
-        return set(pins[-1].update_ids)
+    def report_all(self, outcome):
+        """Answer every assignment, also those that the answers cause, and return their verifiers."""
+        verifier_ids = []
+        while self.count_tasks():
+            verifier_ids.append(self.report(outcome)[0])
+        return verifier_ids
 
-    def save_step(self, has_work=True):
-        """Save the outcomes and the submitted updates of the members, as a supervisor would."""
-        state, work = self.stage.state, []
-        for node_id, member in self.stage.members.items():
-            if member.submitted and has_work:
+    def get_retention(self, holder_id=SUBJECT_ID):
+        return [item for node_id, item in self.sent if node_id == holder_id and type(item) is RetainEvidence][-1]
+
+    def list_results(self):
+        return [event for event in self.audits.get_outcomes().checks if isinstance(event, entries.CheckClosed)]
+
+    def list_outcomes(self):
+        return [result.outcome for result in self.list_results()]
+
+    def list_admitted(self):
+        admissions = self.admission.select_updates(self.stage.members.values())
+        return [update for admission in admissions.values() for update in admission.admitted]
+
+    def record_outcomes(self):
+        self.stage.state.apply_entry(entry := entries.AuditsRecorded(1, self.audits.get_outcomes(), False))
+        self.audits.on_outcomes_recorded(entry.audits)
+
+    def save_step(self, count=1):
+        """Save the outcomes and the admitted updates, as a supervisor would."""
+        for _ in range(count):
+            state, work, members = self.stage.state, [], self.stage.members
+            for node_id, admission in self.admission.select_updates(members.values()).items():
                 updates = [
-                    SavedUpdate(sequence, update.update_id, 0, update.header.batch_ids, update.is_sampled)
-                    for sequence, update in member.submitted.items()
+                    entries.SavedUpdate(u.header.sequence, u.update_id, 0, u.header.batch_ids, u.is_sampled)
+                    for u in admission.admitted
                 ]
-                work.append(NodeWork(node_id, max(member.submitted), updates, 1.0, {}))
-                member.submitted = {}
-            member.step = state.step + 1
-        record = StageRecord(1, state.step + 1, b"", b"", b"", [], work, b"", [], self.audits.get_outcomes())
-        records = [
-            record if i == 1 else replace(record, stage_index=i, work=[], audits=AuditOutcomes()) for i in range(3)
-        ]
-        state.apply_entry(StepSaved(record.step, [], 0.0, 1.0, 1.0, 0.0), records)
-        self.audits.on_step_saved(record)
+                work.append(entries.NodeWork(node_id, last := admission.resolved_sequence, updates, 1.0, {}))
+                members[node_id].submitted = {key: u for key, u in members[node_id].submitted.items() if key > last}
+            for member in members.values():
+                member.step = state.step + 1
+            holders = [entries.Holder(node_id, str(node_id)) for node_id in self.signers]
+            empty = entries.StageRecord(0, state.step + 1, b"", b"", b"", holders, [], b"", [], entries.AuditOutcomes())
+            record = replace(empty, stage_index=1, work=work, audits=self.audits.get_outcomes())
+            records = [empty, record, replace(empty, stage_index=2)]
+            state.apply_entry(entries.StepSaved(record.step, [], 0.0, 1.0, 1.0, 0.0), records)
+            self.audits.on_step_saved(record)
 
     def get_credit(self, node_id=SUBJECT_ID):
         return self.stage.state.ledger.get_credit(node_id)
@@ -148,7 +190,7 @@ class Harness:
         return self.stage.offenses.is_allowed(node_id, duty)
 
     def set_step(self, step):
-        self.stage.state.last_saved = StepSaved(step, [], 0.0, 1.0, 1.0, 0.0)
+        self.stage.state.last_saved = entries.StepSaved(step, [], 0.0, 1.0, 1.0, 0.0)
 
     def advance(self, seconds):
         self.stage.now += seconds

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
 from types import SimpleNamespace
 
@@ -9,12 +10,12 @@ import numpy as np
 
 from swarmpipe.config.defaults import create_config
 from swarmpipe.model.layout import create_initial_weights, create_layout
-from swarmpipe.protocol.audit_messages import ScreenTask, UpdateTask
+from swarmpipe.protocol.audit_messages import RetainEvidence, ScreenTask, UpdateTask
 from swarmpipe.protocol.blobs import hash_bytes
-from swarmpipe.protocol.encoding import pack_ids
+from swarmpipe.protocol.encoding import decode, pack_ids
 from swarmpipe.protocol.peer_messages import Chunks
 from swarmpipe.protocol.signing import Signer
-from swarmpipe.protocol.work import Grant, encode_tokens
+from swarmpipe.protocol.work import Admission, Grant, HopRecord, encode_tokens
 from swarmpipe.replication.download import select_chunks
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.testbed.cheaters.base import CheatPlan
@@ -107,11 +108,17 @@ class Miniature:
             successor = hop
         return hops
 
-    def close_updates(self):
+    def sign_admission(self, update_id, is_sampled):
+        return self.signers[0].sign(Admission(update_id, is_sampled))
+
+    def close_updates(self, is_sampled=True):
+        """Close and admit each stage's update. A sampled one is also screened."""
         updates = []
         for trainer in self.trainers:
             update, hops = trainer.close_update()
-            trainer.context.evidence.retain_update(update, hops)
+            receipt_ids = [item.signed_receipt.compute_id() for hop in hops for item in hop.list_passes() if is_sampled]
+            admissions = [self.sign_admission(update.update_id, is_sampled)]
+            trainer.context.evidence.apply_retention(RetainEvidence(0, -1, [], receipt_ids, admissions=admissions))
             trainer.load_local_weights()
             updates.append(update)
         return updates
@@ -125,32 +132,32 @@ class Miniature:
             updates = self.close_updates()
         return updates
 
-    async def request_chunks(self, holder_id, request):
-        blob = self.trainers[NODE_IDS.index(holder_id)].context.evidence.get(request.root)
+    async def request_chunks(self, stage_index, request):
+        blob = self.trainers[stage_index].context.evidence.get(request.root)
         return select_chunks(blob, request) if blob else Chunks([])
 
-    def create_materials(self, stage_index, is_referee=True, precision="fp32", request_chunks=None, latest_pass=None):
+    def create_materials(self, stage_index, is_referee=True, precision="fp32", request_chunks=None):
         trainer = self.trainers[stage_index]
         return Materials(
             trainer.layout,
-            ChunkFetcher(request_chunks or self.request_chunks, self.directory),
+            ChunkFetcher(
+                request_chunks or functools.partial(self.request_chunks, stage_index), self.config, self.directory
+            ),
             LocalReplayer(trainer.layout, {0: trainer.saved.read_weights(0)}),
             {node_id: signer.public_key for node_id, signer in self.signers.items() if node_id},
             self.signers[0].public_key,
             precision,
             is_referee,
-            lambda: asyncio.sleep(0, latest_pass),
         )
 
-    def verify(self, stage_index, task, timeout_s=None, seed=SEED, **options):
-        return asyncio.run(verify_task(task, seed, self.create_materials(stage_index, **options), timeout_s))
+    def verify(self, task, timeout_s=None, seed=SEED, **options):
+        return asyncio.run(verify_task(task, seed, self.create_materials(task.stage_index, **options), timeout_s))
 
     def verify_update(self, stage_index, update, **options):
-        return self.verify(stage_index, UpdateTask(NODE_IDS[stage_index], update.update_id), **options)
+        return self.verify(UpdateTask(stage_index, update.signed_header), **options)
 
-    def screen_update(self, stage_index, update, latest_pass=None):
-        header = update.header
-        task = ScreenTask(
-            NODE_IDS[stage_index], update.update_id, header.hops_root, len(header.batch_ids), 0, header.tiles_root, 0
-        )
-        return self.verify(stage_index, task, is_referee=False, latest_pass=latest_pass)
+    def screen_update(self, stage_index, update):
+        records = [decode(chunk, HopRecord) for chunk in update.hop_records.chunks]
+        backward = [record.backward for record in records[:2]]
+        task = ScreenTask(stage_index, update.signed_header, 0, records[0].forward, backward, update.header.tiles_root)
+        return self.verify(task, is_referee=False)

@@ -1,14 +1,13 @@
 """Audits of work that declares an exact arithmetic."""
 
 import msgspec
-import numpy as np
 import pytest
 
 from swarmpipe.config.defaults import create_config
 from swarmpipe.native.kernels import INSTRUCTION_SETS, SETTINGS
 from swarmpipe.protocol.work import is_arithmetic_allowed
 from swarmpipe.worker.pipeline import kept_passes
-from tests.verification.miniature import NODE_IDS, Miniature
+from tests.verification.miniature import Miniature
 from tests.verification.test_verifier import verify_forged_header
 
 NEW_BLOCK = {"key_value_head_count": 1, "query_key_norm": True, "norm_gains": True}
@@ -19,9 +18,10 @@ def test_portable_auditor_finds_no_differing_bit(tmp_path, monkeypatch, precisio
     swarm = Miniature(tmp_path, precision=precision, sequence_length=32, **NEW_BLOCK)
     updates = swarm.create_updates()
     monkeypatch.setattr(SETTINGS, "excluded_instruction_sets", INSTRUCTION_SETS[:-1])
+    witnesses = [swarm.verify_update(index, update).witness for index, update in enumerate(updates)]
     for stage_index, update in enumerate(updates):
         verdict = swarm.verify_update(stage_index, update, is_referee=False)
-        assert (verdict.outcome, verdict.errors) == ("passed", {}), verdict.reason
+        assert (verdict.outcome, verdict.witness) == ("passed", witnesses[stage_index]), verdict.reason
         assert swarm.screen_update(stage_index, update).outcome == "passed"
 
 
@@ -30,29 +30,7 @@ def test_portable_auditor_finds_no_differing_bit(tmp_path, monkeypatch, precisio
 def test_cheat_within_the_tolerances_fails(tmp_path, strategy, precision):
     swarm = Miniature(tmp_path, {1: strategy}, precision=precision)
     verdict = swarm.verify_update(1, swarm.create_updates()[1], is_referee=False)
-    assert (verdict.outcome, verdict.node_id) == ("failed", NODE_IDS[1])
-    assert strategy == "under_tolerance" or not verdict.is_small_mismatch
-
-
-@pytest.mark.parametrize(("relative_error", "is_small"), [(1e-4, True), (0.5, False)])
-def test_size_of_an_accumulator_error_is_reported(tmp_path, relative_error, is_small):
-    swarm = Miniature(tmp_path)
-    swarm.run_microbatch()
-    accumulator = swarm.trainers[1].accumulator
-    accumulator *= 1 + relative_error * np.random.default_rng(0).standard_normal(len(accumulator), np.float32)
-    verdict = swarm.verify_update(1, swarm.close_updates()[1])
-    assert (verdict.outcome, verdict.is_small_mismatch) == ("failed", is_small), verdict.reason
-
-
-def test_small_mismatch_does_not_hide_a_large_one(tmp_path):
-    swarm = Miniature(tmp_path, {1: "under_tolerance"})
-    swarm.is_cheating, swarm.trainers[1].scale = True, 1.0001
-    swarm.run_microbatch()
-    assert swarm.verify_update(1, swarm.close_updates()[1]).is_small_mismatch
-    swarm.run_microbatch()
-    swarm.trainers[1].accumulator *= -1
-    verdict = swarm.verify_update(1, swarm.close_updates()[1])
-    assert (verdict.outcome, verdict.is_small_mismatch) == ("failed", False)
+    assert verdict.outcome == "failed"
 
 
 def test_hops_with_alternating_weights_are_replayed_in_the_order_of_the_header(tmp_path, monkeypatch):
@@ -66,13 +44,14 @@ def test_hops_with_alternating_weights_are_replayed_in_the_order_of_the_header(t
         trainer.load_local_weights()
         swarm.run_microbatch()
     verdict = swarm.verify_update(1, swarm.close_updates()[1])
-    assert (verdict.outcome, verdict.errors, verdict.hop_count) == ("passed", {}, 5), verdict.reason
+    assert (verdict.outcome, verdict.errors) == ("passed", {}), verdict.reason
 
 
-def test_int8_auditor_replays_inexact_work_in_floating_point(tmp_path):
+def test_only_the_referee_replays_inexact_work(tmp_path):
     swarm = Miniature(tmp_path, precision="bf16", device="torch", arithmetic="int8", inexact_accounts=["*"])
     for stage_index, update in enumerate(swarm.create_updates()):
-        verdict = swarm.verify_update(stage_index, update, is_referee=False, precision="int8")
+        assert swarm.verify_update(stage_index, update, is_referee=False).outcome == "deferred"
+        verdict = swarm.verify_update(stage_index, update)
         assert verdict.outcome == "passed", verdict.reason
 
 

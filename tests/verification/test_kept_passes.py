@@ -35,5 +35,5 @@ def test_backward_receipt_names_the_weights_that_it_used(tmp_path, monkeypatch, 
         assert (hop.backward.receipt.weights_id == hop.forward.receipt.weights_id) == is_kept
         assert swarm.trainers[stage_index].kept_passes.get(hop.batch_id) is None
         verdict = swarm.verify_update(stage_index, update, precision=precision)
-        assert (verdict.outcome, verdict.hop_count) == ("passed", 2), verdict.reason
+        assert verdict.outcome == "passed", verdict.reason
         assert verdict.errors.get("gradient", 0.0) == 0.0

@@ -1,13 +1,18 @@
-"""How a verifier reads a holder's refusal."""
+"""How a verifier downloads evidence."""
 
 import asyncio
 from types import SimpleNamespace
 
 import pytest
 
+from swarmpipe.config.defaults import create_config
+from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.contact import Contact
+from swarmpipe.replication.download import select_chunks
 from swarmpipe.transport.errors import FULL_QUEUE_REASON, RefusedError
 from swarmpipe.verification.materials import ChunkFetcher, UnansweredError, WithheldError, create_requester
+
+CONFIG = create_config({"model": "20b", "stage_count": 24})
 
 
 @pytest.mark.parametrize(("reason", "expected"), [("not held", WithheldError), (FULL_QUEUE_REASON, UnansweredError)])
@@ -15,7 +20,25 @@ def test_full_send_queue_is_not_withholding(tmp_path, reason, expected):
     async def refuse_call(*arguments):
         raise RefusedError(f"refused the request: {reason}")
 
-    requester = create_requester(SimpleNamespace(call=refuse_call), [Contact(100, "", 0)], 1.0)
+    requester = create_requester(SimpleNamespace(call=refuse_call), Contact(100, "", 0), 1.0)
     with pytest.raises(expected) as raised:
-        asyncio.run(ChunkFetcher(requester, tmp_path).fetch_chunk(100, b"root"))
+        asyncio.run(ChunkFetcher(requester, CONFIG, tmp_path).fetch_chunk(b"root"))
     assert raised.type is expected
+
+
+def test_bulk_task_has_few_large_chunks_in_its_subjects_queue(tmp_path):
+    blobs = [Blob([bytes([blob_index, index]) for index in range(100)]) for blob_index in range(5)]
+    queued_counts = [0]
+
+    async def request_chunks(request):
+        queued_counts.append(queued_counts[-1] + request.stop - request.start)
+        await asyncio.sleep(0)
+        queued_counts.append(queued_counts[-1] - request.stop + request.start)
+        return select_chunks(next(blob for blob in blobs if blob.root == request.root), request)
+
+    async def download_blobs():
+        fetcher = ChunkFetcher(request_chunks, CONFIG, tmp_path, is_bulk=True)
+        return await asyncio.gather(*(fetcher.fetch_range(blob.root, 100) for blob in blobs))
+
+    assert asyncio.run(download_blobs()) == [blob.chunks for blob in blobs]
+    assert max(queued_counts) <= 16

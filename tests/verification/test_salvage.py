@@ -19,11 +19,13 @@ def test_valid_hops_of_dropped_work_form_an_update_that_passes_its_audit(tmp_pat
     trainer.context.depends_on_flagged = lambda path: FLAGGED_ID in unpack_ids(path)
     trainer.context.view.min_version = 0
     trainer.rebase(0, resolved_sequence=-1)
-    assert not (trainer.updates or trainer.hops or trainer.accumulator.any() or trainer.weights.updates)
+    assert not (trainer.updates or trainer.hops or trainer.accumulator.any() or trainer.weights.update_ids)
     while trainer.salvaged_hops:
         trainer.repeat_backward()
     update, hops = trainer.close_update()
-    trainer.context.evidence.retain_update(update, hops)
+    assert all(bool(hop.sent) == bool(stage_index) for hop in hops), (
+        "the update commits to the gradients that were sent"
+    )
     assert update.header.batch_ids == [0, 2, 3, 5] and FLAGGED_ID not in unpack_ids(update.header.dependencies)
     assert miniature.verify_update(stage_index, update).outcome == "passed"
 

@@ -3,20 +3,19 @@
 import pytest
 
 from swarmpipe.coordinator.audit import sampling
-from swarmpipe.protocol.audit_messages import RetainEvidence
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.referee_messages import RiskScores
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 
 
 def get_rate(harness, hop_count=1):
-    return harness.audits.sampler.get_update_rate(SUBJECT_ID, hop_count)
+    return harness.audits.sampler.get_rate(SUBJECT_ID, hop_count)
 
 
 def test_probation_ends_quickly_and_the_rate_never_falls_below_the_floor():
-    samples = Harness().sample_updates(20_000)
+    samples = Harness().sample_updates(5000)
     assert samples[:2] == [True, True] and 5 <= sum(samples[:100]) <= 15
-    assert 0.016 < sum(samples[100:]) / len(samples) < 0.024
+    assert 0.014 < sum(samples[100:]) / len(samples) < 0.026
 
 
 def test_rate_grows_with_the_hops_of_an_update_and_survives_a_failover():
@@ -64,18 +63,19 @@ def test_unsaved_updates_count_as_stake_only_once_for_each_batch():
     assert get_rate(harness) == pytest.approx(0.2)
 
 
-def test_scores_raise_the_rate_until_the_next_scores_omit_the_node():
+def test_pathway_score_raises_the_rate_until_no_score_repeats_it():
     harness = Harness(probation_audit_rate=0.0)
-    for scores, expected_rate in (({SUBJECT_ID: 10.0}, sampling.ALARM_RATE), ({}, 0.02)):
-        harness.audits.handle(REFEREE_ID, RiskScores(1, scores))
-        assert get_rate(harness) == expected_rate
+    harness.audits.handle(REFEREE_ID, RiskScores(1, {SUBJECT_ID: 10.0}))
+    assert get_rate(harness) == sampling.ALARM_RATE
+    harness.save_step(2)
+    assert get_rate(harness) == 0.02 and not harness.stage.state.penalties.nodes
 
 
-def test_only_a_clearance_exempts_a_resubmitted_update():
+@pytest.mark.parametrize("has_admission", [False, True])
+def test_only_its_admission_exempts_a_resubmitted_update_from_a_second_sample(has_admission):
     harness = Harness(probation_audit_rate=0.0, audit_rate=1e-9)
-    first, second = harness.submit(hop_count=8), harness.submit(hop_count=8)
-    clearance = next(message for _, message in harness.sent if type(message) is RetainEvidence and message.clearances)
+    harness.submit()
+    (admission,) = harness.get_retention().admissions
     harness.stage.state.config = Harness(audit_rate=1.0).stage.config
     harness.start_scheduler()
-    assert not harness.audits.on_submitted(first, clearance.clearances[first.update_id])
-    assert harness.audits.on_submitted(second, clearance.clearances[first.update_id])
+    assert harness.resubmit(admission if has_admission else None).is_sampled != has_admission

@@ -1,11 +1,9 @@
 import numpy as np
-import pytest
 
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.protocol.referee_messages import PathLoss
 from swarmpipe.referee.path_scores import ALARM_SCORE
 from swarmpipe.referee.scoring import score_samples
-from swarmpipe.referee.update_scores import HISTORY_SIZE, UpdateHistory, find_dissimilar_ids, measure_similarities
 
 
 def create_paths(generator, count):
@@ -61,29 +59,3 @@ def test_probes_reveal_an_effect_that_the_noise_of_training_losses_hides():
 def test_equal_or_absent_losses_raise_no_alarm():
     paths = np.sort(create_paths(np.random.default_rng(0), 1000), axis=0)
     assert list_alarmed_ids(create_samples(paths, np.ones(1000))) == list_alarmed_ids([]) == set()
-
-
-@pytest.mark.parametrize("forgery", ["noise", "zero", "orthogonal"])
-def test_tile_that_is_no_gradient_of_the_stage(forgery):
-    generator = np.random.default_rng(0)
-    mixing = generator.standard_normal((64, 64)) / np.arange(1, 65)[:, None]
-    tiles = {
-        key: generator.standard_normal((64, 256)) @ generator.standard_normal((256, 64)) @ mixing for key in range(6)
-    }
-    assert find_dissimilar_ids(measure_similarities(tiles)) == set()
-    noise = generator.standard_normal((64, 64))
-    tiles[3] = {"noise": noise, "zero": 0 * noise, "orthogonal": np.linalg.qr(tiles[0])[0] + 0.01 * noise}[forgery]
-    assert find_dissimilar_ids(measure_similarities(tiles)) == {3}
-
-
-def test_tiles_without_a_common_structure_raise_no_alarm():
-    tiles = dict(enumerate(np.random.default_rng(0).standard_normal((6, 64, 64))))
-    assert find_dissimilar_ids(measure_similarities(tiles)) == set()
-
-
-def test_alarm_needs_two_recent_dissimilar_tiles():
-    history, alarms = UpdateHistory(), []
-    for similarity in [0.0, 0.9, 0.0] + [0.9] * (HISTORY_SIZE - 2):
-        history.add_similarities({1: similarity, 2: 0.9, 3: 0.9})
-        alarms.append(history.list_alarmed_ids())
-    assert alarms == [[], []] + [[1]] * (HISTORY_SIZE - 2) + [[]]

@@ -6,9 +6,9 @@ from swarmpipe.protocol.referee_messages import PathLoss
 from swarmpipe.referee.scoring import WINDOW_STEPS, Scorer
 
 
-def test_memory_stops_growing_after_one_window_of_steps(tmp_path):
+def test_memory_stops_growing_after_one_window_of_steps():
     stage = SimpleNamespace(step=0)
-    scorer, byte_counts = Scorer(lambda step: None, [stage, stage], None, None, None, tmp_path), []
+    scorer, byte_counts = Scorer(lambda step: None, [stage, stage], None, None), []
     tracemalloc.start()
     try:
         for step in range(20 * WINDOW_STEPS):

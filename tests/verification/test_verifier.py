@@ -5,13 +5,28 @@ import msgspec
 import numpy as np
 import pytest
 
+from swarmpipe.compression.tiles import decode_tile, encode_tile
 from swarmpipe.optimization.contributions import encode_contribution
 from swarmpipe.optimization.outer import aggregate_tile
-from swarmpipe.protocol.audit_messages import Attestation, ReceiptTask, RecheckTask, TileTask, UpdateTask
+from swarmpipe.protocol.audit_messages import (
+    Attestation,
+    ContributionTask,
+    ReceiptTask,
+    ScreenTask,
+    TileTask,
+    UpdateTask,
+)
 from swarmpipe.protocol.blobs import Blob, hash_bytes
-from swarmpipe.protocol.encoding import decode, encode, encode_blob, pack_ids
+from swarmpipe.protocol.encoding import decode, encode, pack_ids
 from swarmpipe.protocol.peer_messages import Chunks
-from swarmpipe.protocol.work import AggregateInput, AggregateStatement, ContributionStatement, HopRecord, Receipt
+from swarmpipe.protocol.work import (
+    Admission,
+    AggregateInput,
+    AggregateStatement,
+    ContributionStatement,
+    HopRecord,
+    Receipt,
+)
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.testbed.cheaters.factory import COMPONENTS
 from swarmpipe.testbed.cheaters.names import STRATEGIES
@@ -19,8 +34,8 @@ from swarmpipe.testbed.cheaters.updates import negate_contribution, negate_tile
 from swarmpipe.verification.evidence import replay_evidence, write_evidence
 from swarmpipe.verification.materials import MissingWeightsError, create_tile_reader
 from swarmpipe.verification.screens import Screen
-from swarmpipe.verification.tolerances import REFUTATION_SEVERITY, get_severity
-from swarmpipe.verification.verifier import verify_task
+from swarmpipe.verification.tolerances import MAX_CONTROL_SEVERITY, get_severity
+from swarmpipe.verification.verifier import list_convictions, verify_task
 from swarmpipe.worker.auditor import WorkerReplayer
 from tests.verification.miniature import AUDITOR_ID, NODE_IDS, SEED, Miniature
 
@@ -42,10 +57,10 @@ def test_every_strategy_has_an_implementation():
 def test_honest_inexact_updates_pass_audits_and_screens(tmp_path, worker_precision, verifier_precision):
     swarm = Miniature(tmp_path, precision=worker_precision, device="torch", inexact_accounts=["*"])
     for stage_index, update in enumerate(swarm.create_updates()):
-        verdict = swarm.verify_update(stage_index, update, is_referee=False, precision=verifier_precision)
-        assert (verdict.outcome, verdict.hop_count) == ("passed", 2), verdict.reason
+        verdict = swarm.verify_update(stage_index, update, precision=verifier_precision)
+        assert verdict.outcome == "passed", verdict.reason
         assert verdict.errors
-        assert get_severity(verdict.errors) < REFUTATION_SEVERITY
+        assert get_severity(verdict.errors) < MAX_CONTROL_SEVERITY
         assert swarm.screen_update(stage_index, update).outcome == "passed"
 
 
@@ -77,8 +92,8 @@ def test_cheater_is_convicted_and_its_neighbours_pass(tmp_path, strategy, stage_
     for index, update in enumerate(updates):
         verdict = swarm.verify_update(index, update)
         if index == stage_index:
-            assert (verdict.outcome, verdict.node_id) == ("failed", NODE_IDS[index])
-            assert f"has {kind}" in verdict.reason
+            assert verdict.outcome == "failed"
+            assert kind in verdict.reason
         else:
             assert verdict.outcome == "passed", verdict.reason
     if is_screened:
@@ -100,17 +115,58 @@ def test_weights_older_than_the_receipt_names_are_convicted(swarm):
     assert swarm.verify_update(1, swarm.close_updates()[1]).outcome == "failed"
 
 
-def test_audit_reports_the_updates_of_the_offset_that_it_checked(swarm):
+def test_one_forged_tile_fails_every_check_of_its_update(tmp_path):
+    swarm = Miniature(tmp_path, tile_rows=16)
     update = swarm.create_updates()[1]
-    expected = {term.signed_header for term in swarm.trainers[1].updates if term is not update}
-    assert expected and set(swarm.verify_update(1, update).offset_headers) == expected
+    for tile in swarm.trainers[1].layout.tiles[::7]:
+        chunks = list(update.tiles.chunks)
+        chunks[tile.index] = negate_tile(tile, chunks[tile.index], swarm.config.optimizer.update_bits)
+        verdict = verify_forged_header(swarm, replace(update.header, tiles_root=Blob(chunks).root))
+        assert verdict.reason == "update 2 differs from its replay"
 
 
-def test_offset_that_is_not_the_sum_of_its_updates_is_convicted(swarm):
-    trainer = swarm.trainers[1]
-    encode_offset_tile, bits = trainer.encode_offset_tile, swarm.config.optimizer.offset_bits
-    trainer.encode_offset_tile = lambda tile, updates: negate_tile(tile, encode_offset_tile(tile, updates), bits)
-    assert "offset error" in swarm.verify_update(1, swarm.create_updates()[1]).reason
+@pytest.mark.parametrize("forged_indices", [range(1000), *([index] for index in range(0, 40, 8))], ids=str)
+def test_offset_that_is_forged_in_most_tiles_or_greatly_in_one_is_convicted(tmp_path, monkeypatch, forged_indices):
+    monkeypatch.setattr("swarmpipe.verification.sums.OFFSET_TILE_COUNT", 2)
+    swarm = Miniature(tmp_path, tile_rows=16)
+    encode_honest_tile, bits = swarm.trainers[1].encode_offset_tile, swarm.config.optimizer.offset_bits
+
+    def encode_offset_tile(tile, updates):
+        if tile.index not in forged_indices:
+            return encode_honest_tile(tile, updates)
+        values = decode_tile(encode_honest_tile(tile, updates), tile.row_count, tile.column_count, bits)
+        return encode_tile(values * (100 if len(forged_indices) == 1 else -1), bits)
+
+    swarm.trainers[1].encode_offset_tile = encode_offset_tile
+    assert "of the offset" in swarm.verify_update(1, swarm.create_updates()[1]).reason
+
+
+def test_offset_of_an_update_that_no_supervisor_admitted_is_convicted(swarm):
+    swarm.sign_admission = lambda update_id, is_sampled: swarm.signers[101].sign(Admission(update_id, is_sampled))
+    verdict = swarm.verify_update(1, swarm.create_updates()[1])
+    assert verdict.outcome == "failed" and "invalid signature" in verdict.reason
+
+
+def test_pass_that_is_in_no_update_is_screened_and_checked_by_itself(tmp_path):
+    swarm = Miniature(tmp_path, {1: "noise_activation"})
+    for is_cheating, expected in ((False, "passed"), (True, "failed")):
+        swarm.is_cheating = is_cheating
+        hop = swarm.run_forward()[1]
+        swarm.trainers[1].context.evidence.retain_pass(swarm.config, hop, hop.forward)
+        signed = hop.forward.signed_receipt
+        for task in (ScreenTask(1, signed, 0, signed, []), ReceiptTask(1, signed)):
+            assert swarm.verify(task).outcome == expected
+
+
+@pytest.mark.parametrize("strategies", [{}, {1: "scaled_activation"}], ids=["honest", "forged"])
+def test_attestation_convicts_its_auditor_unless_it_has_the_referees_witness(tmp_path, strategies):
+    swarm = Miniature(tmp_path, strategies)
+    task = UpdateTask(1, swarm.create_updates()[1].signed_header)
+    verdict, witness = swarm.verify(task), swarm.verify(task, is_referee=False, precision="bf16").witness
+    for claimed in (witness, b"", hash_bytes(b"")):
+        attestation = swarm.signers[AUDITOR_ID].sign(Attestation(task.get_evidence_id(), claimed))
+        expected_ids = [101] * bool(strategies) + [AUDITOR_ID] * (claimed != witness)
+        assert list(list_convictions(task, [attestation], verdict)) == expected_ids
 
 
 def resign_receipt(swarm, signed, **changes):
@@ -124,15 +180,15 @@ RECORD_FORGERIES = {
     "relabelled": lambda s, r: replace(r, backward=resign_receipt(s, r.backward, version=1, weights_step=1)),
     "altered the path": lambda s, r: replace(r, backward=resign_receipt(s, r.backward, path=pack_ids(NODE_IDS[1:]))),
     "grant for another path": lambda s, r: replace(r, forward=None),
-    "lacks its grant": lambda s, r: replace(r, grant=None),
-    "another batch": lambda s, r: replace(r, tokens=r.tokens[::-1]),
+    "gradient of other inputs": lambda s, r: replace(r, sent=resign_receipt(s, r.backward, input_root=b"x" * 32)),
+    "differs from its replay": lambda s, r: replace(r, sent=resign_receipt(s, r.backward, output_root=b"x" * 32)),
+    "another batch": lambda s, r: replace(r, backward=resign_receipt(s, r.backward, token_digest=b"x" * 32)),
     "invalid signature": lambda s, r: replace(r, upstream=replace(r.upstream, signature=bytes(64))),
 }
 
 
 def verify_forged_header(swarm, header):
-    blob = swarm.trainers[1].context.evidence.register(encode_blob(swarm.signers[101].sign(header)))
-    return swarm.verify(1, UpdateTask(101, blob.root))
+    return swarm.verify(UpdateTask(1, swarm.signers[101].sign(header)))
 
 
 @pytest.mark.parametrize("expected_reason", RECORD_FORGERIES)
@@ -142,7 +198,7 @@ def test_forged_hop_record_is_convicted(swarm, expected_reason):
     forged = RECORD_FORGERIES[expected_reason](swarm, decode(first, HopRecord))
     records = swarm.trainers[1].context.evidence.register(Blob([encode(forged), second]))
     verdict = verify_forged_header(swarm, replace(update.header, hops_root=records.root))
-    assert (verdict.outcome, verdict.node_id) == ("failed", 101)
+    assert verdict.outcome == "failed"
     assert expected_reason in verdict.reason
 
 
@@ -168,8 +224,8 @@ def test_data_that_is_not_served_never_convicts(tmp_path, fault, expected_outcom
     swarm = Miniature(tmp_path, {1: "noise_activation"})
     update = swarm.create_updates()[1]
 
-    async def request_chunks(holder_id, request):
-        reply = await swarm.request_chunks(holder_id, request)
+    async def request_chunks(request):
+        reply = await swarm.request_chunks(1, request)
         if request.root != update.hop_records.root:
             return reply
         if fault == "offline":
@@ -179,7 +235,7 @@ def test_data_that_is_not_served_never_convicts(tmp_path, fault, expected_outcom
         return Chunks([] if fault == "missing" else [chunk[::-1] for chunk in reply.chunks], reply.digests)
 
     verdict = swarm.verify_update(1, update, request_chunks=request_chunks, timeout_s=1.0 if fault == "slow" else None)
-    assert (verdict.outcome, verdict.node_id) == (expected_outcome, 101)
+    assert verdict.outcome == expected_outcome
 
 
 @pytest.mark.parametrize(
@@ -190,9 +246,9 @@ def test_data_that_is_not_served_never_convicts(tmp_path, fault, expected_outcom
 def test_failure_of_the_verify_blames_nobody(swarm, error, expected_outcome):
     update = swarm.create_updates()[1]
 
-    async def request_chunks(holder_id, request):
-        await asyncio.sleep(60 if request.root == update.tiles.root else 0)
-        return await swarm.request_chunks(holder_id, request)
+    async def request_chunks(request):
+        await asyncio.sleep(0 if request.root == update.hop_records.root else 60)
+        return await swarm.request_chunks(1, request)
 
     materials = swarm.create_materials(1, request_chunks=request_chunks)
     open_step, deadline = materials.replayer.open_step, time.monotonic() + 0.8
@@ -204,8 +260,8 @@ def test_failure_of_the_verify_blames_nobody(swarm, error, expected_outcome):
         return await open_step(step)
 
     materials.replayer.open_step = open_late_step
-    verdict = asyncio.run(verify_task(UpdateTask(101, update.update_id), SEED, materials, timeout_s=1.0))
-    assert (verdict.outcome, verdict.node_id) == (expected_outcome, 0)
+    verdict = asyncio.run(verify_task(UpdateTask(1, update.signed_header), SEED, materials, timeout_s=1.0))
+    assert verdict.outcome == expected_outcome
 
 
 @pytest.mark.parametrize(("weights_step", "expected_outcome"), [(3, "missing_step"), (4, "withheld")])
@@ -216,33 +272,6 @@ def test_receipt_cannot_obtain_a_waiver_by_naming_a_step_that_is_not_pinned(swar
     records = swarm.trainers[1].context.evidence.register(Blob([encode(forged), update.hop_records.chunks[1]]))
     verdict = verify_forged_header(swarm, replace(update.header, hops_root=records.root))
     assert verdict.outcome == expected_outcome
-
-
-def test_single_receipt_convicts_only_its_signer(tmp_path):
-    swarm = Miniature(tmp_path, {1: "noise_activation"})
-    honest = swarm.run_microbatch()[1]
-    swarm.is_cheating = True
-    forged = swarm.run_microbatch()[1]
-    receipt = forged.forward.signed_receipt
-    assert swarm.verify(1, ReceiptTask(101, honest.forward.signed_receipt, honest.tokens)).outcome == "passed"
-    assert swarm.verify(1, ReceiptTask(101, receipt, forged.tokens)).outcome == "failed"
-    assert swarm.verify(1, ReceiptTask(101, receipt, honest.tokens)).outcome == "unable"
-    assert swarm.verify(1, ReceiptTask(101, replace(receipt, signature=bytes(64)), forged.tokens)).outcome == "unable"
-
-
-def test_recheck_convicts_an_auditor_that_did_not_compute(swarm):
-    update = swarm.create_updates()[1]
-    witness = swarm.verify_update(1, update, is_referee=False, precision="bf16").witness
-
-    def recheck(claimed):
-        attestation = swarm.signers[AUDITOR_ID].sign(Attestation(101, update.update_id, SEED, claimed))
-        verdict = swarm.verify(1, RecheckTask(AUDITOR_ID, attestation))
-        return verdict.outcome, verdict.node_id
-
-    assert recheck(witness) == ("passed", 0)
-    permuted = np.frombuffer(witness, "<f4")[::-1].tobytes()
-    for claimed in (bytes(len(witness)), permuted, b"", b"\xff" * len(witness)):
-        assert recheck(claimed) == ("failed", AUDITOR_ID)
 
 
 @pytest.mark.parametrize(
@@ -275,9 +304,13 @@ def test_tile_audit_blames_the_aggregator_or_the_contributor(tmp_path, bits, fau
         b"round", 1, 2, pack_ids([101] * len(inputs)), blobs[0].root, b"", blobs[1].root, hash_bytes(payload)
     )
     admitted = {} if fault == "unadmitted" else {101: [(update.update_id, 2)]}
-    verdict = swarm.verify(1, TileTask(100, swarm.signers[100].sign(statement), admitted))
-    assert (verdict.outcome, verdict.node_id) == ("failed" if fault else "passed", expected_id), verdict.reason
-    assert verdict.is_small_mismatch == (fault == "bit")
+    task = TileTask(1, swarm.signers[100].sign(statement), admitted, [101])
+    verdict = swarm.verify(task, request_chunks=lambda request: swarm.request_chunks(0, request))
+    if verdict.outcome == "passed":
+        assert verdict.contributions == [signed]
+        verdict = swarm.verify(task := ContributionTask(1, signed))
+    assert verdict.outcome == ("failed" if fault else "passed"), verdict.reason
+    assert list(list_convictions(task, [], verdict)) == ([expected_id] if fault else [])
 
 
 def test_large_stage_borrows_and_restores_the_trainers_executor(swarm, monkeypatch):
@@ -296,16 +329,16 @@ def test_large_stage_borrows_and_restores_the_trainers_executor(swarm, monkeypat
     materials = swarm.create_materials(1, is_referee=False)
     replayer = WorkerReplayer(trainer.context, trainer, cache=None, is_screen=False)
     materials = type(materials)(**vars(materials) | {"replayer": replayer})
-    assert asyncio.run(verify_task(UpdateTask(101, update.update_id), SEED, materials)).outcome == "passed"
+    assert asyncio.run(verify_task(UpdateTask(1, update.signed_header), SEED, materials)).outcome == "passed"
     assert np.array_equal(trainer.executor.forward(inputs), expected_output)
 
 
 def test_evidence_file_replays_alone_and_detects_tampering(tmp_path):
     swarm = Miniature(tmp_path, {1: "scaled_activation"})
-    task, materials = UpdateTask(101, swarm.create_updates()[1].update_id), swarm.create_materials(1)
+    task, materials = UpdateTask(1, swarm.create_updates()[1].signed_header), swarm.create_materials(1)
     verdict, path = asyncio.run(verify_task(task, SEED, materials)), tmp_path / "node.evidence"
     steps = {0: create_tile_reader(swarm.trainers[1].saved.read_weights(0))}
-    evidence_id = write_evidence(path, task, SEED, verdict, materials, steps)
+    evidence_id = write_evidence(path, task, [], 101, verdict.reason, materials, steps)
     replay = replay_evidence(path)
     assert replay.is_confirmed and replay.evidence_id == evidence_id
     assert verdict.reason in str(replay)
@@ -315,21 +348,9 @@ def test_evidence_file_replays_alone_and_detects_tampering(tmp_path):
         (tmp_path / name).write_bytes(damaged)
         with pytest.raises(UserError, match="not an intact evidence file"):
             replay_evidence(tmp_path / name)
-    position = data.rindex(materials.fetcher.ranges[task.update_id, 0, 1][0])
+    position = data.rindex(next(iter(materials.fetcher.ranges.values()))[0])
     (tmp_path / "chunk").write_bytes(data[:position] + b"\0" + data[position + 1 :])
     assert not replay_evidence(tmp_path / "chunk").is_confirmed
-
-
-def test_screen_at_a_cutoff_covers_a_forward_pass_that_is_in_no_update_yet(tmp_path):
-    swarm = Miniature(tmp_path, {0: "noise_activation"})
-    swarm.run_microbatch()
-    update, store = swarm.close_updates()[0], swarm.trainers[0].context.evidence
-    swarm.is_cheating = True
-    store.retain_hop(swarm.run_microbatch()[0])
-    assert swarm.screen_update(0, update).outcome == "passed"
-    verdict = swarm.screen_update(0, update, store.get_latest_pass())
-    assert verdict.outcome == "failed"
-    assert swarm.verify(0, verdict.latest_pass).outcome == "failed"
 
 
 @pytest.mark.parametrize(("errors", "expected"), [((1.0, 0.0), "passed"), ((1.0, 1.0), "failed")])
@@ -337,10 +358,10 @@ def test_alarm_on_an_update_tile_needs_two_hops(swarm, monkeypatch, errors, expe
     update, batch_ids = swarm.create_updates()[1], []
     measure_backward = Screen._measure_backward
 
-    async def replace_error(screen, hop_index):
-        batch_id, _ = await measure_backward(screen, hop_index)
+    async def replace_error(screen, signed):
+        batch_id, _ = await measure_backward(screen, signed)
         batch_ids.append(batch_id)
-        return batch_id, {"screen_update": errors[hop_index]}
+        return batch_id, {"screen_update": errors[len(batch_ids) - 1]}
 
     monkeypatch.setattr(Screen, "_measure_backward", replace_error)
     assert swarm.screen_update(1, update).outcome == expected

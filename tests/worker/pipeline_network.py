@@ -16,14 +16,14 @@ from swarmpipe.coordinator.stage_context import Member, StageContext
 from swarmpipe.coordinator.supervisor.grants import GrantTable
 from swarmpipe.model.layout import create_initial_weights, create_layout
 from swarmpipe.protocol import session_messages as messages
-from swarmpipe.protocol.audit_messages import UpdateTask
+from swarmpipe.protocol.audit_messages import RetainEvidence, UpdateTask
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode, encode, pack_ids
 from swarmpipe.protocol.peer_messages import Chunks, Forward, GetLoad, Repair
 from swarmpipe.protocol.secret import RunSecret
 from swarmpipe.protocol.signing import Signer
-from swarmpipe.protocol.work import Lease, WiringPermit, encode_tokens
+from swarmpipe.protocol.work import Admission, HopRecord, Lease, WiringPermit, encode_tokens
 from swarmpipe.replication.download import select_chunks
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runlog import entries
@@ -119,24 +119,27 @@ class Node:
         if (closed := self.trainer.close_update()) is None:
             return []
         update, network = closed[0], self.network
-        network.grant_tables[self.layout.stage_index].read_submission(self.node_id, update.header, update.grants)
+        network.grant_tables[self.layout.stage_index].read_submission(self.node_id, update.header, list_grants(update))
 
-        async def request_chunks(holder_id, request):
+        async def request_chunks(request):
             blob = self.evidence.get(request.root)
             return select_chunks(blob, request) if blob else Chunks([])
 
         materials = Materials(
             self.layout,
-            ChunkFetcher(request_chunks, network.directory),
+            ChunkFetcher(request_chunks, self.config, network.directory),
             LocalReplayer(self.layout, {0: self.trainer.saved.read_weights(0)}),
             {node_id: node.signer.public_key for node_id, node in network.nodes.items()},
             self.grant_public_key,
             self.precision,
             True,
-            lambda: asyncio.sleep(0),
         )
-        verdict = asyncio.run(verify_task(UpdateTask(self.node_id, update.update_id), b"seed", materials))
+        verdict = asyncio.run(
+            verify_task(UpdateTask(self.layout.stage_index, update.signed_header), b"seed", materials)
+        )
         assert verdict.outcome == "passed", f"node {self.node_id}: {verdict.reason}"
+        admission = SECRET.grant_signer.sign(Admission(update.update_id, is_sampled=True))
+        self.evidence.apply_retention(RetainEvidence(0, -1, admissions=[admission]))
         return update.header.batch_ids
 
     def _tick(self):
@@ -174,6 +177,10 @@ class Node:
             network.message_counts[type(message).__name__] += 1
             receive = network.nodes[contact.node_id].receive if contact else network.receive_at_supervisor
             network.schedule(LINK_DELAY_S, receive, self, message, answer)
+
+
+def list_grants(update):
+    return [decode(chunk, HopRecord).grant.body for chunk in update.hop_records.chunks]
 
 
 class Network:

@@ -1,6 +1,5 @@
 """The paths that only a large stage takes give the same bits as the resident ones."""
 
-import asyncio
 import errno
 import itertools
 from types import SimpleNamespace
@@ -12,21 +11,18 @@ import pytest
 from swarmpipe.compression.tiles import encode_tile
 from swarmpipe.config.defaults import create_config
 from swarmpipe.model.accumulator import PartialAccumulator, expand_sums
-from swarmpipe.model.layout import create_initial_weights, create_layout, list_screened_tiles
+from swarmpipe.model.layout import create_initial_weights, create_layout
 from swarmpipe.model.native_operations import NativeOperations
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.native.kernels import list_instruction_sets
 from swarmpipe.optimization.local import encode_local_update
-from swarmpipe.protocol.audit_messages import RetainEvidence
 from swarmpipe.protocol.blobs import Blob, hash_chunks
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.replication.checkpoints import Checkpoints
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.storage.mapped_chunks import MAX_HEAP_BYTES
 from swarmpipe.worker import memory
-from swarmpipe.worker.audit import evidence
 from swarmpipe.worker.audit.evidence import EvidenceStore
-from tests.verification.miniature import Miniature
 
 CONFIG = create_config({"model": "tiny", "stage_count": 3, "tile_rows": 64, "snapshot_steps": 3})
 LAYOUT = create_layout(CONFIG, 1)
@@ -104,7 +100,7 @@ def test_only_the_excess_goes_to_disk_from_the_newest_long_lived_blob_on(tmp_pat
     budget.spill_excess(needed_bytes=size)
     assert count_heap_chunks() == [2, 1, 2]
     blobs.append(store.register_chunks(create_chunks()))
-    assert count_heap_chunks() == [2, 0, 2, 2] and not evidence.list_spillable(blobs)
+    assert count_heap_chunks() == [2, 0, 2, 2]
     budget.reserve_bytes(owner := Blob([]), 3 * size)
     assert count_heap_chunks() == [0, 0, 2, 1]
     del owner, blobs[2]
@@ -116,36 +112,6 @@ def test_blob_beyond_the_budget_stays_on_the_heap_while_the_disk_is_full(tmp_pat
     store, chunks = EvidenceStore(tmp_path), [bytes(MAX_HEAP_BYTES + 1)]
     monkeypatch.setattr("tempfile.TemporaryFile", mock.Mock(side_effect=OSError(errno.ENOSPC, "No space left")))
     assert store.register_chunks(chunks).chunks == chunks
-
-
-@pytest.mark.parametrize("max_heap_bytes", [0, MAX_HEAP_BYTES])
-def test_only_checked_tiles_of_saved_rounds_are_kept(tmp_path, monkeypatch, max_heap_bytes):
-    monkeypatch.setattr("swarmpipe.storage.spill.MAX_HEAP_BYTES", max_heap_bytes)
-    swarm = Miniature(tmp_path, tile_rows=64)
-    store, roots = swarm.trainers[1].context.evidence, []
-    store.advance(0, -1)
-    for _ in range(2):
-        swarm.run_microbatch()
-        roots.append(swarm.close_updates()[1].tiles.root)
-    expected = list(store.get(roots[0]).chunks)
-    for round_step, tile_index in itertools.product((1, 2), (0, 3)):
-        store.retain_aggregate(round_step, tile_index, [store.register(Blob([bytes([round_step, tile_index])]))])
-    swarm.trainers[1].rebase(0, 1)
-    store.apply_retention(RetainEvidence([], first_sequence=2, resolved_sequence=1))
-    asyncio.run(store.flush())
-    screened_indices = {tile.index for tile in list_screened_tiles(LAYOUT)}
-    for step, indices in ((1, {0, *screened_indices}), (2, {0})):
-        store.advance(step, 0)
-        store.release_unchecked_tiles(LAYOUT, 0, {0})
-        store.heap_budget.spill_excess()
-        assert (type(store.get(roots[0]).chunks[0]) is bytes) == bool(max_heap_bytes)
-        saved_chunks, unsaved_chunks = (store.get(root).chunks for root in roots)
-        assert {i: chunk for i, chunk in enumerate(saved_chunks) if chunk} == {i: expected[i] for i in indices}
-        assert all(unsaved_chunks)
-        held = [key for key in itertools.product((1, 2), (0, 3)) if store.get(Blob([bytes(key)]).root)]
-        assert held == [(1, 0), (2, 0), (2, 3)][: 4 - step]
-    store.advance(5, 1)
-    assert not any(map(store.get, roots))
 
 
 @pytest.mark.parametrize("precision", ["int8", "bf16"])

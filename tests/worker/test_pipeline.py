@@ -14,7 +14,7 @@ from swarmpipe.protocol.work import PERMIT_LIFETIME_STEPS, Grant, Receipt
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.worker.pipeline.open_hop import Phase
 from swarmpipe.worker.pipeline.rejections import REFUSAL_STEPS
-from tests.worker.pipeline_network import JOB_S, Network
+from tests.worker.pipeline_network import JOB_S, Network, list_grants
 
 BATCH_IDS = list(range(6))
 
@@ -236,19 +236,19 @@ def test_submission_must_follow_from_grants(tmp_path):
     network = Network(tmp_path, [2, 1], 1)
     network.run_until()
     update, table = network.nodes[100].trainer.close_update()[0], network.grant_tables[0]
-    header, grant = update.header, msgspec.msgpack.decode(update.grants[0], type=Grant)
+    header, grant = update.header, msgspec.msgpack.decode(list_grants(update)[0], type=Grant)
     forged_grant = msgspec.msgpack.encode(replace(grant, batch_id=1))
     cases = [
-        (100, replace(header, batch_ids=[0, 1]), update.grants, "without its grant"),
-        (100, replace(header, batch_ids=[0, 1]), [*update.grants, forged_grant], "not issued"),
-        (100, replace(header, version=1), update.grants, "newer than"),
-        (100, replace(header, dependencies=pack_ids([100])), update.grants, "other dependencies"),
-        (101, header, update.grants, "omits node 101"),
+        (100, replace(header, batch_ids=[0, 1]), list_grants(update), "without its grant"),
+        (100, replace(header, batch_ids=[0, 1]), [*list_grants(update), forged_grant], "not issued"),
+        (100, replace(header, version=1), list_grants(update), "newer than"),
+        (100, replace(header, dependencies=pack_ids([100])), list_grants(update), "other dependencies"),
+        (101, header, list_grants(update), "omits node 101"),
     ]
     for node_id, candidate, grants, expected in cases:
         with pytest.raises(ProtocolError, match=expected):
             table.read_submission(node_id, candidate, grants)
-    table.read_submission(100, header, update.grants)
+    table.read_submission(100, header, list_grants(update))
 
 
 def test_first_microbatches_enter_at_half_the_capacity(tmp_path):

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from swarmpipe.protocol.audit_messages import AuditAssignment, AuditReport, UpdateTask
+from swarmpipe.protocol.audit_messages import AuditAssignment, AuditReport
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.referee_messages import RetainSteps
 from swarmpipe.runlog.lab_directories import RunDescription
@@ -80,7 +80,7 @@ class RefereeRouter:
 
     def _route_task(self, assignment: AuditAssignment) -> Contact:
         """A retry goes to the other owner, since the first may lack a step or a route to the holder."""
-        monitor, now, stage_index = self.monitor, time.monotonic(), self._find_stage(assignment)
+        monitor, now, stage_index = self.monitor, time.monotonic(), assignment.task.stage_index
         owners, previous = monitor.list_owners(stage_index), self._routes.pop(assignment.task_id, Route(0, 0.0))
         is_running = now < previous.deadline
         self._end_attempt(previous)
@@ -101,11 +101,3 @@ class RefereeRouter:
     def _end_attempt(self, route: Route) -> None:
         self._open_counts[route.referee_id] -= bool(route.deadline)
         route.deadline = 0.0
-
-    def _find_stage(self, assignment: AuditAssignment) -> int:
-        """A node that moved is audited through its new supervisor, on an update of its former stage."""
-        if isinstance(task := assignment.task, UpdateTask):
-            for audit in self._state.ledger.get_balance(task.node_id).open_audits.values():
-                if audit.sample.update_id == task.update_id:
-                    return audit.stage_index
-        return assignment.stage_index

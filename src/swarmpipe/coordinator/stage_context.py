@@ -14,6 +14,7 @@ from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.hosts import HostKey
 from swarmpipe.protocol.secret import RunSecret
 from swarmpipe.protocol.session_messages import PipelineReport
+from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import UpdateHeader
 from swarmpipe.runlog.entries import RefusalReason
 from swarmpipe.runlog.state import RunState
@@ -31,7 +32,7 @@ class SubmittedUpdate:
     header: UpdateHeader
     refusal: RefusalReason | None = None  # It is set if the update was refused at its submission.
     is_sampled: bool = False
-    is_mismatched: bool = False  # the referee's replay differed
+    admission: Signed | None = None
 
 
 @dataclass(eq=False, slots=True)

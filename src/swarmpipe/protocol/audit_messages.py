@@ -1,131 +1,133 @@
-"""Tasks, verdicts, and the messages between a supervisor and the auditors of its stage. Most are one-way."""
+"""Tasks, verdicts, and the messages between supervisors and the auditors of a stage. All are one-way."""
 
 from typing import Annotated, Literal
 
 import msgspec
 
+from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import Contact
-from swarmpipe.protocol.peer_messages import Message, Seconds
+from swarmpipe.protocol.encoding import encode
+from swarmpipe.protocol.peer_messages import Message
 from swarmpipe.protocol.signing import Signed, Statement
-from swarmpipe.protocol.work import Count, Digest
+from swarmpipe.protocol.work import AggregateStatement, ContributionStatement, Count, Digest
 
-MAX_OFFSET_HEADERS = 64
+MAX_SAMPLED_CONTRIBUTIONS = 8  # of one checked tile
 
-Witness = Annotated[bytes, msgspec.Meta(max_length=4096)]
-
-# "unanswered": a node was unreachable or too slow. "withheld": it replied without the data that it committed to.
-# "unable": the task is invalid. "deferred": the verifier lacks the time, the disk space or, so far, the weights.
+# "unanswered": the subject was unreachable or too slow. "withheld": it replied without the data that it committed to.
+# "deferred": the verifier lacks the time, the disk space or, so far, the weights.
 # "missing_step": the verifier no longer holds a step that the task needs.
-Outcome = Literal["passed", "failed", "unanswered", "withheld", "unable", "deferred", "missing_step"]
+Outcome = Literal["passed", "failed", "unanswered", "withheld", "deferred", "missing_step"]
 
 
 class BaseTask(msgspec.Struct, frozen=True, array_like=True, tag=True):
-    """Evidence files store the tags of the subclasses."""
+    """A statement whose signature the supervisor has verified. Its signer is the subject, and serves all evidence."""
 
-    node_id: int  # the subject
-
-
-class UpdateTask(BaseTask, frozen=True, tag="UpdateCase"):
-    """A whole local update, or only its hop at hop_index."""
-
-    update_id: Digest
-    hop_index: Count | None = None
-
-
-class ReceiptTask(BaseTask, frozen=True, tag="ReceiptCase"):
-    """One pass that a neighbour used, whether or not it reached an update of its signer."""
-
-    receipt: Signed
-    tokens: bytes
-
-
-class TileTask(BaseTask, frozen=True, tag="TileCase"):
-    """One aggregate and a sample of its contributions. admitted gives (update id, hop count) by contributor."""
-
+    stage_index: int
     statement: Signed
+
+    @property
+    def node_id(self) -> int:
+        return self.statement.signer_id
+
+    def get_evidence_id(self) -> bytes:
+        """Return the key under which the subject keeps the evidence."""
+        return self.statement.compute_id()
+
+
+class UpdateTask(BaseTask, frozen=True):
+    """An UpdateHeader, with every pass that it commits to."""
+
+
+class ReceiptTask(BaseTask, frozen=True):
+    """The Receipt of one pass."""
+
+
+class ContributionTask(BaseTask, frozen=True):
+    """A ContributionStatement that an aggregator has used."""
+
+    def get_evidence_id(self) -> bytes:
+        return get_terms_id(self.statement.read(ContributionStatement))
+
+
+class TileTask(BaseTask, frozen=True):
+    """An AggregateStatement. admitted gives the (update id, hop count) pairs of each contributor."""
+
     admitted: dict[int, list[tuple[bytes, int]]]
+    sampled_ids: list[int] = []  # The verdict returns the statements of these contributors, for checks of their own.
+
+    def get_evidence_id(self) -> bytes:
+        statement = self.statement.read(AggregateStatement)
+        return statement.inputs_root + statement.state_root
 
 
-class ScreenTask(BaseTask, frozen=True, tag="ScreenCase"):
-    """An approximate replay of 32 tokens of one hop. It can raise an alarm but never convicts."""
+class ScreenTask(BaseTask, frozen=True):
+    """An approximate replay of 32 tokens of a Receipt, or of one hop and one tile of an UpdateHeader."""
 
-    update_id: Digest
-    hops_root: Digest
-    hop_count: Count
-    hop_index: Count
-    tiles_root: Digest  # set at a cutoff, where the screen also covers one tile and the subject's latest forward pass
-    step: Count  # the latest saved step
+    step: int  # This is the latest saved step.
+    forward: Signed | None
+    backward: list[Signed]  # A second receipt is used only to confirm an alarm on the tile.
+    tiles_root: bytes = b""
+
+
+CheckTask = UpdateTask | ReceiptTask | ContributionTask | TileTask
+Task = CheckTask | ScreenTask
+
+
+def get_terms_id(statement: ContributionStatement | AggregateStatement) -> bytes:
+    """Return the key under which each contributor keeps the update tiles that it summed for this tile and round."""
+    return hash_bytes(encode((statement.round_id, statement.tile_index)))
 
 
 class Attestation(Statement, frozen=True):
-    """The signer replayed this update, found no fault, and obtained witness."""
+    """The signer replayed the statement with this id and obtained witness. An empty witness declares it false."""
 
-    node_id: Count
-    update_id: Digest
-    seed: Digest
-    witness: Witness
-
-
-class RecheckTask(BaseTask, frozen=True, tag="AuditCase"):
-    """A recheck of the subject's Attestation."""
-
-    attestation: Signed
-
-
-Task = UpdateTask | ReceiptTask | TileTask | ScreenTask | RecheckTask
+    statement_id: Digest
+    witness: Digest
 
 
 class Verdict(Message, frozen=True):
     outcome: Outcome
-    node_id: Count = 0  # who failed or did not answer
     reason: Annotated[str, msgspec.Meta(max_length=512)] = ""
-    errors: Annotated[dict[str, float], msgspec.Meta(max_length=32)] = {}  # the largest of each kind
-    hop_count: Count = 0
-    witness: Witness = b""
-    neighbour_tasks: Annotated[list[ReceiptTask], msgspec.Meta(max_length=2)] = []
-    latest_pass: ReceiptTask | None = None  # if the forward pass that a screen covered is not in its update
-    is_small_mismatch: bool = False  # it failed only an exact comparison, within the tolerances of inexact devices
-    offset_headers: Annotated[list[Signed], msgspec.Meta(max_length=MAX_OFFSET_HEADERS)] = []  # of the checked offset
-    delay_s: Seconds = 0.0  # the wait for downloads, beyond what a slow link needs
+    errors: Annotated[dict[str, float], msgspec.Meta(max_length=32)] = {}  # of a screen or of inexact work, by kind
+    witness: Digest = b""  # After a pass, this hashes the unquantized results, which no evidence reveals.
+    contributions: Annotated[list[Signed], msgspec.Meta(max_length=MAX_SAMPLED_CONTRIBUTIONS)] = []  # of a TileTask
 
 
 class AuditAssignment(Message, frozen=True):
-    """From a supervisor to an auditor or the referee. seed selects what is sampled; the subject never learns it."""
+    """From a supervisor to an auditor or the referee."""
 
     task_id: bytes
-    stage_index: int
+    stage_index: int  # This is the supervisor's stage, which differs from the task's if the subject has moved.
     task: Task
-    seed: bytes
-    contacts: list[Contact]  # of the nodes that hold the task's data
-    public_keys: dict[int, bytes]  # empty for the referee, which has them all
+    seed: bytes  # It selects the tokens and the tile of a screen.
+    contact: Contact  # of the subject
+    public_keys: dict[int, bytes]  # It is empty for the referee, which has them all.
     timeout_s: float
     is_urgent: bool
-    entry_count: int  # of the supervisor's log; the referee reads at least that far
+    entry_count: int  # The referee reads the log at least this far.
+    attestations: list[Signed] = []  # The referee compares these with its own witness.
 
 
 class AuditReport(Message, frozen=True):
     task_id: Digest
     stage_index: Count
     verdict: Verdict
-    attestation: Signed | None = None  # with each passed UpdateTask of a worker
+    attestation: Signed | None = None  # A worker signs one for each check that passed or failed.
 
 
-class FetchLatestPass(Message, frozen=True):
-    """From a screener to its subject. Reply: LatestPass."""
+class ReceiptsConsumed(Message, frozen=True):
+    """To the supervisor of stage_index: the receipts of its stage that a neighbouring stage's admitted updates used."""
 
-
-class LatestPass(Message, frozen=True):
-    task: ReceiptTask | None  # the latest forward pass, unless it is already in an update
+    stage_index: int
+    receipts: list[Signed]
 
 
 class RetainEvidence(Message, frozen=True):
-    """From a supervisor. The receiver may release the tensors of unlisted updates that precede first_sequence."""
+    """From a supervisor, with everything that the receiver must keep. Evidence is released only on this message."""
 
-    update_ids: list[bytes]  # the audited updates, to be kept on disk
-    first_sequence: int
-    resolved_sequence: int = -1  # unlisted updates up to it will never be audited
-    clearances: dict[bytes, bytes] = {}  # by id, of the updates that were not sampled; see SubmitUpdate
-    stage_index: Count = 0
-    # By update id, on a large stage: the only tiles that a check of it reads, of itself and of its offsets' terms.
-    audited_tiles: dict[bytes, list[Count]] = {}
-    inputs_roots: list[bytes] = []  # of the receiver's aggregates with an open check, to be kept in memory
+    step: int  # This is the latest saved step.
+    resolved_sequence: int
+    checked_ids: list[bytes] = []  # The evidence of these open checks belongs on disk.
+    screened_ids: list[bytes] = []
+    checked_tiles: dict[bytes, int] = {}  # The contributions to these tile indices may be checked; see get_terms_id.
+    admissions: list[Signed] = []  # Each is the Admission of one of the receiver's updates.

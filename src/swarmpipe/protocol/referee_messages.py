@@ -3,17 +3,8 @@
 from typing import Literal
 
 from swarmpipe.config.types import Precision
-from swarmpipe.protocol.audit_messages import ReceiptTask
-from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Message
 from swarmpipe.protocol.work import Count
-
-
-class SampledReceipt(Message, frozen=True):
-    """A receipt that a neighbour used. The referee relays it to the supervisor of its signer's stage."""
-
-    stage_index: int
-    task: ReceiptTask
 
 
 class PathLoss(Message, frozen=True):
@@ -29,15 +20,8 @@ class PathLosses(Message, frozen=True):
     samples: list[PathLoss]
 
 
-class ScoreUpdates(Message, frozen=True):
-    """From a supervisor: (holder, tiles root) of updates to compare with each other."""
-
-    stage_index: int
-    updates: list[tuple[Contact, bytes]]
-
-
 class RetainSteps(Message, frozen=True):
-    """From a supervisor: the latest saved step when each update with an open audit or recheck was submitted."""
+    """From a supervisor: the latest saved step when each open check was opened."""
 
     stage_index: int
     steps: list[int]
@@ -48,7 +32,7 @@ class RefereeStarted(Message, frozen=True):
 
 
 class RiskScores(Message, frozen=True):
-    """To a supervisor: the z-score of each node that raises an alarm. It replaces the previous message."""
+    """To a supervisor: the z-score of each node that raises an alarm."""
 
     stage_index: int
     scores: dict[int, float]

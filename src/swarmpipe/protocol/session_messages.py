@@ -69,7 +69,6 @@ class StageView(Message, frozen=True):
     settings_step: int = 0  # when it changes, the receiver registers again to get the new configuration
     replica_count: int = 1
     key_generations: dict[int, int] = {}  # by the id of a lab node: the oldest that is accepted
-    checked_tile_indices: list[int] | None = None  # in a large stage, the only tiles of saved rounds that are needed
 
 
 class Welcome(Message, frozen=True):
@@ -181,8 +180,8 @@ class ClaimReply(Message, frozen=True):
 
 class SubmitUpdate(Message, frozen=True):
     header: Signed  # UpdateHeader
-    grants: Annotated[list[bytes], msgspec.Meta(max_length=MAX_UPDATE_HOPS)]  # the encoded Grant of each batch
-    clearance: Digest = b""  # from the RetainEvidence of an earlier session; without it, the update is sampled
+    hop_records: Annotated[list[bytes], msgspec.Meta(max_length=MAX_UPDATE_HOPS)]  # the chunks of header.hops_root
+    admission: Signed | None = None  # The Admission of an earlier session prevents a second sample.
 
 
 class StatesHeld(Message, frozen=True):

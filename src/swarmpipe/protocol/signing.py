@@ -6,7 +6,7 @@ import msgspec
 from nacl.exceptions import CryptoError
 from nacl.signing import SigningKey, VerifyKey
 
-from swarmpipe.protocol.encoding import decode, encode
+from swarmpipe.protocol.encoding import decode, encode, encode_blob
 from swarmpipe.runtime.errors import ProtocolError
 
 MAX_STATEMENT_BYTES = 1 << 18
@@ -26,15 +26,22 @@ class Signed(msgspec.Struct, frozen=True, array_like=True):
     body: Annotated[bytes, msgspec.Meta(max_length=MAX_STATEMENT_BYTES)]
     signature: Signature
 
+    def compute_id(self) -> bytes:
+        """Return the root of the blob that holds this statement."""
+        return encode_blob(self).root
+
     def read(self, statement_type: type[S]) -> S:
         """Decode the statement without verifying the signature."""
         return decode(self.body, statement_type)
 
-    def verify(self, statement_type: type[S], public_key: bytes) -> S:
+    def verify_signature(self, public_key: bytes) -> None:
         try:
             VerifyKey(public_key).verify(self.body, self.signature)
         except CryptoError as error:
-            raise ProtocolError(f"invalid signature of node {self.signer_id} on {statement_type.__name__}") from error
+            raise ProtocolError(f"invalid signature of node {self.signer_id}") from error
+
+    def verify(self, statement_type: type[S], public_key: bytes) -> S:
+        self.verify_signature(public_key)
         return self.read(statement_type)
 
 

@@ -14,7 +14,6 @@ if TYPE_CHECKING:  # importing numpy would double the start-up time of the opera
     from swarmpipe.runtime.arrays import Tokens
 
 MAX_UPDATE_HOPS = 256
-MAX_COMMITTED_WEIGHTS = 8  # of one update
 PERMIT_LIFETIME_STEPS = 8
 
 Digest = Annotated[bytes, msgspec.Meta(max_length=32)]  # b"" means none
@@ -93,18 +92,19 @@ class Grant(Statement, frozen=True):
 class HopRecord(msgspec.Struct, frozen=True, array_like=True):
     """The receipts around one hop. The tensors are the blobs that their roots name."""
 
-    tokens: bytes
+    grant: Signed
     upstream: Signed | None  # the predecessor's forward receipt
-    forward: Signed | None = None  # None on the last stage and for a substitute
-    grant: Signed | None = None
-    downstream: Signed | None = None  # the successor's backward receipt
-    backward: Signed | None = None
-    # The ids of earlier updates whose weights_ids list the weights of these passes.
-    commitment_ids: Annotated[list[Digest], msgspec.Meta(max_length=2)] = []
+    forward: Signed | None  # None on the last stage and for a substitute
+    downstream: Signed | None  # the successor's backward receipt
+    backward: Signed
+    sent: Signed | None = None  # If a salvage repeated the backward pass, the predecessor got this earlier receipt.
+
+    def list_own_receipts(self) -> list[Signed]:
+        return [signed for signed in (self.forward, self.backward, self.sent) if signed]
 
 
 class UpdateHeader(Statement, frozen=True):
-    """A local update. Its id is the root of encode_blob(the signed header)."""
+    """A local update. Its id is that of the signed header."""
 
     stage_index: Count
     sequence: Count  # increases over the life of a node, across restarts
@@ -114,15 +114,20 @@ class UpdateHeader(Statement, frozen=True):
     tiles_root: Digest  # one chunk a tile
     hops_root: Digest  # one encoded HopRecord a batch, in the order of batch_ids, which is that of accumulation
     arithmetic: Arithmetic = "inexact"  # of all its passes
-    # Local weights whose offsets an audit of this update checks, so that later updates need not keep their terms.
-    weights_ids: Annotated[list[Digest], msgspec.Meta(max_length=MAX_COMMITTED_WEIGHTS)] = []
+
+
+class Admission(Statement, frozen=True):
+    """A supervisor admitted this update and then drew its sample. Signed with the run's grant key."""
+
+    update_id: Digest
+    is_sampled: bool
 
 
 class WeightsManifest(msgspec.Struct, frozen=True, array_like=True):
     """Local weights: the saved step minus the offset, which is the quantized sum of the listed updates."""
 
     step: Count
-    update_ids: list[Digest]
+    admissions: list[Signed]  # These are the Admission statements of the summed updates.
     offset_root: Digest  # one chunk a tile; none without updates
     rate_factor: Annotated[float, msgspec.Meta(ge=0, le=1)] = 1.0  # of the local learning rate
     arithmetic: Arithmetic = "inexact"  # of every pass that names these weights

@@ -29,12 +29,11 @@ from swarmpipe.protocol.referee_messages import (
     RefereeStatus,
     RetainSteps,
     RiskScores,
-    SampledReceipt,
-    ScoreUpdates,
 )
 from swarmpipe.referee.evaluation import Evaluator
 from swarmpipe.referee.heldout import HeldoutMeter, compute_idle_s, create_evaluation
 from swarmpipe.referee.metrics import MetricsWriter
+from swarmpipe.referee.path_scores import ALARM_SCORE
 from swarmpipe.referee.scoring import Scorer
 from swarmpipe.referee.stages import AccountedThread, StageCopy
 from swarmpipe.referee.storage import StageStorage
@@ -158,16 +157,10 @@ class Referee:
         threads = {"report": evaluation, "scoring": scoring}
         mixture = Mixture(self._dataset, state.config, state.data_phases, settings.directory / "dataset-cache")
         self._evaluator = Evaluator(endpoint, monitor, state.get_config, self._stages, mixture.open_dataset, threads)
-        self._scorer = scorer = Scorer(
-            state.get_config, self._stages, self._evaluator, endpoint, scoring, settings.directory / "spill"
-        )
+        self._scorer = Scorer(state.get_config, self._stages, self._evaluator, scoring)
         endpoint.register(AuditAssignment, self._handle_task, COORDINATORS)
-        endpoint.register(
-            SampledReceipt, lambda _, message: self._send_to_supervisor(message.stage_index, message), COORDINATORS
-        )
         endpoint.register(RetainSteps, self._handle_retention, COORDINATORS)
         endpoint.register(PathLosses, self._handle_losses, COORDINATORS)
-        endpoint.register(ScoreUpdates, lambda _, message: scorer.add_updates(message), COORDINATORS)
         endpoint.register(
             FetchEvidence, lambda _, request: service.read_evidence(request), ["referee", "admin"], Priority.BULK
         )
@@ -288,9 +281,9 @@ class Referee:
         step, scorer = 0, self._scorer
         while self._state.config.verification.probe_rate:
             step = await self._wait_for_step(step + 1)
-            self._path_scores, similarities = await asyncio.gather(scorer.score_paths(step), scorer.score_updates())
-            alarms = scorer.list_alarms(self._path_scores)
-            self.events.emit_verbose("scores", step=step, alarms=alarms, paths=self._path_scores, updates=similarities)
+            self._path_scores = await scorer.score_paths(step)
+            alarms = {node_id: score for node_id, score in self._path_scores.items() if score >= ALARM_SCORE}
+            self.events.emit_verbose("scores", step=step, alarms=alarms, paths=self._path_scores)
             risks: list[dict[int, float]] = [{} for _ in self._stages]
             for node_id in alarms.keys() & self._state.nodes.keys():
                 risks[self._state.nodes[node_id].stage_index][node_id] = alarms[node_id]

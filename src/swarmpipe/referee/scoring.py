@@ -1,34 +1,23 @@
-"""Scores nodes by the loss of their paths, on training data and on the scoring split, and by their update tiles.
+"""Scores nodes by the loss of their paths, on training data and on the scoring split.
 
 Scores only steer audits. They never convict and never set pay.
 """
 
-import asyncio
 import contextlib
-import functools
-import random
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
-from pathlib import Path
 
 import numpy as np
 
-from swarmpipe.compression.tiles import decode_tile
 from swarmpipe.config.run import RunConfig
-from swarmpipe.model.layout import list_screened_tiles
 from swarmpipe.model.stage import select_precision
-from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import unpack_ids
-from swarmpipe.protocol.referee_messages import Evaluation, PathLoss, ScoreUpdates
+from swarmpipe.protocol.referee_messages import Evaluation, PathLoss
 from swarmpipe.referee.evaluation import Evaluator
 from swarmpipe.referee.path_scores import ALARM_SCORE, Integers, score_paths
 from swarmpipe.referee.stages import AccountedThread, StageCopy
-from swarmpipe.referee.update_scores import MAX_COLUMN_COUNT, UpdateHistory, measure_similarities
-from swarmpipe.runtime.arrays import Floats
-from swarmpipe.runtime.errors import ProtocolError
-from swarmpipe.transport.endpoint import Endpoint
-from swarmpipe.verification.materials import ChunkFetcher, MissingWeightsError, UnansweredError, create_requester
+from swarmpipe.verification.materials import MissingWeightsError
 
 WINDOW_STEPS = 16
 SHORT_WINDOW_STEPS = (2, 4)  # a node that has just started to cheat has few bad paths in the whole window
@@ -36,7 +25,6 @@ PROBE_WINDOW_STEPS = 64
 PROBE_TIME_FRACTION = 0.25  # of the step interval, after which further probes wait for the next step
 MAX_PATH_COUNT = 50_000
 MAX_WAITING_PROBE_COUNT = 64
-FETCH_TIMEOUT_S = 5.0
 MAX_LOSS = 100.0
 
 
@@ -46,22 +34,16 @@ class Scorer:
         get_config: Callable[[int], RunConfig],
         stages: Sequence[StageCopy],
         evaluator: Evaluator,
-        endpoint: Endpoint,
         thread: AccountedThread,
-        spill_directory: Path,
     ) -> None:
         self._get_config = get_config
         self._config = get_config(0)
         self._stages = stages
         self._evaluator = evaluator
-        self._endpoint = endpoint
         self._thread = thread
-        self._spill_directory = spill_directory
         self._training_losses: deque[PathLoss] = deque(maxlen=MAX_PATH_COUNT)
         self._waiting_probes: deque[PathLoss] = deque(maxlen=MAX_WAITING_PROBE_COUNT)
         self._probe_effects: deque[tuple[PathLoss, float]] = deque(maxlen=MAX_PATH_COUNT)
-        self._waiting_updates: dict[int, list[tuple[Contact, bytes]]] = {}  # by stage
-        self._update_history = UpdateHistory()
 
     def add_losses(self, samples: Sequence[PathLoss]) -> None:
         for sample in samples:
@@ -72,9 +54,6 @@ class Scorer:
             self._training_losses.popleft()
         while self._probe_effects and self._probe_effects[0][0].lease_step <= step - PROBE_WINDOW_STEPS:
             self._probe_effects.popleft()
-
-    def add_updates(self, message: ScoreUpdates) -> None:
-        self._waiting_updates[message.stage_index] = message.updates
 
     async def score_paths(self, step: int) -> dict[int, float]:
         """A probe's effect is its loss minus that of the saved model on the same data."""
@@ -87,42 +66,11 @@ class Scorer:
         training, probes = list(self._training_losses), list(self._probe_effects)
         return await self._thread.run("probe", lambda: score_samples(training, probes))
 
-    async def score_updates(self) -> dict[int, float]:
-        """Return the similarity of one tile of each offered update to those of the other replicas of its stage."""
-        waiting, self._waiting_updates = self._waiting_updates, {}
-        similarities: dict[int, float] = {}
-        for tiles in await asyncio.gather(*(self._fetch_tiles(index, updates) for index, updates in waiting.items())):
-            values = await self._thread.run("probe", functools.partial(measure_similarities, tiles))
-            self._update_history.add_similarities(values)
-            similarities |= values
-        return similarities
-
-    def list_alarms(self, path_scores: dict[int, float]) -> dict[int, float]:
-        """Return the score of each node whose paths or recent updates raise an alarm."""
-        alarms = {node_id: score for node_id, score in path_scores.items() if score >= ALARM_SCORE}
-        return dict.fromkeys(self._update_history.list_alarmed_ids(), ALARM_SCORE) | alarms
-
     async def _compute_baseline(self, probe: PathLoss) -> float:
         assert probe.probe_index is not None
         step, size = probe.lease_step, self._get_config(probe.lease_step).pipeline.microbatch_size
         evaluation = Evaluation(step, step, "scoring", probe.probe_index * size, size, select_precision())
         return await self._evaluator.compute_loss(evaluation)
-
-    async def _fetch_tiles(self, stage_index: int, updates: Sequence[tuple[Contact, bytes]]) -> dict[int, Floats]:
-        tile = random.choice(list_screened_tiles(self._stages[stage_index].layout))
-        requester = create_requester(self._endpoint, [contact for contact, _ in updates], FETCH_TIMEOUT_S)
-        fetcher = ChunkFetcher(requester, self._spill_directory, is_bulk=True)
-        tile_count = len(self._stages[stage_index].layout.tiles)
-        values = {}
-
-        async def fetch_tile(node_id: int, root: bytes) -> None:
-            with contextlib.suppress(UnansweredError, ProtocolError):
-                payload = await fetcher.fetch_chunk(node_id, root, tile_count, tile.index)
-                decoded = decode_tile(payload, tile.row_count, tile.column_count, self._config.optimizer.update_bits)
-                values[node_id] = decoded.reshape(tile.row_count, -1)[:, :MAX_COLUMN_COUNT].copy()
-
-        await asyncio.gather(*(fetch_tile(contact.node_id, root) for contact, root in updates))
-        return values
 
 
 def score_samples(training: Sequence[PathLoss], probes: Sequence[tuple[PathLoss, float]]) -> dict[int, float]:

@@ -9,24 +9,24 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import TypeVar
 
-from msgspec.structs import replace
-
 from swarmpipe.config.types import Precision
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.model.stage import StageExecutor
-from swarmpipe.protocol.audit_messages import AuditAssignment, ScreenTask, TileTask, UpdateTask, Verdict
+from swarmpipe.protocol.audit_messages import (
+    AuditAssignment,
+    ContributionTask,
+    TileTask,
+    Verdict,
+)
 from swarmpipe.protocol.contact import Contact
-from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.referee_messages import EvidencePart, FetchEvidence
-from swarmpipe.protocol.signing import Signed
-from swarmpipe.protocol.work import UpdateHeader
 from swarmpipe.referee.stages import AccountedThread, StageCopy
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import Flag
 from swarmpipe.runlog.messages import FlagNode
 from swarmpipe.runlog.referees import RefereeMonitor
 from swarmpipe.runlog.state import RunState
-from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.storage.files import create_directory
@@ -44,11 +44,10 @@ from swarmpipe.verification.materials import (
     MissingWeightsError,
     ReplayWeights,
     TileReader,
-    UnansweredError,
     UnsavedStepError,
     create_requester,
 )
-from swarmpipe.verification.verifier import verify_task
+from swarmpipe.verification.verifier import list_convictions, verify_task
 
 T = TypeVar("T")
 
@@ -58,7 +57,6 @@ MAX_OPEN_PARAMETERS = 1 << 30  # of the stages of all open tasks of one urgency;
 MAX_WAITING_COUNT = 1024
 MAX_QUEUE_SHARE = 0.5  # of a assignment's timeout; the rest remains for its downloads and its replay
 LOG_WAIT_S = 5.0
-FORGIVEN_MISMATCH_COUNT = 2  # desktops have no ECC memory
 EVIDENCE_PART_BYTES = 4 << 20
 
 
@@ -136,7 +134,7 @@ class VerdictService:
         create_directory(get_evidence_path(directory, 0).parent)
 
     async def verify_assignment(self, assignment: AuditAssignment) -> Verdict:
-        """Return "failed" only for a small mismatch, or once the flag is in the log. Raises UnavailableError."""
+        """Return once the leader has the flag of each node that the verdict convicts. Raises UnavailableError."""
         deadline = time.monotonic() + assignment.timeout_s
         async with contextlib.AsyncExitStack() as stack:
             self.task_counts[assignment.stage_index] += 1
@@ -153,8 +151,8 @@ class VerdictService:
                 return Verdict("deferred", reason="the referee is busy, or its log is behind")
             finally:
                 self._waiting_counts[assignment.is_urgent] -= 1
-            verdict, flag = await self._replay_task(assignment, deadline)
-        if flag is not None:
+            verdict, flags = await self._replay_task(assignment, deadline)
+        for flag in flags:
             await self._commit_flag(flag)
         return verdict
 
@@ -172,21 +170,20 @@ class VerdictService:
 
     def _select_slots(self, assignment: AuditAssignment) -> asyncio.Semaphore:
         """A check of a tile opens no step, so it need not wait for the minutes that a large stage's audit takes."""
-        if isinstance(assignment.task, TileTask):
+        if isinstance(assignment.task, TileTask | ContributionTask):
             return self._tile_slots
         return self._urgent_slots if assignment.is_urgent else self._routine_slots
 
-    async def _replay_task(self, assignment: AuditAssignment, deadline: float) -> tuple[Verdict, Flag | None]:
+    async def _replay_task(self, assignment: AuditAssignment, deadline: float) -> tuple[Verdict, list[Flag]]:
         """deadline includes the wait for a slot, since the supervisor attributes a late report to the referee."""
         spill_directory = self._directory / "spill"
-        requester = create_requester(self._client.endpoint, assignment.contacts, deadline - time.monotonic())
-        is_large = self._stages[assignment.stage_index].layout.is_large
-        fetcher = ChunkFetcher(requester, spill_directory, is_bulk=not assignment.is_urgent, is_large=is_large)
-        stage = await self._find_stage(assignment, fetcher)
+        requester = create_requester(self._client.endpoint, assignment.contact, deadline - time.monotonic())
+        fetcher = ChunkFetcher(requester, self.state.config, spill_directory, is_bulk=not assignment.is_urgent)
+        stage = self._stages[assignment.task.stage_index]
         owners = self._monitor.list_owners(stage_index := stage.layout.stage_index)
         if stage.step < 0 and self._client.endpoint.credentials.peer.node_id not in [item.node_id for item in owners]:
-            return Verdict("deferred", reason=f"this referee does not hold stage {stage_index}"), None
-        holders = [*assignment.contacts[:1], *self._monitor.list_holders(stage_index)]
+            return Verdict("deferred", reason=f"this referee does not hold stage {stage_index}"), []
+        holders = [assignment.contact, *self._monitor.list_holders(stage_index)]
         replayer = TaskReplayer(self, stage, self._cache, holders)
         materials = Materials(
             stage.layout,
@@ -199,34 +196,23 @@ class VerdictService:
             select_layout=replayer.select_layout,
         )
         verdict = await verify_task(assignment.task, assignment.seed, materials, deadline - time.monotonic())
-        node_id, materials = verdict.node_id, dataclasses.replace(materials, layout=replayer.layout)
-        if verdict.outcome != "failed" or isinstance(assignment.task, ScreenTask):
-            return verdict, None
-        mismatch_count = self.state.penalties.count_offenses(node_id, "mismatch", self.state.step)
-        if verdict.is_small_mismatch and mismatch_count < FORGIVEN_MISMATCH_COUNT:
-            return verdict, None
-        verdict = replace(verdict, is_small_mismatch=False)
-        async with self._flag_lock:
-            if node_id in self.state.flags:
-                return verdict, None
-            if node_id not in self._flags or not self.state.accepts_flag(self._flags[node_id]):
-                path = get_evidence_path(self._directory, node_id)
-                evidence_id = await asyncio.to_thread(
-                    write_evidence, path, assignment.task, assignment.seed, verdict, materials, replayer.steps
-                )
-                flag = Flag(node_id, verdict.reason, evidence_id, assignment.entry_count)
-                await asyncio.to_thread(retain_evidence, self._directory, flag)
-                self._flags[node_id] = flag
-                self._events.emit("convicted", flagged_id=node_id, reason=verdict.reason, evidence_id=evidence_id)
-            return verdict, self._flags[node_id]
-
-    async def _find_stage(self, assignment: AuditAssignment, fetcher: ChunkFetcher) -> StageCopy:
-        """A node that moved is audited through its new supervisor, on an update of its former stage."""
-        if isinstance(assignment.task, UpdateTask):
-            with contextlib.suppress(UnansweredError, ProtocolError, IndexError):  # the verifier reports these
-                signed = decode(await fetcher.fetch_chunk(assignment.task.node_id, assignment.task.update_id), Signed)
-                return self._stages[signed.read(UpdateHeader).stage_index]
-        return self._stages[assignment.stage_index]
+        materials, flags = dataclasses.replace(materials, layout=replayer.layout), []
+        task, attestations = assignment.task, assignment.attestations
+        for node_id, reason in list_convictions(task, attestations, verdict).items():
+            async with self._flag_lock:
+                if node_id in self.state.flags:
+                    continue
+                if node_id not in self._flags or not self.state.accepts_flag(self._flags[node_id]):
+                    path = get_evidence_path(self._directory, node_id)
+                    evidence_id = await asyncio.to_thread(
+                        write_evidence, path, task, attestations, node_id, reason, materials, replayer.steps
+                    )
+                    flag = Flag(node_id, reason, evidence_id, assignment.entry_count)
+                    await asyncio.to_thread(retain_evidence, self._directory, flag)
+                    self._flags[node_id] = flag
+                    self._events.emit("convicted", flagged_id=node_id, reason=reason, evidence_id=evidence_id)
+                flags.append(self._flags[node_id])
+        return verdict, flags
 
     async def _commit_flag(self, flag: Flag) -> None:
         await self._client.call(FlagNode(flag), type(None))

@@ -26,6 +26,7 @@ from swarmpipe.protocol.audit_messages import Task, Verdict
 from swarmpipe.protocol.blobs import Chunk, hash_bytes
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
+from swarmpipe.protocol.signing import Signed
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
 from swarmpipe.storage.files import write_durably
@@ -39,7 +40,7 @@ from swarmpipe.verification.materials import (
     TileReader,
     create_tile_reader,
 )
-from swarmpipe.verification.verifier import verify_task
+from swarmpipe.verification.verifier import list_convictions, verify_task
 
 T = TypeVar("T")
 
@@ -51,12 +52,12 @@ class EarlierEvidenceError(UserError):
     """Only the release that wrote the file can replay it."""
 
 
-class EvidenceHeader(msgspec.Struct, frozen=True, rename={"task": "case"}):
+class EvidenceHeader(msgspec.Struct, frozen=True):
     config: RunConfig
-    stage_index: int
     task: Task
-    seed: bytes
-    verdict: Verdict
+    attestations: list[Signed]
+    node_id: int  # This is the convicted node: the task's subject, or the signer of an attestation.
+    reason: str
     public_keys: dict[int, bytes]
     grant_public_key: bytes
     digests: dict[bytes, bytes]  # by root
@@ -65,7 +66,13 @@ class EvidenceHeader(msgspec.Struct, frozen=True, rename={"task": "case"}):
 
 
 def write_evidence(
-    path: Path, task: Task, seed: bytes, verdict: Verdict, materials: Materials, steps: Mapping[int, TileReader]
+    path: Path,
+    task: Task,
+    attestations: list[Signed],
+    node_id: int,
+    reason: str,
+    materials: Materials,
+    steps: Mapping[int, TileReader],
 ) -> bytes:
     """Write the file durably and return its id. The readers in steps must return the same values each time."""
     layout, fetcher = materials.layout, materials.fetcher
@@ -76,10 +83,10 @@ def write_evidence(
     }
     header = EvidenceHeader(
         layout.config,
-        layout.stage_index,
         task,
-        seed,
-        verdict,
+        attestations,
+        node_id,
+        reason,
         dict(materials.public_keys),
         materials.grant_public_key,
         fetcher.digests,
@@ -120,15 +127,15 @@ class EvidenceReplay:
 
     @property
     def is_confirmed(self) -> bool:
-        return self.verdict.outcome == "failed" and self.verdict.node_id == self.header.verdict.node_id
+        return self.header.node_id in list_convictions(self.header.task, self.header.attestations, self.verdict)
 
     def __str__(self) -> str:
-        header, verdict = self.header, self.verdict
+        header, task, verdict = self.header, self.header.task, self.verdict
         return "\n".join(
             [
                 f"evidence {self.evidence_id.hex()}",
-                f"task     {type(header.task).__name__} of node {header.task.node_id} in stage {header.stage_index}",
-                f"referee  node {header.verdict.node_id}: {header.verdict.reason}",
+                f"task     {type(task).__name__} of node {task.node_id} in stage {task.stage_index}",
+                f"referee  node {header.node_id}: {header.reason}",
                 f"replay   {verdict.outcome}" + (f": {verdict.reason}" if verdict.reason else ""),
                 "The conviction is confirmed." if self.is_confirmed else "The conviction is NOT confirmed.",
             ]
@@ -148,27 +155,29 @@ def replay_evidence(path: Path) -> EvidenceReplay:
             raise ValueError(f"it starts with {magic!r}; expected {MAGIC!r}")
         encoded = data[PREFIX.size :][:header_size]
         header = decode(encoded, EvidenceHeader)
-        layout = create_layout(header.config, header.stage_index)
+        for signed in (header.task.statement, *header.attestations):
+            signed.verify_signature(header.public_keys[signed.signer_id])
+        layout = create_layout(header.config, header.task.stage_index)
         parts = _split_parts(data[PREFIX.size + header_size :], header, layout)
         chunks = {(root, index): next(parts) for root, index, _ in header.chunks}
         steps = {step: np.frombuffer(next(parts), np.float32) for step in header.weights_digests}
         for step, digest in header.weights_digests.items():
             if _hash_weights(layout, create_tile_reader(steps[step])) != digest:
                 raise ValueError(f"the weights of step {step} do not match their hash")
-    except (OSError, ValueError, struct.error, ProtocolError) as error:
+    except (OSError, KeyError, ValueError, struct.error, ProtocolError) as error:
         raise UserError(f"{path} is not an intact evidence file: {error}") from error
 
-    async def request_chunks(holder_id: int, request: FetchChunks) -> Chunks:
+    async def request_chunks(request: FetchChunks) -> Chunks:
         keys = [(request.root, index) for index in range(request.start, request.stop)]
         if not all(key in chunks for key in keys):
             raise UnavailableError("it is not in the evidence file")
         return Chunks([bytes(chunks[key]) for key in keys], header.digests[request.root])
 
     async def verify(directory: Path) -> Verdict:
-        fetcher, replayer = ChunkFetcher(request_chunks, directory), LocalReplayer(layout, steps)
+        fetcher, replayer = ChunkFetcher(request_chunks, header.config, directory), LocalReplayer(layout, steps)
         keys = header.public_keys
         materials = Materials(layout, fetcher, replayer, keys, header.grant_public_key, "fp32", True)
-        return await verify_task(header.task, header.seed, materials)
+        return await verify_task(header.task, b"", materials)
 
     with tempfile.TemporaryDirectory() as directory:
         return EvidenceReplay(hash_bytes(encoded), header, asyncio.run(verify(Path(directory))))

@@ -4,7 +4,6 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from swarmpipe.protocol import hop_rules
-from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import merge_ids, unpack_ids
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import Grant, HopRecord, Receipt, UpdateHeader
@@ -16,15 +15,15 @@ from swarmpipe.verification.task_context import TaskContext
 class LinkedHop:
     """The subject's own receipts of a valid HopRecord."""
 
-    tokens: bytes
     forward: Receipt | None
     backward: Receipt
-    commitment_ids: Sequence[bytes]
+    sent: Receipt | None
 
 
-def validate_hop(context: TaskContext, node_id: int, batch_id: int, record: HopRecord) -> LinkedHop:
+def validate_hop(context: TaskContext, batch_id: int, record: HopRecord) -> LinkedHop:
     """Raise ProtocolError unless the hop used what its neighbours signed, and passed on their versions and paths."""
-    layout, token_digest = context.layout, hash_bytes(record.tokens)
+    grant = record.grant.verify(Grant, context.materials.grant_public_key)
+    layout, node_id, token_digest = context.layout, context.node_id, grant.token_digest
 
     def require(condition: bool, fault: str) -> None:
         if not condition:
@@ -38,11 +37,9 @@ def validate_hop(context: TaskContext, node_id: int, batch_id: int, record: HopR
         require(receipt.version <= receipt.weights_step, "has a version newer than its weights")
         return receipt
 
-    if record.grant is None or record.backward is None:
-        raise ProtocolError(f"the hop of batch {batch_id} lacks its grant or its backward receipt")
     require((record.upstream is None) == layout.is_first, "has the wrong upstream receipt for its stage")
     require((record.downstream is None) == layout.is_last, "has the wrong downstream receipt for its stage")
-    grant = record.grant.verify(Grant, context.materials.grant_public_key)
+    sent_gradient = verify_own_receipt(record.sent, is_backward=True) if record.sent else None
     backward = verify_own_receipt(record.backward, is_backward=True)
     forward = verify_own_receipt(record.forward, is_backward=False) if record.forward else None
     upstream = None
@@ -55,31 +52,27 @@ def validate_hop(context: TaskContext, node_id: int, batch_id: int, record: HopR
             require(forward.input_root == upstream.output_root, "used another input than it received")
             require(forward.version <= upstream.version, "relabelled the version of its input")
             require(forward.path == hop_rules.extend_path(upstream.path, node_id), "altered the path of its input")
-    require((grant.batch_id, grant.token_digest) == (batch_id, token_digest), "has the grant of another batch")
+    require(grant.batch_id == batch_id, "has the grant of another batch")
     require(backward.version <= grant.version, "relabelled the version of its grant")
     is_substitute = forward is None and not layout.is_last
-    require(is_substitute != is_forward_node(grant, layout.stage_index, node_id), "has a grant for another path")
-    if grant.substitute_stages is not None:
-        hop_rules.validate_assignment(grant, layout.stage_index, node_id)
-    source, path = upstream, grant.path
+    is_on_path = unpack_ids(grant.path)[layout.stage_index] == node_id
+    require(is_substitute != is_on_path, "has a grant for another path")
+    hop_rules.validate_assignment(grant, layout.stage_index, node_id)
+    source = upstream
     if record.downstream is not None:
         source = context.verify_statement(record.downstream, Receipt)
         hop_rules.validate_backward_receipt(source, record.downstream.signer_id, grant, layout.stage_index + 1)
         require(backward.gradient_root == source.output_root, "used another gradient than it received")
-        if grant.substitute_stages is None:
-            path = source.path if node_id in unpack_ids(source.path) else hop_rules.extend_path(source.path, node_id)
     sent = forward or upstream
     if source is None or sent is None:
         raise ProtocolError(f"the hop of batch {batch_id} lacks its forward receipt")
     hop_rules.validate_attempt(grant, sent, source if forward else None)
     require(backward.version <= source.version, "relabelled the version of its gradient")
-    require(backward.path == path, "altered the path of its gradient")
-    return LinkedHop(record.tokens, forward, backward, record.commitment_ids)
-
-
-def is_forward_node(grant: Grant, stage_index: int, node_id: int) -> bool:
-    """Return whether node_id is on the grant's path as the node that received the activation, not as a substitute."""
-    return unpack_ids(grant.path)[stage_index : stage_index + 1] == (node_id,)
+    require(backward.path == grant.path, "altered the path of its gradient")
+    if sent_gradient is not None:
+        input_roots = sent_gradient.input_root, sent_gradient.gradient_root
+        require(input_roots == (backward.input_root, backward.gradient_root), "sent the gradient of other inputs")
+    return LinkedHop(forward, backward, sent_gradient)
 
 
 def validate_header(header: UpdateHeader, hops: Sequence[LinkedHop]) -> None:

@@ -17,21 +17,20 @@ from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.model.accumulator import PartialAccumulator
 from swarmpipe.model.layout import StageLayout, list_screened_tiles
 from swarmpipe.model.stage import StageExecutor
-from swarmpipe.protocol.audit_messages import ReceiptTask, ScreenTask
-from swarmpipe.protocol.blobs import hash_bytes
-from swarmpipe.protocol.encoding import decode
-from swarmpipe.protocol.work import Grant, HopRecord, Receipt, decode_tokens
+from swarmpipe.protocol.audit_messages import ScreenTask
+from swarmpipe.protocol.signing import Signed
+from swarmpipe.protocol.work import Receipt
 from swarmpipe.runtime.arrays import Floats, Payload, Tokens
 from swarmpipe.runtime.errors import ProtocolError
-from swarmpipe.verification.links import is_forward_node
 from swarmpipe.verification.materials import ReplayWeights, TileReader, gather_in_order
 from swarmpipe.verification.passes import (
     PassInputs,
     count_activation_chunks,
+    fetch_tokens,
     run_pass,
     validate_receipt_shape,
 )
-from swarmpipe.verification.task_context import InvalidTaskError, TaskContext, attribute_errors
+from swarmpipe.verification.task_context import TaskContext
 from swarmpipe.verification.tolerances import TOLERANCES, Errors, get_severity, measure_cosine, measure_norm
 
 MAX_GRAM_SIZE = 128
@@ -45,59 +44,36 @@ class Screen:
     def __init__(self, context: TaskContext, task: ScreenTask) -> None:
         self._context = context
         self._task = task
-        generator = context.create_random("screen")
-        self._sequence_index = generator.randrange(context.config.pipeline.microbatch_size)
-        self._tile = generator.choice(list_screened_tiles(context.layout))
+        context.select_settings(self._select_step((task.forward or task.backward[0]).read(Receipt)))
+        self._sequence_index = context.random.randrange(context.config.pipeline.microbatch_size)
+        self._tile = context.random.choice(list_screened_tiles(context.layout))
 
     async def check(self) -> None:
-        with attribute_errors(self._task.node_id):
-            await gather_in_order([self._check_forward(), self._check_backward()])
+        await gather_in_order([self._check_forward(), self._check_backward()])
 
-    async def _fetch_record(self, hop_index: int) -> HopRecord:
-        task = self._task
-        chunk = await self._context.fetcher.fetch_chunk(task.node_id, task.hops_root, task.hop_count, hop_index)
-        return decode(chunk, HopRecord)
+    def _select_step(self, receipt: Receipt) -> int:
+        """A receipt cannot evade the screen by naming a step that nobody holds."""
+        oldest_step = self._task.step - self._context.config.pipeline.max_staleness
+        return min(max(receipt.weights_step, oldest_step), self._task.step)
 
-    async def _fetch_latest_pass(self) -> ReceiptTask | None:
-        """Later stages submit a microbatch long before this node does, so a cutoff must also screen its newest output.
-
-        The subject chooses this pass. That catches constant cheats and broken machines before a save; a cheater
-        that prepares for it meets the random screens, which cover only committed hops.
-        """
-        context, fetch_latest_pass = self._context, self._context.materials.fetch_latest_pass
-        if not self._task.tiles_root or context.layout.is_last or fetch_latest_pass is None:
-            return None
-        if (latest := await fetch_latest_pass()) is not None:
-            with contextlib.suppress(InvalidTaskError):
-                receipt = context.verify_subject_statement(self._task.node_id, latest.receipt, Receipt)
-                if (receipt.stage_index, receipt.token_digest) == (
-                    context.layout.stage_index,
-                    hash_bytes(latest.tokens),
-                ):
-                    return ReceiptTask(self._task.node_id, latest.receipt, latest.tokens)
-        return None
-
-    async def _fetch_prefixes(self, receipt: Receipt, tokens: bytes) -> tuple[PassInputs, Sequence[Payload] | None]:
+    async def _fetch_prefixes(self, receipt: Receipt) -> tuple[PassInputs, Sequence[Payload] | None]:
         """Return the inputs and the signed output of the screened tokens."""
         context, config, index = self._context, self._context.config, self._sequence_index
-        context.check_settings(max(receipt.weights_step, self._task.step - config.pipeline.max_staleness))
         validate_receipt_shape(context.layout, receipt)
         chunk_index = index * config.model.sequence_length // ACTIVATION_CHUNK_ROWS
         indices, chunk_count = range(chunk_index, chunk_index + 1), count_activation_chunks(config)
         downloads = [
-            context.fetcher.fetch_range(self._task.node_id, root, chunk_count, indices) if root else None
+            context.fetcher.fetch_range(root, chunk_count, indices) if root else None
             for root in (receipt.input_root, receipt.gradient_root, receipt.output_root)
         ]
+        prefix = (await fetch_tokens(context, receipt))[index : index + 1, : ACTIVATION_CHUNK_ROWS + 1]
         input_chunks, gradient_chunks, output_chunks = [await item if item else None for item in downloads]
-        prefix = decode_tokens(config, tokens)[index : index + 1, : ACTIVATION_CHUNK_ROWS + 1]
         return PassInputs(prefix, input_chunks, gradient_chunks), output_chunks
 
     async def _measure_errors(self, receipt: Receipt, measure: Callable[[StageExecutor, TileReader], Errors]) -> Errors:
         """Use this node's local weights, and before an alarm the saved step, which is closer to the subject's."""
         context = self._context
-        # A receipt cannot evade the screen by naming a step that nobody holds.
-        step = min(max(receipt.weights_step, self._task.step - context.config.pipeline.max_staleness), self._task.step)
-        read_tile = await context.replayer.open_step(step)
+        read_tile = await context.replayer.open_step(step := self._select_step(receipt))
         for is_approximate in (True, False):
             weights = ReplayWeights((step, b"", 0.0), read_tile, is_approximate)
             errors = await context.replayer.execute(
@@ -109,15 +85,10 @@ class Screen:
 
     async def _check_forward(self) -> None:
         context = self._context
-        if latest := await self._fetch_latest_pass():
-            signed, tokens = latest.receipt, latest.tokens
-        elif (record := await self._fetch_record(self._task.hop_index)).forward is not None:
-            signed, tokens = record.forward, record.tokens
-        else:
+        if self._task.forward is None:
             return
-        context.latest_pass = latest  # until it has passed, so that any fault in it is disputed there
-        receipt = signed.read(Receipt)
-        inputs, output_chunks = await self._fetch_prefixes(receipt, tokens)
+        receipt = self._task.forward.read(Receipt)
+        inputs, output_chunks = await self._fetch_prefixes(receipt)
         if receipt.is_backward or output_chunks is None:
             raise ProtocolError(f"the forward receipt of batch {receipt.batch_id} has the wrong direction")
 
@@ -125,34 +96,33 @@ class Screen:
             return {"screen_activation": _screen_forward(executor, read_tile, inputs, output_chunks)}
 
         errors = await self._measure_errors(receipt, measure_errors)
-        await context.check_errors(self._task.node_id, f"batch {receipt.batch_id}", errors)
-        context.latest_pass = None
+        await context.check_errors(f"batch {receipt.batch_id}", errors)
 
     async def _check_backward(self) -> None:
-        """An alarm holds the save, and one honest prefix in 10,000 misses its update's subspace, so two must."""
+        """One honest prefix in 10,000 misses its update's subspace, so an alarm on the tile needs two."""
         task = self._task
-        batch_id, errors = await self._measure_backward(task.hop_index)
-        if errors.get("screen_update", 0.0) > TOLERANCES["screen_update"] and task.hop_count > 1:
-            with contextlib.suppress(ProtocolError):  # the alarm then stands, and disputes every hop
-                _, other_errors = await self._measure_backward((task.hop_index + 1) % task.hop_count)
+        if not task.backward:
+            return
+        batch_id, errors = await self._measure_backward(task.backward[0])
+        if errors.get("screen_update", 0.0) > TOLERANCES["screen_update"] and len(task.backward) > 1:
+            with contextlib.suppress(ProtocolError):  # The alarm then stands.
+                _, other_errors = await self._measure_backward(task.backward[1])
                 errors["screen_update"] = other_errors.get("screen_update", 0.0)
-        await self._context.check_errors(task.node_id, f"batch {batch_id}", errors)
+        await self._context.check_errors(f"batch {batch_id}", errors)
 
-    async def _measure_backward(self, hop_index: int) -> tuple[int, Errors]:
+    async def _measure_backward(self, signed: Signed) -> tuple[int, Errors]:
         """Return the hop's batch id and its errors."""
         context, task, tile = self._context, self._task, self._tile
         config, layout = context.config, context.layout
         tile_download = None
         if task.tiles_root:
             indices = range(tile.index, tile.index + 1)
-            tile_download = context.fetcher.fetch_range(task.node_id, task.tiles_root, len(layout.tiles), indices)
-        record = await self._fetch_record(hop_index)
-        receipt = read_backward_receipt(layout, task.node_id, record)
-        neighbours = filter(None, (record.upstream, record.downstream))
-        context.neighbour_tasks = [ReceiptTask(signed.signer_id, signed, record.tokens) for signed in neighbours]
+            tile_download = context.fetcher.fetch_range(task.tiles_root, len(layout.tiles), indices)
+        if not (receipt := signed.read(Receipt)).is_backward:
+            raise ProtocolError(f"the backward receipt of batch {receipt.batch_id} has the wrong direction")
         if layout.is_first and tile_download is None:
             return receipt.batch_id, {}
-        inputs, output_chunks = await self._fetch_prefixes(receipt, record.tokens)
+        inputs, output_chunks = await self._fetch_prefixes(receipt)
         update_tile = (await tile_download)[0] if tile_download else None
 
         def measure_errors(executor: StageExecutor, read_tile: TileReader) -> Errors:
@@ -180,20 +150,6 @@ class Screen:
             return errors
 
         return receipt.batch_id, await self._measure_errors(receipt, measure_errors)
-
-
-def read_backward_receipt(layout: StageLayout, node_id: int, record: HopRecord) -> Receipt:
-    """Check, without signatures, that record shows the passes that the node's neighbours saw."""
-    if record.backward is None or not (receipt := record.backward.read(Receipt)).is_backward:
-        raise ProtocolError("the hop lacks its backward receipt")
-    if record.forward is not None and record.downstream is not None:
-        if record.forward.read(Receipt).output_root != record.downstream.read(Receipt).input_root:
-            raise ProtocolError("the hop sent another activation than it shows")
-    elif not layout.is_last and (
-        record.grant is None or is_forward_node(record.grant.read(Grant), layout.stage_index, node_id)
-    ):
-        raise ProtocolError("the hop omits a receipt")
-    return receipt
 
 
 def measure_change_error(inputs: Floats, claimed: Floats, exact: Floats, noise_power: float) -> float:

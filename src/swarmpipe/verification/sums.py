@@ -1,66 +1,91 @@
-"""Checks that one tile of an offset or a contribution is the quantized sum of the updates that it lists."""
+"""Checks that an offset or a contribution is the quantized sum of the updates that it lists, which are its terms."""
 
+import hashlib
+import itertools
+import random
 from collections.abc import Sequence
-from typing import Literal
 
-from swarmpipe.compression.tiles import decode_tile
-from swarmpipe.model.layout import Tile
-from swarmpipe.optimization.contributions import decode_contribution, encode_contribution
+from swarmpipe.compression.norms import measure_rms
+from swarmpipe.compression.tiles import decode_magnitudes
+from swarmpipe.model.layout import StageLayout, Tile
+from swarmpipe.optimization.contributions import encode_contribution
 from swarmpipe.optimization.local import combine_updates
+from swarmpipe.protocol.audit_messages import ContributionTask
+from swarmpipe.protocol.blobs import Chunk, hash_bytes
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.protocol.work import UpdateHeader
-from swarmpipe.runtime.arrays import Payload
+from swarmpipe.protocol.work import Admission, ContributionStatement, UpdateHeader, WeightsManifest
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.materials import gather_in_order
 from swarmpipe.verification.task_context import TaskContext
-from swarmpipe.verification.tolerances import measure_relative_error
+
+OFFSET_TILE_COUNT = 32  # All terms of an offset of `20b` would be gigabytes; journal/verification-chain.md.
+PARAMETERS_PER_HASH_BLOCK = 1 << 16  # The selection of those tiles then takes about 20 ms at `20b`.
 
 
-def measure_tile_error(tile: Tile, claimed: Payload, expected: Payload, bits: int) -> float:
-    shape = (tile.row_count, tile.column_count)
-    return measure_relative_error(decode_tile(claimed, *shape, bits), decode_tile(expected, *shape, bits))
+def select_offset_tiles(layout: StageLayout, offset_root: bytes, offset: Sequence[Chunk]) -> list[int]:
+    """Return the indices of the tiles at which an offset is compared with its terms.
+
+    Tiles are drawn by their squared norm, so a large forgery cannot hide in few tiles. The seed is a slow hash of the
+    offset, so that its signer cannot try many offsets.
+    """
+    block_count = 1 << max(1, (layout.parameter_count // PARAMETERS_PER_HASH_BLOCK).bit_length() - 1)
+    generator = random.Random(
+        hashlib.scrypt(offset_root, salt=b"offset tiles", n=block_count, r=8, p=1, maxmem=1 << 30)
+    )
+
+    def draw_priority(tile: Tile) -> float:
+        bits = layout.config.optimizer.offset_bits
+        rms = measure_rms(decode_magnitudes(offset[tile.index], tile.row_count, tile.column_count, bits))
+        return rms * rms * tile.size / (1 - generator.random())
+
+    return sorted(tile.index for tile in sorted(layout.tiles, key=draw_priority)[-OFFSET_TILE_COUNT:])
 
 
-async def fetch_own_header(context: TaskContext, node_id: int, kind: str, update_id: bytes) -> UpdateHeader:
-    """Return the header that a statement of node_id names. Raises ProtocolError if another node or stage made it."""
-    signed = decode(await context.fetcher.fetch_chunk(node_id, update_id), Signed)
+async def check_offset(context: TaskContext, manifest: WeightsManifest, offset: Sequence[Chunk]) -> None:
+    layout, config, key = context.layout, context.config, context.materials.grant_public_key
+    update_ids = [signed.verify(Admission, key).update_id for signed in manifest.admissions]
+    if len(set(update_ids)) != len(update_ids):
+        raise ProtocolError(f"the weights of step {manifest.step} repeat an update")
+    headers = await gather_in_order(_fetch_header(context, update_id) for update_id in update_ids)
+    if manifest.step - (version := min(header.version for header in headers)) > config.pipeline.max_staleness:
+        raise ProtocolError(f"the weights of step {manifest.step} include an update of {version=}")
+    indices = await context.replayer.compute(lambda: select_offset_tiles(layout, manifest.offset_root, offset))
+    terms = await gather_in_order(_fetch_tiles(context, header, indices) for header in headers)
+    hop_counts = [len(header.batch_ids) for header in headers]
+
+    def compare_tiles() -> None:
+        for index, *payloads in zip(indices, *terms, strict=True):
+            expected = combine_updates(config, layout.tiles[index], payloads, hop_counts, config.optimizer.offset_bits)
+            if expected != bytes(offset[index]):
+                raise ProtocolError(f"tile {index} of the offset of step {manifest.step} differs from its replay")
+
+    await context.replayer.compute(compare_tiles)
+
+
+async def verify_contribution(context: TaskContext, task: ContributionTask) -> None:
+    """The check of the aggregate has compared the statement's updates with the round's plan."""
+    statement = context.verify_statement(task.statement, ContributionStatement)
+    tile = context.layout.tiles[statement.tile_index]
+    headers = await gather_in_order(_fetch_header(context, update_id) for update_id in statement.update_ids)
+    terms = await gather_in_order(_fetch_tiles(context, header, [tile.index]) for header in headers)
+    payloads, hop_counts = [term[0] for term in terms], [len(header.batch_ids) for header in headers]
+    payload = await context.replayer.compute(lambda: encode_contribution(context.config, tile, payloads, hop_counts))
+    if hash_bytes(payload) != statement.payload_digest:
+        raise ProtocolError(f"the contribution to tile {tile.index} differs from its replay")
+
+
+async def _fetch_header(context: TaskContext, update_id: bytes) -> UpdateHeader:
+    signed = decode(await context.fetcher.fetch_chunk(update_id), Signed)
     header = context.verify_statement(signed, UpdateHeader)
-    if signed.signer_id != node_id or header.stage_index != context.layout.stage_index:
-        raise ProtocolError(f"the {kind} includes an update of node {signed.signer_id}, stage {header.stage_index}")
+    if signed.signer_id != context.node_id or header.stage_index != context.layout.stage_index:
+        raise ProtocolError(f"a sum includes an update of node {signed.signer_id}, stage {header.stage_index}")
     return header
 
 
-async def check_tile_sum(
-    context: TaskContext,
-    node_id: int,
-    kind: Literal["offset", "contribution"],
-    update_ids: Sequence[bytes],
-    tile: Tile,
-    claimed: Payload,
-) -> None:
-    async def fetch_term(update_id: bytes) -> tuple[Payload, int]:
-        header = await fetch_own_header(context, node_id, kind, update_id)
-        payload = await context.fetcher.fetch_chunk(node_id, header.tiles_root, len(context.layout.tiles), tile.index)
-        return payload, len(header.batch_ids)
-
-    terms = await gather_in_order(map(fetch_term, update_ids))
-
-    payloads, hop_counts = [payload for payload, _ in terms], [hop_count for _, hop_count in terms]
-    config = context.config
-
-    def measure_error() -> float | None:
-        """Return None if the bytes are equal."""
-        if kind == "offset":
-            expected = combine_updates(config, tile, payloads, hop_counts, config.optimizer.offset_bits)
-            return (
-                None
-                if claimed == expected
-                else measure_tile_error(tile, claimed, expected, config.optimizer.offset_bits)
-            )
-        if claimed == (expected := encode_contribution(config, tile, payloads, hop_counts)):
-            return None
-        return measure_relative_error(*(decode_contribution(config, tile, item) for item in (claimed, expected)))
-
-    if (error := await context.replayer.compute(measure_error)) is not None:
-        context.report_mismatch(node_id, f"tile {tile.index}", {kind: error})
+async def _fetch_tiles(context: TaskContext, header: UpdateHeader, indices: Sequence[int]) -> list[Chunk]:
+    """Consecutive indices share a request."""
+    starts, stops = [i for i in indices if i - 1 not in indices], [i + 1 for i in indices if i + 1 not in indices]
+    fetcher, tile_count = context.fetcher, len(context.layout.tiles)
+    downloads = [fetcher.fetch_range(header.tiles_root, tile_count, span) for span in map(range, starts, stops)]
+    return list(itertools.chain(*await gather_in_order(downloads)))

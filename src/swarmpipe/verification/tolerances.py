@@ -17,21 +17,16 @@ TOLERANCES = {
     "gradient_row": 0.15,
     "loss": 0.004,
     "update": 0.25,
-    "offset": 0.1,
-    "contribution": 0.1,
-    "aggregate": 0.25,
-    "witness": 0.6,
     "screen_activation": 0.55,
     "screen_gradient": 0.75,
     "screen_update": 0.9,
 }
 
-# Exact work that differs from its replay by less than this share of each tolerance may be due to faulty memory.
-SMALL_MISMATCH_SEVERITY = 0.2
 # The referee adds this multiple of the error of its own bf16 replay, so an ill-conditioned input cannot frame a node.
 CONTROL_FACTOR = 3.0
-# A dispute is refuted if every error that the referee measures is below this share of its tolerance.
-REFUTATION_SEVERITY = 0.4
+# If that replay's own error exceeds this share of a tolerance, the input convicts nobody.
+MAX_CONTROL_SEVERITY = 0.4
+MAX_ERROR = 1e9  # This stands for an error that is not finite.
 
 Errors = dict[str, float]
 

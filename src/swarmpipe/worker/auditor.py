@@ -12,19 +12,14 @@ from swarmpipe.protocol.audit_messages import (
     Attestation,
     AuditAssignment,
     AuditReport,
-    FetchLatestPass,
-    LatestPass,
-    ReceiptTask,
     RetainEvidence,
     ScreenTask,
-    UpdateTask,
     Verdict,
 )
 from swarmpipe.protocol.blobs import Blob
-from swarmpipe.protocol.contact import COORDINATORS, WORKERS
+from swarmpipe.protocol.contact import COORDINATORS
 from swarmpipe.protocol.work import get_step_span
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
-from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.files import delete_directory
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.verification.materials import (
@@ -126,25 +121,26 @@ class Auditor:
         self._has_new_pins = asyncio.Event()
         self.handlers: Handlers = {
             AuditAssignment: (self.handle_task, COORDINATORS),
-            FetchLatestPass: (lambda *_: LatestPass(context.evidence.get_latest_pass()), WORKERS),
             RetainEvidence: (self.handle_retention, COORDINATORS),
         }
 
     @property
     def open_audit_count(self) -> int:
-        """The number of open audits of this node's updates."""
+        """The number of open checks of this node's statements."""
         return self.context.evidence.pinned_count
 
     async def run(self) -> None:
         evidence = self.context.evidence
-        self.context.tasks.spawn_service(self._sync_pins())
         try:
             while True:
+                self._has_new_pins.clear()
                 self._pin_steps()
-                await evidence.flush()
-                await asyncio.sleep(FLUSH_INTERVAL_S)
+                await evidence.sync_bundles()
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(FLUSH_INTERVAL_S):
+                        await self._has_new_pins.wait()
         except asyncio.CancelledError:
-            evidence.sync_unanswered_records()
+            evidence.sync_unanswered_bundles()
             raise
 
     def get_former_blob(self, root: bytes) -> Blob | None:
@@ -166,16 +162,11 @@ class Auditor:
         for checkpoints in (self._checkpoints, *self._former_checkpoints):
             checkpoints.pinned_steps = evidence.list_pinned_steps(checkpoints.layout.stage_index, step_span)
 
-    async def _sync_pins(self) -> None:
-        """A power cut between a sample and its sync costs the escrow, so this waits for no other work."""
-        while True:
-            await self._has_new_pins.wait()
-            self._has_new_pins.clear()
-            await self.context.evidence.sync_records()
-
     def handle_retention(self, connection: Connection, message: RetainEvidence) -> None:
         self.context.evidence.apply_retention(message)
-        if message.update_ids or message.audited_tiles:
+        if message.admissions:
+            self.context.changes.notify()
+        if message.checked_ids:
             self._has_new_pins.set()
 
     def handle_task(self, connection: Connection, assignment: AuditAssignment) -> None:
@@ -183,21 +174,15 @@ class Auditor:
 
     async def verify_assignment(self, assignment: AuditAssignment) -> Verdict:
         context = self.context
-        requester = create_requester(context.endpoint, assignment.contacts, assignment.timeout_s)
+        requester = create_requester(context.endpoint, assignment.contact, assignment.timeout_s)
+        budget = context.evidence.heap_budget
         materials = Materials(
             context.layout,
-            ChunkFetcher(
-                requester,
-                context.spill_directory,
-                not assignment.is_urgent,
-                context.evidence.heap_budget,
-                context.layout.is_large,
-            ),
+            ChunkFetcher(requester, context.config, context.spill_directory, not assignment.is_urgent, budget),
             WorkerReplayer(context, self._trainer, self._cache, isinstance(assignment.task, ScreenTask)),
             assignment.public_keys,
             context.grant_public_key,
             context.precision,
-            fetch_latest_pass=lambda: self._fetch_latest_pass(assignment),
             select_layout=self._select_layout,
         )
         return await verify_task(assignment.task, assignment.seed, materials, assignment.timeout_s)
@@ -209,20 +194,8 @@ class Auditor:
             raise MissingWeightsError(f"version={version} may have other settings than this replica")
         return context.layout
 
-    async def _fetch_latest_pass(self, assignment: AuditAssignment) -> ReceiptTask | None:
-        try:
-            reply = await self.context.endpoint.call(
-                assignment.contacts[0], FetchLatestPass(), LatestPass, assignment.timeout_s / 2
-            )
-        except UnavailableError:
-            return None
-        return reply.task
-
     async def _run_task(self, assignment: AuditAssignment) -> None:
         verdict, attestation = await self.verify_assignment(assignment), None
-        if isinstance(assignment.task, UpdateTask) and verdict.outcome == "passed":
-            statement = Attestation(
-                assignment.task.node_id, assignment.task.update_id, assignment.seed, verdict.witness
-            )
-            attestation = self.context.signer.sign(statement)
+        if verdict.outcome in ("passed", "failed") and not isinstance(assignment.task, ScreenTask):
+            attestation = self.context.signer.sign(Attestation(assignment.task_id, verdict.witness))
         self.context.session.send(AuditReport(assignment.task_id, assignment.stage_index, verdict, attestation))

@@ -55,7 +55,8 @@ class Replica:
         self.base_step = -1  # of the local weights
         self._applied_view: StageView | None = None
         self._rebases = Notifier()
-        self._close_lock = asyncio.Lock()
+        self._load_lock = asyncio.Lock()
+        self._loaded_admission_count = 0
         self._close_duration_s = 0.0  # the recent maximum
         self._uplink_meter = UplinkMeter(context.saved_step, context.endpoint.get_upload_busy_s())
         self._fetch_budget = FetchBudget(context.layout.parameter_count)
@@ -78,6 +79,7 @@ class Replica:
         for coroutine in () if self.is_audit_only else (self.saver.run(), self._follow_view(), self._close_updates()):
             tasks.spawn_service(coroutine)
         tasks.spawn_service(self._salvage_hops())
+        tasks.spawn_service(self._load_admitted_updates())
         try:
             await tasks.run()
         finally:
@@ -91,7 +93,7 @@ class Replica:
             self.pipeline.state.router.set_successors([])
         self.averager.report_states()
         for update in self.trainer.updates:
-            self.context.session.send(update.create_submission(self.evidence.get_clearance(update.update_id)))
+            self.context.session.send(update.create_submission(self.evidence.get_admission(update.update_id)))
 
     def handle_view(self, connection: Connection, view: StageView) -> None:
         if view.settings_step > self.context.view.settings_step:
@@ -200,7 +202,7 @@ class Replica:
                     and self.saved.step >= context.saved_step >= 0
                 )
             )
-            async with self._close_lock:  # the load of a closing update makes more passes old
+            async with self._load_lock:  # the load of an admitted update makes more passes old
                 pass
             await self.pipeline.wait_for_old_passes()
             if self.saved.step < context.saved_step:
@@ -219,9 +221,6 @@ class Replica:
             context.events.emit("synced", step=step, stage_index=context.stage_index)
         self.base_step = step
         self._rebases.notify()
-        self.evidence.advance(step, view.resolved_sequence)
-        if view.checked_tile_indices is not None:
-            self.evidence.release_unchecked_tiles(context.layout, view.resolved_sequence, view.checked_tile_indices)
         self.refresh_acceptance()
         if not was_able:
             await context.changes.wait_until(lambda: self.saver.follower.durable_step >= step, RETRY_DELAY_S)
@@ -255,15 +254,28 @@ class Replica:
             return
         loop, start_time = asyncio.get_running_loop(), time.monotonic()
 
-        def close_and_load() -> None:
+        def close_and_submit() -> None:
             if closed := self.trainer.close_update():
                 duration_s = min(time.monotonic() - start_time, self.context.view.step_interval_s / 4)
                 self._close_duration_s = max(duration_s, CLOSE_DURATION_DECAY * self._close_duration_s)
-                loop.call_soon_threadsafe(self.evidence.retain_update, *closed)
                 loop.call_soon_threadsafe(self.submit_update, closed[0])
-                is_rebase_due = self.saved.step >= self.context.saved_step > self.base_step >= 0
-                if not (is_rebase_due or self.trainer.has_old_passes):  # otherwise a later load includes this update
-                    self.trainer.load_local_weights()
 
-        async with self._close_lock:
-            await self.compute.run(Urgency.UPDATE, "update", close_and_load)
+        await self.compute.run(Urgency.UPDATE, "update", close_and_submit)
+
+    async def _load_admitted_updates(self) -> None:
+        """An update enters the local weights only after its admission, so every term of an offset has been sampled."""
+
+        def load_weights() -> None:
+            is_rebase_due = self.saved.step >= self.context.saved_step > self.base_step
+            if not (is_rebase_due or self.base_step < 0 or self.trainer.has_old_passes):  # or a later load does it
+                self.trainer.load_local_weights()
+
+        while True:
+            await self.context.changes.wait_until(lambda: self.evidence.admission_count > self._loaded_admission_count)
+            self._loaded_admission_count = self.evidence.admission_count
+            try:
+                async with self._load_lock:
+                    await self.compute.run(Urgency.UPDATE, "update", load_weights)
+            except (UnavailableError, OSError):
+                self.base_step = -1
+                self.context.changes.notify()

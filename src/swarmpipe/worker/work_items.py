@@ -1,6 +1,6 @@
 """A replica's records of its own work. Holding one keeps the blobs that an audit of it needs."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 from swarmpipe.protocol.blobs import Blob
@@ -16,28 +16,26 @@ class LocalUpdate:
     header_blob: Blob
     tiles: Blob
     hop_records: Blob
-    grants: tuple[bytes, ...] = ()  # encoded, in the order of header.batch_ids
 
     @property
     def update_id(self) -> bytes:
         return self.header_blob.root
 
-    def create_submission(self, clearance: bytes = b"") -> SubmitUpdate:
-        return SubmitUpdate(self.signed_header, list(self.grants), clearance)
+    def create_submission(self, admission: Signed | None = None) -> SubmitUpdate:
+        return SubmitUpdate(self.signed_header, list(map(bytes, self.hop_records.chunks)), admission)
 
 
-@dataclass(slots=True, weakref_slot=True, eq=False)
+@dataclass(slots=True, eq=False)
 class LocalWeights:
     step: int
     manifest: Blob  # an encoded WeightsManifest, whose root is the weights id
     offset: Blob | None
     rate_factor: float
-    updates: tuple[LocalUpdate, ...]  # the terms of offset; none once it has a commitment
-    commitment: Blob | None = None  # the header of the update that lists these weights
+    update_ids: list[bytes]  # These updates are the terms of offset.
+    terms: list[Blob]  # These are the parts of them that a check reads.
 
     def list_blobs(self) -> list[Blob]:
-        terms = [blob for update in self.updates for blob in (update.header_blob, update.tiles)]
-        return [blob for blob in (self.manifest, self.offset, self.commitment, *terms) if blob]
+        return [blob for blob in (self.manifest, self.offset, *self.terms) if blob]
 
 
 @dataclass(slots=True)
@@ -76,19 +74,17 @@ class Hop:
     gradient: Blob | None = None
     backward: Pass | None = None
     path_signatures: bytes = b""  # those that came with the activation
+    sent: Pass | None = None  # After a salvage, this is the backward pass whose gradient the predecessor got.
 
     def get_record(self) -> HopRecord:
-        forward = self.forward.signed_receipt if self.forward else None
-        backward = self.backward.signed_receipt if self.backward else None
-        commitment_ids = [weights.commitment.root for weights in self.list_weights() if weights.commitment]
-        return HopRecord(self.tokens, self.upstream, forward, self.grant, self.downstream, backward, commitment_ids)
+        assert self.grant is not None and self.backward is not None
+        forward, sent = (result.signed_receipt if result else None for result in (self.forward, self.sent))
+        return HopRecord(self.grant, self.upstream, forward, self.downstream, self.backward.signed_receipt, sent)
 
-    def list_weights(self) -> list[LocalWeights]:
-        return [result.weights for result in (self.forward, self.backward) if result]
+    def list_passes(self) -> list[Pass]:
+        return [result for result in (self.forward, self.backward, self.sent) if result]
 
-    def list_blobs(self) -> list[Blob]:
-        """Return every blob that a replay of this hop can ask for."""
-        blobs = [self.input, self.gradient]
-        for result in filter(None, (self.forward, self.backward)):
-            blobs += [result.output, *result.weights.list_blobs()]
-        return [blob for blob in blobs if blob is not None]
+    def create_salvage(self) -> "Hop":
+        """Return a copy whose backward pass can be repeated."""
+        sent = self.sent or self.backward
+        return replace(self, backward=None, sent=sent if sent and sent.output else None)

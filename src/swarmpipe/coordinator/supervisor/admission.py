@@ -1,16 +1,18 @@
 """Admits or refuses each submitted update, and selects the admitted ones that may enter the next step."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
 from swarmpipe.coordinator.supervisor.grants import GrantTable
-from swarmpipe.protocol.encoding import encode_blob
+from swarmpipe.protocol.blobs import Blob
+from swarmpipe.protocol.encoding import decode, unpack_ids
 from swarmpipe.protocol.session_messages import SubmitUpdate
-from swarmpipe.protocol.work import UpdateHeader, is_arithmetic_allowed
+from swarmpipe.protocol.work import Admission, HopRecord, UpdateHeader, is_arithmetic_allowed
 from swarmpipe.runlog.entries import RefusalReason
+from swarmpipe.runlog.messages import StageStatus
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import ProtocolError
 
@@ -25,7 +27,10 @@ class NodeAdmission:
 class AdmissionControl:
     """Only admitted updates are sampled, so a node's real work bounds the checks that it can cause."""
 
-    def __init__(self, stage: StageContext, grants: GrantTable, audits: AuditScheduler) -> None:
+    def __init__(
+        self, stage: StageContext, grants: GrantTable, audits: AuditScheduler, statuses: Mapping[int, StageStatus]
+    ) -> None:
+        self._statuses = statuses
         self._stage = stage
         self._grants = grants
         self._audits = audits
@@ -38,23 +43,41 @@ class AdmissionControl:
         is_known = header.sequence in member.submitted or header.sequence <= state.resolved_sequences.get(node_id, -1)
         if is_known or state.has_training_ended:
             return
-        grants = self._grants.read_submission(node_id, header, message.grants)
-        update = SubmittedUpdate(node_id, encode_blob(message.header).root, header)
+        if Blob(message.hop_records).root != header.hops_root:
+            raise ProtocolError(f"the hop records of update {header.sequence} do not match its hops_root")
+        records = [decode(chunk, HopRecord) for chunk in message.hop_records]
+        grants = self._grants.read_submission(node_id, header, [record.grant.body for record in records])
+        update = SubmittedUpdate(node_id, message.header.compute_id(), header)
+        grant_key = stage.secret.grant_signer.public_key
+        earlier = message.admission.verify(Admission, grant_key) if message.admission else None
+        if earlier and earlier.update_id != update.update_id:
+            raise ProtocolError(f"update {header.sequence} of node {node_id} has the admission of another update")
         refusal = find_refusal(state, stage.stage_index, update, set())
         if refusal not in (None, "unleased_batch"):  # A fresh grant proves a lease that this log may still lack.
             update.refusal = refusal
         elif not self._grants.consume_grants(update, grants):
             update.refusal = "duplicate_batch"
         else:
-            update.is_sampled = self._audits.on_submitted(update, message.clearance)
+            self._audits.on_admitted(update, message.header, records, earlier)
         if len(member.submitted) >= 2 * stage.config.max_unsaved_updates:
             del member.submitted[min(member.submitted)]  # An honest replica has dropped it as stale.
         member.submitted[header.sequence] = update
 
     def select_updates(self, replicas: Iterable[Member]) -> dict[int, NodeAdmission]:
         """Return by node id what a cutoff resolves. The other updates stay submitted for a later step."""
+        state, stage_index = self._stage.state, self._stage.stage_index
+        other_statuses = (status for index, status in self._statuses.items() if index != stage_index)
+        suspect_ids = self._audits.suspect_ids.union(*(status.suspect_ids for status in other_statuses))
+
+        def is_deferred(update: SubmittedUpdate) -> bool:
+            """A routine screen never makes an update stale."""
+            can_wait = state.step - update.header.version < state.config.pipeline.max_staleness
+            if can_wait and self._audits.is_screen_open(update):
+                return True
+            return bool(suspect_ids) and not suspect_ids.isdisjoint(unpack_ids(update.header.dependencies))
+
         members = (member for member in replicas if member.node_id not in self._audits.excluded_ids)
-        return admit_updates(self._stage.state, self._stage.stage_index, members)
+        return admit_updates(state, stage_index, members, is_deferred)
 
 
 def find_refusal(
@@ -66,22 +89,28 @@ def find_refusal(
         return "flagged_dependency"
     if state.ledger.get_balance(update.node_id).is_forfeited(header.sequence):
         return "forfeited"
-    if update.is_mismatched:
-        return "mismatch"
     if not is_arithmetic_allowed(state.config, header.arithmetic, state.nodes[update.node_id].account):
         return "wrong_arithmetic"
     return update.refusal or state.find_refusal(stage_index, header.version, header.batch_ids, planned_ids)
 
 
-def admit_updates(state: RunState, stage_index: int, members: Iterable[Member]) -> dict[int, NodeAdmission]:
-    """Resolve every submitted update of members. Of two with a common batch, the earlier member's wins."""
+def admit_updates(
+    state: RunState,
+    stage_index: int,
+    members: Iterable[Member],
+    is_deferred: Callable[[SubmittedUpdate], bool] = lambda _: False,
+) -> dict[int, NodeAdmission]:
+    """Resolve each member's updates up to its first deferred one. Of two with a common batch, the first wins."""
     admissions: dict[int, NodeAdmission] = {}
     planned_ids: set[int] = set()
     for member in members:
         for sequence, update in sorted(member.submitted.items()):
+            reason = find_refusal(state, stage_index, update, planned_ids)
+            if not reason and is_deferred(update):
+                break
             admission = admissions.setdefault(member.node_id, NodeAdmission(sequence))
             admission.resolved_sequence = sequence
-            if reason := find_refusal(state, stage_index, update, planned_ids):
+            if reason:
                 admission.refused_hops[reason] += len(update.header.batch_ids)
             else:
                 admission.admitted.append(update)

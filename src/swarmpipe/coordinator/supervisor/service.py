@@ -22,7 +22,7 @@ from swarmpipe.coordinator.supervisor.stage import MEMBER_MESSAGE_TYPES, Supervi
 from swarmpipe.data.mixture import Mixture
 from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol import session_messages as messages
-from swarmpipe.protocol.audit_messages import AuditReport
+from swarmpipe.protocol.audit_messages import AuditReport, ReceiptsConsumed
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, REFEREE_ID, WORKERS
 from swarmpipe.protocol.hosts import get_network
@@ -201,6 +201,8 @@ class SupervisorService:
             self._leader_service.handle_prepared(message)
         elif self._leader_service and isinstance(message, RecordAudits):
             self._leader_service.handle_audits(message)
+        elif isinstance(message, ReceiptsConsumed) and message.stage_index in self.supervisors:
+            self._get_supervisor(message.stage_index).audits.handle(node_id, message)
         elif isinstance(message, StageStatus):
             self._store_status(node_id, message)
 

@@ -76,7 +76,7 @@ class Supervisor:
         self.stage = stage
         self.audits = self.audits_class(stage)
         self.claims = GrantTable(stage)
-        self.admission = AdmissionControl(stage, self.claims, self.audits)
+        self.admission = AdmissionControl(stage, self.claims, self.audits, statuses)
         self.flow = FlowController(stage)
         self.round: Round | None = None
         self._recorder = OutcomeRecorder(stage, self.audits)
@@ -172,6 +172,7 @@ class Supervisor:
             for node_id in list(stage.members):
                 if state.get_rejection(node_id) or state.nodes[node_id].stage_index != stage.stage_index:
                     self.remove_member(node_id, "dismissed")
+            self.audits.follow_log()
         if isinstance(entry, entries.NodesFlagged) and self.round and not state.imposed_roots:
             self._abandon_round("a flag was logged during the round")  # only in a race with the cutoff, or in a stall
         if isinstance(entry, entries.RollbackRequested | entries.RollbackCancelled | entries.TrainingEnded):
@@ -194,6 +195,8 @@ class Supervisor:
         if stage.now >= self._audit_time:  # it reads every open task
             self._audit_time = stage.now + AUDIT_INTERVAL_PER_MEMBER_S * len(stage.members)
             self.audits.tick()
+            published = self._statuses.get(stage.stage_index)
+            self._is_roster_changed |= published is not None and set(published.suspect_ids) != self.audits.suspect_ids
         if stage.now < self._settle_time:
             if sum(map(stage.is_synced, stage.members.values())) < self._expected_count:
                 return
@@ -390,7 +393,6 @@ class Supervisor:
             settings_step=state.settings_step,
             replica_count=len(stage.members),
             key_generations=state.key_generations,
-            checked_tile_indices=self.audits.list_checked_tiles(),
         )
 
     def _create_status(self) -> StageStatus:
@@ -409,6 +411,7 @@ class Supervisor:
             get_median_return_s(members),
             self._training_loss.compute_median(self.stage.state.step, len(members)),
             empty_step=self.stage.state.next_step if self._is_record_empty() else -1,
+            suspect_ids=sorted(self.audits.suspect_ids),
             prepared_step=self._record.step if self._record else -1,
             traffic=describe_traffic([member for member in members if self._is_working(member)]),
             hop_failures=self._wiring.list_failures(),

@@ -57,7 +57,7 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
             self.apply_outcomes(step, record.stage_index, record.audits)
         for record in records:
             for work in record.work:
-                self._apply_work(step, record.stage_index, record.audits.hop_price, work)
+                self._apply_work(step, record.stage_index, record.audits.hop_price, work, record.audits.is_migrated)
         ended_ids = list(
             itertools.takewhile(lambda n: is_holding_over(config, self.balances[n], step), self.holding_ids)
         )
@@ -275,7 +275,7 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
             self._forfeit_credit(step, node_id, "unverified")
         balance.release_lots(len(balance.pending_lots))
 
-    def _apply_work(self, step: int, stage_index: int, price: int, work: NodeWork) -> None:
+    def _apply_work(self, step: int, stage_index: int, price: int, work: NodeWork, is_migrated: bool) -> None:
         balance = self._open_balance(work.node_id)
         refusals = list(work.refused_hops.items())
         is_paid = is_delivered(work)
@@ -287,7 +287,7 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
                 reason = balance.forfeiture[1]
             elif balance.has_mismatch(update.sequence, update.update_id):
                 reason = "mismatch"
-            elif update.is_sampled:
+            elif update.is_sampled and is_migrated:
                 sample = AuditSample(work.node_id, update.sequence, update.update_id, len(update.batch_ids), step)
                 self._open_audit(stage_index, sample)
             balance.add_lot(Lot(update.sequence, hop_count, credit), reason)

@@ -2,14 +2,13 @@
 
 import msgspec
 
-from swarmpipe.protocol.audit_messages import AuditAssignment, ScreenTask, Verdict
-from swarmpipe.protocol.blobs import Blob
+from swarmpipe.protocol.audit_messages import AuditAssignment, Verdict
+from swarmpipe.protocol.blobs import DIGEST_SIZE, Blob
 from swarmpipe.protocol.peer_messages import Abort, Chunks, FetchChunks
 from swarmpipe.protocol.session_messages import RoundResult, StorageChallenge, StorageProof
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.testbed.cheaters.base import Dishonest
 from swarmpipe.transport.endpoint import Connection
-from swarmpipe.verification.updates import WITNESS_VALUE_COUNT
 from swarmpipe.worker.auditor import Auditor
 from swarmpipe.worker.pipeline.driver import Pipeline
 from swarmpipe.worker.pipeline.effects import Effect, RunJob, Send
@@ -53,8 +52,7 @@ class LazyAuditor(Dishonest, Auditor):
     async def verify_assignment(self, assignment: AuditAssignment) -> Verdict:
         if not self.is_covering(assignment):
             return await super().verify_assignment(assignment)
-        is_screen = isinstance(assignment.task, ScreenTask)
-        return Verdict("passed", witness=b"" if is_screen else bytes(4 * WITNESS_VALUE_COUNT))
+        return Verdict("passed", witness=bytes(DIGEST_SIZE))
 
 
 class PartnerAuditor(LazyAuditor):
@@ -65,7 +63,7 @@ class PartnerAuditor(LazyAuditor):
 class FalseAccusation(Dishonest, Auditor):
     async def verify_assignment(self, assignment: AuditAssignment) -> Verdict:
         if self.try_cheat(step=self.context.saved_step):
-            return Verdict("failed", assignment.task.node_id, "the replay differs")
+            return Verdict("failed", "the replay differs")
         return await super().verify_assignment(assignment)
 
 

@@ -33,7 +33,7 @@ PADDED_UPDATE_COUNT = 5
 LEASE_REQUEST_SIZE = 64
 POLL_INTERVAL_S = 0.1
 CRASH_DURATION_S = 2.0
-EVIDENCE_DELAY_S = 6.0  # an audit fetches headers twice: its update's, and those of an offset
+EVIDENCE_DELAY_S = 6.0  # A check waits twice: for the hop records, and for the headers of an offset's terms.
 
 
 class FalseHeartbeat(Interceptor):
@@ -174,7 +174,7 @@ class SlowEvidence(Interceptor):
         return reply_late() if is_late else handler(connection, message)
 
     def submit_update(self, update: LocalUpdate) -> None:
-        self._update_ids |= {update.update_id}
+        self._update_ids |= {update.update_id, update.header.hops_root}
         super().submit_update(update)
 
 
@@ -211,7 +211,7 @@ class AbandonAudit(FalseRestart):
 
     def intercept_incoming(self, handler: Callable[..., Any], connection: Connection, message: Message) -> Any:
         if isinstance(message, RetainEvidence) and self.plan.is_active():
-            if not self._submitted_roots.isdisjoint(message.update_ids):
+            if not self._submitted_roots.isdisjoint(message.checked_ids):
                 self._lost_roots |= self._submitted_roots
                 self._submitted_roots = set()
                 self.restart(CRASH_DURATION_S)

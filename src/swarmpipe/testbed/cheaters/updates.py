@@ -1,6 +1,5 @@
 """Cheats on local updates, contributions and aggregates."""
 
-import dataclasses
 from collections.abc import Iterator, Sequence
 from typing import Any, cast
 
@@ -13,8 +12,6 @@ from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.contribution_format import get_code_size, get_contribution_bits
 from swarmpipe.optimization.local import encode_local_update
 from swarmpipe.protocol.blobs import Blob
-from swarmpipe.protocol.encoding import encode_blob
-from swarmpipe.protocol.session_messages import SubmitUpdate
 from swarmpipe.protocol.work import AggregateInput, UpdateHeader
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.testbed.cheaters.base import Dishonest
@@ -99,10 +96,7 @@ class DuplicateClaim(Dishonest, Replica):
             header = msgspec.structs.replace(update.header, sequence=next(self.trainer._sequences))
             self.record_cheat(sequence=header.sequence)
             signed = self.context.signer.sign(header)
-            blob, bundles = self.evidence.register(encode_blob(signed)), self.evidence._bundles
-            original = bundles[update.update_id]
-            bundles[blob.root] = dataclasses.replace(original, sequence=header.sequence, blobs=[blob, *original.blobs])
-            self.context.session.send(SubmitUpdate(signed, list(update.grants)))
+            self.context.session.send(msgspec.structs.replace(update.create_submission(), header=signed))
 
 
 def negate_tile(tile: Tile, payload: bytes, bits: float) -> bytes:

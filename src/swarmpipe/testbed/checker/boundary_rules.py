@@ -7,7 +7,8 @@ from collections.abc import Sequence
 from swarmpipe.config.run import RunConfig
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import AuditOutcomes, StageRecord
-from swarmpipe.testbed.checker.findings import Findings, Promise, Rule
+from swarmpipe.testbed.checker.check_results import CheckTracker
+from swarmpipe.testbed.checker.findings import Findings, Rule
 from swarmpipe.testbed.checker.observations import Observations
 from swarmpipe.testbed.checker.truth import TIME_TOLERANCE_S, GroundTruth
 
@@ -54,6 +55,7 @@ class BoundaryRules:
         self._step_time = 0.0
         self._forged_steps: defaultdict[int, set[int]] = defaultdict(set)  # that saved forged updates, by node id
         self._forged_updates: set[tuple[int, int]] = set()  # node id and sequence; every hop is dishonest
+        self._checks = CheckTracker()
         self._passed_updates: set[tuple[int, int]] = set()  # by an honest auditor
         self._attributed_ids: set[int] = set()  # with a penalty or a flag
         self._replica_counts: Counter[int] = Counter()  # the most with work in one step, by stage
@@ -62,13 +64,14 @@ class BoundaryRules:
         if isinstance(entry, entries.NodesFlagged):
             self._attributed_ids.update(flag.node_id for flag in entry.flags)
         elif isinstance(entry, entries.AuditsRecorded):
-            self._check_audits(entry.audits)
+            later_times = (time for time in self._observations.save_times.values() if time > self._step_time)
+            self._check_audits(entry.audits, min(later_times, default=self._truth.stop_time))
         for record in records:
             self._step_time = self._observations.save_times.get(record.step, self._step_time)
             replica_count = sum(bool(work.updates) for work in record.work)
             self._replica_counts[record.stage_index] = max(self._replica_counts[record.stage_index], replica_count)
             self._add_forgeries(record)
-            self._check_audits(record.audits)
+            self._check_audits(record.audits, self._step_time)
             if replica_count > MIN_OTHER_REPLICA_COUNT:
                 self._check_aggregators(record)
 
@@ -107,26 +110,24 @@ class BoundaryRules:
                 if is_referee_up and keys and keys <= self._forged_updates:
                     self._forged_steps[work.node_id].add(record.step)
 
-    def _check_audits(self, audits: AuditOutcomes) -> None:
+    def _check_audits(self, audits: AuditOutcomes, latest_time: float) -> None:
         truth = self._truth
         self._attributed_ids.update(penalty.node_id for penalty in audits.penalties)
-        for audit_pass in audits.passes:
-            if audit_pass.node_id in self._observations.cheats and not truth.is_cheater(audit_pass.auditor_id):
-                self._passed_updates.add((audit_pass.node_id, audit_pass.sequence))
-        for node_id in filter(truth.is_honest, audits.expired_ids):
-            self._check_expiry(node_id)
-        for node_id in filter(truth.is_honest, audits.unverified_ids):
-            self._findings.add_warning(
-                f"the lab could not verify an audit of {truth.names[node_id]}, and left it unpaid"
-            )
-        for node_id in filter(truth.is_honest, (mismatch.node_id for mismatch in audits.mismatches)):
-            self._findings.add_violation(
-                Promise.CREDIT_AND_EXCLUSION, f"an update of the honest node {node_id} is void for a mismatch"
-            )
+        for opened, closed in self._checks.follow_events(audits.checks):
+            node_id, outcome = opened.node_id, closed and closed.outcome
+            if closed and outcome == "passed" and node_id in self._observations.cheats:
+                if not (closed.auditor_ids and all(map(truth.is_cheater, closed.auditor_ids))):
+                    self._passed_updates.add((node_id, opened.sequence))
+            elif outcome == "expired" and truth.is_honest(node_id):
+                self._check_expiry(node_id, latest_time)
+            elif outcome == "unverified" and truth.is_honest(node_id):
+                self._findings.add_warning(
+                    f"the lab could not verify an audit of {truth.names[node_id]}, and left it unpaid"
+                )
 
-    def _check_expiry(self, node_id: int) -> None:
+    def _check_expiry(self, node_id: int, latest_time: float) -> None:
         """Only the node's own absence for audit_deadline_s, or the loss of its evidence, may void its credit."""
-        name, end_time = self._truth.names[node_id], self._step_time + TIME_TOLERANCE_S
+        name, end_time = self._truth.names[node_id], latest_time + TIME_TOLERANCE_S
         faults = self._truth.list_faults(name, 0.0, end_time)
         absence_s = sum(min(fault.end, end_time) - fault.start + 2 * TIME_TOLERANCE_S for fault in faults)
         if absence_s >= self._config.verification.audit_deadline_s or node_id in self._truth.retired_ids:

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import StageRecord
+from swarmpipe.testbed.checker.check_results import CheckTracker
 from swarmpipe.testbed.checker.findings import Findings
 from swarmpipe.testbed.checker.observations import Observations
 from swarmpipe.testbed.checker.truth import GroundTruth
@@ -32,10 +33,13 @@ class ProgressRules:
         self._work_times: dict[int, float] = {}  # the latest, by node id
         self._closing_times: dict[int, float] = {}
         self._open_audits: defaultdict[int, dict[int, float]] = defaultdict(dict)  # node id, sequence: time
+        self._checks = CheckTracker()
         self._passed_updates: set[tuple[int, int]] = set()
 
     def check_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
         self._is_stopped |= isinstance(entry, entries.PauseChanged | entries.TrainingEnded)
+        if isinstance(entry, entries.AuditsRecorded):
+            self._follow_checks(entry.audits, self._times[-1] if self._times else 0.0)
         if not isinstance(entry, entries.StepSaved):
             return
         time = self._save_times.get(entry.step, self._times[-1] if self._times else 0.0)
@@ -47,11 +51,7 @@ class ProgressRules:
                 self._findings.add_warning(
                     f"stage {record.stage_index} lost optimizer state in step {record.step} without a fault"
                 )
-            for audit_pass in record.audits.passes:
-                self._passed_updates.add((audit_pass.node_id, audit_pass.sequence))
-                self._closing_times[audit_pass.node_id] = time
-            for node_id in record.audits.expired_ids:
-                self._open_audits.pop(node_id, None)
+            self._follow_checks(record.audits, time)
             for work in record.work:
                 if work.updates:
                     self._work_times[work.node_id] = time
@@ -68,6 +68,14 @@ class ProgressRules:
             self._check_gaps()
             if len(self._times) > FINAL_STEP_COUNT:
                 self._check_workers(min(self._times[-1 - FINAL_STEP_COUNT], self._times[-1] - RECOVERY_TIMEOUT_S))
+
+    def _follow_checks(self, audits: entries.AuditOutcomes, time: float) -> None:
+        for opened, closed in self._checks.follow_events(audits.checks):
+            if closed and closed.outcome == "passed":
+                self._passed_updates.add((opened.node_id, opened.sequence))
+                self._closing_times[opened.node_id] = time
+            elif closed and closed.outcome == "expired":
+                self._open_audits.pop(opened.node_id, None)
 
     def _check_gaps(self) -> None:
         truth, times = self._truth, self._times

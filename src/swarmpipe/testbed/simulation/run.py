@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from swarmpipe.coordinator.audit.policy import get_settlement_deadline_s
+from swarmpipe.coordinator.audit.check_table import get_settlement_deadline_s
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.runlog.entries import FinishRequested
 from swarmpipe.runtime.events import EVENTS_FILE_NAME

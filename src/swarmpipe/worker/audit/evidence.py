@@ -1,8 +1,9 @@
-"""Keeps the blobs that an audit of this node's recent work can ask for."""
+"""Keeps the blobs that a check of this node's statements can request, until the supervisor releases them."""
 
 import asyncio
 import contextlib
 import errno
+import math
 import shutil
 import threading
 import time
@@ -11,266 +12,218 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout, list_screened_tiles
-from swarmpipe.protocol.audit_messages import ReceiptTask, RetainEvidence
+from swarmpipe.protocol.audit_messages import RetainEvidence
 from swarmpipe.protocol.blobs import Blob, Chunk, merge_partial_blobs
-from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.protocol.work import UpdateHeader
+from swarmpipe.protocol.work import Admission
+from swarmpipe.storage.files import delete_file
 from swarmpipe.storage.spill import HeapBudget, collect_blob
-from swarmpipe.worker.audit.evidence_files import (
-    EvidenceFiles,
-    Record,
-    create_record,
-    pack_blobs,
-    trim_record,
-    unpack_blobs,
-)
-from swarmpipe.worker.audit.round_evidence import RoundEvidence
-from swarmpipe.worker.work_items import Hop, LocalUpdate, LocalWeights
+from swarmpipe.verification.sums import select_offset_tiles
+from swarmpipe.worker.audit.evidence_files import Bundle, BundleKey, EvidenceFiles
+from swarmpipe.worker.work_items import Hop, LocalUpdate, Pass
 
-UPDATE_STEPS = 8  # the tensors of a resolved update, unless the supervisor releases them earlier
-UNRESOLVED_STEPS = 20
-HOP_STEPS = 5  # a pass that entered no update
-UNPINNED_STEPS = 3  # a new supervisor may reopen an audit that it did not know of at first
-SAMPLE_WAIT_S = 5.0  # without an answer by then, the connection may have lost the notice of a sample
-MAX_CACHED_UPDATE_BYTES = 32 << 20
-MAX_ITEM_COUNT = 4096  # of each kind; it bounds the store while no step is saved
-MAX_HEAP_BYTES = 256 << 20  # of the small blobs of updates, and again of aggregates
+FAILOVER_STEPS = 2  # A new supervisor may learn of an open check this many steps after it started.
+SAMPLE_WAIT_S = 5.0  # Without an admission by then, the connection may have lost the notice of a sample.
+MAX_BUNDLE_COUNT = 8192  # This bounds the store while no step is saved.
+MAX_WRITE_AHEAD_BYTES = 64 << 20  # A file of this size is deleted from the page cache before it wears the disk.
 
 
 @dataclass
-class Bundle:
-    """The evidence of one update, kept in memory for screens and their disputes."""
+class UnsavedUpdate:
+    """A submitted update, whose tiles the check of a contribution may need."""
 
-    step: int
-    sequence: int
-    blobs: list[Blob]
-    heap_bytes: int
-
-
-@dataclass
-class Pin:
-    blobs: list[Blob]
-    unpinned_step: int | None = None
+    update: LocalUpdate
+    receipt_ids: list[bytes]
+    last_step: int  # The update is stale after this step.
+    admission: Signed | None = None
 
 
 class EvidenceStore:
-    """register, register_chunks, get and write_update are thread-safe; the other methods belong to the event loop.
+    """The coroutines and apply_retention belong to the event loop; any thread may call the other methods.
 
-    The index is weak, so a blob is served for as long as anything holds it. An update's record is kept until the
-    supervisor clears it, and is synced at once if it is sampled; is_durable syncs every record before its submission.
+    The index is weak, so a blob is served for as long as anything holds it. A bundle is synced as soon as its check
+    opens; is_durable syncs that of every update before its submission.
     """
 
     def __init__(self, directory: Path, is_durable: bool = False) -> None:
+        self.heap_budget = HeapBudget(0, directory)  # Each replica sets it for its stage.
+        self.admission_count = 0
         self._directory = directory
-        self._files = EvidenceFiles(directory, self.register)
+        self._files = EvidenceFiles(directory)
         self._is_durable = is_durable
         self._files_lock = asyncio.Lock()
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         self._index: weakref.WeakValueDictionary[bytes, Blob] = weakref.WeakValueDictionary()
-        self.heap_budget = HeapBudget(0, directory)  # each replica sets it for its stage
-        self._partial_blobs: weakref.WeakSet[Blob] = weakref.WeakSet()  # of trimmed records
-        self._audited_tiles: dict[bytes, list[int]] = {}  # by update id, until its record is trimmed
-        self._step = -1
-        self._resolved_sequence = -1
-        self._clearances: dict[bytes, bytes] = {}  # by update id
-        self._hops: dict[int, tuple[int, Hop]] = {}  # by id(hop), with the step
-        self._bundles: dict[bytes, Bundle] = {}  # by update id, like the records and pins
-        self._rounds = RoundEvidence(MAX_ITEM_COUNT, self.heap_budget)
-        self._records: dict[bytes, Record] = {record.blobs[0].root: record for record in self._files.load_records()}
-        self._pins = {update_id: Pin(record.blobs) for update_id, record in self._records.items()}
+        self._partial_blobs: weakref.WeakSet[Blob] = weakref.WeakSet()
+        self._updates: dict[bytes, UnsavedUpdate] = {}  # by update id
+        self._bundles = {bundle.key.evidence_id: bundle for bundle in self._files.load_bundles(self._register_stored)}
+        self._released: list[Bundle] = []  # These may have files, which the next flush deletes.
 
     @property
     def pinned_count(self) -> int:
-        return sum(pin.unpinned_step is None for pin in self._pins.values())
+        return sum(bundle.is_checked for bundle in self._list_bundles())
 
     def list_pinned_steps(self, stage_index: int, step_span: int) -> set[int]:
-        """Return the saved steps of a stage that an audit of a pinned update can need."""
-        headers = (decode(pin.blobs[0].chunks[0], Signed).read(UpdateHeader) for pin in self._pins.values())
-        versions = {header.version for header in headers if header.stage_index == stage_index}
-        return {version + offset for version in versions for offset in range(step_span + 1)}
+        """Return the saved steps of a stage that an open check can need."""
+        keys = (bundle.key for bundle in self._list_bundles() if bundle.is_checked or bundle.is_synced)
+        return {key.step + offset for key in keys if key.stage_index == stage_index for offset in range(step_span + 1)}
 
     def register(self, blob: Blob) -> Blob:
         """Index blob and return it, or the equal blob that is already indexed. The caller must keep the result."""
         with self._lock:
-            indexed = self._index.setdefault(blob.root, blob)
-            # A stored record may have only the audited tiles of an update, and an equal blob the others.
-            if type(indexed.chunks) is tuple and not all(map(len, indexed.chunks)):
-                indexed.chunks = merge_partial_blobs([indexed, blob]).chunks
-            return indexed
+            return self._index.setdefault(blob.root, blob)
 
     def register_chunks(self, chunks: Iterable[Chunk]) -> Blob:
         """Index a copy of chunks. A large one is written to disk only beyond heap_budget."""
         return self.register(collect_blob(chunks, self._directory, self.heap_budget))
 
+    def register_terms(self, layout: StageLayout, offset: Blob, updates: Iterable[LocalUpdate]) -> list[Blob]:
+        """Return the parts of updates that a check of offset reads. The caller must keep the result."""
+        return self._select_tiles(updates, select_offset_tiles(layout, offset.root, offset.chunks))
+
     def get(self, root: bytes) -> Blob | None:
         with self._lock:
             if indexed := self._index.get(root):
                 return indexed
-            parts = [blob for blob in (*self._partial_blobs, *self._rounds.list_partial_blobs()) if blob.root == root]
+            parts = [blob for blob in self._partial_blobs if blob.root == root]
         return merge_partial_blobs(parts) if parts else None
 
-    def retain_hop(self, hop: Hop) -> None:
-        self._hops[id(hop)] = (self._step, hop)
-        if len(self._hops) > MAX_ITEM_COUNT:
-            del self._hops[next(iter(self._hops))]
+    def get_admission(self, update_id: bytes) -> Signed | None:
+        return unsaved.admission if (unsaved := self._updates.get(update_id)) else None
 
-    def get_latest_pass(self) -> ReceiptTask | None:
-        hop = next((hop for _, hop in reversed(self._hops.values())), None)
-        if hop is None or hop.forward is None:
-            return None
-        return ReceiptTask(hop.forward.signed_receipt.signer_id, hop.forward.signed_receipt, hop.tokens)
-
-    def write_update(
-        self, layout: StageLayout, update: LocalUpdate, hops: Sequence[Hop], committed: Sequence[LocalWeights]
-    ) -> None:
-        """Keep the evidence of update until its sample is known. After an OSError, update must not be submitted.
-
-        A small update's record goes to the page cache, which outlives a crash of this process, and is deleted before it
-        reaches the disk. A large one would reach it, so it stays in memory, and only needs free space. Blocking.
-        """
-        record = create_record(layout, update, hops, committed)
-        if self._is_durable:
-            self._files.sync_record(record)
-        elif update.tiles.byte_count <= MAX_CACHED_UPDATE_BYTES:
-            self._files.write_record(record)
-        else:
-            unwritten = [other for other in (record, *self._records.copy().values()) if other.path is None]
-            blobs = {blob for other in unwritten for blob in other.blobs}
-            if (byte_count := sum(blob.byte_count for blob in blobs)) > shutil.disk_usage(self._directory).free:
-                raise OSError(errno.ENOSPC, f"No space left on device for {byte_count} bytes of audit evidence")
-        self._records[update.update_id] = record
-
-    def get_clearance(self, update_id: bytes) -> bytes:
-        """Return the supervisor's proof that it did not sample the update, or b"" if its evidence is still kept."""
-        return self._clearances.get(update_id, b"")
-
-    def retain_update(self, update: LocalUpdate, hops: list[Hop]) -> None:
-        """Call after write_update, and before the update is submitted."""
-        record = self._records[update.update_id]
-        blobs, term_roots = record.blobs, set(record.update_roots) - {update.tiles.root}
-        heap_bytes = sum(blob.byte_count for blob in list_spillable(blobs) if blob.root not in term_roots)
-        self._bundles[update.update_id] = Bundle(self._step, update.header.sequence, blobs, heap_bytes)
-        self._rounds.add_update(self._step, update)
-        for hop in hops:
-            self._hops.pop(id(hop), None)
+    def retain_pass(self, config: RunConfig, hop: Hop, result: Pass) -> Bundle:
+        """Keep the evidence of a receipt until an admitted update commits to it, or no supervisor can check it."""
+        receipt, step = result.receipt, result.receipt.weights_step
+        key = BundleKey(result.signed_receipt.compute_id(), step, receipt.stage_index)
+        tensors = self.register(Blob([hop.tokens])), hop.input, hop.gradient, result.output
+        blobs = [*filter(None, tensors), *result.weights.list_blobs()]
+        return self._add_bundle(Bundle(key, blobs, step + config.revertible_step_count))
 
     def retain_aggregate(self, round_step: int, tile_index: int, blobs: list[Blob]) -> None:
-        self._rounds.add_aggregate(self._step, round_step, tile_index, blobs)
+        """blobs begins with the inputs and the next optimizer state. Its sample is known once round_step is saved."""
+        self._add_bundle(Bundle(BundleKey(blobs[0].root + blobs[1].root, round_step), blobs, round_step - 1))
 
-    def release_unchecked_tiles(
-        self, layout: StageLayout, resolved_sequence: int, checked_indices: Iterable[int]
-    ) -> None:
-        """Call after advance, with the tiles that the supervisor was still checking when it announced that step."""
-        screened_indices = {tile.index for tile in list_screened_tiles(layout)}
-        self._rounds.release_tiles(self._step, resolved_sequence, set(checked_indices), screened_indices)
+    def write_update(self, layout: StageLayout, update: LocalUpdate, hops: Sequence[Hop]) -> None:
+        """Keep the evidence of update until its sample is known. After an OSError, update must not be submitted.
+
+        Evidence in the page cache outlives a crash of this process. If it is too large for that, only the free space
+        is checked. Blocking.
+        """
+        config, header = layout.config, update.header
+        passes = [self.retain_pass(config, hop, result) for hop in hops for result in hop.list_passes()]
+        pass_blobs = (blob for item in passes for blob in item.blobs)
+        blobs = dict.fromkeys([update.header_blob, update.hop_records, update.tiles, *pass_blobs])
+        if header.arithmetic != "inexact":  # An exact check compares hashes, so it reads no result.
+            inputs = {blob for hop in hops for blob in (hop.input, hop.gradient)}
+            outputs = {update.tiles, *(result.output for hop in hops for result in hop.list_passes())} - inputs
+            screened = self._select_tiles([update], [tile.index for tile in list_screened_tiles(layout)])
+            blobs = dict.fromkeys([*screened, *(blob for blob in blobs if blob not in outputs)])
+        key = BundleKey(update.update_id, header.version, layout.stage_index)
+        bundle = Bundle(key, list(blobs), header.version + config.revertible_step_count)
+        bundle.sync_time = time.monotonic() + SAMPLE_WAIT_S
+        if self._is_durable:
+            self._files.sync_bundle(bundle)
+        elif bundle.byte_count <= MAX_WRITE_AHEAD_BYTES:
+            self._files.write_bundle(bundle)
+        else:
+            unwritten = [other for other in self._list_unsynced_bundles(SAMPLE_WAIT_S) if other.path is None]
+            byte_count = sum(other.byte_count for other in (bundle, *unwritten))
+            if byte_count > shutil.disk_usage(self._directory).free:
+                raise OSError(errno.ENOSPC, f"No space left on device for {byte_count} bytes of audit evidence")
+        self._add_bundle(bundle)
+        last_step = header.version + config.pipeline.max_staleness
+        with self._lock:
+            self._updates[update.update_id] = UnsavedUpdate(
+                update, [item.key.evidence_id for item in passes], last_step
+            )
 
     def apply_retention(self, message: RetainEvidence) -> None:
-        """Pin the audited updates until a later message omits them. sync_records makes them durable."""
-        update_ids = set(message.update_ids)
-        for update_id, pin in self._pins.items():
-            if update_id in update_ids:
-                pin.unpinned_step = None
-            elif pin.unpinned_step is None:
-                pin.unpinned_step = self._step
-        for update_id in update_ids - self._pins.keys():
-            if evidence := self._records.get(update_id) or self._bundles.get(update_id):
-                self._pins[update_id] = Pin(evidence.blobs)
-        self._resolved_sequence = max(self._resolved_sequence, message.resolved_sequence)
-        for update_id, tile_indices in message.audited_tiles.items():
-            record = self._records.get(update_id)
-            if record and record.index and record.index.stage_index == message.stage_index:
-                self._audited_tiles[update_id] = tile_indices
-        self._rounds.pin_aggregates(message.inputs_roots)
-        self._clearances.update(message.clearances)
-        while len(self._clearances) > MAX_ITEM_COUNT:
-            del self._clearances[next(iter(self._clearances))]
-        self._bundles = {
-            update_id: bundle
-            for update_id, bundle in self._bundles.items()
-            if bundle.sequence >= message.first_sequence
-        }
+        """Release what message does not list and no supervisor can still select. sync_bundles must follow."""
+        with self._lock:
+            for signed in message.admissions:
+                self._apply_admission(signed)
+            updates = [unsaved.update for unsaved in self._updates.values()]
+            for terms_id in message.checked_tiles.keys() - self._bundles.keys():
+                blobs = self._select_tiles(updates, [message.checked_tiles[terms_id]])
+                self._add_bundle(Bundle(BundleKey(terms_id, message.step), blobs, -1))
+            self._updates = {
+                update_id: unsaved
+                for update_id, unsaved in self._updates.items()
+                if unsaved.update.header.sequence > message.resolved_sequence and unsaved.last_step >= message.step
+            }
+            listed_ids = {*message.checked_ids, *message.screened_ids, *message.checked_tiles}
+            for evidence_id, bundle in list(self._bundles.items()):
+                if bundle.is_checked:
+                    bundle.last_step = max(bundle.last_step, message.step + FAILOVER_STEPS)
+                bundle.is_checked = evidence_id in message.checked_ids
+                if bundle.is_checked:
+                    bundle.sync_time = 0.0
+                elif evidence_id not in listed_ids and message.step > bundle.last_step:
+                    self._release_bundle(bundle)
 
-    def advance(self, step: int, resolved_sequence: int) -> None:
-        self._step = step
-        self._hops = {key: item for key, item in self._hops.items() if item[0] + HOP_STEPS > step}
-        self._bundles = {
-            update_id: bundle
-            for update_id, bundle in self._bundles.items()
-            if bundle.step + (UPDATE_STEPS if bundle.sequence <= resolved_sequence else UNRESOLVED_STEPS) > step
-        }
-        self._rounds.advance(step, resolved_sequence)
-        for update_id, pin in list(self._pins.items()):
-            if pin.unpinned_step == -1:  # it was unpinned after a restart, before this process knew the step
-                pin.unpinned_step = step
-            elif pin.unpinned_step is not None and pin.unpinned_step + UNPINNED_STEPS <= step:
-                del self._pins[update_id]
+    def sync_unanswered_bundles(self) -> None:
+        """Sync every bundle that may be sampled, before this process exits. Blocking."""
+        self._sync_bundles(self._list_unsynced_bundles(SAMPLE_WAIT_S))
 
-    def sync_unanswered_records(self) -> None:
-        """Sync every record that may be sampled, before this process exits. Blocking."""
-        if not self._files_lock.locked():
-            self._trim_records()
-        self._sync_records(self._list_unsynced_records(wait_s=0.0))
-
-    async def sync_records(self) -> None:
-        """Sync the pinned records, and those whose sample is overdue. After an OSError they are served from memory."""
+    async def sync_bundles(self) -> None:
+        """Sync the bundles that are due, and delete the released files. After an OSError, memory serves them."""
         async with self._files_lock:
-            self._trim_records()
-            if records := self._list_unsynced_records(SAMPLE_WAIT_S):
-                await asyncio.to_thread(self._sync_records, records)
+            paths, self._released = [bundle.path for bundle in self._released if bundle.path], []
+            if (bundles := self._list_unsynced_bundles(0.0)) or paths:
+                await asyncio.to_thread(self._sync_bundles, bundles, paths)
 
-    async def flush(self) -> None:
-        """Sync what is due, delete the unsampled records, and move old bundles off the heap if the disk allows."""
-        await self.sync_records()
-        with contextlib.suppress(OSError):
-            async with self._files_lock:
-                if released_ids := [
-                    key for key, record in self._records.copy().items() if self._is_released(key, record)
-                ]:
-                    await asyncio.to_thread(self._files.delete_records, list(map(self._records.pop, released_ids)))
-            excess_bytes = sum(bundle.heap_bytes for bundle in self._bundles.values()) - MAX_HEAP_BYTES
-            for bundle in list(self._bundles.values()):
-                if excess_bytes > 0 and bundle.heap_bytes:
-                    await asyncio.to_thread(self._spill_blobs, bundle.blobs)
-                    excess_bytes, bundle.heap_bytes = excess_bytes - bundle.heap_bytes, 0
-            tile_blobs = list_spillable(self._rounds.list_blobs())
-            if sum(blob.byte_count for blob in tile_blobs) > MAX_HEAP_BYTES:
-                await asyncio.to_thread(self._spill_blobs, tile_blobs)
+    def _apply_admission(self, signed: Signed) -> None:
+        """The receipts of an admitted update are matched, so they are checked only with it."""
+        admission = signed.read(Admission)
+        if (unsaved := self._updates.get(admission.update_id)) and unsaved.admission is None:
+            unsaved.admission = signed
+            self.admission_count += 1
+            evidence_ids = unsaved.receipt_ids + ([] if admission.is_sampled else [admission.update_id])
+            for bundle in filter(None, map(self._bundles.get, evidence_ids)):
+                bundle.last_step, bundle.sync_time = -1, math.inf
 
-    def _trim_records(self) -> None:
-        """No thread may be writing a record."""
-        while self._audited_tiles:
-            update_id, tile_indices = self._audited_tiles.popitem()
-            if (record := self._records.get(update_id)) and record.index:
-                with self._lock:
-                    self._partial_blobs.update(trim_record(record, set(tile_indices)))
+    def _add_bundle(self, bundle: Bundle) -> Bundle:
+        with self._lock:
+            indexed = self._bundles.setdefault(bundle.key.evidence_id, bundle)
+            indexed.last_step = max(indexed.last_step, bundle.last_step)
+            if len(self._bundles) > MAX_BUNDLE_COUNT:
+                self._release_bundle(next(item for item in self._bundles.values() if item.sync_time == math.inf))
+        return bundle
 
-    def _is_released(self, update_id: bytes, record: Record) -> bool:
-        is_answered = update_id in self._clearances or record.sequence <= self._resolved_sequence
-        return is_answered and update_id not in self._pins
+    def _release_bundle(self, bundle: Bundle) -> None:
+        del self._bundles[bundle.key.evidence_id]
+        if bundle.path or self._files_lock.locked():
+            self._released.append(bundle)
 
-    def _list_unsynced_records(self, wait_s: float) -> list[Record]:
-        return [
-            record
-            for update_id, record in self._records.copy().items()
-            if not (record.is_synced or self._is_released(update_id, record))
-            and (update_id in self._pins or record.creation_time + wait_s <= time.monotonic())
-        ]
+    def _select_tiles(self, updates: Iterable[LocalUpdate], indices: Sequence[int]) -> list[Blob]:
+        """Return the headers of updates, and their tiles at indices."""
+        blobs = []
+        with self._lock:
+            for update in updates:
+                self._partial_blobs.add(tiles := update.tiles.select_chunks(set(indices)))
+                blobs += [update.header_blob, tiles]
+        return blobs
 
-    def _sync_records(self, records: Iterable[Record]) -> None:
-        for record in records:
+    def _register_stored(self, blob: Blob) -> Blob:
+        if all(map(len, blob.chunks)):
+            return self.register(blob)
+        self._partial_blobs.add(blob)
+        return blob
+
+    def _list_bundles(self) -> list[Bundle]:
+        with self._lock:
+            return list(self._bundles.values())
+
+    def _list_unsynced_bundles(self, lookahead_s: float) -> list[Bundle]:
+        due_time = time.monotonic() + lookahead_s
+        return [bundle for bundle in self._list_bundles() if bundle.sync_time <= due_time and not bundle.is_synced]
+
+    def _sync_bundles(self, bundles: Iterable[Bundle], released_paths: Iterable[Path] = ()) -> None:
+        for path in released_paths:
             with contextlib.suppress(OSError):
-                self._files.sync_record(record)
-
-    def _spill_blobs(self, blobs: Iterable[Blob]) -> None:
-        """Replace the chunks of blobs, in place, by equal ones in an unlinked file."""
-        resident = list_spillable(blobs)
-        spilled = collect_blob(pack_blobs(resident), self._directory)
-        for blob, copy in zip(resident, unpack_blobs(spilled), strict=True):
-            blob.chunks = copy.chunks
-
-
-def list_spillable(blobs: Iterable[Blob]) -> list[Blob]:
-    """Return the blobs on the heap, except large ones. Mapped and budgeted chunks are subclasses of list."""
-    return [blob for blob in blobs if type(blob.chunks) is list]
+                delete_file(path)
+        for bundle in bundles:
+            with contextlib.suppress(OSError):
+                self._files.sync_bundle(bundle)

@@ -181,8 +181,8 @@ class Pipeline:
         """A pass has a result after its last segment."""
         hop = open_hop.hop
         result = hop.forward if event == "forward" else hop.backward
-        if result and result is (hop.forward or hop.backward):
-            self.context.evidence.retain_hop(hop)
+        if result:
+            self.context.evidence.retain_pass(self.context.config, hop, result)
         if result and self.context.events.is_verbose:
             receipt = result.receipt
             self.context.events.emit(

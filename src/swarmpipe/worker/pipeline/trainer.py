@@ -1,12 +1,10 @@
 """The passes and local updates of one replica. Every method runs on the compute thread."""
 
-import weakref
 from collections import deque
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from typing import cast
 
-import msgspec
 import numpy as np
 
 from swarmpipe.compression.activations import decode_tensor, encode_tensor
@@ -22,7 +20,6 @@ from swarmpipe.optimization.local import combine_updates, compute_local_tile, en
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.encoding import encode, encode_blob, merge_ids
 from swarmpipe.protocol.work import (
-    MAX_COMMITTED_WEIGHTS,
     MAX_UPDATE_HOPS,
     Receipt,
     UpdateHeader,
@@ -59,7 +56,7 @@ class OpenPass:
 
 
 class Trainer:
-    """Local weights are always the saved step minus the offset of `updates`, the submitted work not yet saved."""
+    """Local weights are always the saved step minus the offset of those `updates` that are admitted."""
 
     def __init__(self, context: ReplicaContext, saved: SavedWeights, sequences: Iterator[int]) -> None:
         self.context = context
@@ -75,7 +72,6 @@ class Trainer:
         self.salvaged_hops: deque[Hop] = deque()  # valid hops that were dropped with invalid ones, oldest first
         self.weights: LocalWeights | None = None
         self._update_hops: dict[int, list[Hop]] = {}  # of updates, by sequence, without their backward passes
-        self._uncommitted: list[weakref.ref[LocalWeights]] = []  # their terms occupy memory
         self.slice_count = self.config.pipeline.weight_gradient_slice_count  # the pipeline may change it between jobs
         self._sequences = sequences
         self._passes: dict[int, OpenPass] = {}  # by id(hop)
@@ -233,7 +229,7 @@ class Trainer:
         return encode_local_update(self.layout, self.accumulator)
 
     def close_update(self) -> tuple[LocalUpdate, list[Hop]] | None:
-        """Turn the accumulator into a local update. The caller submits it and then calls load_local_weights.
+        """Turn the accumulator into a local update. The caller submits it, and loads the weights after its admission.
 
         Raises OSError, and keeps the accumulator, if the evidence cannot be written.
         """
@@ -251,20 +247,14 @@ class Trainer:
             return None
         hops = self.hops
         hop_records = register(Blob([encode(hop.get_record()) for hop in hops]))
-        committed = [weights for item in self._uncommitted if (weights := item())][:MAX_COMMITTED_WEIGHTS]
         header = self.create_header(hops, tiles, hop_records)
-        header = msgspec.structs.replace(header, weights_ids=[weights.manifest.root for weights in committed])
         signed_header = self.context.signer.sign(header)
-        grants = tuple(hop.grant.body for hop in hops if hop.grant)
-        update = LocalUpdate(header, signed_header, register(encode_blob(signed_header)), tiles, hop_records, grants)
-        self.context.evidence.write_update(self.layout, update, hops, committed)
-        for weights in committed:
-            weights.updates, weights.commitment = (), update.header_blob
-        self._uncommitted.clear()
+        update = LocalUpdate(header, signed_header, register(encode_blob(signed_header)), tiles, hop_records)
+        self.context.evidence.write_update(self.layout, update, hops)
         self.hops = []
         self._clear_accumulator()
         self.updates += (update,)
-        self._update_hops[header.sequence] = [replace(hop, backward=None) for hop in hops]
+        self._update_hops[header.sequence] = [hop.create_salvage() for hop in hops]
         return update, hops
 
     def create_header(self, hops: Sequence[Hop], tiles: Blob, hop_records: Blob) -> UpdateHeader:
@@ -303,7 +293,7 @@ class Trainer:
         self.updates = tuple(kept_updates)
         self._update_hops = {item.header.sequence: self._update_hops[item.header.sequence] for item in kept_updates}
         if reason := next(filter(None, (find_refusal(hop.version, hop.path) for hop in self.hops)), ""):
-            dropped_hops += [replace(hop, backward=None) for hop in self.hops]
+            dropped_hops += [hop.create_salvage() for hop in self.hops]
             self.hops = [hop for hop in self.hops if find_refusal(hop.version, hop.path)]
             self._drop_accumulator(reason)
         valid_hops = (hop for hop in dropped_hops if not find_refusal(hop.version, hop.path))
@@ -314,13 +304,13 @@ class Trainer:
         """Load the saved step minus the offset. Without step, keep the current base step."""
         if step is None:
             step = self._get_weights().step
-        updates = self.updates
-        if (
-            self.weights
-            and not self.weights.commitment
-            and (self.weights.step, self.weights.updates) == (step, updates)
-        ):
+        evidence = self.context.evidence
+        admissions = {
+            item.update_id: signed for item in self.updates if (signed := evidence.get_admission(item.update_id))
+        }
+        if self.weights and (self.weights.step, self.weights.update_ids) == (step, list(admissions)):
             return
+        updates = [update for update in self.updates if update.update_id in admissions]
         self.weights = None  # a failure below leaves the executor between two versions
         register, budget = self.context.evidence.register, self.context.evidence.heap_budget
         tiles, offset, rate_factor = self.layout.tiles, None, self.context.view.rate_factor
@@ -329,12 +319,12 @@ class Trainer:
             offset = register(budget.create_blob(chunks, is_long_lived=True))
         self._replace_used_executor()
         self.load_executor(step, offset, rate_factor)
-        budget.spill_excess()  # by now, the supervisor's answer has usually released the terms of earlier offsets
-        update_ids, offset_root = [update.update_id for update in updates], offset.root if offset else b""
-        manifest = WeightsManifest(step, update_ids, offset_root, rate_factor, self.executor.arithmetic)
-        self.weights = LocalWeights(step, register(encode_blob(manifest)), offset, rate_factor, updates)
-        if offset:
-            self._uncommitted.append(weakref.ref(self.weights))
+        budget.spill_excess()
+        offset_root, terms = (
+            (offset.root, evidence.register_terms(self.layout, offset, updates)) if offset else (b"", [])
+        )
+        manifest = WeightsManifest(step, list(admissions.values()), offset_root, rate_factor, self.executor.arithmetic)
+        self.weights = LocalWeights(step, register(encode_blob(manifest)), offset, rate_factor, list(admissions), terms)
 
     def encode_offset_tile(self, tile: Tile, updates: Sequence[LocalUpdate]) -> bytes:
         payloads = [update.tiles.chunks[tile.index] for update in updates]

@@ -1,0 +1,93 @@
+"""A supervisor's record of one open check, and its form in the log."""
+
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import msgspec
+
+from swarmpipe.protocol.audit_messages import Attestation, CheckTask, Outcome
+from swarmpipe.protocol.encoding import decode, encode
+from swarmpipe.protocol.signing import Signed
+from swarmpipe.runlog.credit.balance import OpenCheck
+from swarmpipe.runlog.entries import CheckOpened
+
+
+class Queued(NamedTuple):
+    """The check waits until due_s, and then for its subject to be connected and to have a free upload slot."""
+
+    due_s: float = 0.0
+
+
+class WithPeer(NamedTuple):
+    """Another replica replays the statement. It can pass the check or dispute it, but cost the subject nothing."""
+
+    due_s: float
+    auditor_id: int
+
+
+class WithReferee(NamedTuple):
+    """The referee replays the statement, and its verdict is final."""
+
+    due_s: float
+    start_s: float
+
+
+Phase = Queued | WithPeer | WithReferee
+
+
+class Progress(msgspec.Struct, array_like=True):
+    """The state of a check that survives a failover."""
+
+    is_disputed: bool = False  # An alarm or an attestation contradicts the statement, so its subject is a suspect.
+    was_delayed: bool = False  # The referee failed to judge it while the subject was connected.
+    unanswered_s: float = 0.0  # The subject was absent or silent for this long while the lab was reachable.
+
+
+class Origin(msgspec.Struct, frozen=True, array_like=True):
+    task: CheckTask
+    # The process that held the evidence in memory. None means that the subject had to store it before submitting.
+    incarnation: int | None
+
+
+@dataclass(eq=False)
+class Check:
+    opened: CheckOpened
+    origin: Origin
+    progress: Progress = field(default_factory=Progress)
+    phase: Phase = field(default_factory=Queued)
+    attestations: list[Signed] = field(default_factory=list)
+    failed_verifier_ids: list[int] = field(default_factory=list)  # It has one entry for each attempt without a result.
+    missing_step_count: int = 0
+    screener_id: int = 0  # This node raised an alarm on the statement.
+    referee_outcome: Outcome | None = None  # This is the outcome of the referee's latest attempt.
+    is_durable: bool = False  # Routine checks of unpaid statements are too many to log, and hold no credit.
+
+    @classmethod
+    def create(cls, origin: Origin, step: int, sequence: int) -> "Check":
+        statement = origin.task.statement
+        opened = CheckOpened(statement.compute_id(), statement.signer_id, step, sequence, encode(origin))
+        return cls(opened, origin, is_durable=origin.incarnation is None)
+
+    @classmethod
+    def restore(cls, logged: OpenCheck) -> "Check":
+        return cls(logged.opened, decode(logged.opened.task, Origin), read_progress(logged), is_durable=True)
+
+    @property
+    def check_id(self) -> bytes:
+        return self.opened.check_id
+
+    @property
+    def node_id(self) -> int:
+        return self.opened.node_id
+
+    @property
+    def task(self) -> CheckTask:
+        return self.origin.task
+
+    def read_witnesses(self) -> dict[int, bytes]:
+        """Return the attested witness of each auditor."""
+        return {signed.signer_id: signed.read(Attestation).witness for signed in self.attestations}
+
+
+def read_progress(logged: OpenCheck | None) -> Progress:
+    return decode(logged.state, Progress) if logged and logged.state else Progress()

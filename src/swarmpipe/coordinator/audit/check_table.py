@@ -1,0 +1,344 @@
+"""The open checks of one stage, from their assignment to their result in the log.
+
+    Queued -> WithPeer     a pass closes the check, unless a second auditor is sampled; all else returns to Queued
+    Queued -> WithReferee  a pass or withheld evidence closes it, and a flag does so in the log; all else returns
+
+A check also closes in any phase once its subject has been absent or silent until the deadline.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterator
+
+from swarmpipe.coordinator.audit.check import Check, Origin, Queued, WithPeer, WithReferee, read_progress
+from swarmpipe.coordinator.audit.sampling import Sampler
+from swarmpipe.coordinator.audit.verifiers import NO_REPORT, Verifiers
+from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.ledger.prices import compute_hop_price
+from swarmpipe.protocol.audit_messages import Attestation, AuditReport, Verdict
+from swarmpipe.protocol.contact import REFEREE_ID
+from swarmpipe.protocol.encoding import encode
+from swarmpipe.protocol.signing import Signed
+from swarmpipe.protocol.work import UpdateHeader
+from swarmpipe.runlog.entries import CheckClosed, CheckEvent, CheckOpened, CheckOutcome, CheckProgress
+from swarmpipe.runtime.errors import ProtocolError
+
+PEER_ATTEMPT_COUNT = 2  # More attempts would let a subject refuse auditors until its partner is chosen.
+MISSING_STEP_ATTEMPT_COUNT = 5
+RETRY_DELAY_S = 2.0
+MAX_RETRY_DOUBLINGS = 8
+UPLOAD_SLOT_COUNT = 2  # A subject serves this many undisputed checks of one type at a time.
+MAX_EXCLUDED_SHARE = 0.34  # If more members seem unreachable, the referee is the one that is cut off.
+PROGRESS_SHARE = 1 / 16  # A failover extends a deadline by at most this share of audit_deadline_s.
+SETTLEMENT_STEPS = 20  # This replaces audit_deadline_s once training has ended.
+MIN_SETTLEMENT_S = 60.0
+
+
+def get_settlement_deadline_s(step_interval_s: float) -> float:
+    return max(MIN_SETTLEMENT_S, SETTLEMENT_STEPS * step_interval_s)
+
+
+class CheckTable:
+    """on_passed is called before a passed check is removed. changed_ids collects the nodes whose checks changed."""
+
+    def __init__(
+        self, stage: StageContext, sampler: Sampler, verifiers: Verifiers, on_passed: Callable[[Check, Verdict], None]
+    ) -> None:
+        self.checks: dict[bytes, Check] = {}
+        self.changed_ids: set[int] = set()
+        self.suspect_ids: set[int] = set()
+        self.excluded_ids: set[int] = set()
+        self.party_ids: set[int] = set()  # The subjects and reporters of open disputes get no tasks.
+        self._stage = stage
+        self._sampler = sampler
+        self._verifiers = verifiers
+        self._on_passed = on_passed
+        self._checks_by_node: defaultdict[int, list[Check]] = defaultdict(list)
+        self._results: defaultdict[int, dict[bytes, tuple[Check, CheckClosed]]] = defaultdict(dict)  # until logged
+        self._overdue_ids: set[int] = set()
+        self._tick_time = stage.now
+
+    def open_check(self, origin: Origin, sequence: int = -1, screener_id: int = 0) -> None:
+        """Check a statement, unless it has a result. A screener_id disputes it, even if its check is already open."""
+        state = self._stage.state
+        check = Check.create(origin, state.step, sequence)
+        if check.check_id in self._results[check.node_id] or self._is_closed_in_log(check):
+            return
+        check = self.checks.get(check.check_id) or self._add_check(check)
+        if screener_id and not check.progress.is_disputed:
+            check.screener_id = screener_id
+            self._open_dispute(check)
+            if isinstance(check.phase, WithPeer):
+                self._end_attempt(check, None)
+
+    def list_retained_checks(self, node_id: int) -> list[Check]:
+        """A closed check is included until the log has its result, because a failover would reopen it."""
+        return [*self._checks_by_node[node_id], *(check for check, _ in self._results[node_id].values())]
+
+    def assign_checks(self, node_id: int) -> None:
+        """Start the queued checks of node_id, oldest first. On a slow uplink, too many at once would all time out."""
+        checks = self._checks_by_node[node_id] if node_id in self._stage.members else []
+        running_types = [type(check.task) for check in checks if not isinstance(check.phase, Queued)]
+        for check in checks:
+            has_slot = check.progress.is_disputed or running_types.count(type(check.task)) < UPLOAD_SLOT_COUNT
+            if has_slot and isinstance(check.phase, Queued) and check.phase.due_s <= self._stage.now:
+                running_types.append(type(check.task))
+                self._start_attempt(check)
+
+    def handle_report(self, sender_id: int, report: AuditReport) -> None:
+        """Apply a report from the assigned verifier. Any other report is ignored."""
+        check = self.checks[report.task_id]
+        if isinstance(check.phase, WithReferee) and sender_id == REFEREE_ID:
+            self._apply_referee_verdict(check, check.phase, report.verdict)
+        elif isinstance(check.phase, WithPeer) and sender_id == check.phase.auditor_id:
+            self._apply_peer_verdict(check, report.verdict, self._verify_attestation(sender_id, report))
+
+    def retry_referee_tasks(self, running_ids: Collection[bytes]) -> None:
+        """A referee has started or stopped, so only running_ids are still being replayed."""
+        for check in self.checks.values():
+            if isinstance(check.phase, WithReferee) and check.check_id not in running_ids:
+                check.progress.was_delayed |= check.node_id in self._stage.members
+                self._end_attempt(check, None)
+            elif isinstance(check.phase, Queued):
+                check.phase = Queued()
+
+    def tick(self) -> None:
+        stage = self._stage
+        elapsed_s, self._tick_time = stage.now - self._tick_time, stage.now
+        is_lab_reachable = bool(self.checks) and self._is_lab_reachable()
+        for check in list(self.checks.values()):
+            if check.check_id in self.checks:  # An expired check closes the others of its subject.
+                self._expire_attempt(check)
+                if is_lab_reachable and (check.node_id not in stage.members or check.node_id in self._overdue_ids):
+                    self._advance_deadline(check, elapsed_s)
+        for node_id in dict.fromkeys(check.node_id for check in self.checks.values()):
+            self.assign_checks(node_id)
+        self._update_exclusions()
+
+    def follow_log(self) -> None:
+        """Adopt the open checks of this stage's nodes, whichever supervisor opened them, and drop the closed ones."""
+        state, stage_index = self._stage.state, self._stage.stage_index
+        for node_id, results in self._results.items():
+            for check_id in [key for key, (check, _) in results.items() if self._is_closed_in_log(check)]:
+                del results[check_id]
+                self.changed_ids.add(node_id)
+        for check in list(self.checks.values()):
+            if self._is_closed_in_log(check) or state.nodes[check.node_id].stage_index != stage_index:
+                self._remove_check(check)
+        for logged in state.ledger.iterate_open_checks():
+            check_id, node_id = logged.opened.check_id, logged.opened.node_id
+            is_known = check_id in self.checks or check_id in self._results.get(node_id, ())
+            if not is_known and state.nodes[node_id].stage_index == stage_index:
+                self._add_check(Check.restore(logged))
+        self._update_exclusions()
+
+    def iterate_unlogged_events(self) -> Iterator[CheckEvent]:
+        """Results come first, because a forfeiture closes every check of its node that is open before it."""
+        state = self._stage.state
+        for results in self._results.values():
+            for check, closed in results.values():
+                yield from self._list_unlogged_openings(check)
+                yield closed
+        min_change_s = PROGRESS_SHARE * state.config.verification.audit_deadline_s
+        for check in self.checks.values():
+            if check.is_durable:
+                yield from self._list_unlogged_openings(check)
+                old = read_progress(state.ledger.get_balance(check.node_id).open_checks.get(check.check_id))
+                new = check.progress
+                has_new_flag = (old.is_disputed, old.was_delayed) != (new.is_disputed, new.was_delayed)
+                if has_new_flag or new.unanswered_s >= old.unanswered_s + min_change_s:
+                    yield CheckProgress(check.check_id, check.node_id, encode(new))
+
+    # Attempts
+
+    def _start_attempt(self, check: Check) -> None:
+        verifier_id = self._select_verifier(check)
+        due_s = self._verifiers.start_attempt(
+            verifier_id,
+            check.check_id,
+            check.task,
+            is_urgent=check.progress.is_disputed,
+            failure_count=len(check.failed_verifier_ids),
+            attestations=check.attestations,
+        )
+        check.phase = WithReferee(due_s, self._stage.now) if verifier_id == REFEREE_ID else WithPeer(due_s, verifier_id)
+
+    def _select_verifier(self, check: Check) -> int:
+        """An alarm goes to the referee, which saves a replay before the flag, but to a peer if the referee fails."""
+        stage, failed_ids, witnesses = self._stage, set(check.failed_verifier_ids), check.read_witnesses()
+        if (
+            b"" in witnesses.values()
+            or len(witnesses) > 1
+            or (check.progress.is_disputed and stage.is_referee_available and REFEREE_ID not in failed_ids)
+            or len(failed_ids - {REFEREE_ID}) >= (1 if stage.state.has_training_ended else PEER_ATTEMPT_COUNT)
+            or check.referee_outcome in ("unanswered", "failed")
+            # In these two cases no replica has the weights.
+            or check.task.stage_index != stage.stage_index
+            or stage.state.step - check.opened.step > stage.config.revertible_step_count
+        ):
+            return REFEREE_ID
+        return self._verifiers.select_verifier(check.node_id, self.party_ids | failed_ids | witnesses.keys())
+
+    def _end_attempt(self, check: Check, verdict: Verdict | None) -> int:
+        """Queue check again, and return the id of its verifier."""
+        verifier_id = check.phase.auditor_id if isinstance(check.phase, WithPeer) else REFEREE_ID
+        if not isinstance(check.phase, Queued):
+            self._verifiers.end_attempt(verifier_id, check.task, verdict)
+        check.phase = Queued()
+        return verifier_id
+
+    def _expire_attempt(self, check: Check) -> None:
+        stage, phase = self._stage, check.phase
+        if isinstance(phase, WithPeer) and (phase.due_s <= stage.now or phase.auditor_id not in stage.members):
+            self._apply_peer_verdict(check, NO_REPORT, None)
+        elif isinstance(phase, WithReferee) and phase.due_s <= stage.now:
+            self._apply_referee_verdict(check, phase, NO_REPORT)
+
+    def _verify_attestation(self, auditor_id: int, report: AuditReport) -> Signed | None:
+        """Return None if the report has no result."""
+        signed, verdict = report.attestation, report.verdict
+        if verdict.outcome not in ("passed", "failed"):
+            return None
+        if signed is None or signed.signer_id != auditor_id:
+            raise ProtocolError(f"the report of node {auditor_id} lacks its attestation")
+        attestation = signed.verify(Attestation, self._stage.state.nodes[auditor_id].public_key)
+        is_consistent = bool(verdict.witness) == (verdict.outcome == "passed")
+        if attestation != Attestation(report.task_id, verdict.witness) or not is_consistent:
+            raise ProtocolError(f"the attestation of node {auditor_id} contradicts its report")
+        return signed
+
+    def _apply_peer_verdict(self, check: Check, verdict: Verdict, attestation: Signed | None) -> None:
+        """An attestation is paid work too, so it is sampled for a second replay, whose witness must be equal."""
+        auditor_id = self._end_attempt(check, verdict)
+        if attestation is None:
+            check.failed_verifier_ids.append(auditor_id)
+            return
+        check.attestations.append(attestation)
+        hop_count = _count_paid_hops(check)
+        if verdict.outcome == "failed":
+            self._open_dispute(check)
+        elif len(check.attestations) == 1 and hop_count and self._sampler.sample_work(attestation, hop_count):
+            return
+        elif set(check.read_witnesses().values()) == {verdict.witness}:
+            self._pass_check(check, verdict)
+
+    def _apply_referee_verdict(self, check: Check, phase: WithReferee, verdict: Verdict) -> None:
+        was_overdue = check.node_id in self._overdue_ids
+        self._end_attempt(check, verdict)
+        check.referee_outcome = verdict.outcome
+        check.missing_step_count += verdict.outcome == "missing_step"
+        if verdict.outcome == "passed":
+            self._pass_check(check, verdict)
+        elif verdict.outcome == "withheld":
+            self._close_unserved(check, "expired", verdict.reason)
+        elif check.missing_step_count >= MISSING_STEP_ATTEMPT_COUNT:
+            self._close_unserved(check, "unverified", verdict.reason)
+        else:
+            doubling_count = min(check.failed_verifier_ids.count(REFEREE_ID), MAX_RETRY_DOUBLINGS)
+            check.phase, check.is_durable = Queued(self._stage.now + RETRY_DELAY_S * (1 << doubling_count)), True
+            check.failed_verifier_ids.append(REFEREE_ID)
+            if verdict.outcome == "failed":  # The check stays open until the flag is in the log.
+                check.progress.is_disputed = True
+            elif verdict.outcome != "unanswered":
+                check.progress.was_delayed |= check.node_id in self._stage.members
+        self._update_exclusions()
+        if check.node_id in self._overdue_ids and not was_overdue:
+            check.progress.unanswered_s += self._stage.now - phase.start_s
+
+    def _open_dispute(self, check: Check) -> None:
+        check.progress.is_disputed = check.is_durable = True
+        self._update_exclusions()
+
+    # Deadlines
+
+    def _is_lab_reachable(self) -> bool:
+        """Return whether a referee and most of the stage are connected, so that an absence is the node's own."""
+        stage = self._stage
+        connected_count = sum(not member.is_silent for member in stage.members.values())
+        return stage.is_referee_available and 2 * connected_count > len(stage.state.stages[stage.stage_index].holders)
+
+    def _advance_deadline(self, check: Check, elapsed_s: float) -> None:
+        state, progress = self._stage.state, check.progress
+        progress.unanswered_s += elapsed_s
+        settlement_s = get_settlement_deadline_s(state.step_interval_s)
+        if progress.unanswered_s > state.config.verification.audit_deadline_s:
+            self._close_unserved(check, "unverified" if progress.was_delayed else "expired", "the deadline passed")
+        elif state.has_training_ended and progress.unanswered_s > settlement_s:
+            self._close_unserved(check, "unverified", "the run ended before the node answered")
+        elif not check.is_durable and state.step - check.opened.step > state.config.revertible_step_count:
+            self._remove_check(check)
+
+    def _update_exclusions(self) -> None:
+        """Overdue nodes and those on probation are excluded only while they are few, or the stage would stall."""
+        stage, checks = self._stage, self.checks.values()
+
+        def limit_ids(node_ids: set[int]) -> set[int]:
+            node_ids &= stage.members.keys()
+            return node_ids if len(node_ids) <= MAX_EXCLUDED_SHARE * len(stage.members) else set()
+
+        disputes = [check for check in checks if check.progress.is_disputed]
+        self.suspect_ids = {check.node_id for check in disputes}
+        self.party_ids = self.suspect_ids.union(*((check.screener_id, *check.read_witnesses()) for check in disputes))
+        self._overdue_ids = limit_ids({check.node_id for check in checks if check.referee_outcome == "unanswered"})
+        sampled_ids = {check.node_id for check in checks if check.origin.incarnation is None}
+        probation_ids = limit_ids({key for key in sampled_ids if stage.state.ledger.get_balance(key).needs_pass})
+        closures = (closed for results in self._results.values() for _, closed in results.values())
+        expired_ids = {closed.node_id for closed in closures if closed.outcome == "expired"}
+        self.excluded_ids = self.suspect_ids | self._overdue_ids | probation_ids | expired_ids
+
+    # Results
+
+    def _pass_check(self, check: Check, verdict: Verdict) -> None:
+        self._on_passed(check, verdict)
+        auditor_ids = [key for key, witness in check.read_witnesses().items() if witness == verdict.witness]
+        hop_price = compute_hop_price(self._stage.state, check.task.stage_index, check.opened.step)
+        amount = _count_paid_hops(check) * hop_price
+        self._close_check(check, CheckClosed(check.check_id, check.node_id, "passed", auditor_ids, amount))
+
+    def _close_unserved(self, check: Check, outcome: CheckOutcome, reason: str) -> None:
+        """Apply the consequence of evidence that was not served, whatever the statement and whoever asked.
+
+        A crash loses evidence that was only in memory, so then the node loses its duties but keeps its credit.
+        """
+        stage, node_id, member = self._stage, check.node_id, self._stage.members.get(check.node_id)
+        if outcome == "expired":
+            stage.offenses.suspend_node("serving_evidence", node_id, reason)
+        if check.origin.incarnation not in (None, member.incarnation if member else None):
+            return self._close_check(check, CheckClosed(check.check_id, node_id, "cancelled"))
+        stage.emit("audit_forfeited" if outcome == "expired" else "audit_unverified", subject_id=node_id, reason=reason)
+        check.is_durable, last_sequence = True, max(member.submitted, default=-1) if member else -1
+        for other in [other for other in self._checks_by_node[node_id] if other is not check]:
+            self._close_check(other, CheckClosed(other.check_id, node_id, "cancelled"))
+            last_sequence = max(last_sequence, other.opened.sequence)
+        return self._close_check(check, CheckClosed(check.check_id, node_id, outcome, last_sequence=last_sequence))
+
+    def _close_check(self, check: Check, closed: CheckClosed) -> None:
+        self._remove_check(check)
+        if check.is_durable:
+            self._results[check.node_id][check.check_id] = check, closed
+        if check.node_id in self.excluded_ids:
+            self._update_exclusions()
+
+    def _add_check(self, check: Check) -> Check:
+        self.checks[check.check_id] = check
+        self._checks_by_node[check.node_id].append(check)
+        self.changed_ids.add(check.node_id)
+        return check
+
+    def _remove_check(self, check: Check) -> None:
+        self._end_attempt(check, None)
+        del self.checks[check.check_id]
+        self._checks_by_node[check.node_id].remove(check)
+        self.changed_ids.add(check.node_id)
+
+    def _is_closed_in_log(self, check: Check) -> bool:
+        state = self._stage.state
+        return check.node_id in state.flags or check.check_id in state.ledger.get_balance(check.node_id).closed_checks
+
+    def _list_unlogged_openings(self, check: Check) -> list[CheckOpened]:
+        is_logged = check.check_id in self._stage.state.ledger.get_balance(check.node_id).open_checks
+        return [] if is_logged else [check.opened]
+
+
+def _count_paid_hops(check: Check) -> int:
+    """Auditors are paid only for sampled updates, since a subject can provoke the other checks."""
+    return len(check.task.statement.read(UpdateHeader).batch_ids) if check.opened.sequence >= 0 else 0

@@ -1,0 +1,134 @@
+"""Chooses the statements that are screened. A screen can only request a check, and penalizes nobody."""
+
+import contextlib
+from collections import defaultdict
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from swarmpipe.coordinator.audit.check import Check, Origin
+from swarmpipe.coordinator.audit.check_table import CheckTable
+from swarmpipe.coordinator.audit.sampling import Sampler
+from swarmpipe.coordinator.audit.verifiers import NO_REPORT, Verifiers
+from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.protocol.audit_messages import AuditReport, CheckTask, ReceiptTask, ScreenTask, UpdateTask, Verdict
+from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.signing import Signed
+from swarmpipe.protocol.work import HopRecord, Receipt, UpdateHeader
+from swarmpipe.runtime.errors import ProtocolError
+from swarmpipe.verification.tolerances import TOLERANCES
+
+MAX_OPEN_SCREENS = 4  # of one subject
+MAX_INTERVAL_STEPS = 3  # A screen has a fixed cost, so nodes with short passes skip some steps.
+FALSE_ALARM_STEPS = 256  # A screener gets no screen for this long after a check has refuted its alarm.
+
+
+class OpenScreen(NamedTuple):
+    task: ScreenTask
+    evidence_ids: list[bytes]
+    incarnation: int  # of the subject
+    screener_id: int
+    due_s: float
+
+
+class FalseAlarm(NamedTuple):
+    screener_id: int
+    step: int
+
+
+class ScreenTable:
+    def __init__(self, stage: StageContext, sampler: Sampler, verifiers: Verifiers, checks: CheckTable) -> None:
+        self.screens: dict[bytes, OpenScreen] = {}
+        self._stage = stage
+        self._sampler = sampler
+        self._verifiers = verifiers
+        self._checks = checks
+        self._screens_by_node: defaultdict[int, list[OpenScreen]] = defaultdict(list)
+        self._due_steps: dict[tuple[int, type], int] = {}  # by node id and statement type
+        # Each subject has one entry, so one that provokes false alarms sidelines only one screener at a time.
+        self._false_alarms: dict[int, FalseAlarm] = {}
+
+    def offer_update(self, signed: Signed, header: UpdateHeader, records: Sequence[HopRecord]) -> None:
+        stage = self._stage
+        if self._is_due(signed.signer_id, UpdateHeader, len(records)):
+            sample = stage.random.sample(records, min(2, len(records)))
+            forward, backward = sample[0].forward, [record.backward for record in sample]
+            task = ScreenTask(stage.stage_index, signed, stage.state.step, forward, backward, header.tiles_root)
+            self._open_screen(task, UpdateHeader)
+
+    def offer_receipt(self, signed: Signed) -> None:
+        """Later stages submit a microbatch long before its producer does, so its receipts are screened by themselves.
+
+        Raises ProtocolError if the signature is invalid.
+        """
+        stage = self._stage
+        if self._is_due(signed.signer_id, Receipt, 1):
+            is_backward = signed.verify(Receipt, stage.state.nodes[signed.signer_id].public_key).is_backward
+            forward, backward = (None, [signed]) if is_backward else (signed, [])
+            self._open_screen(ScreenTask(stage.stage_index, signed, stage.state.step, forward, backward), Receipt)
+
+    def list_evidence_ids(self, node_id: int) -> list[bytes]:
+        return [evidence_id for screen in self._screens_by_node[node_id] for evidence_id in screen.evidence_ids]
+
+    def handle_report(self, sender_id: int, report: AuditReport) -> None:
+        if self.screens[report.task_id].screener_id == sender_id:
+            self._close_screen(report.task_id, report.verdict)
+
+    def handle_passed_check(self, check: Check) -> None:
+        """Alarms of two screeners suggest forged local weights, which only the checks of more updates reveal."""
+        if check.screener_id:
+            if (earlier := self._false_alarms.get(check.node_id)) and earlier.screener_id != check.screener_id:
+                self._sampler.raise_rate(check.node_id, self._stage.config.revertible_step_count)
+            self._false_alarms[check.node_id] = FalseAlarm(check.screener_id, self._stage.state.step)
+
+    def tick(self) -> None:
+        stage, min_step = self._stage, self._stage.state.step - FALSE_ALARM_STEPS
+        self._false_alarms = {key: alarm for key, alarm in self._false_alarms.items() if alarm.step > min_step}
+        for task_id in [key for key, screen in self.screens.items() if screen.due_s <= stage.now]:
+            self._close_screen(task_id, NO_REPORT)
+
+    def _is_due(self, node_id: int, statement_type: type, hop_count: int) -> bool:
+        """A node with a high audit rate is screened as often, since a screen ends long before a check."""
+        stage, config = self._stage, self._stage.config.verification
+        if not config.screening or len(self._screens_by_node[node_id]) >= MAX_OPEN_SCREENS:
+            return False
+        rate = max(hop_count / config.screen_interval_hops, self._sampler.get_rate(node_id, hop_count))
+        return stage.state.step >= self._due_steps.get((node_id, statement_type), 0) or stage.random.random() < rate
+
+    def _open_screen(self, task: ScreenTask, statement_type: type) -> None:
+        stage, node_id = self._stage, task.node_id
+        evidence_ids = [signed.compute_id() for signed in (task.statement, task.forward, *task.backward) if signed]
+        if (task_id := hash_bytes(evidence_ids[0])) in self.screens:
+            return
+        interval_steps = 1 if stage.config.pipeline.has_long_passes else MAX_INTERVAL_STEPS
+        self._due_steps[node_id, statement_type] = stage.state.step + interval_steps
+        unusable_ids = self._checks.party_ids | {alarm.screener_id for alarm in self._false_alarms.values()}
+        screener_id = self._verifiers.select_verifier(node_id, unusable_ids)
+        due_s = self._verifiers.start_attempt(screener_id, task_id, task, is_urgent=True)
+        self.screens[task_id] = OpenScreen(task, evidence_ids, stage.members[node_id].incarnation, screener_id, due_s)
+        self._screens_by_node[node_id].append(self.screens[task_id])
+
+    def _close_screen(self, task_id: bytes, verdict: Verdict) -> None:
+        """A subject that does not serve a screen gets a check instead, one at a time, since its uplink may be full."""
+        screen = self.screens.pop(task_id)
+        node_id = screen.task.node_id
+        self._screens_by_node[node_id].remove(screen)
+        self._verifiers.end_attempt(screen.screener_id, screen.task, verdict)
+        if verdict.outcome in ("passed", "deferred"):
+            return
+        origin = Origin(self._select_task(screen.task, verdict), screen.incarnation)
+        if verdict.outcome == "failed":
+            self._checks.open_check(origin, screener_id=screen.screener_id)
+        elif not any(type(check.task) is type(origin.task) for check in self._checks.list_retained_checks(node_id)):
+            self._checks.open_check(origin)
+
+    def _select_task(self, task: ScreenTask, verdict: Verdict) -> CheckTask:
+        """Return the check of the one pass that raised the alarm, or else of the screened statement."""
+        public_key = self._stage.state.nodes[task.node_id].public_key
+        receipts = {"screen_activation": task.forward, "screen_gradient": next(iter(task.backward), None)}
+        for kind, signed in receipts.items():
+            is_selected = signed == task.statement or verdict.errors.get(kind, 0.0) > TOLERANCES[kind]
+            if signed and is_selected and signed.signer_id == task.node_id:
+                with contextlib.suppress(ProtocolError):  # The check of its update then finds the invalid signature.
+                    signed.verify(Receipt, public_key)
+                    return ReceiptTask(task.stage_index, signed)
+        return UpdateTask(task.stage_index, task.statement)

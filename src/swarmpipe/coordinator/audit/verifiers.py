@@ -1,0 +1,126 @@
+"""Chooses the verifier of a check or a screen, and sends it the task."""
+
+from collections import Counter
+from collections.abc import Collection, Sequence
+
+from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.protocol.audit_messages import (
+    AuditAssignment,
+    ReceiptTask,
+    ScreenTask,
+    Task,
+    TileTask,
+    UpdateTask,
+    Verdict,
+)
+from swarmpipe.protocol.contact import REFEREE_ID
+from swarmpipe.protocol.encoding import unpack_ids
+from swarmpipe.protocol.signing import Signed
+from swarmpipe.protocol.work import UpdateHeader
+
+MAX_OPEN_TASKS = 3  # of one auditor
+RANDOM_ATTEMPT_COUNT = 8
+SLOW_SERVICE_RATIO = 3.0  # A replica whose service time exceeds the stage's median by this factor is the last choice.
+MIN_TIMEOUT_S = 15.0
+TIMEOUT_STEPS = 3
+SCREEN_TIMEOUT_SHARE = 0.3
+AUDITED_PARAMETERS_PER_S = 1.5e6  # A replay downloads about 3 bits a parameter, at what training leaves of an uplink.
+MAX_TIMEOUT_DOUBLINGS = 4
+REPORT_DELAY_S = 3.0
+
+NO_REPORT = Verdict("deferred", "no report")
+
+
+class Verifiers:
+    def __init__(self, stage: StageContext) -> None:
+        self._stage = stage
+        self._task_counts: Counter[int] = Counter()
+
+    def select_verifier(self, subject_id: int, unusable_ids: Collection[int]) -> int:
+        """Return a random replica on another host and account, or the referee if none is eligible."""
+        stage = self._stage
+        subject, subject_account = stage.members[subject_id], stage.state.nodes[subject_id].account
+
+        def is_eligible(node_id: int) -> bool:
+            member = stage.members[node_id]
+            return (
+                self._task_counts[node_id] < MAX_OPEN_TASKS
+                and node_id not in unusable_ids
+                and member.host_id != subject.host_id
+                and stage.state.nodes[node_id].account != subject_account
+                # This spares the relay. A "relayed" subject keeps all auditors, or it could choose the open ones.
+                and (member.contact.reachability != "relayed" or subject.contact.reachability == "open")
+                and (member.is_accepting or stage.state.has_training_ended)
+                and member.step >= max(stage.state.step - 1, 0)
+                and stage.offenses.is_allowed(node_id, "audit")
+            )
+
+        def is_slow(node_id: int) -> bool:
+            return 0 < SLOW_SERVICE_RATIO * stage.typical_service_s < stage.members[node_id].service_s
+
+        node_ids = list(stage.members)
+        if sampled_ids := list(filter(is_eligible, stage.random.choices(node_ids, k=RANDOM_ATTEMPT_COUNT))):
+            return min(sampled_ids, key=is_slow)
+        return stage.random.choice(list(filter(is_eligible, node_ids)) or [REFEREE_ID])
+
+    def start_attempt(
+        self,
+        verifier_id: int,
+        task_id: bytes,
+        task: Task,
+        *,
+        is_urgent: bool,
+        failure_count: int = 0,
+        attestations: Sequence[Signed] = (),
+    ) -> float:
+        """Send the assignment, and return the time at which its report is overdue."""
+        stage, nodes, is_referee = self._stage, self._stage.state.nodes, verifier_id == REFEREE_ID
+        timeout_s = self._get_timeout_s(task) * (1 << min(failure_count, MAX_TIMEOUT_DOUBLINGS))
+        assignment = AuditAssignment(
+            task_id=task_id,
+            stage_index=stage.stage_index,
+            task=task,
+            seed=stage.secret.derive("seed", task_id),
+            contact=stage.members[task.node_id].contact,
+            public_keys={} if is_referee else {key: nodes[key].public_key for key in _list_signer_ids(task)},
+            timeout_s=timeout_s,
+            is_urgent=is_urgent,
+            entry_count=stage.state.entry_count,
+            attestations=list(attestations) if is_referee else [],
+        )
+        stage.send(verifier_id, assignment)
+        self._task_counts[verifier_id] += 1
+        return stage.now + timeout_s + REPORT_DELAY_S
+
+    def end_attempt(self, verifier_id: int, task: Task, verdict: Verdict | None) -> None:
+        """verdict is None if the task was withdrawn."""
+        stage = self._stage
+        self._task_counts[verifier_id] -= 1
+        if verdict is None:
+            return
+        if verifier_id in stage.members:
+            stage.offenses.record_outcome("auditing", verifier_id, has_failed=verdict is NO_REPORT)
+        stage.emit(
+            "audit_verdict",
+            task=type(task).__name__,
+            kind="screen" if isinstance(task, ScreenTask) else "check",
+            check_id=b"" if isinstance(task, ScreenTask) else task.statement.compute_id(),
+            subject_id=task.node_id,
+            verifier_id=verifier_id,
+            outcome=verdict.outcome,
+            reason=verdict.reason,
+            errors=verdict.errors,
+            hop_count=len(task.statement.read(UpdateHeader).batch_ids) if isinstance(task, UpdateTask) else 0,
+        )
+
+    def _get_timeout_s(self, task: Task) -> float:
+        timeout_s = max(MIN_TIMEOUT_S, TIMEOUT_STEPS * self._stage.state.step_interval_s)
+        if isinstance(task, UpdateTask | ReceiptTask):
+            return max(timeout_s, self._stage.layout.parameter_count / AUDITED_PARAMETERS_PER_S)
+        return SCREEN_TIMEOUT_SHARE * timeout_s if isinstance(task, ScreenTask) else timeout_s
+
+
+def _list_signer_ids(task: Task) -> Sequence[int]:
+    if isinstance(task, UpdateTask):
+        return unpack_ids(task.statement.read(UpdateHeader).dependencies)
+    return [task.node_id, *(task.admitted if isinstance(task, TileTask) else ())]

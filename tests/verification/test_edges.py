@@ -1,0 +1,69 @@
+"""Every receipt that a neighbour consumed is either matched with its producer's update or checked by itself."""
+
+import pytest
+from msgspec.structs import replace
+
+from swarmpipe.protocol.audit_messages import ReceiptTask
+from swarmpipe.protocol.work import Receipt
+from tests.verification.audit_harness import SUBJECT_ID, Harness
+
+RARE_SAMPLES = {"audit_rate": 1e-9, "probation_audit_rate": 0.0, "max_staleness": 2}
+LIFETIME_STEPS = 4
+
+
+def list_checked_receipts(harness):
+    tasks = [harness.pop_task()[1].task for _ in range(harness.count_tasks())]
+    return [task.statement for task in tasks if isinstance(task, ReceiptTask)]
+
+
+@pytest.mark.parametrize("is_equivocated", [False, True])
+@pytest.mark.parametrize("gap_steps", range(3))
+@pytest.mark.parametrize("is_consumed_first", [False, True])
+def test_both_ends_are_matched_without_sampling_in_any_order(is_consumed_first, gap_steps, is_equivocated):
+    harness = Harness(**RARE_SAMPLES)
+    committed = harness.sign_receipt()
+    sent = harness.sign_receipt(0, output_root=b"forged") if is_equivocated else committed
+    ends = [lambda: harness.submit(receipts=[committed]), lambda: harness.consume_receipt(sent)]
+    for add_end, step_count in zip(ends[:: -1 if is_consumed_first else 1], (gap_steps, 1), strict=True):
+        add_end()
+        harness.save_step(step_count)
+    assert list_checked_receipts(harness) == [sent] * is_equivocated
+    harness.save_step(LIFETIME_STEPS)
+    assert list_checked_receipts(harness) == []
+
+
+@pytest.mark.parametrize("weights_step", [0, 10**6])
+def test_receipt_of_a_node_that_never_submits_is_checked_once_it_is_stale(weights_step):
+    harness = Harness(max_staleness=2)
+    signed = harness.signers[SUBJECT_ID].sign(replace(harness.sign_receipt().read(Receipt), weights_step=weights_step))
+    harness.consume_receipt(signed)
+    harness.save_step(2)
+    assert list_checked_receipts(harness) == []
+    harness.save_step()
+    assert list_checked_receipts(harness) == [signed]
+    assert harness.get_retention().checked_ids == [signed.compute_id()]
+
+
+def test_refused_update_commits_to_nothing():
+    harness = Harness(**RARE_SAMPLES)
+    harness.submit()
+    forged = harness.sign_receipt(0, output_root=b"forged")
+    assert harness.submit(receipts=[forged]).refusal == "duplicate_batch"
+    harness.consume_receipt(forged)
+    harness.save_step()
+    assert list_checked_receipts(harness) == [forged]
+
+
+@pytest.mark.parametrize("cause", ["old receipt", "invalid signature", "restart", "failover"])
+def test_consumer_cannot_cause_a_check_of_evidence_that_an_honest_node_lacks(cause):
+    harness = Harness(audit_rate=1.0, screening=True, max_staleness=2)
+    signed = harness.sign_receipt()
+    if cause == "old receipt":
+        harness.save_step(LIFETIME_STEPS)
+    elif cause == "restart":
+        harness.restart_member()
+    elif cause == "failover":
+        harness.start_scheduler()
+    harness.consume_receipt(replace(signed, signature=bytes(64)) if cause == "invalid signature" else signed)
+    harness.save_step(LIFETIME_STEPS)
+    assert harness.count_tasks() == 0

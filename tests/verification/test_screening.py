@@ -1,0 +1,104 @@
+"""Screens request checks and defer updates, but penalize nobody."""
+
+import pytest
+
+from swarmpipe.coordinator.audit.sampling import ALARM_RATE
+from swarmpipe.protocol.audit_messages import ReceiptTask, ScreenTask, UpdateTask
+from swarmpipe.protocol.contact import REFEREE_ID
+from swarmpipe.runlog.entries import TrainingEnded
+from swarmpipe.runlog.messages import StageStatus
+from tests.verification.audit_harness import SUBJECT_ID, Harness
+
+
+@pytest.fixture
+def harness():
+    """Every statement is screened, and none is sampled."""
+    return Harness(screening=True, screen_interval_hops=1, audit_rate=1e-9, probation_audit_rate=0.0, max_staleness=2)
+
+
+def test_update_waits_for_its_screen_unless_it_would_become_stale(harness):
+    update = harness.submit()
+    assert not harness.list_admitted() and update.update_id in harness.get_retention().screened_ids
+    assert isinstance(harness.report("passed")[1], ScreenTask)
+    assert harness.list_admitted() == [update]
+    update = harness.submit()
+    harness.save_step(2)
+    assert harness.list_admitted() == [update]
+
+
+def test_alarm_on_a_consumed_receipt_defers_the_updates_that_depend_on_its_signer(harness):
+    updates = [harness.submit(), harness.submit(103, upstream_id=SUBJECT_ID), harness.submit(104)]
+    harness.report_all("passed")
+    harness.consume_receipt(signed := harness.sign_receipt())
+    harness.report("failed")
+    assert harness.list_admitted() == updates[2:]
+    assert harness.report("passed") == (REFEREE_ID, ReceiptTask(1, signed))
+    assert harness.list_admitted() == updates
+    harness.statuses[0] = StageStatus(0, [], "", 0.0, 0.0, suspect_ids=[SUBJECT_ID])
+    assert harness.list_admitted() == updates[2:]
+
+
+@pytest.mark.parametrize(
+    ("kind", "signer_id", "expected_type"),
+    [("screen_gradient", 100, ReceiptTask), ("screen_update", 100, UpdateTask), ("screen_gradient", 103, UpdateTask)],
+)
+def test_alarm_disputes_only_a_statement_of_its_subject_whatever_its_text(harness, kind, signer_id, expected_type):
+    harness.submit(receipts=[harness.sign_receipt(node_id=signer_id)])
+    harness.report("failed", reason="screen_update screen_gradient", errors={kind: 1.0})
+    task = harness.pop_task()[1].task
+    assert (type(task), task.node_id) == (expected_type, SUBJECT_ID)
+
+
+def test_restart_forgets_no_dispute_and_the_settlement_waits_for_it(harness):
+    harness.submit()
+    harness.report("failed")
+    task = harness.pop_task()[1].task
+    harness.record_outcomes()
+    harness.stage.state.apply_entry(TrainingEnded())
+    harness.start_scheduler()
+    assert harness.audits.suspect_ids == {SUBJECT_ID} and harness.pop_task()[1].task == task
+    harness.advance(10_000)
+    harness.record_outcomes()
+    assert not harness.audits.is_settled()
+
+
+@pytest.mark.parametrize(("outcome", "expected_ids"), [("passed", set()), ("failed", {SUBJECT_ID})])
+def test_peer_checks_an_alarm_while_no_referee_is_available(harness, outcome, expected_ids):
+    harness.stage.is_referee_available = False
+    harness.submit()
+    screener_id, _ = harness.report("failed")
+    assert harness.report(outcome)[0] not in (screener_id, REFEREE_ID)
+    assert harness.audits.suspect_ids == expected_ids
+
+
+def test_subject_that_provokes_false_alarms_sidelines_one_screener_and_bars_no_auditor(harness):
+    screener_ids = [0]
+    for _ in range(30):
+        harness.submit()
+        screener_ids.append(harness.report("failed")[0])
+        assert screener_ids[-1] not in (screener_ids[-2], REFEREE_ID)
+        harness.report_all("passed")
+    assert not harness.audits.get_outcomes().penalties
+    assert harness.audits.sampler.get_rate(SUBJECT_ID, 1) == ALARM_RATE
+
+
+def test_unanswered_screen_checks_the_screened_update_and_a_reconnect_does_not_end_that(harness):
+    update = harness.submit()
+    member = harness.stage.members.pop(SUBJECT_ID)
+    harness.report("unanswered")
+    harness.advance(1)
+    harness.stage.members[SUBJECT_ID] = member
+    harness.advance(1)
+    harness.report_all("withheld")
+    assert [(result.check_id, result.outcome) for result in harness.list_results()] == [(update.update_id, "expired")]
+
+
+@pytest.mark.parametrize(("settings", "expected_steps"), [({}, [0, 3]), ({"sequence_chunk_count": 2}, [0, 1, 2, 3, 4])])
+def test_every_node_is_screened_at_least_every_few_steps(settings, expected_steps):
+    harness, steps = Harness(screening=True, screen_interval_hops=10**9, audit_rate=0.0, **settings), []
+    for step in range(5):
+        harness.submit()
+        harness.submit()
+        steps += [step] * len(harness.report_all("passed"))
+        harness.save_step()
+    assert steps == expected_steps

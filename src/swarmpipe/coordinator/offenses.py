@@ -1,9 +1,9 @@
-"""Attributed offenses and the duties that they cost. An offense never costs credit and never flags a node."""
+"""Penalties for proven offenses and suspensions for unreliability. Both cost duties, and never credit."""
 
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
-from typing import Literal, cast
+from typing import Literal
 
 from swarmpipe.coordinator.outcome_table import OutcomeTable, Pair
 from swarmpipe.runlog.entries import Duty, Penalty
@@ -13,23 +13,7 @@ from swarmpipe.runlog.state import RunState
 Activity = Literal[
     "sending", "receiving", "contributing", "aggregating", "storing", "auditing", "registering", "serving_evidence"
 ]
-OffenseKind = Literal[
-    "proven",
-    Activity,
-    "wasted_work",
-    "unsubmitted_update",
-    "missed_aggregate",
-    "withheld_tiles",
-    "missed_storage",
-    "false_root",
-    "false_storage",
-    "withheld_evidence",
-    "withheld_aggregate",
-    "abandoned_audit",
-    "mismatch",
-    "missed_audit",
-    "false_dispute",
-]
+OffenseKind = Literal["proven", Activity]
 
 ALL_DUTIES: tuple[Duty, ...] = ("aggregate", "hold", "audit", "wire")
 MAX_LEVEL = 8
@@ -38,14 +22,13 @@ MAX_LEVEL = 8
 @dataclass(frozen=True)
 class OffenseRule:
     duties: tuple[Duty, ...]
-    step_count: int  # of the first penalty; each repetition multiplies it by growth_factor
+    step_count: int  # The first penalty lasts this many steps, and each repetition twice as many.
     # From this level on, the penalty covers all nodes of the account, and before it only those admitted later.
     # None suits what a slow link or a crash causes, so that an account is not penalized for its size.
     account_level: int | None = None
-    growth_factor: int = 2
 
     def count_steps(self, level: int) -> int:
-        return int(self.step_count * self.growth_factor**level)
+        return self.step_count << level
 
 
 OFFENSE_RULES: dict[OffenseKind, OffenseRule] = {
@@ -58,25 +41,7 @@ OFFENSE_RULES: dict[OffenseKind, OffenseRule] = {
     "auditing": OffenseRule(("audit",), 10),
     "registering": OffenseRule(("aggregate", "hold", "wire"), 2),
     "serving_evidence": OffenseRule(ALL_DUTIES, 2, account_level=2),
-    "wasted_work": OffenseRule(("wire",), 2),  # dropped or late microbatches, or a false notice
-    "unsubmitted_update": OffenseRule(("wire",), 2),  # its local weights include an update that cannot be replayed
-    "missed_aggregate": OffenseRule(("aggregate",), 10),
-    "withheld_tiles": OffenseRule(("aggregate",), 32, account_level=1),
-    "missed_storage": OffenseRule(("hold",), 4),
-    "false_root": OffenseRule(("aggregate", "hold"), 32, account_level=2),  # faulty memory causes it too
-    "false_storage": OffenseRule(ALL_DUTIES, 100, account_level=1),
-    # A restart, which loses the evidence in memory, can cause the next three once.
-    "withheld_evidence": OffenseRule(("aggregate", "audit", "base_rate"), 8),  # of a spot check
-    "withheld_aggregate": OffenseRule(("aggregate",), 10, growth_factor=4),  # the evidence of its published tile
-    "abandoned_audit": OffenseRule(("aggregate", "audit", "wire"), 2, account_level=3),
-    "mismatch": OffenseRule(("aggregate", "audit", "base_rate"), 64),  # as small as a memory fault's
-    "missed_audit": OffenseRule(("audit",), 8),
-    "false_dispute": OffenseRule(("audit",), 256, account_level=1),
 }
-
-
-def _get_offense_step(penalty: Penalty) -> int:
-    return penalty.until_step - OFFENSE_RULES[cast(OffenseKind, penalty.kind)].count_steps(penalty.level)
 
 
 class OffenseTracker:
@@ -100,27 +65,6 @@ class OffenseTracker:
 
     def list_barred_ids(self, node_ids: Iterable[int], duty: Duty) -> set[int]:
         return {node_id for node_id in node_ids if not self.is_allowed(node_id, duty)}
-
-    def is_on_probation(self, node_id: int) -> bool:
-        """Return whether the node abandoned an audit, or replaces one that did, and has not passed one since."""
-        state = self._state
-        histories = state.penalties.nodes.get(node_id), state.penalties.accounts.get(state.nodes[node_id].account)
-        if not any(histories):
-            return False
-        penalties = (history.latest.get("abandoned_audit") for history in histories if history)
-        pass_step = state.ledger.get_balance(node_id).last_pass_step
-        return any(
-            (node_id == penalty.node_id or node_id >= penalty.first_covered_id)
-            and (pass_step is None or pass_step <= _get_offense_step(penalty))
-            for penalty in penalties
-            if penalty
-        )
-
-    def has_offended(self, kind: OffenseKind, node_id: int, first_step: int) -> bool:
-        """Return whether an offense of this kind was recorded at first_step or later."""
-        histories = (table.nodes.get(node_id) for table in (self._state.penalties, self._unsaved_table))
-        penalties = (history.latest.get(kind) for history in histories if history)
-        return any(_get_offense_step(penalty) >= first_step for penalty in penalties if penalty)
 
     def penalize_node(self, node_id: int, reason: str) -> None:
         """Bar a node from all duties for a statement or message that no correct node can produce."""
@@ -152,13 +96,13 @@ class OffenseTracker:
                 self.suspend_node(activity, node_id, "it failed more often than the other nodes")
 
     def record_offense(self, kind: OffenseKind, node_id: int, reason: str = "") -> None:
-        """Penalize what the supervisor observed or verified itself. One kind counts once a step for each node."""
+        """One kind counts once a step for each node."""
         state, rule, account = self._state, OFFENSE_RULES[kind], self._state.nodes[node_id].account
-        is_unsaved = any((penalty.node_id, penalty.kind) == (node_id, kind) for penalty in self.unsaved)
-        if is_unsaved or self.has_offended(kind, node_id, state.step):
-            return
         tables = state.penalties, self._unsaved_table
         histories: list[PenaltyHistory | None] = [table.nodes.get(node_id) for table in tables]
+        for latest in filter(None, (history.latest.get(kind) for history in histories if history)):
+            if latest in self.unsaved or latest.until_step - rule.count_steps(latest.level) >= state.step:
+                return
         if rule.account_level is not None:
             histories += [table.accounts.get(account) for table in tables]
         levels = [history.get_next_level(kind, state.step) for history in histories if history]

@@ -18,7 +18,7 @@ RefusalReason = Literal[
 ]
 # "expired": the node did not serve the evidence. "unverified": the lab cannot judge it. Both void the node's escrow.
 CheckOutcome = Literal["passed", "cancelled", "expired", "unverified"]
-Duty = Literal["aggregate", "hold", "audit", "wire", "base_rate"]  # a node without "base_rate" is audited more often
+Duty = Literal["aggregate", "hold", "audit", "wire"]
 
 
 class Record(msgspec.Struct, frozen=True, array_like=True):

@@ -40,10 +40,6 @@ class PenaltyTable(msgspec.Struct):
         self.nodes.setdefault(penalty.node_id, PenaltyHistory()).add_penalty(penalty)
         self.accounts.setdefault(account, PenaltyHistory()).add_penalty(penalty)
 
-    def count_offenses(self, node_id: int, kind: str, step: int) -> int:
-        """Return how many of the node's offenses of this kind are not forgiven at step."""
-        return self.nodes[node_id].get_next_level(kind, step) if node_id in self.nodes else 0
-
     def suspend_account(self, account: str, end_step: int) -> None:
         self.accounts.setdefault(account, PenaltyHistory()).suspension_end_step = end_step
 

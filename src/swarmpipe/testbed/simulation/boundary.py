@@ -17,13 +17,11 @@ MAX_WASTED_SHARE = 0.2  # probes, which are dropped too, are 5%
 MAX_STALE_SHARE = 0.25  # that honest replicas drop besides at max_staleness=1
 MAX_STEP_LATENCIES = 6  # a step's duration, in microbatch round trips without queueing
 MAX_FIRST_PENALTY_STEPS = 10
-# Slow links and crashes cause the other offenses too.
-PROVEN_OFFENSES = ("proven", "false_root", "false_storage", "false_dispute", "mismatch")
 
 
 def is_proportionate(penalty: Penalty, step: int) -> bool:
-    """Return whether a first penalty is mild. Only a partition makes a present aggregator withhold its tiles."""
-    return penalty.level > 0 or penalty.until_step <= step + MAX_FIRST_PENALTY_STEPS or penalty.kind == "withheld_tiles"
+    """Return whether a first penalty is mild."""
+    return penalty.level > 0 or penalty.until_step <= step + MAX_FIRST_PENALTY_STEPS
 
 
 class BoundaryOracle:
@@ -141,11 +139,7 @@ class BoundaryOracle:
         for penalty in audits.penalties:
             machine = self._get_machine(penalty.node_id)
             self._has_penalized_cheater |= bool(machine.node.cheat)
-            is_excused = (
-                not self._is_calm
-                and penalty.kind not in PROVEN_OFFENSES
-                and is_proportionate(penalty, self._oracle.step)
-            )
+            is_excused = not self._is_calm and penalty.kind != "proven" and is_proportionate(penalty, self._oracle.step)
             if not (machine.node.cheat or is_excused):
                 self._report_framing(f"the honest node {penalty.node_id} has the penalty {penalty.kind}")
 

@@ -65,11 +65,12 @@ def test_move_waits_for_a_backup_but_not_forever(monkeypatch, has_backups, expec
     for member in () if has_backups else stage.members.values():
         member.send_backup = lambda *_: None
     stage.save_steps(2)
+    stage.state.training_s = 1e9
     monkeypatch.setattr(decisions, "plan_moves", lambda loads: {100: 0})
     monkeypatch.setattr(decisions, "confirm_moves", lambda loads, moves: moves)
     leader = decisions.Leader(stage.state, dict.fromkeys([0, 1], stage.statuses[1]), 0.0)
     start_step = stage.state.step
-    while not isinstance(entry := leader._propose_moves(stage.context.now, 1e9), entries.NodesMoved):
+    while not isinstance(entry := leader._propose_moves(stage.context.now), entries.NodesMoved):
         if entry:
             stage.apply_entry(entry)
         stage.save_steps()
@@ -80,17 +81,18 @@ def test_move_waits_for_a_backup_but_not_forever(monkeypatch, has_backups, expec
 def test_new_leader_completes_the_drain_of_its_predecessor(monkeypatch):
     stage = ScriptedStage()
     stage.save_steps(2)
+    stage.state.training_s = 1e9
     monkeypatch.setattr(decisions, "plan_moves", lambda loads: {100: 0})
     monkeypatch.setattr(decisions, "confirm_moves", lambda loads, moves: moves)
     statuses, now = dict.fromkeys([0, 1], stage.statuses[1]), stage.context.now
-    stage.apply_entry(decisions.Leader(stage.state, statuses, 0.0)._propose_moves(now, 1e9))
+    stage.apply_entry(decisions.Leader(stage.state, statuses, 0.0)._propose_moves(now))
     successor = decisions.Leader(stage.state, statuses, now)
-    assert successor._propose_moves(now, 1e9) is None
+    assert successor._propose_moves(now) is None
     stage.save_steps(DRAIN_STEPS)
-    entry = successor._propose_moves(now, 1e9)
+    entry = successor._propose_moves(now)
     assert entry == entries.NodesMoved({100: 0})
     stage.apply_entry(entry)
-    assert decisions.Leader(stage.state, statuses, now)._propose_moves(now, 1e9) is None
+    assert decisions.Leader(stage.state, statuses, now)._propose_moves(now) is None
 
 
 def test_loss_of_the_latest_state_is_counted_as_a_rollback_and_of_all_copies_as_a_reset(stage):

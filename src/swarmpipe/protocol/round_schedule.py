@@ -1,8 +1,11 @@
 """The deadlines of a round, and the tree through which its replicas relay the plan and the result."""
 
+import math
 from dataclasses import dataclass
 
 GRACE_S = 0.5  # added to each deadline: a new connection and one message, at a round trip of 200 ms
+QUORUM_FRACTION = 0.6  # of a phase's messages; the pace of fewer says too little, and cheaters could influence it
+MARGIN_RATIO = 1.2  # of a deadline to the projected duration of its phase
 # Every replica has a connection to each aggregator. This leaves 40 for its other peers behind a router that allows 200.
 MAX_AGGREGATOR_COUNT = 160
 MIN_SEED_COUNT = 3
@@ -21,15 +24,15 @@ class Deadline:
     start_time: float
     expected_s: float
     timeout_s: float
-    quorum_s: float | None = None  # from start_time until most messages had arrived
+    projected_s: float = math.inf  # the phase's duration at the best pace that its messages have had
 
-    def record_quorum(self, now: float) -> None:
-        if self.quorum_s is None:
-            self.quorum_s = now - self.start_time
+    def record_progress(self, now: float, arrived_count: int, awaited_count: int) -> None:
+        total_count = arrived_count + awaited_count
+        if arrived_count >= max(1, QUORUM_FRACTION * total_count):
+            self.projected_s = min(self.projected_s, (now - self.start_time) * total_count / arrived_count)
 
-    def get_time(self, quorum_ratio: float) -> float:
-        """Return the deadline for messages that may take quorum_ratio times as long as the quorum did."""
-        duration_s = self.timeout_s if self.quorum_s is None else max(self.expected_s, quorum_ratio * self.quorum_s)
+    def get_time(self, margin_ratio: float = MARGIN_RATIO) -> float:
+        duration_s = max(self.expected_s, margin_ratio * self.projected_s)
         return self.start_time + min(self.timeout_s, duration_s) + GRACE_S
 
 

@@ -18,7 +18,7 @@ from swarmpipe.coordinator.supervisor.state_records import create_tile_records
 from swarmpipe.optimization.state import get_state_size
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode, merge_ids, pack_ids, unpack_ids
-from swarmpipe.protocol.round_schedule import GRACE_S, Deadline
+from swarmpipe.protocol.round_schedule import GRACE_S, MARGIN_RATIO, Deadline
 from swarmpipe.protocol.session_messages import (
     ContributorLost,
     RoundResult,
@@ -34,8 +34,6 @@ from swarmpipe.runlog.entries import AuditOutcomes, NodeWork, SavedUpdate, Stage
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.round_rules import EMPTY_DIGEST, validate_aggregate
 
-DUE_RATIO = 1.2  # of the time until half of the tiles were reported; the other aggregators must then close theirs
-CLOSING_FRACTION = 0.25  # of the time until then, for aggregating the tiles that were still open
 COLLECTING_RATIO = 3.0  # of the time until the result; replicas may wait nearly as long before they report tiles
 LOSS_NOTICE_INTERVAL_PER_REPLICA_S = 0.001  # a partition would otherwise cost a message for each pair of replicas
 SCORED_PARTNER_COUNT = 16  # aggregators for each contributor; scoring every pair would be quadratic in the stage
@@ -48,7 +46,7 @@ class Aggregating:
     awaited_counts: Counter[int]  # of tiles, by aggregator id
     deadline: Deadline
     reporter_count: int = 0
-    end_time: float = math.inf  # it is set at the deadline, when the awaited aggregators get TilesDue
+    end_time: float = math.inf  # it is set when the awaited aggregators get TilesDue, and leaves them the margin
 
 
 @dataclass
@@ -247,11 +245,10 @@ class Round:
 
     def _advance_aggregating(self, phase: Aggregating) -> None:
         stage = self.stage
-        has_most_tiles = len(self._reported) >= phase.awaited_counts.total()
-        if has_most_tiles and phase.reporter_count >= max(2, len(phase.awaited_counts)):
-            phase.deadline.record_quorum(stage.now)
-        if phase.end_time == math.inf and stage.now >= phase.deadline.get_time(DUE_RATIO):
-            phase.end_time = stage.now + CLOSING_FRACTION * (stage.now - self._start_time) + GRACE_S
+        if len(self._reported) >= phase.awaited_counts.total():
+            phase.deadline.record_progress(stage.now, phase.reporter_count, len(phase.awaited_counts))
+        if phase.end_time == math.inf and stage.now >= phase.deadline.get_time(margin_ratio=1.0):
+            phase.end_time = self._start_time + MARGIN_RATIO * (stage.now - self._start_time) + GRACE_S
             for node_id in sorted(phase.awaited_counts):
                 stage.send(node_id, TilesDue(self.round_id))
         if not phase.awaited_counts or stage.now >= phase.end_time:

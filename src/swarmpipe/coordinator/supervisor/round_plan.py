@@ -29,7 +29,8 @@ SLOW_COMPUTE_RATE = 1e7  # parameters a second, to encode and aggregate on a thi
 BASE_TIMEOUT_HEARTBEATS = 1.5  # in units of heartbeat_timeout_s, so that a phase outlasts the sessions of dead nodes
 MAX_TIMEOUT_DOUBLING_COUNT = 4
 PEER_TIMEOUT_S = 0.02  # an aggregator's time for the handshake and the messages of one replica
-AWAITED_UPLOAD_RATIO = 0.8  # of the median uplink; a phase always leaves a replica at this rate enough time
+ROUND_UPLINK_SHARE = 0.85  # the schedule leaves the rest of an uplink to headers and other traffic
+MIN_AWAITED_UPLOAD_RATIO = 0.5  # of the median uplink; waiting for a slower one costs more than its late tiles do
 FIRST_RECEIVER_FRACTION = 0.6  # of the replicas: a majority, and spares for dishonest ones
 
 
@@ -53,8 +54,10 @@ def create_schedule(
         + (contribution_bytes + publication_bytes) / min(SLOW_LINK_RATE, SLOW_LINK_SHARE * median_rate)
     )
     timeout_s *= 2 ** min(stage.failed_round_count, MAX_TIMEOUT_DOUBLING_COUNT)
-    awaited_rate = AWAITED_UPLOAD_RATIO * median_rate
-    return RoundSchedule(contribution_bytes / awaited_rate, publication_bytes / awaited_rate, timeout_s)
+    rates = sorted(member.pipeline.upload_rate or median_rate for member in replicas)
+    awaited_rate = max(rates[len(rates) // 4], MIN_AWAITED_UPLOAD_RATIO * median_rate)
+    contribution_s, publication_s = contribution_bytes / awaited_rate, publication_bytes / median_rate
+    return RoundSchedule(contribution_s / ROUND_UPLINK_SHARE, publication_s / ROUND_UPLINK_SHARE, timeout_s)
 
 
 def select_deferred_ids(stage: StageContext, replicas: Collection[Member]) -> list[int]:

@@ -16,9 +16,7 @@ from swarmpipe.protocol.work import AggregateInput
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.verification.round_rules import EMPTY_DIGEST, validate_contribution
 
-# Messages that arrive at a steady rate are complete after 1 / QUORUM_FRACTION times the quorum's duration.
-QUORUM_FRACTION = 0.6
-QUORUM_RATIO = 2.0
+MAX_PUBLICATION_RATIO = 2.0  # of the time that the contributions predict; then even most tiles count as missing
 FETCH_FRACTION = 0.15  # of the round's duration so far, for a tile with few copies to spread from replica to replica
 VALIDATION_BATCH_SIZE = 1 << 24  # parameters; a larger stage is validated while its other tiles arrive
 
@@ -145,7 +143,9 @@ class RoundMachine:
         schedule, elapsed_s = self.plan.schedule, now - self._start_time
         # The contributions have shown the real speed of the links. A revised result names only tiles that were overdue.
         size_ratio = max(1.0, schedule.publication_s / (schedule.contribution_s or 1.0))
-        timeout_s = 0.0 if result.revision else QUORUM_RATIO * (size_ratio * elapsed_s + schedule.publication_s)
+        timeout_s = (
+            0.0 if result.revision else MAX_PUBLICATION_RATIO * (size_ratio * elapsed_s + schedule.publication_s)
+        )
         expected_s = schedule.contribution_s + schedule.publication_s - elapsed_s
         deadline = Deadline(now, expected_s, min(timeout_s, schedule.timeout_s))
         digests = {tile.index: get_digest(result.digests, tile.index) for tile in self._layout.tiles}
@@ -172,10 +172,8 @@ class RoundMachine:
                 phase.unvalidated[index] = payload
 
     def _advance_gathering(self, phase: Gathering, now: float) -> list[Effect]:
-        awaited_count = sum(map(len, phase.awaited_ids.values()))
-        if phase.input_count >= QUORUM_FRACTION * (phase.input_count + awaited_count):
-            phase.deadline.record_quorum(now)
-        close_time = phase.deadline.get_time(QUORUM_RATIO)
+        phase.deadline.record_progress(now, phase.input_count, sum(map(len, phase.awaited_ids.values())))
+        close_time = phase.deadline.get_time()
         effects: list[Effect] = []
         for index in [index for index, node_ids in phase.awaited_ids.items() if not node_ids or now >= close_time]:
             del phase.awaited_ids[index]
@@ -186,10 +184,9 @@ class RoundMachine:
     def _advance_collecting(self, phase: Collecting, now: float) -> list[Effect]:
         effects: list[Effect] = []
         awaited_indices, result = phase.awaited_indices, phase.result
-        if len(awaited_indices) <= (1 - QUORUM_FRACTION) * len(phase.digests):
-            phase.deadline.record_quorum(now)
+        phase.deadline.record_progress(now, len(phase.digests) - len(awaited_indices), len(awaited_indices))
         if phase.report_time is None:
-            self.wake_time = phase.deadline.get_time(QUORUM_RATIO)
+            self.wake_time = phase.deadline.get_time()
             if now >= self.wake_time or all(
                 self.plan.tiles[i].aggregator_id in self._lost_ids for i in awaited_indices
             ):

@@ -76,7 +76,7 @@ def summarize_run(lab: Path, kill_time: float, duration_s: float) -> dict[str, A
     with closing(locate_run(str(lab)).open_stored_archive()) as archive:
         for state in iterate_states(archive):
             if state.last_saved:
-                backlogs[state.last_saved.unix_time - kill_time] = sum(1 for _ in state.ledger.iterate_open_audits())
+                backlogs[state.last_saved.unix_time - kill_time] = sum(1 for _ in state.ledger.iterate_open_checks())
     void_count = sum(record["event"] in ("audit_forfeited", "audit_unverified") for record in events)
     return {
         "verdicts_per_s": round(len(durations) / (duration_s / 2), 2),

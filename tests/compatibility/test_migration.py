@@ -40,6 +40,7 @@ def test_exports_are_unchanged_before_and_after_a_new_snapshot(directory, archiv
 
 def test_upgrade_voids_only_the_updates_with_an_open_audit(archive):
     state, earlier_hops = load_state(archive), list(iterate_hops(archive))
+    assert not list(state.ledger.iterate_open_checks()), "a replay by this release would flag honest work"
     earlier_rows = create_node_rows(state)
     entry, _ = Leader(state, {}, 0.0).propose_entry(0.0, 0.0)
     assert entry == LogUpgraded(LOG_FORMAT_VERSION)

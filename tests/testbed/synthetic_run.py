@@ -17,6 +17,7 @@ from swarmpipe.storage.blob_directory import BlobDirectory
 from swarmpipe.testbed.layout import Manifest, get_node_directory, save_manifest
 from swarmpipe.testbed.plan import create_plan
 from swarmpipe.testbed.scenario import Scenario
+from tests.ledger.run_log import open_check
 
 LEARNING_RATE = 0.01
 STEP_INTERVAL_S = 10
@@ -142,6 +143,7 @@ class SyntheticRun:
                 self.stored_blobs += [(node_id, stage_index, item) for item in blobs]
                 for event in ("step_stored", "step_applied"):
                     self.emit(node_id, event, step=step, stage_index=stage_index, weights_root=weights.root.hex())
+            checks = [open_check(item.node_id, u.sequence) for item in work for u in item.updates if u.is_sampled]
             holders = [entries.Holder(node_id, f"claimed-{node_id}") for node_id in self.holder_ids[stage_index]]
             self.records[step, stage_index] = entries.StageRecord(
                 stage_index,
@@ -153,7 +155,7 @@ class SyntheticRun:
                 work,
                 b"",
                 [],
-                entries.AuditOutcomes(hop_price=HOP_PRICES[stage_index]),
+                entries.AuditOutcomes(checks=checks, hop_price=HOP_PRICES[stage_index]),
             )
         self.log.append(entries.StepSaved(step, [], 0.0, 1.0, 1.0, LEARNING_RATE))
         for event in ("step_proposed", "step_saved"):

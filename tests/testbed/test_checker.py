@@ -15,6 +15,7 @@ from swarmpipe.testbed.checker import check
 from swarmpipe.testbed.checker.findings import MAX_FINDINGS_PER_PROMISE, Promise
 from swarmpipe.testbed.node.injection import UNSYNCED_MODE_BIT
 from swarmpipe.testbed.results.bundle import is_sampled
+from tests.ledger.run_log import complete_check
 from tests.testbed.synthetic_run import COORDINATOR_NAMES, SyntheticRun
 
 
@@ -67,7 +68,7 @@ def test_parallel_check_has_the_same_findings(run, monkeypatch):
     run.lease_batches(*[0] * 100)
     run.flag_node(run.path[1])
     for step in (2, 3):
-        run.edit_record(step, 0, audits=entries.AuditOutcomes([entries.AuditPass(run.path[0], 1, run.path[0], 1)]))
+        run.edit_record(step, 0, audits=entries.AuditOutcomes(complete_check(run.path[0], 1, auditor_ids=run.path[:1])))
     run.write_files()
     expected = check.examine_run(run.directory)
     assert all(any(text in line for line in expected.list_violations()) for text in ("never cheated", "same host"))
@@ -289,14 +290,7 @@ def test_ledger_that_ignores_an_open_audit(run, monkeypatch):
     for batch_id in range(4, 7):
         run.train_batch(batch_id, is_sampled=batch_id == 4)
     assert list_violations(run) == []
-    apply_work = accounting.Ledger._apply_work
-
-    def apply_work_without_audits(ledger, step, stage_index, price, work, *arguments):
-        apply_work(ledger, step, stage_index, price, work, *arguments)
-        ledger.balances[work.node_id].open_audits.clear()
-        ledger.balances[work.node_id].confirm_lots(step, work.resolved_sequence)
-
-    monkeypatch.setattr(accounting.Ledger, "_apply_work", apply_work_without_audits)
+    monkeypatch.setattr(accounting, "release_credit", lambda _, balance, step: balance.release_lots(int(step > 2)))
     assert_violation(run, Promise.CREDIT_AND_EXCLUSION, "has a sampled audit that has not passed")
 
 
@@ -307,8 +301,14 @@ def test_ledger_that_ignores_a_flag(run, monkeypatch):
     assert_violation(run, Promise.CREDIT_AND_EXCLUSION, "was not voided")
 
 
-def test_audit_paid_twice(run):
-    audits = entries.AuditOutcomes([entries.AuditPass(run.path[0], 1, run.holder_ids[0][1], 1)])
+def test_audit_paid_twice(run, monkeypatch):
+    def close_check_without_memory(ledger, step, balance, closed):
+        close_check(ledger, step, balance, closed)
+        balance.closed_checks.clear()
+
+    close_check = accounting.Ledger._close_check
+    monkeypatch.setattr(accounting.Ledger, "_close_check", close_check_without_memory)
+    audits = entries.AuditOutcomes(complete_check(run.path[0], 1, auditor_ids=[run.holder_ids[0][1]], audit_amount=100))
     run.edit_record(2, 0, audits=audits)
     assert list_violations(run) == []
     run.edit_record(3, 0, audits=audits)

@@ -32,7 +32,7 @@ class IdentityNetwork(Network):
     """A supervisor, and a worker whose directory "original" was copied to "copy" after its first start."""
 
     async def start(self):
-        self.state = SimpleNamespace(nodes={}, resolved_sequences={}, step=0)
+        self.state = SimpleNamespace(nodes={}, get_resolved_sequence=lambda node_id: -1, step=0)
         self.coordinator = await self.start_node(1, "coordinator")
         self.coordinator.register(JoinRequest, self.admit_node, ["anonymous"])
         self.restart_supervisor()
@@ -123,7 +123,7 @@ def test_restored_directory_continues_above_every_used_sequence(tmp_path, is_fai
         for _ in range(3):
             latest, _ = await network.open_directory("original")
         if is_failover:
-            network.state.resolved_sequences[NODE_ID] = (latest.incarnation << SEQUENCE_BITS) + 7
+            network.state.get_resolved_sequence = {NODE_ID: (latest.incarnation << SEQUENCE_BITS) + 7}.get
             network.restart_supervisor()
         restored, _ = await network.open_directory("copy")
         assert restored.incarnation == latest.incarnation + 1 == 5

@@ -5,7 +5,7 @@ import contextlib
 import dataclasses
 import time
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TypeVar
 
@@ -20,6 +20,7 @@ from swarmpipe.protocol.audit_messages import (
 )
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.referee_messages import EvidencePart, FetchEvidence
+from swarmpipe.protocol.signing import Signed
 from swarmpipe.referee.stages import AccountedThread, StageCopy
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import Flag
@@ -58,6 +59,25 @@ MAX_WAITING_COUNT = 1024
 MAX_QUEUE_SHARE = 0.5  # of a assignment's timeout; the rest remains for its downloads and its replay
 LOG_WAIT_S = 5.0
 EVIDENCE_PART_BYTES = 4 << 20
+
+
+class UsedKeys(Mapping[int, bytes]):
+    """Finds any node's public key, but lists only those that were used, so that an evidence file has no others."""
+
+    def __init__(self, state: RunState, statements: Iterable[Signed]) -> None:
+        self._nodes = state.nodes
+        self._used_ids = {signed.signer_id for signed in statements if signed.signer_id in state.nodes}
+
+    def __getitem__(self, node_id: int) -> bytes:
+        public_key = self._nodes.read_value(node_id).public_key
+        self._used_ids.add(node_id)
+        return public_key
+
+    def __iter__(self) -> Iterator[int]:
+        return iter(sorted(self._used_ids))
+
+    def __len__(self) -> int:
+        return len(self._used_ids)
 
 
 class TaskReplayer:
@@ -189,7 +209,7 @@ class VerdictService:
             stage.layout,
             fetcher,
             replayer,
-            {node_id: node.public_key for node_id, node in self.state.nodes.items()},
+            UsedKeys(self.state, [assignment.task.statement, *assignment.attestations]),
             self._grant_public_key,
             "fp32",
             is_referee=True,

@@ -14,7 +14,7 @@ LOG_FORMAT_VERSION = 3
 PRICE_SCALE = 100  # a hop price of this value is one credit
 
 RefusalReason = Literal[
-    "stale", "duplicate_batch", "unleased_batch", "flagged_dependency", "wrong_arithmetic", "forfeited", "mismatch"
+    "stale", "duplicate_batch", "unleased_batch", "flagged_dependency", "wrong_arithmetic", "forfeited"
 ]
 # "expired": the node did not serve the evidence. "unverified": the lab cannot judge it. Both void the node's escrow.
 CheckOutcome = Literal["passed", "cancelled", "expired", "unverified"]
@@ -65,42 +65,6 @@ class Holder(Record, frozen=True):
     host_id: str
 
 
-class AuditPass(Record, frozen=True):
-    node_id: int
-    sequence: int  # the update may be saved before, with or after this record
-    auditor_id: int
-    hop_count: int
-    update_id: bytes = b""
-
-
-class AuditSample(Record, frozen=True):
-    """An audit that is still open. It holds its node's escrow, whether or not the update is ever saved."""
-
-    node_id: int
-    sequence: int
-    update_id: bytes
-    hop_count: int
-    step: int  # the latest saved step at the submission
-    dependencies: bytes = b""  # of the update; empty if unknown
-
-
-class AuditProgress(Record, frozen=True):
-    """What a new supervisor needs to continue an audit's deadline."""
-
-    node_id: int
-    sequence: int
-    unanswered_s: float  # the time during which the node was absent or did not answer the referee
-    was_delayed: bool  # the referee failed to verify it while the node was present
-
-
-class AuditMismatch(Record, frozen=True):
-    """The referee's replay differed by as little as a memory fault would. The update earns nothing."""
-
-    node_id: int
-    sequence: int
-    update_id: bytes
-
-
 class CheckOpened(Record, frozen=True, tag=0):
     """A check of one signed statement. Until it is closed, it holds the escrow of the signer, node_id."""
 
@@ -148,16 +112,9 @@ class AuditOutcomes(Record, frozen=True, tag=LOG_FORMAT_VERSION):
     """Because of the tag, no entry or record that has the outcomes of another format decodes without a conversion."""
 
     is_migrated: ClassVar[bool] = False  # Whether an earlier release stored them.
-    passes: list[AuditPass] = []
-    expired_ids: list[int] = []  # nodes that withheld evidence or missed audit_deadline_s: pending credit is void
-    penalties: list[Penalty] = []
-    samples: list[AuditSample] = []
-    progress: list[AuditProgress] = []
-    mismatches: list[AuditMismatch] = []
-    unverified_ids: list[int] = []  # nodes with an audit that the lab can never verify: their pending credit is void
-    last_sequences: dict[int, int] = {}  # of expired and unverified nodes; unsaved updates up to it are void too
-    hop_price: int = PRICE_SCALE  # What a hop of this stage earns, in units of 1 / PRICE_SCALE.
     checks: list[CheckEvent] = []  # In order. Repeating an event changes nothing.
+    penalties: list[Penalty] = []
+    hop_price: int = PRICE_SCALE  # What a hop of this stage earns, in units of 1 / PRICE_SCALE.
 
 
 class StageRecord(Record, frozen=True):
@@ -375,7 +332,7 @@ class TrainingEnded(BaseEntry, frozen=True):
 
 
 class AuditsRecorded(BaseEntry, frozen=True):
-    """A stage's penalties, samples and mismatches between two steps. After TrainingEnded, all its outcomes."""
+    """The outcomes of a stage that cannot wait for its next record, or that follow its last one."""
 
     stage_index: int
     audits: AuditOutcomes

@@ -6,31 +6,70 @@ line to convert_entry or convert_record. config/migration.py converts the run ke
 """
 
 import math
-from collections.abc import Sequence
-from typing import Any, ClassVar, get_args
+from collections.abc import Iterator, Sequence
+from typing import Any, ClassVar, Literal, get_args
 
 import msgspec
 
 from swarmpipe.config.run import RunConfig
+from swarmpipe.protocol.contact import FIRST_WORKER_ID
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.credit.accounting import Ledger
-from swarmpipe.runlog.credit.balance import Balance
+from swarmpipe.runlog.credit.balance import Balance, OpenCheck, VoidReason
 from swarmpipe.runlog.credit.escrow import DETERRENCE_FACTOR, is_holding_over
-from swarmpipe.runlog.entries import LOG_FORMAT_VERSION, PRICE_SCALE, AuditOutcomes, Entry, StageRecord
+from swarmpipe.runlog.entries import (
+    LOG_FORMAT_VERSION,
+    PRICE_SCALE,
+    AuditOutcomes,
+    CheckClosed,
+    CheckOpened,
+    Entry,
+    SavedUpdate,
+    StageRecord,
+)
 from swarmpipe.runtime.errors import ProtocolError, UserError
 
-# The fields of the stored AuditOutcomes, of which 0.1.0 and 0.2.0 wrote a prefix.
-STORED_OUTCOME_FIELDS = (
-    *("passes", "expired_ids", "waivers", "penalties", "samples", "progress", "mismatches", "unverified_ids"),
-    *("last_sequences", "hop_price"),
-)
+
+class StoredPass(entries.Record, frozen=True):
+    node_id: int
+    sequence: int  # The update may be saved before, with or after this record.
+    auditor_id: int
+    hop_count: int
+    update_id: bytes = b""  # 0.1.0 did not store it.
 
 
-class MigratedOutcomes(AuditOutcomes, frozen=True, array_like=False):
+class StoredUpdate(entries.Record, frozen=True):
+    """The first fields of a sample, a mismatch or a waiver."""
+
+    node_id: int
+    sequence: int
+    update_id: bytes = b""
+
+
+class StoredOutcomes(entries.Record, frozen=True):
+    """The AuditOutcomes of 0.3.0. The earlier releases stored a prefix of the fields."""
+
+    passes: list[StoredPass] = []
+    expired_ids: list[int] = []
+    waivers: list[StoredUpdate] = []  # 0.2.0 paid these updates, which it could not verify, as audit credit.
+    penalties: list[tuple[int, str, list[Any], int, int, int]] = []
+    samples: list[StoredUpdate] = []
+    progress: list[Any] = []
+    mismatches: list[StoredUpdate] = []  # A replay differed slightly, which voided only the update.
+    unverified_ids: list[int] = []
+    last_sequences: dict[int, int] = {}  # Of the expired and unverified nodes.
+    hop_price: int = 0  # Steps without a price paid one credit a hop, and their escrow counted updates.
+
+    def list_forfeitures(self) -> list[tuple[int, Literal["expired", "unverified"]]]:
+        return [*((n, "expired") for n in self.expired_ids), *((n, "unverified") for n in self.unverified_ids)]
+
+
+class MigratedOutcomes(AuditOutcomes, frozen=True):
+    """checks restates the passes and forfeitures for the checker. MigratedLedger applies stored."""
+
     is_migrated: ClassVar[bool] = True
-    is_priced: bool = False  # Steps before 0.3.0 paid one credit a hop, and their escrow counted updates.
-    waivers: list[tuple[int, int]] = []  # The node id and sequence of each update that 0.2.0 could not verify.
+    stored: StoredOutcomes = StoredOutcomes()
 
 
 def decode_entry(data: bytes) -> Entry:
@@ -80,60 +119,125 @@ def convert_record(fields: list[Any]) -> StageRecord:
         work=msgspec.convert(work, list[entries.NodeWork]),
         dependencies=dependencies,
         tiles=[],
-        audits=convert_outcomes(audits),
+        audits=convert_outcomes(audits, step),
     )
 
 
-def convert_outcomes(fields: list[Any]) -> MigratedOutcomes:
-    values = dict(zip(STORED_OUTCOME_FIELDS, fields, strict=False))
-    for penalty in values.get("penalties", ()):
-        penalty[2] = [duty for duty in penalty[2] if duty in get_args(entries.Duty)]
-    hop_price = values.get("hop_price")
-    values |= {"hop_price": hop_price or PRICE_SCALE, "is_priced": bool(hop_price)}
-    return msgspec.convert(values, MigratedOutcomes)
+def convert_outcomes(fields: list[Any], step: int = 0) -> MigratedOutcomes:
+    stored = msgspec.convert(fields, StoredOutcomes)
+    price, checks = stored.hop_price or PRICE_SCALE, list[entries.CheckEvent]()
+    for item in stored.passes:
+        check_id = encode([item.node_id, item.sequence, item.auditor_id >= FIRST_WORKER_ID])
+        checks.append(CheckOpened(check_id, item.node_id, step, item.sequence, b""))
+        checks.append(CheckClosed(check_id, item.node_id, "passed", [item.auditor_id], item.hop_count * price))
+    for node_id, reason in stored.list_forfeitures():
+        last_sequence = stored.last_sequences.get(node_id, -1)
+        checks.append(CheckOpened(check_id := encode([node_id, reason, step, last_sequence]), node_id, step, -1, b""))
+        checks.append(CheckClosed(check_id, node_id, reason, last_sequence=last_sequence))
+    penalties = [
+        entries.Penalty(node_id, kind, tuple(duty for duty in duties if duty in get_args(entries.Duty)), *values)
+        for node_id, kind, duties, *values in stored.penalties
+    ]
+    return MigratedOutcomes(checks=checks, penalties=penalties, hop_price=price, stored=stored)
+
+
+def _get_stored(audits: AuditOutcomes) -> StoredOutcomes:
+    assert isinstance(audits, MigratedOutcomes), "LogUpgraded precedes all outcomes of this release"
+    return audits.stored
 
 
 class MigratedLedger(Ledger):
-    """Applies the entries before LogUpgraded, so that they give the balances that their release may have paid."""
+    """Applies the entries before LogUpgraded, so that they give the balances that their release may have paid.
 
-    is_priced: bool = False  # Whether the latest step was.
+    The id of an open check is its update's encoded sequence.
+    """
+
+    is_priced: bool = False  # Whether the latest step had prices.
+    # The audits that ended before their update was saved: by node id and sequence, the update id and whether it passed.
+    early_results: dict[int, dict[int, tuple[bytes, bool]]] = {}
 
     def upgrade(self, step: int) -> Ledger:
-        """Return the ledger for the later entries. This release cannot replay the work that open audits concern."""
+        """Return the ledger for the later entries."""
         for node_id in list(self.audited_ids):
             self._dismiss_checks(step, node_id)
         return Ledger(*(getattr(self, name) for name in Ledger.__struct_fields__))
 
+    def iterate_open_checks(self) -> Iterator[OpenCheck]:
+        """No supervisor may assign these checks: this release's replay would differ for honest work too."""
+        return iter(())
+
     def apply_step(self, config: RunConfig, step: int, records: Sequence[StageRecord]) -> None:
-        self.is_priced = any(getattr(record.audits, "is_priced", True) for record in records)
+        self.is_priced = any(_get_stored(record.audits).hop_price for record in records)
         super().apply_step(config, step, records)
 
     def apply_outcomes(self, step: int, stage_index: int, audits: AuditOutcomes) -> None:
-        super().apply_outcomes(step, stage_index, AuditOutcomes(passes=audits.passes, hop_price=audits.hop_price))
-        for node_id, sequence in getattr(audits, "waivers", ()):
-            self._apply_waiver(self._open_balance(node_id), sequence)
-        super().apply_outcomes(step, stage_index, msgspec.structs.replace(audits, passes=[]))
+        stored = _get_stored(audits)
+        for item in stored.passes:
+            if item.sequence not in self.early_results.get(item.node_id, ()):
+                self._close_audit(item, is_passed=True)
+                self._confirm_update(step, item.node_id, item.sequence)
+                self._pay_auditor(step, item.auditor_id, item.hop_count * audits.hop_price)
+        for waiver in stored.waivers:
+            self._apply_waiver(self._open_balance(waiver.node_id), waiver.sequence)
+        for mismatch in stored.mismatches:
+            balance = self._close_audit(mismatch, is_passed=False)
+            if mismatch.sequence <= balance.resolved_sequence:
+                balance.add_notice(step, "mismatch", balance.void_update(mismatch.sequence, "mismatch"))
+        for node_id, reason in stored.list_forfeitures():
+            self._forfeit_credit(step, node_id, reason, stored.last_sequences.get(node_id))
+        for sample in stored.samples:
+            self._open_audit(step, stage_index, sample.node_id, sample)
 
     def apply_flag(self, step: int, unix_time: float, node_id: int) -> None:
         """A flag only suspended its node's audits, and an overturn resumed them."""
         self._open_balance(node_id).apply_flag(step, unix_time)
 
+    def _find_early_result(self, node_id: int, update: SavedUpdate | StoredUpdate) -> bool | None:
+        update_id, is_passed = self.early_results.get(node_id, {}).get(update.sequence, (None, None))
+        return is_passed if update_id in (b"", update.update_id) else None
+
+    def _open_audit(self, step: int, stage_index: int, node_id: int, update: SavedUpdate | StoredUpdate) -> None:
+        balance, check_id = self._open_balance(node_id), encode(update.sequence)
+        if check_id not in balance.open_checks and self._find_early_result(node_id, update) is None:
+            self._open_check(stage_index, balance, CheckOpened(check_id, node_id, step, update.sequence, b""))
+
+    def _close_audit(self, result: StoredPass | StoredUpdate, is_passed: bool) -> Balance:
+        balance = self._open_balance(result.node_id)
+        balance.open_checks.pop(encode(result.sequence), None)
+        if result.sequence > balance.resolved_sequence:
+            self.early_results.setdefault(result.node_id, {})[result.sequence] = result.update_id, is_passed
+        return balance
+
     def _apply_waiver(self, balance: Balance, sequence: int) -> None:
-        """The hops become void, and the node gets the same amount as audit credit."""
         lots = balance.void_lots.get("flagged", []) + balance.pending_lots
         lot = next((lot for lot in lots if lot.sequence == sequence and lot.hop_count), None)
-        if balance.open_audits.pop(sequence, None) and lot:
+        if balance.open_checks.pop(encode(sequence), None) and lot:
             lot.audit_credit += lot.hop_credit
             balance.void_update(sequence, "waived")
+
+    def _find_void_reason(self, node_id: int, balance: Balance, update: SavedUpdate) -> VoidReason | None:
+        is_mismatched = self._find_early_result(node_id, update) is False
+        return super()._find_void_reason(node_id, balance, update) or ("mismatch" if is_mismatched else None)
+
+    def _apply_work(self, step: int, stage_index: int, price: int, work: entries.NodeWork) -> None:
+        """A sampled update opened its audit when it was saved, if no sample had done so before."""
+        super()._apply_work(step, stage_index, price, work)
+        balance = self.balances[work.node_id]
+        for update in work.updates:
+            if update.is_sampled and not balance.is_forfeited(update.sequence):
+                self._open_audit(step, stage_index, work.node_id, update)
+        results = self.early_results.pop(work.node_id, {})
+        if results := {sequence: item for sequence, item in results.items() if sequence > balance.resolved_sequence}:
+            self.early_results[work.node_id] = results
 
     def _release_credit(self, config: RunConfig, balance: Balance, step: int) -> None:
         """Without prices, escrow counted updates, and an audit held only its own update and later ones."""
         if self.is_priced:
             return super()._release_credit(config, balance, step)
         lots, audit_rate = balance.pending_lots, config.verification.audit_rate
-        is_free = not audit_rate or (is_holding_over(config, balance, step) and not balance.open_audits)
+        is_free = not audit_rate or (is_holding_over(config, balance, step) and not balance.open_checks)
         eligible_count = len(lots) if is_free else len(lots) - math.ceil(DETERRENCE_FACTOR / audit_rate)
-        first_open_sequence = min(balance.open_audits, default=math.inf)
+        first_open_sequence = min((check.opened.sequence for check in balance.open_checks.values()), default=math.inf)
         count = 0
         while count < eligible_count and lots[count].sequence < first_open_sequence:
             count += 1

@@ -119,6 +119,7 @@ class Replay:
 
     async def save_snapshot_in_thread(self) -> None:
         """No entry may be applied meanwhile. After a failure or a cancellation, the next snapshot has these changes."""
+        await asyncio.sleep(0)  # Encoding takes about as long as applying the step did.
         await asyncio.to_thread(self._prepare_snapshot())
         self._confirm_snapshot()
 

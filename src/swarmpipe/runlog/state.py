@@ -57,7 +57,6 @@ class RunState(msgspec.Struct):
     last_saved: entries.StepSaved | None = None
     nodes: Table[int, NodeRecord] = msgspec.field(default_factory=Table)
     node_ids: Table[bytes, int] = msgspec.field(default_factory=Table)  # by public key
-    resolved_sequences: Table[int, int] = msgspec.field(default_factory=Table)
     accounts: Accounts = msgspec.field(default_factory=Accounts)
     flags: Table[int, Flag] = msgspec.field(default_factory=Table)
     recent_flag_steps: dict[int, int] = {}  # Of the flags within flag_lifetime_steps, by node id. Workers get these.
@@ -197,6 +196,10 @@ class RunState(msgspec.Struct):
         """Return the base_learning_rate that produced step. A change takes effect after the step in progress."""
         return next((rate for saved_step, rate in self.rate_changes if saved_step + 1 >= step), self.base_learning_rate)
 
+    def get_resolved_sequence(self, node_id: int) -> int:
+        """Return the sequence up to which saved steps have admitted or refused the node's updates, or -1."""
+        return self.ledger.get_balance(node_id).resolved_sequence
+
     def get_rejection(self, node_id: int) -> str:
         """Return why this admitted node may not work, or ""."""
         if flag := self.flags.get(node_id):
@@ -269,18 +272,15 @@ class RunState(msgspec.Struct):
             return f"copies are proven on {host_count} hosts; {MIN_HOLDER_COUNT} are required"
         planned_ids: set[int] = set()
         for work in record.work:
-            balance = self.ledger.get_balance(work.node_id)
             for update in work.updates:
                 if reason := self.find_refusal(record.stage_index, update.version, update.batch_ids, planned_ids):
                     return f"update {update.sequence} of node {work.node_id} is refused: {reason}"
-                if balance.has_mismatch(update.sequence, update.update_id):
-                    return f"update {update.sequence} of node {work.node_id} is refused: mismatch"
                 planned_ids.update(update.batch_ids)
         return ""
 
     def apply_entry(self, entry: entries.Entry, records: Sequence[StageRecord] = ()) -> None:
         """Apply the entry at index entry_count. records are those that a StepSaved names."""
-        self.ledger.entry_ids.clear()
+        self.ledger.entry_ids, self.ledger.entry_passes = set(), []
         match entry:
             case entries.LogUpgraded() if isinstance(self.ledger, MigratedLedger):
                 self.ledger = self.ledger.upgrade(self.step)
@@ -454,7 +454,6 @@ class RunState(msgspec.Struct):
             for work in record.work:
                 batch_ids = [batch_id for update in work.updates for batch_id in update.batch_ids]
                 self.batches.mark_saved(record.stage_index, batch_ids)
-                self.resolved_sequences[work.node_id] = work.resolved_sequence
                 stage.token_count += len(batch_ids) * config.microbatch_tokens * work.delivered_share
         if self.last_saved is None:
             self.start_unix_time = entry.unix_time

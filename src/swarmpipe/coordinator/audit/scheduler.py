@@ -237,7 +237,7 @@ class AuditScheduler:
                 tiles[task.get_evidence_id()] = task.statement.read(ContributionStatement).tile_index
         message = RetainEvidence(
             state.step,
-            state.resolved_sequences.get(node_id, -1),
+            state.get_resolved_sequence(node_id),
             [task.get_evidence_id() for task in tasks],
             self._screens.list_evidence_ids(node_id),
             tiles,

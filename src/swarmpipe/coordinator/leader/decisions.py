@@ -103,8 +103,6 @@ class Leader:
         if proposal := self._propose_step(now, unix_time):
             return proposal
         for message in self.pending_audits.values():
-            if message.entry.audits.mismatches and self._is_saving(now):
-                continue
             if self._audits_entry_count <= message.entry_count <= self.state.entry_count:
                 return message.entry, []
         if end := self._propose_end(now):

@@ -40,7 +40,7 @@ class AdmissionControl:
         header = message.header.verify(UpdateHeader, state.nodes[node_id].public_key)
         if message.header.signer_id != node_id:
             raise ProtocolError(f"node {node_id} submitted an update of node {message.header.signer_id}")
-        is_known = header.sequence in member.submitted or header.sequence <= state.resolved_sequences.get(node_id, -1)
+        is_known = header.sequence in member.submitted or header.sequence <= state.get_resolved_sequence(node_id)
         if is_known or state.has_training_ended:
             return
         if Blob(message.hop_records).root != header.hops_root:

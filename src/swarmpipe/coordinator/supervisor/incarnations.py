@@ -44,7 +44,7 @@ class IncarnationRegistry:
         return ""
 
     def _get_latest_incarnation(self, node_id: int) -> int:
-        saved_incarnation = self._state.resolved_sequences.get(node_id, 0) >> SEQUENCE_BITS
+        saved_incarnation = max(0, self._state.get_resolved_sequence(node_id)) >> SEQUENCE_BITS
         return max(saved_incarnation, self._registered.get(node_id, 0))
 
     async def _handle_request(self, sender: Connection, request: RequestIncarnation) -> IncarnationReply:

@@ -180,8 +180,6 @@ class Supervisor:
             self._withdraw_record()
         if isinstance(entry, entries.AuditsRecorded) and entry.stage_index == stage.stage_index:
             self.audits.on_outcomes_recorded(entry.audits)
-            if entry.audits.mismatches and self.round and self.round.assignments:
-                self._abandon_round("a mismatch was logged during the round")
         if isinstance(entry, entries.RolesAssigned):
             self._record_send_time = 0.0
         is_stop_changed, self._stop_reason = state.stop_reason != self._stop_reason, state.stop_reason
@@ -382,7 +380,7 @@ class Supervisor:
         stage, state = self.stage, self.stage.state
         return messages.StageView(
             state.stages[stage.stage_index].history[-RECENT_STEP_COUNT:],
-            state.resolved_sequences.get(node_id, -1),
+            state.get_resolved_sequence(node_id),
             flagged_ids,
             bool(state.stop_reason),
             state.step_interval_s,

@@ -11,9 +11,7 @@ from swarmpipe.protocol.session_messages import Credit
 from swarmpipe.runlog.credit.balance import (
     UNVERIFIED_REASONS,
     Balance,
-    EarlyResult,
     Lot,
-    OpenAudit,
     OpenCheck,
     VoidReason,
     sum_credit,
@@ -21,15 +19,13 @@ from swarmpipe.runlog.credit.balance import (
 from swarmpipe.runlog.credit.escrow import is_holding_over, release_credit
 from swarmpipe.runlog.entries import (
     PRICE_SCALE,
-    AuditMismatch,
     AuditOutcomes,
-    AuditPass,
-    AuditSample,
     CheckClosed,
     CheckEvent,
     CheckOpened,
     CheckProgress,
     NodeWork,
+    SavedUpdate,
     StageRecord,
 )
 from swarmpipe.runlog.tables import Table
@@ -50,6 +46,7 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
     audited_ids: set[int] = set()  # nodes with an open audit
     changed_ids: set[int] = set()  # since the latest step
     entry_ids: set[int] = set()  # changed by the latest entry; RunState clears it
+    entry_passes: list[tuple[int, int]] = []  # likewise: the node id and sequence of each update that passed
     is_settled: bool = False
 
     def apply_step(self, config: RunConfig, step: int, records: Sequence[StageRecord]) -> None:
@@ -57,7 +54,7 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
             self.apply_outcomes(step, record.stage_index, record.audits)
         for record in records:
             for work in record.work:
-                self._apply_work(step, record.stage_index, record.audits.hop_price, work, record.audits.is_migrated)
+                self._apply_work(step, record.stage_index, record.audits.hop_price, work)
         ended_ids = list(
             itertools.takewhile(lambda n: is_holding_over(config, self.balances[n], step), self.holding_ids)
         )
@@ -67,7 +64,7 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
         for node_id in self.entry_ids:
             balance = self.balances[node_id]
             self._release_credit(config, balance, step)
-            (self.audited_ids.add if balance.held_indices else self.audited_ids.discard)(node_id)
+            (self.audited_ids.add if balance.open_checks else self.audited_ids.discard)(node_id)
             if balance.closed_checks:
                 min_step = step - config.revertible_step_count
                 balance.closed_checks = {
@@ -75,19 +72,6 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
                 }
 
     def apply_outcomes(self, step: int, stage_index: int, audits: AuditOutcomes) -> None:
-        for audit_pass in audits.passes:
-            self._apply_pass(step, audits.hop_price, audit_pass)
-        for mismatch in audits.mismatches:
-            self._apply_mismatch(step, mismatch)
-        for node_id in audits.expired_ids:
-            self._forfeit_credit(step, node_id, "expired", audits.last_sequences.get(node_id))
-        for node_id in audits.unverified_ids:
-            self._forfeit_credit(step, node_id, "unverified", audits.last_sequences.get(node_id))
-        for sample in audits.samples:
-            self._open_audit(stage_index, sample)
-        for progress in audits.progress:
-            if audit := self.get_balance(progress.node_id).open_audits.get(progress.sequence):
-                audit.progress = progress
         for event in audits.checks:
             self._apply_check_event(step, stage_index, event)
 
@@ -114,15 +98,16 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
 
     def apply_restore(self, step: int, covers_payouts: bool) -> None:
         """No audit survives a restore. Unless covers_payouts, the former lab may have paid any pending credit."""
-        for node_id, balance in self.balances.items():
-            if not balance.is_flagged and (balance.held_indices or (balance.pending_lots and not covers_payouts)):
+        for node_id in self._list_unsettled_ids():
+            balance = self.balances[node_id]
+            if not balance.is_flagged and (balance.open_checks or (balance.pending_lots and not covers_payouts)):
                 self._forfeit_credit(step, node_id, "restored")
 
     def apply_settlement(self, step: int) -> None:
         """Make all pending credit final, except that of nodes with an open audit."""
         self.is_settled = True
-        for node_id, balance in self.balances.items():
-            if balance.pending_lots:
+        for node_id in self._list_unsettled_ids():
+            if self.balances[node_id].pending_lots:
                 self._settle_balance(step, node_id)
 
     def get_balance(self, node_id: int) -> Balance:
@@ -139,22 +124,11 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
             pending=sum_credit(balance.pending_lots),
             void=balance.sum_void_credit(),
             refused=dict(balance.refused_hops),
-            open_audit_count=len(self.get_open_audits(node_id)) + len(balance.open_checks),
+            open_audit_count=len(balance.open_checks),
         )
 
     def get_unverified_credit(self, node_id: int) -> int:
         return self.get_balance(node_id).sum_void_credit(UNVERIFIED_REASONS)
-
-    def get_open_audits(self, node_id: int) -> list[tuple[int, bytes]]:
-        """Return (sequence, update id) of the node's sampled updates without a result. A flag suspends them."""
-        balance = self.get_balance(node_id)
-        audits = {} if balance.is_flagged else balance.open_audits
-        return sorted((sequence, audit.sample.update_id) for sequence, audit in audits.items())
-
-    def iterate_open_audits(self) -> Iterator[OpenAudit]:
-        for node_id in sorted(self.audited_ids):
-            if not (balance := self.balances[node_id]).is_flagged:
-                yield from balance.open_audits.values()
 
     def iterate_open_checks(self) -> Iterator[OpenCheck]:
         for node_id in sorted(self.audited_ids):
@@ -162,8 +136,11 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
 
     def list_audited_steps(self, stage_index: int) -> set[int]:
         """Return the steps at which this stage's statements with an open check were admitted."""
-        steps = {audit.sample.step for audit in self.iterate_open_audits() if audit.stage_index == stage_index}
-        return steps | {check.opened.step for check in self.iterate_open_checks() if check.stage_index == stage_index}
+        return {check.opened.step for check in self.iterate_open_checks() if check.stage_index == stage_index}
+
+    def _list_unsettled_ids(self) -> set[int]:
+        """Return the nodes that can have pending credit or an open check."""
+        return self.audited_ids.union(self.holding_ids, self.changed_ids)
 
     def _open_balance(self, node_id: int) -> Balance:
         if node_id not in self.balances:
@@ -178,9 +155,7 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
     def _dismiss_checks(self, step: int, node_id: int) -> None:
         """Close the node's checks without a result. Its escrow stays, except for the updates that they concern."""
         balance = self._open_balance(node_id)
-        balance.dismissed_sequences += balance.open_audits
         balance.dismissed_sequences += [check.opened.sequence for check in balance.open_checks.values()]
-        balance.open_audits = {}
         balance.close_checks(step)
         self.audited_ids.discard(node_id)
         if not balance.is_flagged:
@@ -200,36 +175,21 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
         self.holding_ids[node_id] = self.holding_ids.pop(node_id, None)
         return balance
 
-    def _open_audit(self, stage_index: int, sample: AuditSample) -> None:
-        balance = self._open_balance(sample.node_id)
-        audit = balance.open_audits.get(sample.sequence)
-        if audit is None and not balance.find_early_result(sample.sequence, sample.update_id):
-            first_held_index = balance.removed_count + balance.matured_count
-            balance.open_audits[sample.sequence] = OpenAudit(sample, stage_index, first_held_index)
-            self.audited_ids.add(sample.node_id)
-
-    def _apply_pass(self, step: int, price: int, audit_pass: AuditPass) -> None:
-        balance = self._open_balance(audit_pass.node_id)
-        if audit_pass.sequence in balance.early_results:
-            return
-        balance.confirm_lots(step, audit_pass.sequence)
-        balance.open_audits.pop(audit_pass.sequence, None)
-        if audit_pass.sequence > balance.resolved_sequence:
-            balance.early_results[audit_pass.sequence] = EarlyResult(audit_pass.update_id, is_passed=True)
-        self._pay_auditor(step, audit_pass.auditor_id, audit_pass.hop_count * price)
-
     def _apply_check_event(self, step: int, stage_index: int, event: CheckEvent) -> None:
         balance = self._open_balance(event.node_id)
         check = balance.open_checks.get(event.check_id)
         match event:
             case CheckOpened() if not (check or balance.is_flagged or event.check_id in balance.closed_checks):
-                first_held_index = balance.removed_count + balance.matured_count
-                balance.open_checks[event.check_id] = OpenCheck(event, stage_index, first_held_index)
-                self.audited_ids.add(event.node_id)
+                self._open_check(stage_index, balance, event)
             case CheckProgress() if check:
                 check.state = event.state
             case CheckClosed() if check:
                 self._close_check(step, balance, event)
+
+    def _open_check(self, stage_index: int, balance: Balance, opened: CheckOpened) -> None:
+        first_held_index = balance.removed_count + balance.matured_count
+        balance.open_checks[opened.check_id] = OpenCheck(opened, stage_index, first_held_index)
+        self.audited_ids.add(opened.node_id)
 
     def _close_check(self, step: int, balance: Balance, closed: CheckClosed) -> None:
         sequence = balance.open_checks.pop(closed.check_id).opened.sequence
@@ -237,7 +197,7 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
         match closed.outcome:
             case "passed":
                 if sequence >= 0:
-                    balance.confirm_lots(step, sequence)
+                    self._confirm_update(step, closed.node_id, sequence)
                 for auditor_id in closed.auditor_ids:
                     self._pay_auditor(step, auditor_id, closed.audit_amount)
             case "expired" | "unverified" as reason:
@@ -245,62 +205,50 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
                 sequences = [sequence, *(check.opened.sequence for check in balance.open_checks.values())]
                 self._forfeit_credit(step, closed.node_id, reason, max(closed.last_sequence, *sequences))
 
+    def _confirm_update(self, step: int, node_id: int, sequence: int) -> None:
+        self.balances[node_id].confirm_lots(step, sequence)
+        self.entry_passes.append((node_id, sequence))
+
     def _pay_auditor(self, step: int, auditor_id: int, amount: int) -> None:
         if auditor_id >= FIRST_WORKER_ID:
             auditor = self._restart_holding(step, auditor_id)
             credit, auditor.audit_remainder = divmod(auditor.audit_remainder + amount, PRICE_SCALE)
             auditor.add_audit_credit(credit)
 
-    def _apply_mismatch(self, step: int, mismatch: AuditMismatch) -> None:
-        balance = self._open_balance(mismatch.node_id)
-        balance.open_audits.pop(mismatch.sequence, None)
-        if mismatch.sequence > balance.resolved_sequence:
-            balance.early_results[mismatch.sequence] = EarlyResult(mismatch.update_id, is_passed=False)
-        else:
-            balance.add_notice(step, "mismatch", balance.void_update(mismatch.sequence, "mismatch"))
-
     def _forfeit_credit(self, step: int, node_id: int, reason: VoidReason, last_sequence: int | None = None) -> None:
         balance = self._open_balance(node_id)
         lots = balance.void_lots.pop("flagged", []) + balance.take_pending_lots()
         balance.void_lots.setdefault(reason, []).extend(lots)
         balance.add_notice(step, reason, sum_credit(lots))
-        balance.open_audits = {}
         balance.close_checks(step)
         if last_sequence is not None:
             balance.forfeiture = max(last_sequence, balance.forfeiture[0] if balance.forfeiture else -1), reason
 
     def _settle_balance(self, step: int, node_id: int) -> None:
         balance = self._open_balance(node_id)
-        if balance.held_indices:
+        if balance.open_checks:
             self._forfeit_credit(step, node_id, "unverified")
         balance.release_lots(len(balance.pending_lots))
 
-    def _apply_work(self, step: int, stage_index: int, price: int, work: NodeWork, is_migrated: bool) -> None:
-        balance = self._open_balance(work.node_id)
+    def _find_void_reason(self, node_id: int, balance: Balance, update: SavedUpdate) -> VoidReason | None:
+        return balance.forfeiture[1] if balance.forfeiture and update.sequence <= balance.forfeiture[0] else None
+
+    def _apply_work(self, step: int, stage_index: int, price: int, work: NodeWork) -> None:
+        balance = self._restart_holding(step, work.node_id) if work.updates else self._open_balance(work.node_id)
         refusals = list(work.refused_hops.items())
         is_paid = is_delivered(work)
         for update in work.updates:
             hop_count = len(update.batch_ids) if is_paid else 0
             credit, balance.hop_remainder = divmod(balance.hop_remainder + hop_count * price, PRICE_SCALE)
-            reason: VoidReason | None = None
-            if balance.forfeiture and update.sequence <= balance.forfeiture[0]:
-                reason = balance.forfeiture[1]
-            elif balance.has_mismatch(update.sequence, update.update_id):
-                reason = "mismatch"
-            elif update.is_sampled and is_migrated:
-                sample = AuditSample(work.node_id, update.sequence, update.update_id, len(update.batch_ids), step)
-                self._open_audit(stage_index, sample)
+            reason = self._find_void_reason(work.node_id, balance, update)
             balance.add_lot(Lot(update.sequence, hop_count, credit), reason)
             if reason:
                 balance.add_notice(step, reason, credit)
             if not is_paid:
                 refusals.append((UNDELIVERED_REASON, len(update.batch_ids)))
         if work.updates:
-            self._restart_holding(step, work.node_id)
             balance.update_count += len(work.updates)
             balance.saved_steps[stage_index] = balance.saved_steps.get(stage_index, (step,))[0], step
         for refusal, hop_count in refusals:
             balance.refused_hops[refusal] = balance.refused_hops.get(refusal, 0) + hop_count
         balance.resolved_sequence = max(balance.resolved_sequence, work.resolved_sequence)
-        for sequence in [sequence for sequence in balance.early_results if sequence <= balance.resolved_sequence]:
-            del balance.early_results[sequence]

@@ -5,7 +5,7 @@ from typing import Literal
 
 import msgspec
 
-from swarmpipe.runlog.entries import AuditProgress, AuditSample, CheckOpened
+from swarmpipe.runlog.entries import CheckOpened
 
 MAX_NOTICE_COUNT = 16
 
@@ -29,25 +29,11 @@ class Lot(msgspec.Struct, array_like=True, gc=False):
         return self.hop_credit + self.audit_credit
 
 
-class OpenAudit(msgspec.Struct, array_like=True):
-    sample: AuditSample
-    stage_index: int
-    first_held_index: int  # of the node's lots, counted from its first: the oldest that was in escrow at the sample
-    progress: AuditProgress | None = None
-
-
 class OpenCheck(msgspec.Struct, array_like=True):
     opened: CheckOpened
     stage_index: int  # The stage whose supervisor opened it, even if the node has moved since.
     first_held_index: int  # The oldest lot that was in escrow at the opening, counted from the node's first lot.
     state: bytes = b""  # From the latest CheckProgress.
-
-
-class EarlyResult(msgspec.Struct, frozen=True, array_like=True):
-    """The result of an audit that ended before its update was saved."""
-
-    update_id: bytes  # empty if the log lacks it
-    is_passed: bool
 
 
 class Notice(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -88,8 +74,6 @@ class Balance(msgspec.Struct, array_like=True):
     stake: int = 0  # the credit in escrow: that of the pending lots that have not matured
     matured_count: int = 0
     removed_count: int = 0  # of the lots that have left pending_lots
-    open_audits: dict[int, OpenAudit] = {}  # by sequence
-    early_results: dict[int, EarlyResult] = {}  # by sequence
     forfeiture: tuple[int, VoidReason] | None = None  # updates up to this sequence are void when they are saved
     resolved_sequence: int = -1
     last_work_step: int = 0
@@ -109,12 +93,6 @@ class Balance(msgspec.Struct, array_like=True):
     expired_compensation: int = 0  # The part of compensation that is for expired credit.
     totals: Totals = Totals()  # As of the end of the latest entry.
     needs_pass: bool = False  # A check has expired, and no update has passed one since.
-
-    @property
-    def held_indices(self) -> list[int]:
-        """The first lot that each open check holds."""
-        indices = [audit.first_held_index for audit in self.open_audits.values()]
-        return indices + [check.first_held_index for check in self.open_checks.values()]
 
     def apply_flag(self, step: int, unix_time: float) -> None:
         self.is_flagged, self.flag_step, self.flag_unix_time = True, step, unix_time
@@ -156,8 +134,9 @@ class Balance(msgspec.Struct, array_like=True):
 
     def mature_lots(self, count: int) -> None:
         """Take the oldest lots out of escrow, until count pending lots have matured."""
-        self.stake -= sum_credit(self.pending_lots[self.matured_count : count])
-        self.matured_count = max(self.matured_count, count)
+        if count > self.matured_count:
+            self.stake -= sum_credit(self.pending_lots[self.matured_count : count])
+            self.matured_count = count
 
     def release_lots(self, count: int) -> None:
         """Make the oldest count pending lots final."""
@@ -191,14 +170,6 @@ class Balance(msgspec.Struct, array_like=True):
     def is_forfeited(self, sequence: int) -> bool:
         return self.forfeiture is not None and sequence <= self.forfeiture[0]
 
-    def find_early_result(self, sequence: int, update_id: bytes) -> EarlyResult | None:
-        result = self.early_results.get(sequence)
-        return result if result and result.update_id in (b"", update_id) else None
-
-    def has_mismatch(self, sequence: int, update_id: bytes) -> bool:
-        """Return whether the audit of an unsaved update found a mismatch."""
-        return (result := self.find_early_result(sequence, update_id)) is not None and not result.is_passed
-
     def sum_void_credit(self, reasons: Iterable[VoidReason] | None = None) -> int:
         return sum(sum_credit(self.void_lots.get(reason, ())) for reason in reasons or self.void_lots)
 
@@ -231,4 +202,4 @@ class Balance(msgspec.Struct, array_like=True):
 
 
 def sum_credit(lots: Iterable[Lot]) -> int:
-    return sum(lot.hop_credit + lot.audit_credit for lot in lots)
+    return sum([lot.hop_credit + lot.audit_credit for lot in lots])

@@ -29,13 +29,16 @@ def release_credit(config: RunConfig, balance: Balance, step: int) -> None:
     It also waits for a pass of the same or a later update. One in seven nodes that forge every update would
     otherwise stay unsampled until its first forgery is final.
     """
-    lots = balance.pending_lots
-    if not config.verification.audit_rate or (is_holding_over(config, balance, step) and not balance.held_indices):
-        balance.mature_lots(len(lots))
-    while balance.matured_count < min(len(lots), balance.confirmed_count - balance.removed_count):
-        credit = lots[balance.matured_count].credit
-        if (balance.stake - credit) * config.verification.audit_rate < DETERRENCE_FACTOR * credit:
+    lots, audit_rate = balance.pending_lots, config.verification.audit_rate
+    count, stake = balance.matured_count, balance.stake
+    for lot in lots[count : max(0, balance.confirmed_count - balance.removed_count)]:
+        stake -= (credit := lot.credit)
+        if stake * audit_rate < DETERRENCE_FACTOR * credit:
             break
-        balance.mature_lots(balance.matured_count + 1)
-    unheld_counts = [index - balance.removed_count for index in balance.held_indices]
-    balance.release_lots(max(0, min([balance.matured_count, *unheld_counts])))
+        count += 1
+    is_free = not audit_rate or (not balance.open_checks and is_holding_over(config, balance, step))
+    balance.mature_lots(count := len(lots) if is_free else count)
+    for check in balance.open_checks.values():
+        count = min(count, check.first_held_index - balance.removed_count)
+    if count > 0:
+        balance.release_lots(count)

@@ -15,7 +15,7 @@ from swarmpipe.ledger.hops import HopRow
 from swarmpipe.ledger.statements import NodeRow
 from swarmpipe.model.layout import create_layout, get_block_indices
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.entries import PRICE_SCALE, AuditOutcomes, AuditPass, StageRecord
+from swarmpipe.runlog.entries import PRICE_SCALE, AuditOutcomes, StageRecord
 from swarmpipe.testbed.checker.findings import Findings, Promise
 from swarmpipe.testbed.checker.log_position import LogPosition
 
@@ -43,21 +43,19 @@ class SavedWork(msgspec.Struct, gc=False):
 class NodeHistory:
     updates: dict[int, SavedWork] = field(default_factory=dict)  # by sequence
     passed_sequences: set[int] = field(default_factory=set)
-    paid_sequences: set[int] = field(default_factory=set)  # those that a worker passed
     dismissed_sequences: set[int] = field(default_factory=set)  # those whose audits a flag closed
-    mismatched_sequences: set[int] = field(default_factory=set)
     checked_sequences: dict[bytes, int] = field(default_factory=dict)  # by the id of every check that was opened
-    open_steps: dict[int | bytes, int] = field(default_factory=dict)  # the step that recorded each open check
+    open_steps: dict[bytes, int] = field(default_factory=dict)  # the step that recorded each open check
     # The next three count units of 1 / PRICE_SCALE.
     hop_amount: int = 0
     audit_amount: int = 0
-    optional_amount: int = 0  # for audits that the referee had passed first, as it can when their subject moves
+    optional_amount: int = 0  # of void work that an earlier release may have paid under another name
     flag_step: int | None = None
     expiry_step: float = -1
     forfeited_sequence: int = -1
 
     def list_open_sequences(self) -> list[int]:
-        return [key if isinstance(key, int) else self.checked_sequences[key] for key in self.open_steps]
+        return [self.checked_sequences[key] for key in self.open_steps]
 
 
 def hash_hops(batch_ids: Sequence[int], stage_index: int, step: int) -> int:
@@ -124,7 +122,7 @@ class CreditRules:
             if work := node.updates.get(row.sequence):
                 work.hop_count -= len(batch_ids)
                 final_counts[row.node_id] += work.credit * (row.state == "final" and not work.hop_count)
-                if work.is_migrated and row.state == "void":  # its release may have paid it under another name
+                if work.is_migrated and row.state == "void":
                     node.optional_amount += work.credit * PRICE_SCALE
                 work.checksum -= hash_hops(batch_ids, row.stage_index, row.step)
         totals = {}
@@ -159,26 +157,13 @@ class CreditRules:
             self._report(f"the hop prices {values} of step {self._step} do not follow the costs of the stages")
 
     def _add_outcomes(self, step: float, audits: AuditOutcomes) -> None:
-        for audit_pass in audits.passes:
-            self._add_pass(audit_pass, audits.hop_price)
-        for mismatch in audits.mismatches:
-            self._nodes[mismatch.node_id].mismatched_sequences.add(mismatch.sequence)
-            self._nodes[mismatch.node_id].open_steps.pop(mismatch.sequence, None)
-        for node_id in audits.expired_ids + audits.unverified_ids:
-            node = self._nodes[node_id]
-            node.expiry_step, node.open_steps = step, {}
-            node.forfeited_sequence = max(node.forfeited_sequence, audits.last_sequences.get(node_id, -1))
-        for sample in audits.samples:
-            node = self._nodes[sample.node_id]
-            if sample.sequence not in node.passed_sequences and sample.sequence not in node.mismatched_sequences:
-                node.open_steps.setdefault(sample.sequence, self._step + (step > self._step))
         for event in audits.checks:
             node = self._nodes[event.node_id]
             if isinstance(event, entries.CheckClosed) and event.check_id in node.open_steps:
                 self._close_check(step, node, event)
             elif isinstance(event, entries.CheckOpened) and event.check_id not in node.checked_sequences:
                 node.checked_sequences[event.check_id] = event.sequence
-                if node.flag_step is None:
+                if node.flag_step is None or audits.is_migrated:
                     node.open_steps[event.check_id] = self._step + (step > self._step)
 
     def _close_check(self, step: float, node: NodeHistory, closed: entries.CheckClosed) -> None:
@@ -201,10 +186,6 @@ class CreditRules:
             for update in work.updates:
                 if update.sequence in node.updates:
                     self._report(f"step {record.step} saves sequence={update.sequence} of node {work.node_id} again")
-                if update.sequence in node.mismatched_sequences:
-                    self._report(
-                        f"step {record.step} saves update {update.sequence} of node {work.node_id} after its mismatch"
-                    )
                 paid_ids = update.batch_ids if work.delivered_share >= PAID_SHARE else []
                 if undelivered_count := len(update.batch_ids) - len(paid_ids):  # saved, but without a ledger row
                     self._findings.coverage["undelivered hops"] += undelivered_count
@@ -223,41 +204,22 @@ class CreditRules:
                     record.audits.is_migrated,
                 )
 
-    def _add_pass(self, audit_pass: AuditPass, price: int) -> None:
-        node, auditor_host = self._nodes[audit_pass.node_id], self._host_ids.get(audit_pass.auditor_id)
-        is_first = audit_pass.sequence not in node.passed_sequences
-        node.passed_sequences.add(audit_pass.sequence)
-        node.open_steps.pop(audit_pass.sequence, None)
-        if auditor_host is None or audit_pass.sequence in node.paid_sequences:  # the referee is not paid
-            return
-        node.paid_sequences.add(audit_pass.sequence)
-        if is_first:
-            self._nodes[audit_pass.auditor_id].audit_amount += audit_pass.hop_count * price
-        else:
-            self._nodes[audit_pass.auditor_id].optional_amount += audit_pass.hop_count * price
-        if auditor_host == self._host_ids.get(audit_pass.node_id):
-            self._report(
-                f"update {audit_pass.sequence} of node {audit_pass.node_id} was passed by node "
-                f"{audit_pass.auditor_id} on the same host"
-            )
-
     def _find_row_fault(self, row: HopRow, node: NodeHistory) -> str:
         if (work := node.updates.get(row.sequence)) is None:
             return "is in no saved step"
         is_passed = row.sequence in node.passed_sequences
         if row.verification == "replayed" and not is_passed:
             return "is marked as replayed without a passed audit"
-        is_void = row.sequence in node.mismatched_sequences
         if row.state == "pending":
             if node.flag_step is not None:
                 return "was not voided by the node's flag"
-            return "was not voided by its audit or the settlement" if is_void or self._is_settled else ""
+            return "was not voided by the settlement" if self._is_settled else ""
         if row.state == "void":
             is_forfeited = node.expiry_step > work.step or row.sequence <= node.forfeited_sequence
             is_dismissed = work.is_migrated or row.sequence in node.dismissed_sequences
-            has_cause = is_void or is_forfeited or is_dismissed or node.flag_step is not None
+            has_cause = is_forfeited or is_dismissed or node.flag_step is not None
             return "" if has_cause else "has no flag or expired audit as its cause"
-        if is_void or (work.is_sampled and not is_passed):
+        if work.is_sampled and not is_passed:
             return "has a sampled audit that has not passed"
         if node.open_steps and work.step >= min(node.open_steps.values()) and self._config.verification.audit_rate:
             return "was released although an audit of its node has been open since it was saved"

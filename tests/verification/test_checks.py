@@ -413,7 +413,16 @@ def test_node_that_stalls_every_verifier_delays_the_settlement_by_a_bounded_time
     assert run_settlement(harness, 20, lambda assignment: (assignment.timeout_s, "unanswered")) == {"unverified"}
 
 
-@pytest.mark.parametrize(("update_count", "expected"), [(6, {"passed"}), (20, {"passed", "unverified"})])
+def test_node_that_serves_slowly_gets_no_more_work_than_it_can_settle_in_time(small_harness):
+    while not small_harness.audits.excluded_ids:
+        small_harness.submit()
+        small_harness.advance(0)
+    assert run_settlement(small_harness, 0, lambda assignment: (assignment.timeout_s - 1, "passed")) == {"passed"}
+    small_harness.record_outcomes()
+    assert small_harness.audits.is_settled()
+
+
+@pytest.mark.parametrize(("update_count", "expected"), [(6, {"passed"}), (80, {"passed", "unverified"})])
 def test_checks_of_one_node_share_the_settlement_deadline(small_harness, update_count, expected):
     attempted_ids = set()
 

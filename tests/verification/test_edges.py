@@ -3,12 +3,14 @@
 import pytest
 from msgspec.structs import replace
 
-from swarmpipe.protocol.audit_messages import ReceiptTask
+from swarmpipe.protocol.audit_messages import ReceiptsConsumed, ReceiptTask
+from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
+from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.protocol.work import Receipt
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 
 RARE_SAMPLES = {"audit_rate": 1e-9, "probation_audit_rate": 0.0, "max_staleness": 2}
-LIFETIME_STEPS = 4
+LIFETIME_STEPS = 6
 
 
 def list_checked_receipts(harness):
@@ -42,6 +44,24 @@ def test_receipt_of_a_node_that_never_submits_is_checked_once_it_is_stale(weight
     harness.save_step()
     assert list_checked_receipts(harness) == [signed]
     assert harness.get_retention().checked_ids == [signed.compute_id()]
+
+
+@pytest.mark.parametrize("disclosure", ["valid", "invalid signature", "none"])
+def test_pass_that_is_never_submitted_cannot_conceal_the_receipt_that_it_consumed(disclosure):
+    harness = Harness(**RARE_SAMPLES)
+    receipt = replace(harness.sign_receipt().read(Receipt), is_backward=False, path=pack_ids([103, SUBJECT_ID]))
+    source = harness.signers[103].sign(replace(receipt, stage_index=0, output_root=b"forged"))
+    if disclosure == "invalid signature":
+        source = replace(source, signature=bytes(64))
+    signed = harness.signers[SUBJECT_ID].sign(replace(receipt, input_root=b"forged", source_ids=[source.compute_id()]))
+    harness.consume_receipt(signed)
+    harness.save_step(3)
+    assert harness.get_retention().source_ids == [source.compute_id()]
+    harness.audits.handle(SUBJECT_ID, ReceiptsConsumed(1, [] if disclosure == "none" else [source]))
+    harness.advance(0)
+    assert ((FIRST_COORDINATOR_ID, ReceiptsConsumed(0, [source])) in harness.sent) == (disclosure == "valid")
+    harness.save_step()
+    assert list_checked_receipts(harness) == [signed] * (disclosure != "valid")
 
 
 def test_refused_update_commits_to_nothing():

@@ -169,21 +169,40 @@ def test_attestation_convicts_its_auditor_unless_it_has_the_referees_witness(tmp
         assert list(list_convictions(task, [attestation], verdict)) == expected_ids
 
 
+@pytest.mark.parametrize(
+    ("signer_id", "claimed_id", "expected"), [(0, 0, "another input"), (101, 101, "its path"), (101, 100, "signature")]
+)
+def test_correct_pass_on_an_invented_input_is_convicted(swarm, signer_id, claimed_id, expected):
+    trainer, hop = swarm.trainers[1], swarm.run_forward()[1]
+    hop.input = hop.forward.output
+    if signer_id:
+        upstream = replace(hop.upstream.read(Receipt), output_root=hop.input.root)
+        hop.upstream = replace(swarm.signers[signer_id].sign(upstream), signer_id=claimed_id)
+    trainer.run_forward(hop)
+    trainer.context.evidence.retain_pass(swarm.config, hop, hop.forward)
+    verdict = swarm.verify(ReceiptTask(1, hop.forward.signed_receipt))
+    assert verdict.outcome == "failed" and expected in verdict.reason
+
+
 def resign_receipt(swarm, signed, **changes):
     return swarm.signers[signed.signer_id].sign(replace(signed.read(Receipt), **changes))
 
 
 RECORD_FORGERIES = {
-    "another input": lambda s, r: replace(r, forward=resign_receipt(s, r.forward, input_root=b"x" * 32)),
+    "another input than stage 0": lambda s, r: replace(r, forward=resign_receipt(s, r.forward, input_root=b"x" * 32)),
     "another activation": lambda s, r: replace(r, forward=resign_receipt(s, r.forward, output_root=b"x" * 32)),
-    "another gradient": lambda s, r: replace(r, backward=resign_receipt(s, r.backward, gradient_root=b"x" * 32)),
+    "another input than stage 2": lambda s, r: replace(
+        r, backward=resign_receipt(s, r.backward, gradient_root=b"x" * 32)
+    ),
     "relabelled": lambda s, r: replace(r, backward=resign_receipt(s, r.backward, version=1, weights_step=1)),
-    "altered the path": lambda s, r: replace(r, backward=resign_receipt(s, r.backward, path=pack_ids(NODE_IDS[1:]))),
+    "altered the path": lambda s, r: replace(r, backward=resign_receipt(s, r.backward, path=pack_ids(NODE_IDS * 2))),
+    "not on its path": lambda s, r: replace(r, backward=resign_receipt(s, r.backward, path=pack_ids(NODE_IDS[1:]))),
     "grant for another path": lambda s, r: replace(r, forward=None),
-    "gradient of other inputs": lambda s, r: replace(r, sent=resign_receipt(s, r.backward, input_root=b"x" * 32)),
+    "another input": lambda s, r: replace(r, sent=resign_receipt(s, r.backward, input_root=b"x" * 32)),
     "differs from its replay": lambda s, r: replace(r, sent=resign_receipt(s, r.backward, output_root=b"x" * 32)),
     "another batch": lambda s, r: replace(r, backward=resign_receipt(s, r.backward, token_digest=b"x" * 32)),
-    "invalid signature": lambda s, r: replace(r, upstream=replace(r.upstream, signature=bytes(64))),
+    "does not name the source": lambda s, r: replace(r, upstream=replace(r.upstream, signature=bytes(64))),
+    "invalid signature": lambda s, r: replace(r, forward=replace(r.forward, signature=bytes(64))),
 }
 
 

@@ -116,7 +116,10 @@ class AuditReport(Message, frozen=True):
 
 
 class ReceiptsConsumed(Message, frozen=True):
-    """To the supervisor of stage_index: the receipts of its stage that a neighbouring stage's admitted updates used."""
+    """To the supervisor of stage_index, with the receipts of its stage that a neighbouring stage used.
+
+    From a worker, it has the receipts that RetainEvidence.source_ids requested.
+    """
 
     stage_index: int
     receipts: list[Signed]
@@ -131,3 +134,4 @@ class RetainEvidence(Message, frozen=True):
     screened_ids: list[bytes] = []
     checked_tiles: dict[bytes, int] = {}  # The contributions to these tile indices may be checked; see get_terms_id.
     admissions: list[Signed] = []  # Each is the Admission of one of the receiver's updates.
+    source_ids: list[bytes] = []  # The receiver used these receipts in passes that it never submitted.

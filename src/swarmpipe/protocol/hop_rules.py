@@ -4,6 +4,8 @@ A receiver calls them before it acts, and the verifier calls them to convict. Wh
 an honest hop that passes its audit. Each raises ProtocolError, which no statement of a correct node causes.
 """
 
+from collections.abc import Sequence
+
 from swarmpipe.protocol.encoding import encode, pack_ids, unpack_ids
 from swarmpipe.protocol.signing import Signed, Signer
 from swarmpipe.protocol.work import Grant, Lease, PathLink, Receipt, Ticket
@@ -95,6 +97,29 @@ def validate_backward_receipt(receipt: Receipt, signer_id: int, grant: Grant, st
         is_valid = receipt.path == path and signer_id == get_assigned_id(grant, stage_index)
     if not is_valid:
         raise ProtocolError(f"the gradient of batch {receipt.batch_id} has another path or signer than its grant")
+
+
+def validate_sources(receipt: Receipt, sources: Sequence[Signed], stage_count: int) -> None:
+    """Check that the inputs of a pass are the outputs of its neighbours on the path. Signatures are not verified."""
+    name, path = f"a receipt of batch {receipt.batch_id}", unpack_ids(receipt.path)
+    inputs = [(root, offset) for root, offset in ((receipt.input_root, -1), (receipt.gradient_root, 1)) if root]
+    if len(sources) != len(inputs) or receipt.source_ids != [signed.compute_id() for signed in sources]:
+        raise ProtocolError(f"{name} does not name the source of each input")
+    for signed, (root, offset) in zip(sources, inputs, strict=True):
+        source, index = signed.read(Receipt), receipt.stage_index + offset
+        expected = receipt.batch_id, receipt.token_digest, index, offset > 0, root
+        if (
+            source.batch_id,
+            source.token_digest,
+            source.stage_index,
+            source.is_backward,
+            source.output_root,
+        ) != expected:
+            raise ProtocolError(f"{name} has another input than stage {index} signed")
+        if signed.signer_id not in (*path[index : index + 1], *(path[stage_count:] if source.is_backward else ())):
+            raise ProtocolError(f"{name} has an input of node {signed.signer_id}, which is not on its path")
+        if not receipt.version <= source.version <= source.weights_step:
+            raise ProtocolError(f"{name} relabelled the version of an input")
 
 
 def validate_attempt(grant: Grant, forward: Receipt, gradient: Receipt | None = None) -> None:

@@ -67,6 +67,8 @@ class Receipt(Statement, frozen=True):
     gradient_root: Digest  # none going forward and on the last stage
     output_root: Digest  # none for the first stage's backward pass
     loss: float = 0.0  # only on the last stage
+    # These are the ids of the neighbours' receipts whose outputs are input_root and gradient_root.
+    source_ids: Annotated[list[Digest], msgspec.Meta(max_length=2)] = []
 
 
 class PathLink(Statement, frozen=True):

@@ -35,6 +35,8 @@ def validate_hop(context: TaskContext, batch_id: int, record: HopRecord) -> Link
         names = (receipt.batch_id, receipt.token_digest, receipt.is_backward)
         require(names == (batch_id, token_digest, is_backward), "has a receipt of another batch or direction")
         require(receipt.version <= receipt.weights_step, "has a version newer than its weights")
+        sources = filter(None, (record.upstream, record.downstream if is_backward else None))
+        hop_rules.validate_sources(receipt, list(sources), context.config.model.stage_count)
         return receipt
 
     require((record.upstream is None) == layout.is_first, "has the wrong upstream receipt for its stage")
@@ -46,11 +48,7 @@ def validate_hop(context: TaskContext, batch_id: int, record: HopRecord) -> Link
     if record.upstream is not None:
         upstream = context.verify_statement(record.upstream, Receipt)
         hop_rules.validate_forward_receipt(upstream, record.upstream.signer_id, layout.stage_index, token_digest)
-        require(upstream.batch_id == batch_id, f"used the activation of batch {upstream.batch_id}")
-        require(backward.input_root == upstream.output_root, "recomputed from another input than it received")
         if forward is not None:
-            require(forward.input_root == upstream.output_root, "used another input than it received")
-            require(forward.version <= upstream.version, "relabelled the version of its input")
             require(forward.path == hop_rules.extend_path(upstream.path, node_id), "altered the path of its input")
     require(grant.batch_id == batch_id, "has the grant of another batch")
     require(backward.version <= grant.version, "relabelled the version of its grant")
@@ -67,11 +65,7 @@ def validate_hop(context: TaskContext, batch_id: int, record: HopRecord) -> Link
     if source is None or sent is None:
         raise ProtocolError(f"the hop of batch {batch_id} lacks its forward receipt")
     hop_rules.validate_attempt(grant, sent, source if forward else None)
-    require(backward.version <= source.version, "relabelled the version of its gradient")
     require(backward.path == grant.path, "altered the path of its gradient")
-    if sent_gradient is not None:
-        input_roots = sent_gradient.input_root, sent_gradient.gradient_root
-        require(input_roots == (backward.input_root, backward.gradient_root), "sent the gradient of other inputs")
     return LinkedHop(forward, backward, sent_gradient)
 
 

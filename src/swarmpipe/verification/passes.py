@@ -19,6 +19,8 @@ from swarmpipe.optimization.local import compute_local_tile
 from swarmpipe.protocol.audit_messages import ReceiptTask
 from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.encoding import decode
+from swarmpipe.protocol.hop_rules import validate_sources
+from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import Receipt, WeightsManifest, decode_tokens, is_arithmetic_allowed
 from swarmpipe.runtime.arrays import Floats, Payload, Tokens
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
@@ -204,4 +206,10 @@ async def check_passes(context: TaskContext, passes: Sequence[PassReplay], accum
 async def verify_receipt(context: TaskContext, task: ReceiptTask) -> None:
     receipt = context.verify_statement(task.statement, Receipt)
     context.select_settings(receipt.weights_step)
+    sources = [
+        decode(chunk, Signed) for chunk in await gather_in_order(map(context.fetcher.fetch_chunk, receipt.source_ids))
+    ]
+    validate_sources(receipt, sources, context.config.model.stage_count)
+    for signed in sources:
+        context.verify_statement(signed, Receipt)
     await check_passes(context, await open_passes(context, [receipt]), None)

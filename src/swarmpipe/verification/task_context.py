@@ -11,7 +11,7 @@ from collections.abc import Awaitable, Callable
 from blake3 import blake3
 
 from swarmpipe.protocol.signing import S, Signed
-from swarmpipe.runtime.errors import ProtocolError
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.verification.materials import Materials
 from swarmpipe.verification.tolerances import CONTROL_FACTOR, MAX_CONTROL_SEVERITY, TOLERANCES, Errors
 
@@ -37,7 +37,8 @@ class TaskContext:
 
     def verify_statement(self, signed: Signed, statement_type: type[S]) -> S:
         if signed.signer_id not in self.materials.public_keys:
-            raise ProtocolError(f"{statement_type.__name__} has the unknown signer {signed.signer_id}")
+            error_type = ProtocolError if self.materials.is_referee else UnavailableError  # An auditor has few keys.
+            raise error_type(f"{statement_type.__name__} has the unknown signer {signed.signer_id}")
         return signed.verify(statement_type, self.materials.public_keys[signed.signer_id])
 
     async def check_errors(

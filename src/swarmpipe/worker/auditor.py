@@ -12,12 +12,15 @@ from swarmpipe.protocol.audit_messages import (
     Attestation,
     AuditAssignment,
     AuditReport,
+    ReceiptsConsumed,
     RetainEvidence,
     ScreenTask,
     Verdict,
 )
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.contact import COORDINATORS
+from swarmpipe.protocol.encoding import decode
+from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import get_step_span
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
 from swarmpipe.storage.files import delete_directory
@@ -163,7 +166,12 @@ class Auditor:
             checkpoints.pinned_steps = evidence.list_pinned_steps(checkpoints.layout.stage_index, step_span)
 
     def handle_retention(self, connection: Connection, message: RetainEvidence) -> None:
-        self.context.evidence.apply_retention(message)
+        context = self.context
+        if sources := [
+            decode(blob.chunks[0], Signed) for blob in filter(None, map(context.evidence.get, message.source_ids))
+        ]:
+            context.session.send(ReceiptsConsumed(context.stage_index, sources))
+        context.evidence.apply_retention(message)
         if message.admissions:
             self.context.changes.notify()
         if message.checked_ids:

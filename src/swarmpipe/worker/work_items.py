@@ -81,6 +81,9 @@ class Hop:
         forward, sent = (result.signed_receipt if result else None for result in (self.forward, self.sent))
         return HopRecord(self.grant, self.upstream, forward, self.downstream, self.backward.signed_receipt, sent)
 
+    def list_sources(self) -> list[Signed]:
+        return [signed for signed in (self.upstream, self.downstream) if signed]
+
     def list_passes(self) -> list[Pass]:
         return [result for result in (self.forward, self.backward, self.sent) if result]
 

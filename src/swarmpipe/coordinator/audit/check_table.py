@@ -6,7 +6,7 @@
 A check also closes in any phase once its subject has been absent or silent until the deadline.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterator
 
 from swarmpipe.coordinator.audit.check import Check, Origin, Queued, WithPeer, WithReferee, read_progress
@@ -27,6 +27,8 @@ MISSING_STEP_ATTEMPT_COUNT = 5
 RETRY_DELAY_S = 2.0
 MAX_RETRY_DOUBLINGS = 8
 UPLOAD_SLOT_COUNT = 2  # A subject serves this many undisputed checks of one type at a time.
+SETTLEMENT_SLOT_COUNT = 8  # Once training has ended, its whole uplink is free.
+MAX_BACKLOG_COUNT = 12  # A node with more open checks of updates gets no work, which bounds the settlement.
 MAX_EXCLUDED_SHARE = 0.34  # If more members seem unreachable, the referee is the one that is cut off.
 PROGRESS_SHARE = 1 / 16  # A failover extends a deadline by at most this share of audit_deadline_s.
 SETTLEMENT_STEPS = 20  # This replaces audit_deadline_s once training has ended.
@@ -77,9 +79,10 @@ class CheckTable:
     def assign_checks(self, node_id: int) -> None:
         """Start the queued checks of node_id, oldest first. On a slow uplink, too many at once would all time out."""
         checks = self._checks_by_node[node_id] if node_id in self._stage.members else []
+        slot_count = SETTLEMENT_SLOT_COUNT if self._stage.state.has_training_ended else UPLOAD_SLOT_COUNT
         running_types = [type(check.task) for check in checks if not isinstance(check.phase, Queued)]
         for check in checks:
-            has_slot = check.progress.is_disputed or running_types.count(type(check.task)) < UPLOAD_SLOT_COUNT
+            has_slot = check.progress.is_disputed or running_types.count(type(check.task)) < slot_count
             if has_slot and isinstance(check.phase, Queued) and check.phase.due_s <= self._stage.now:
                 running_types.append(type(check.task))
                 self._start_attempt(check)
@@ -242,7 +245,8 @@ class CheckTable:
                 check.progress.was_delayed |= check.node_id in self._stage.members
         self._update_exclusions()
         if check.node_id in self._overdue_ids and not was_overdue:
-            check.progress.unanswered_s += self._stage.now - phase.start_s
+            for other in self._checks_by_node[check.node_id]:
+                other.progress.unanswered_s += self._stage.now - phase.start_s
 
     def _open_dispute(self, check: Check) -> None:
         check.progress.is_disputed = check.is_durable = True
@@ -279,8 +283,10 @@ class CheckTable:
         self.suspect_ids = {check.node_id for check in disputes}
         self.party_ids = self.suspect_ids.union(*((check.screener_id, *check.read_witnesses()) for check in disputes))
         self._overdue_ids = limit_ids({check.node_id for check in checks if check.referee_outcome == "unanswered"})
-        sampled_ids = {check.node_id for check in checks if check.origin.incarnation is None}
-        probation_ids = limit_ids({key for key in sampled_ids if stage.state.ledger.get_balance(key).needs_pass})
+        counts, ledger = Counter(check.node_id for check in checks if check.opened.sequence >= 0), stage.state.ledger
+        probation_ids = limit_ids(
+            {key for key, count in counts.items() if count > MAX_BACKLOG_COUNT or ledger.get_balance(key).needs_pass}
+        )
         closures = (closed for results in self._results.values() for _, closed in results.values())
         expired_ids = {closed.node_id for closed in closures if closed.outcome == "expired"}
         self.excluded_ids = self.suspect_ids | self._overdue_ids | probation_ids | expired_ids

@@ -1,8 +1,10 @@
 """Matches both ends of every edge between two stages: the receipt that one consumed, and those the other committed to.
 
-A matched receipt is replayed whenever its producer's update is. Any other receipt must be checked by itself.
+A matched receipt is replayed whenever its producer's update is. Any other receipt must be checked by itself, and its
+signer must disclose the receipts that it was computed from, so that it cannot conceal a partner's forgery.
 """
 
+import contextlib
 from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -10,8 +12,10 @@ from typing import NamedTuple
 from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
 from swarmpipe.protocol.audit_messages import ReceiptsConsumed
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
+from swarmpipe.protocol.hop_rules import validate_sources
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.protocol.work import HopRecord, Receipt, get_step_span
+from swarmpipe.protocol.work import HopRecord, Receipt
+from swarmpipe.runtime.errors import ProtocolError
 
 
 class Commitment(NamedTuple):
@@ -19,17 +23,19 @@ class Commitment(NamedTuple):
     receipt_ids: set[bytes]
 
 
-class UnmatchedReceipt(NamedTuple):
+class ConsumedReceipt(NamedTuple):
     signed: Signed
+    receipt: Receipt
     step: int  # Its pass ran at this saved step or later.
-    is_conflict: bool  # Its signer committed to the same hop with other receipts.
 
 
 class EdgeTable:
     def __init__(self, stage: StageContext) -> None:
         self._stage = stage
         self._commitments: dict[tuple[int, int], Commitment] = {}  # by node id and batch id
-        self._unmatched: dict[bytes, tuple[Signed, int, int]] = {}  # with the batch id and the step, by receipt id
+        self._unmatched: dict[bytes, ConsumedReceipt] = {}  # by receipt id
+        self._taken_steps: dict[bytes, int] = {}  # By receipt id, these are the steps of earlier unmatched receipts.
+        self._undisclosed: defaultdict[int, list[ConsumedReceipt]] = defaultdict(list)  # by signer
         self._outgoing: defaultdict[int, list[Signed]] = defaultdict(list)  # by the stage that produced them
 
     def add_update(self, update: SubmittedUpdate, records: Sequence[HopRecord]) -> None:
@@ -41,42 +47,71 @@ class EdgeTable:
                 receipt_ids |= earlier.receipt_ids
             self._commitments[key] = Commitment(self._stage.state.step, receipt_ids)
             for index, signed in ((stage_index - 1, record.upstream), (stage_index + 1, record.downstream)):
-                if signed and 0 <= index < self._stage.config.model.stage_count:
+                if signed:
                     self._outgoing[index].append(signed)
 
     def send_consumed(self) -> None:
         stage = self._stage
         while self._outgoing:
             stage_index, receipts = self._outgoing.popitem()
-            supervisor_id = FIRST_COORDINATOR_ID + stage.state.supervisor_indices[stage_index]
-            stage.send(supervisor_id, ReceiptsConsumed(stage_index, receipts))
+            if 0 <= stage_index < stage.config.model.stage_count:
+                supervisor_id = FIRST_COORDINATOR_ID + stage.state.supervisor_indices[stage_index]
+                stage.send(supervisor_id, ReceiptsConsumed(stage_index, receipts))
 
-    def add_consumed(self, signed: Signed, receipt: Receipt) -> UnmatchedReceipt | None:
+    def add_consumed(self, signed: Signed) -> ConsumedReceipt | None:
         """Record a receipt of this stage that a neighbour used. Return it if it is new and so far unmatched."""
-        stage, receipt_id = self._stage, signed.compute_id()
-        step = min(receipt.weights_step, stage.state.step)
-        if receipt.stage_index != stage.stage_index or receipt_id in self._unmatched:
+        stage, receipt, receipt_id = self._stage, signed.read(Receipt), signed.compute_id()
+        consumed = ConsumedReceipt(signed, receipt, min(receipt.weights_step, stage.state.step))
+        is_known = receipt_id in self._unmatched or receipt_id in self._taken_steps
+        is_matched = receipt_id in self._get_commitment(consumed).receipt_ids
+        if is_known or is_matched or receipt.stage_index != stage.stage_index:
             return None
-        if stage.state.step > step + get_step_span(stage.config):  # No admitted update can have used it.
-            return None
-        if unmatched := self._match_receipt(receipt_id, signed, receipt.batch_id, step):
-            self._unmatched[receipt_id] = signed, receipt.batch_id, step
-        return unmatched
+        self._unmatched[receipt_id] = consumed
+        return consumed
 
-    def take_unmatched(self) -> list[UnmatchedReceipt]:
+    def is_conflict(self, consumed: ConsumedReceipt) -> bool:
+        """Return whether the signer committed to the same hop. A commitment before the pass is of an earlier lease."""
+        return self._get_commitment(consumed).step >= consumed.step
+
+    def take_unmatched(self) -> list[ConsumedReceipt]:
         """After a save, return the conflicts and the receipts that are too old for their signers to commit to."""
-        oldest_step, results = self._stage.state.step - self._stage.config.pipeline.max_staleness, []
+        config, step, results = self._stage.config, self._stage.state.step, []
         for receipt_id, consumed in list(self._unmatched.items()):
-            unmatched = self._match_receipt(receipt_id, *consumed)
-            if unmatched is None or unmatched.is_conflict or unmatched.step < oldest_step:
+            is_stale = min(consumed.step, consumed.receipt.version) < step - config.pipeline.max_staleness
+            if receipt_id in self._get_commitment(consumed).receipt_ids:
                 del self._unmatched[receipt_id]
-                results += [unmatched] if unmatched else []
-        self._commitments = {key: item for key, item in self._commitments.items() if item.step >= oldest_step - 1}
+            elif is_stale or self.is_conflict(consumed):
+                results.append(self._unmatched.pop(receipt_id))
+                self._taken_steps[receipt_id] = consumed.step
+        min_step = step - config.revertible_step_count
+        self._commitments = {key: item for key, item in self._commitments.items() if item.step >= min_step}
+        self._taken_steps = {key: value for key, value in self._taken_steps.items() if value >= min_step}
         return results
 
-    def _match_receipt(self, receipt_id: bytes, signed: Signed, batch_id: int, step: int) -> UnmatchedReceipt | None:
-        """A commitment from before the pass belongs to an earlier lease of the batch."""
-        commitment = self._commitments.get((signed.signer_id, batch_id))
-        if commitment and receipt_id in commitment.receipt_ids:
-            return None
-        return UnmatchedReceipt(signed, step, commitment is not None and commitment.step >= step)
+    def request_sources(self, receipts: Sequence[ConsumedReceipt]) -> dict[int, list[ConsumedReceipt]]:
+        """Await the sources of receipts. Return by signer what remains undisclosed of the previous request."""
+        previous, self._undisclosed = self._undisclosed, defaultdict(list)
+        for consumed in receipts:
+            if consumed.receipt.input_root or consumed.receipt.gradient_root:
+                self._undisclosed[consumed.signed.signer_id].append(consumed)
+        return previous
+
+    def list_requested_ids(self, node_id: int) -> list[bytes]:
+        return [key for consumed in self._undisclosed.get(node_id, ()) for key in consumed.receipt.source_ids]
+
+    def add_sources(self, node_id: int, disclosed: Sequence[Signed]) -> None:
+        """Report each valid source to the stage that produced it, like the receipts in an admitted update."""
+        stage, receipts = self._stage, self._undisclosed.get(node_id, [])
+        sources_by_id = {signed.compute_id(): signed for signed in disclosed[: 2 * len(receipts)]}
+        for consumed in list(receipts):
+            with contextlib.suppress(KeyError, ProtocolError):
+                sources = [sources_by_id[key] for key in consumed.receipt.source_ids]
+                validate_sources(consumed.receipt, sources, stage.config.model.stage_count)
+                for signed in sources:
+                    signed.verify_signature(stage.state.nodes[signed.signer_id].public_key)
+                receipts.remove(consumed)
+                for signed in sources:
+                    self._outgoing[signed.read(Receipt).stage_index].append(signed)
+
+    def _get_commitment(self, consumed: ConsumedReceipt) -> Commitment:
+        return self._commitments.get((consumed.signed.signer_id, consumed.receipt.batch_id)) or Commitment(-1, set())

@@ -24,18 +24,18 @@ from swarmpipe.protocol.audit_messages import (
     Verdict,
     get_terms_id,
 )
-from swarmpipe.protocol.contact import REFEREE_ID, Role
+from swarmpipe.protocol.contact import FIRST_WORKER_ID, REFEREE_ID, Role
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.peer_messages import Message
 from swarmpipe.protocol.referee_messages import PathLoss, PathLosses, RetainSteps, RiskScores
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.protocol.work import Admission, AggregateStatement, ContributionStatement, HopRecord, Receipt, Ticket
+from swarmpipe.protocol.work import Admission, AggregateStatement, ContributionStatement, HopRecord, Ticket
 from swarmpipe.runlog.entries import AuditOutcomes, StageRecord
 from swarmpipe.runtime.errors import ProtocolError
 
 MESSAGE_TYPES: dict[type[Message], tuple[Role, ...]] = {
     AuditReport: ("worker", "referee"),
-    ReceiptsConsumed: ("coordinator",),
+    ReceiptsConsumed: ("coordinator", "worker"),
     RiskScores: ("referee",),
 }
 
@@ -85,6 +85,8 @@ class AuditScheduler:
             case AuditReport() if check := self._checks.checks.get(message.task_id):
                 self._checks.handle_report(sender_id, message)
                 self._notify_subjects([check.node_id])
+            case ReceiptsConsumed() if sender_id >= FIRST_WORKER_ID:
+                self._edges.add_sources(sender_id, message.receipts)
             case ReceiptsConsumed():
                 for signed in message.receipts:
                     self._add_consumed(signed)
@@ -184,24 +186,37 @@ class AuditScheduler:
     def _holds_evidence(self, node_id: int, step: int) -> bool:
         """Return whether the node is connected, and must still hold the evidence of its statements at step."""
         member, process = self._stage.members.get(node_id), self._processes.get(node_id)
-        return bool(member and process and member.incarnation == process.incarnation and step > process.start_step)
+        if member is None or process is None or member.incarnation != process.incarnation:
+            return False
+        return step > process.start_step and self._stage.state.step <= step + self._stage.config.revertible_step_count
+
+    def _is_authentic(self, signed: Signed) -> bool:
+        with contextlib.suppress(ProtocolError):
+            signed.verify_signature(self._stage.state.nodes[signed.signer_id].public_key)
+            return True
+        return False
 
     def _add_consumed(self, signed: Signed) -> None:
         with contextlib.suppress(ProtocolError):  # An invalid receipt fails the check of the update that names it.
-            unmatched = self._edges.add_consumed(signed, signed.read(Receipt))
+            unmatched = self._edges.add_consumed(signed)
             if unmatched and self._holds_evidence(signed.signer_id, unmatched.step):
                 self._screens.offer_receipt(signed)
 
     def _check_unmatched_receipts(self) -> None:
-        """A conflict is always selected, and another receipt at its node's rate. Each node gets at most one check."""
-        stage, receipts, selected = self._stage, self._edges.take_unmatched(), dict[int, Signed]()
-        for signed, step, is_conflict in stage.random.sample(receipts, len(receipts)):
-            if signed.signer_id in selected or not self._holds_evidence(signed.signer_id, step):
-                continue
-            if is_conflict or self.sampler.sample_work(signed, 1):
-                with contextlib.suppress(ProtocolError):
-                    signed.verify(Receipt, stage.state.nodes[signed.signer_id].public_key)
-                    selected[signed.signer_id] = signed
+        """A conflict or a concealed source is always selected, and another receipt at its node's rate.
+
+        Each node gets at most one such check in a step.
+        """
+        stage, edges, selected = self._stage, self._edges, dict[int, Signed]()
+        unmatched = [item for item in edges.take_unmatched() if self._holds_evidence(item.signed.signer_id, item.step)]
+        unmatched = [item for item in unmatched if self._is_authentic(item.signed)]
+        candidates = [item for item in unmatched if edges.is_conflict(item) or self.sampler.sample_work(item.signed, 1)]
+        for node_id, concealed in edges.request_sources(unmatched).items():
+            concealed = [item for item in concealed if self._holds_evidence(node_id, item.step)]
+            stage.offenses.record_outcome("serving_evidence", node_id, has_failed=bool(concealed))
+            candidates += concealed
+        for item in stage.random.sample(candidates, len(candidates)):
+            selected[item.signed.signer_id] = item.signed
         for node_id, signed in selected.items():
             self._checks.open_check(Origin(ReceiptTask(stage.stage_index, signed), stage.members[node_id].incarnation))
 
@@ -242,6 +257,7 @@ class AuditScheduler:
             self._screens.list_evidence_ids(node_id),
             tiles,
             list(admissions),
+            self._edges.list_requested_ids(node_id),
         )
         if node_id in self._stage.members:
             self._stage.send(node_id, message)

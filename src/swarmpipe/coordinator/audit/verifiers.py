@@ -1,5 +1,6 @@
 """Chooses the verifier of a check or a screen, and sends it the task."""
 
+import contextlib
 from collections import Counter
 from collections.abc import Collection, Sequence
 
@@ -16,7 +17,8 @@ from swarmpipe.protocol.audit_messages import (
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.protocol.work import UpdateHeader
+from swarmpipe.protocol.work import Receipt, UpdateHeader
+from swarmpipe.runtime.errors import ProtocolError
 
 MAX_OPEN_TASKS = 3  # of one auditor
 RANDOM_ATTEMPT_COUNT = 8
@@ -76,13 +78,14 @@ class Verifiers:
         """Send the assignment, and return the time at which its report is overdue."""
         stage, nodes, is_referee = self._stage, self._stage.state.nodes, verifier_id == REFEREE_ID
         timeout_s = self._get_timeout_s(task) * (1 << min(failure_count, MAX_TIMEOUT_DOUBLINGS))
+        signer_ids = () if is_referee else _list_signer_ids(task)
         assignment = AuditAssignment(
             task_id=task_id,
             stage_index=stage.stage_index,
             task=task,
             seed=stage.secret.derive("seed", task_id),
             contact=stage.members[task.node_id].contact,
-            public_keys={} if is_referee else {key: nodes[key].public_key for key in _list_signer_ids(task)},
+            public_keys={key: nodes[key].public_key for key in signer_ids if key in nodes},
             timeout_s=timeout_s,
             is_urgent=is_urgent,
             entry_count=stage.state.entry_count,
@@ -123,4 +126,7 @@ class Verifiers:
 def _list_signer_ids(task: Task) -> Sequence[int]:
     if isinstance(task, UpdateTask):
         return unpack_ids(task.statement.read(UpdateHeader).dependencies)
+    if isinstance(task, ReceiptTask):
+        with contextlib.suppress(ProtocolError):
+            return [task.node_id, *unpack_ids(task.statement.read(Receipt).path)]
     return [task.node_id, *(task.admitted if isinstance(task, TileTask) else ())]

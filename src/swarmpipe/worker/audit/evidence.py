@@ -16,6 +16,7 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout, list_screened_tiles
 from swarmpipe.protocol.audit_messages import RetainEvidence
 from swarmpipe.protocol.blobs import Blob, Chunk, merge_partial_blobs
+from swarmpipe.protocol.encoding import encode_blob
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import Admission
 from swarmpipe.storage.files import delete_file
@@ -99,6 +100,7 @@ class EvidenceStore:
         key = BundleKey(result.signed_receipt.compute_id(), step, receipt.stage_index)
         tensors = self.register(Blob([hop.tokens])), hop.input, hop.gradient, result.output
         blobs = [*filter(None, tensors), *result.weights.list_blobs()]
+        blobs += [self.register(encode_blob(signed)) for signed in hop.list_sources()]
         return self._add_bundle(Bundle(key, blobs, step + config.revertible_step_count))
 
     def retain_aggregate(self, round_step: int, tile_index: int, blobs: list[Blob]) -> None:

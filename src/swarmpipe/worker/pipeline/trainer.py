@@ -421,6 +421,7 @@ class Trainer:
             hop.gradient.root if hop.gradient else b"",
             blob.root if blob else b"",
             loss,
+            [signed.compute_id() for signed in hop.list_sources()],
         )
         return Pass(receipt, self.context.signer.sign(receipt), weights, blob)
 

@@ -94,3 +94,11 @@ def test_stage_whose_last_replica_is_draining_gets_replicas():
 def test_large_stage_that_loses_a_third_is_refilled_by_one_plan():
     moves = plan_moves(create_loads([417] * 23 + [278]))
     assert set(moves.values()) == {23} and 278 + len(moves) >= 417 / 1.07
+
+
+def test_slow_replica_moves_where_a_fast_one_would_only_shift_the_bottleneck():
+    loads = create_loads([6, 6])
+    for load, slow_count in zip(loads, (2, 4), strict=True):
+        load.replicas[:slow_count] = [msgspec.structs.replace(r, capacity=5.0) for r in load.replicas[:slow_count]]
+        load.capacity -= 5.0 * slow_count
+    assert plan_moves(loads) == {1000: 1}

@@ -7,7 +7,7 @@ from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.protocol.hosts import count_independent
 from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
 
-IMBALANCE_TOLERANCE = 1.06
+IMBALANCE_TOLERANCE = 1.05
 MAX_MOVE_COUNT = 64  # in one plan, unless MAX_MOVE_FRACTION allows more
 MAX_MOVE_FRACTION = 0.02  # of all replicas; a third of one stage in 24 is then replaced in one drain
 SAFE_REPLICA_COUNT = MIN_HOLDER_COUNT + 2  # a stage with fewer is two departures from pausing the run
@@ -85,7 +85,7 @@ def place_joiner(loads: list[StageLoad]) -> int:
 
 
 def plan_moves(loads: list[StageLoad]) -> dict[int, int]:
-    """Return {node id: new stage}. A donor keeps enough copies, and stays as fast as the receiver becomes."""
+    """Return {node id: new stage}. A donor keeps enough copies, and stays faster than the receiver was."""
     moves: dict[int, int] = {}
     max_count = max(MAX_MOVE_COUNT, MAX_MOVE_FRACTION * sum(len(load.replicas) for load in loads))
     while len(moves) < max_count:
@@ -96,17 +96,9 @@ def plan_moves(loads: list[StageLoad]) -> dict[int, int]:
         min_count = min(SAFE_REPLICA_COUNT, len(receiver.replicas) + 1) * (receiver.host_count >= MIN_HOLDER_COUNT)
         donors = [load for load in loads if load is not receiver and len(load.replicas) > min_count]
         donors.sort(key=lambda load: -load.capacity)
-        pair = next(((load, mover) for load in donors if (mover := _select_mover(load, receiver))), None)
-        if pair is None:
+        if (pair := next(((load, mover) for load in donors if (mover := _select_mover(load, receiver))), None)) is None:
             break
         donor, mover = pair
-        is_worthwhile = (
-            donor.capacity > IMBALANCE_TOLERANCE * receiver.capacity
-            and donor.capacity - (mover.capacity or donor.replica_capacity)
-            >= receiver.capacity + 0.8 * receiver.replica_capacity
-        )
-        if not is_worthwhile and receiver.host_count >= MIN_HOLDER_COUNT:
-            break
         donor.remove_replica(mover)
         receiver.add_arrivals(1)
         moves[mover.contact.node_id] = receiver.stage_index
@@ -126,16 +118,19 @@ def confirm_moves(loads: list[StageLoad], moves: Mapping[int, int]) -> dict[int,
 
 
 def _select_mover(donor: StageLoad, receiver: StageLoad) -> ReplicaStatus | None:
-    """Prefer a typical replica with a host and an account that the receiver lacks."""
+    """Prefer a host and an account that the receiver lacks, and then the capacity that best equalizes the stages."""
     working = [replica for replica in donor.replicas if replica.condition == "working"]
     host_ids = {replica.host_id for replica in receiver.replicas}
     accounts = {replica.holder_account for replica in receiver.replicas} - {""}
 
     def get_rank(replica: ReplicaStatus) -> tuple[bool, float]:
         is_redundant = replica.host_id in host_ids or replica.holder_account in accounts or not replica.may_hold
-        return is_redundant, abs(replica.capacity - donor.replica_capacity)
+        return is_redundant, abs(replica.capacity - (donor.capacity - receiver.capacity) / 2)
 
-    # A drain lasts until a later step, so its replicas stay idle for as long as the receiver cannot save.
-    idle = [replica for replica in donor.replicas if replica.condition == "idle"]
-    movers = sorted(working, key=get_rank) + (idle if receiver.host_count < MIN_HOLDER_COUNT else [])
+    movers = sorted(working, key=get_rank)
+    if receiver.host_count < MIN_HOLDER_COUNT:  # A drain lasts until a later step, so its replicas stay idle meanwhile.
+        movers += [replica for replica in donor.replicas if replica.condition == "idle"]
+    else:
+        spare_capacity = donor.capacity - IMBALANCE_TOLERANCE * receiver.capacity
+        movers = [replica for replica in movers if (replica.capacity or donor.replica_capacity) < spare_capacity]
     return next((r for r in movers if count_hosts(o for o in working if o is not r) >= MIN_HOLDER_COUNT), None)

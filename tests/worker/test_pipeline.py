@@ -295,3 +295,13 @@ def test_timeouts_delay_the_cutoff_only_if_most_microbatches_reach_them(tmp_path
     )
     network.run_until()
     assert (feeder.return_s > 2.0) == expected_is_delayed
+
+
+def test_service_time_includes_the_share_of_other_jobs(tmp_path):
+    network = Network(tmp_path, [1, 1], 4)
+    network.run_until()
+    state = network.nodes[200].machine.state
+    pass_s = state.service_s
+    for now in range(60):
+        state.statistics.sample_other_share(now, other_job_s=0.5 * now, step_interval_s=2.0)
+    assert state.service_s == pytest.approx(2 * pass_s, rel=0.01)

@@ -55,6 +55,7 @@ class ComputeThread:
         self.core_time = CoreTime(SETTINGS.thread_count)
         self._loop_cpu_s = time.thread_time()
         self.queued_count = 0
+        self.other_job_s = 0.0  # This is the total duration of the jobs that are no passes.
         self._loop = asyncio.get_running_loop()
         self._jobs: queue.PriorityQueue[tuple[int, int, int, float, Job | None]] = queue.PriorityQueue()
         self._job_numbers = itertools.count()
@@ -81,6 +82,7 @@ class ComputeThread:
     def complete(self, job: Job, result: object, times: JobTimes) -> None:
         """Deliver the result on the event loop."""
         self.queued_count -= 1
+        self.other_job_s += 0.0 if job.kind in ("forward", "backward") else times.run_s
         if not job.is_cancelled():
             job.on_result(result, times)
 

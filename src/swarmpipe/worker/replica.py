@@ -137,8 +137,10 @@ class Replica:
     def create_heartbeat(self) -> Heartbeat:
         machine = self.pipeline.machine
         self.refresh_acceptance()
+        now = time.monotonic()
+        machine.state.statistics.sample_other_share(now, self.compute.other_job_s, self.context.view.step_interval_s)
         report = replace(
-            machine.create_report(time.monotonic()),
+            machine.create_report(now),
             link_s=min(self.context.session.round_trips, default=0.0),
             step_upload_s=self._measure_step_upload_s(),
         )

@@ -78,8 +78,8 @@ class PipelineState:
 
     @property
     def service_s(self) -> float:
-        """The time of one hop on the busier of the compute thread and the uplink; 0 before the first."""
-        compute_s = self.statistics.compute_s
+        """The interval between hops that the compute thread and the uplink can sustain; 0 before the first hop."""
+        compute_s = self.statistics.compute_s / (1 - self.statistics.other_share)
         return compute_s and max(compute_s, self.upload_s)
 
     @property

@@ -4,6 +4,9 @@ from swarmpipe.compression.activations import get_nominal_size
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.runtime.averages import DurationAverage, MovingAverage
 
+OTHER_SHARE_STEPS = 4  # The share of other jobs is an average over this many steps.
+MAX_OTHER_SHARE = 0.8
+
 
 class HopStatistics:
     def __init__(self, layout: StageLayout) -> None:
@@ -15,6 +18,8 @@ class HopStatistics:
         self.cpu_time = DurationAverage(0.0, 0.05)
         self.activation_size = MovingAverage(0 if layout.is_last else get_nominal_size(config, is_gradient=False))
         self.gradient_size = MovingAverage(0 if layout.is_first else get_nominal_size(config, is_gradient=True))
+        self.other_share = 0.0  # Updates, screens and audits take this share of the compute thread's time.
+        self._other_sample: tuple[float, float] | None = None
 
     @property
     def hop_upload_bytes(self) -> float:
@@ -25,3 +30,11 @@ class HopStatistics:
         """0 before the first backward pass."""
         times = self.forward_time, self.backward_time, self.accumulate_time
         return sum(time.value for time in times) if self.backward_time.sample_count else 0.0
+
+    def sample_other_share(self, now: float, other_job_s: float, step_interval_s: float) -> None:
+        """other_job_s is the total of ComputeThread.other_job_s."""
+        previous_time, previous_s = self._other_sample or (now, other_job_s)
+        self._other_sample, elapsed_s = (now, other_job_s), now - previous_time
+        excess_s = other_job_s - previous_s - self.other_share * elapsed_s
+        share = self.other_share + excess_s / max(elapsed_s, OTHER_SHARE_STEPS * step_interval_s)
+        self.other_share = min(MAX_OTHER_SHARE, share)

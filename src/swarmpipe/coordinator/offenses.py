@@ -33,8 +33,8 @@ class OffenseRule:
 
 OFFENSE_RULES: dict[OffenseKind, OffenseRule] = {
     "proven": OffenseRule(ALL_DUTIES, 16, account_level=2),
-    "sending": OffenseRule(("wire",), 2),
-    "receiving": OffenseRule(("wire",), 2),
+    "sending": OffenseRule(("wire",), 10),  # Finding a node that loses microbatches takes about six steps.
+    "receiving": OffenseRule(("wire",), 10),
     "contributing": OffenseRule(("wire",), 2),
     "aggregating": OffenseRule(("aggregate",), 10),
     "storing": OffenseRule(("hold",), 10),

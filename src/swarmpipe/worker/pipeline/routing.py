@@ -23,7 +23,9 @@ MAX_SHARE_RATIO = 2.0  # of the mean, for a successor whose observed round trip 
 MIN_SUCCESS_RATE = 0.05
 LATE_FRACTION = 0.5  # A gradient is late by this fraction of a round trip and a step.
 LOSS_FACTOR = 0.9  # of a success rate, for each loss
-RECOVERY_STEPS = 30  # or round trips, if longer: the time constant with which a successor's record is forgotten
+# A router sees whole paths, so it forgets with this time constant, in steps or in round trips if those are longer. By
+# then the supervisor has located a lasting fault.
+RECOVERY_STEPS = 4
 REPORT_LIFETIME_STEPS = 10  # or round trips; one slow pass would otherwise keep a successor idle, and so unmeasured
 
 

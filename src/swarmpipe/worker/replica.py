@@ -28,7 +28,7 @@ from swarmpipe.worker.uplink_meter import UplinkMeter
 from swarmpipe.worker.work_items import LocalUpdate
 
 RETRY_DELAY_S = 0.5
-CLOSE_MARGIN = 1.1
+CLOSE_MARGIN = 1.5  # An update that misses its cutoff is lost if it has one hop of the oldest version.
 CLOSE_DURATION_DECAY = 0.93
 
 

@@ -122,7 +122,10 @@ def test_replacement_coordinator_catches_up_and_completes_a_majority(tmp_path, d
         with pytest.raises(OSError):  # etcd requires a client certificate.
             read_url(f"https://127.0.0.1:{run.port + 1}/health", context)
 
-        kill_machine("coordinator-0")
+        run.stop_process("etcd-coordinator-0", signal.SIGKILL)
+        status = run.wait_for_status(lambda status: any(alert["kind"] == "etcd" for alert in status["alerts"]))
+        assert [disk["name"] for disk in status["disks"]] == [f"coordinator-{index}" for index in range(3)]
+        run.stop_process("coordinator-0", signal.SIGKILL)
         shutil.rmtree(run.lab / "coordinator-0")
         run.create_invite("second")
         survivor, replacement = run.lab / "coordinator-1", run.lab / "coordinator-0"

@@ -6,7 +6,7 @@ import random
 from msgspec.structs import replace
 
 from swarmpipe.dashboard.accounts import find_accounts
-from swarmpipe.dashboard.collector import StatusCollector
+from swarmpipe.dashboard.collector import create_status
 from swarmpipe.dashboard.observations import Observations
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog.entries import HeldoutMeasured, RolesAssigned
@@ -21,11 +21,12 @@ COORDINATORS = [Contact(1 + index, f"coordinator-{index}.example.org", 7400) for
 class SyntheticRun:
     """Stage 1 is the bottleneck: two thirds of its replicas work. Node 100 has markup for a name, and a flag."""
 
-    def __init__(self, directory, stage_count, replica_count):
+    def __init__(self, directory, stage_count, replica_count, **values):
         generator = random.Random(0)
         accounts = [f"volunteer-{generator.randrange(1500)}" for _ in range(stage_count * replica_count)]
-        self.log = log = RunLog(directory, [MARKUP_NAME, *accounts[1:]], stage_count=stage_count, step_interval_s=600)
-        self.collector = StatusCollector()
+        self.log = log = RunLog(
+            directory, [MARKUP_NAME, *accounts[1:]], stage_count=stage_count, step_interval_s=600, **values
+        )
         log.append_entry(RolesAssigned(0, [index % 3 for index in range(stage_count)]))
         for step in range(1, 13):
             work = [
@@ -33,7 +34,11 @@ class SyntheticRun:
                 for index in range(stage_count)
             ]
             log.save_step(
-                *work, unix_time=START_TIME + 600 * step, worker_count=len(accounts) - step, round_trip_s=300.0
+                *work,
+                unix_time=START_TIME + 600 * step,
+                worker_count=len(accounts) - step,
+                round_trip_s=300.0 + min(step, 10),
+                training_loss=6 - step / 4,
             )
             log.append_entry(HeldoutMeasured(step, 2 + 3.5 * math.exp(-step / 3)))
         log.flag_node(100, "the forward pass of batch 41 differs from its replay")
@@ -51,6 +56,22 @@ class SyntheticRun:
         self.observed = {}  # overrides the observations of a healthy run
         self.is_reachable = True
 
+    def save_steps(self, step_count, interval_s=600):
+        log = self.log
+        for _ in range(step_count):
+            work = [log.create_work(100 + index, [95]) for index in range(len(self.stage_statuses))]
+            log.save_step(
+                *work, unix_time=log.state.last_saved.unix_time + interval_s, worker_count=len(log.state.nodes)
+            )
+            log.append_entry(HeldoutMeasured(log.state.step, 2 + 1 / log.state.step))
+
+    def keep_replicas(self, stage_indices, count):
+        statuses = self.stage_statuses
+        reduced = {
+            index: replace(statuses[index], replicas=statuses[index].replicas[:count]) for index in stage_indices
+        }
+        self.observed = {"stage_statuses": statuses | reduced}
+
     def get_status(self, seconds_since_save=60):
         healthy = {
             "unix_time": self.log.state.last_saved.unix_time + seconds_since_save,
@@ -60,7 +81,7 @@ class SyntheticRun:
             "stage_statuses": self.stage_statuses,
             "path_scores": self.path_scores,
         }
-        return self.collector.create_status(self.log.state, Observations(**healthy | self.observed))
+        return create_status(self.log.state, Observations(**healthy | self.observed))
 
     async def fetch_status(self):
         if not self.is_reachable:

@@ -7,8 +7,9 @@ from msgspec.structs import replace
 
 from swarmpipe.dashboard.metrics import render_metrics
 from swarmpipe.dashboard.server import serve_dashboard
-from swarmpipe.dashboard.status import RunStatus
+from swarmpipe.dashboard.status import DiskRow, RunStatus
 from swarmpipe.dashboard.text import render_status
+from swarmpipe.data.mix_records import DatasetRecord
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.runlog import entries
@@ -16,7 +17,8 @@ from swarmpipe.runlog.appeals import Appeal
 from swarmpipe.runlog.progress import MAX_POINT_COUNT, LossPoint, append_point
 from swarmpipe.runlog.replica import load_state
 from swarmpipe.runtime.errors import UserError
-from tests.dashboard.synthetic_run import SyntheticRun
+from tests.dashboard.synthetic_run import MARKUP_NAME, SyntheticRun
+from tests.ledger.run_log import open_check
 
 
 def list_alert_kinds(status):
@@ -31,15 +33,15 @@ def test_status_survives_the_wire_and_names_the_bottleneck(run):
     assert re.search(r"\n +1 +417 .* bottleneck\n", render_status(status))
 
 
-def test_goodput_falls_when_saving_stalls(run):
+def test_goodput_is_zero_when_saving_stalls(run):
     goodput = run.get_status().goodput_tokens_per_s
     assert goodput == pytest.approx(95 * run.log.config.microbatch_tokens / 600, rel=0.05)
-    assert run.get_status(seconds_since_save=6000).goodput_tokens_per_s == pytest.approx(goodput / 2)
+    assert run.get_status(seconds_since_save=6000).goodput_tokens_per_s == 0
 
 
 def test_terminal_output_has_no_control_character(run):
     run.observed = {"pause_reasons": ["\x1b[2J\rcleared"]}
-    assert r"\x1b[2J\rcleared" in render_status(run.get_status())
+    assert r"\x1b[2J\rcleared" in render_status(run.get_status(seconds_since_save=6000))
 
 
 def test_metrics_follow_the_text_format_without_a_series_a_node(run):
@@ -64,7 +66,7 @@ def test_charts_follow_from_the_log_alone(run):
     assert load_state(run.log.archive).progress == run.log.state.progress
     status = run.get_status()
     series = status.heldout_losses, status.goodputs, status.round_trips, status.worker_counts
-    assert [points[-1][0] for points in series] == [12] * 4
+    assert [points[-1][0] for points in series] == [12, 12, 10, 12]  # the round trip was last measured at step 10
 
 
 def test_healthy_run_has_no_alert_just_after_a_save_or_during_a_redone_round(run):
@@ -77,7 +79,9 @@ def test_healthy_run_has_no_alert_just_after_a_save_or_during_a_redone_round(run
         )
         for index, status in run.stage_statuses.items()
     }
+    run.observed["pause_reasons"] = ["stage 0: the round depends on a flagged node"]
     status = run.get_status(seconds_since_save=0.1)
+    assert "PAUSED" not in render_status(status)
     assert status.is_current and not status.alerts
     assert all(stage.live_host_count >= stage.working_count > 0 for stage in status.stages)
 
@@ -88,6 +92,10 @@ def test_healthy_run_has_no_alert_just_after_a_save_or_during_a_redone_round(run
         ({"log_error": "etcd has no leader", "referee_silences_s": {Contact(20, "referee", 7450): 60}}, ["quorum"]),
         ({"referee_silences_s": {Contact(20, "referee", 7450): 60}}, ["referee"]),
         ({"live_indices": [0, 2]}, ["coordinator"]),
+        ({"failed_etcd_endpoints": ["https://etcd:7401"]}, ["etcd"]),
+        ({"unlinked_indices": [1], "unreachable_supervisors": [Contact(99, "host", 7470)]}, ["link", "link"]),
+        ({"clock_error_s": -3600}, ["clock"]),
+        ({"disks": [DiskRow("referee", 10**8, 10**12), DiskRow("coordinator-0", 10**10, 10**12)]}, ["disk"]),
         ({"live_indices": [0], "running_s": 1}, []),
     ],
 )
@@ -135,4 +143,60 @@ def test_open_appeal_is_counted_and_shown_with_its_node(tmp_path):
     run.log.append_entry(entries.AppealFiled(Appeal(100, "my memory was faulty", 0.0, 12, "")))
     assert run.get_status().open_appeal_count == 1
     [account] = asyncio.run(run.find_accounts("100")).accounts
-    assert "appeal at step 12: my memory was faulty" in account.nodes[0].reasons
+    assert account.nodes[0].flag.appeal.message == "my memory was faulty"
+
+
+def test_end_follows_the_measured_steps_and_ignores_a_pause(small_run):
+    status = small_run.get_status()
+    assert (status.total_steps, status.estimated_end_unix_time) == (None, None)
+    assert "no end is set" in render_status(status)
+    small_run.log.append_entry(entries.SettingsChanged({"total_steps": 128}))
+    small_run.save_steps(16, interval_s=900)
+    status = small_run.get_status()
+    assert status.estimated_end_unix_time == status.unix_time + 100 * 900
+    assert "21.9% of 128 steps; ends about 2026-01-16 15:01 UTC" in render_status(status)
+    small_run.save_steps(1, interval_s=10**6)
+    status = small_run.get_status()
+    assert status.estimated_end_unix_time - status.unix_time == pytest.approx(99 * 900, rel=0.1)
+    small_run.log.append_entry(entries.TrainingEnded())
+    status = small_run.get_status()
+    assert (status.estimated_end_unix_time, status.goodput_tokens_per_s) == (status.step_times[-1][1], 0)
+
+
+def test_audit_backlog_and_disks_are_in_the_text_and_the_metrics(small_run):
+    small_run.log.record_checks(open_check(101, 20, step=7), open_check(102, 1, step=9))
+    small_run.observed = {"disks": [DiskRow("referee", 4 * 10**11, 10**12)], "referee_task_count": 3}
+    text, metrics = render_status(small_run.get_status()), render_metrics(small_run.get_status())
+    assert "2 open, the oldest from step 7; 3 tasks" in text and "referee: 400.0 GB free of 1.0 TB" in text
+    assert "swarmpipe_open_audits 2\n" in metrics and 'disk_free_bytes{process="referee"} 400000000000\n' in metrics
+
+
+def test_throttled_stage_and_collapsed_goodput_are_alerts(small_run):
+    status = small_run.stage_statuses[1]
+    throttled = replace(status, replicas=[replace(replica, capacity=0.001) for replica in status.replicas])
+    small_run.observed = {"stage_statuses": small_run.stage_statuses | {1: throttled}}
+    assert [(alert.kind, alert.stage_indices) for alert in small_run.get_status().alerts] == [("goodput", [1])]
+    small_run.observed = {}
+    small_run.save_steps(8, interval_s=6000)
+    assert "swarmpipe_alerts 1\n" in render_metrics(small_run.get_status())
+
+
+def test_first_steps_of_a_deep_pipeline_are_no_stall(small_run):
+    assert list_alert_kinds(small_run.get_status(seconds_since_save=6000)) == ["saving"]
+    small_run.log.state.min_version = 12  # as after step 0, a rollback or new settings
+    assert not small_run.get_status(seconds_since_save=6000).alerts
+
+
+def test_dataset_without_a_heldout_loss_is_an_alert(small_run):
+    log = small_run.log
+    log.append_entry(entries.SettingsChanged({}, [*log.state.data_phases[0].datasets, DatasetRecord("/code", b"1", 3)]))
+    small_run.save_steps(1)
+    log.append_entry(entries.HeldoutMeasured(13, 2.0, "", [entries.DatasetLoss(0, 2.0, 0.004)]))
+    assert [alert.summary for alert in small_run.get_status().alerts] == ["Dataset /code has no held-out loss"]
+    assert "(25% of the batches): 2.0000, standard error of its change 0.0040" in render_status(small_run.get_status())
+
+
+@pytest.mark.parametrize(("query", "expected_account"), [("zoe", "Zoë"), ("ZOË", "Zoë"), ("Node 100", MARKUP_NAME)])
+def test_search_finds_invited_accounts_and_ignores_diacritics(small_run, query, expected_account):
+    small_run.log.append_entry(entries.InviteCreated(entries.InviteRecord(b"id", "Zoë", 4)))
+    assert [item.account for item in asyncio.run(small_run.find_accounts(query)).accounts] == [expected_account]

@@ -39,6 +39,10 @@ def ask_lagging_leader(message, log_behaviour="readable"):
         on_start=[],
         stage_statuses={},
         live_indices=[],
+        status_times={},
+        failed_assignments=[],
+        get_unix_time=time.time,
+        settings=SimpleNamespace(etcd_endpoints=[]),
         log_error="",
         log_read_time=time.monotonic(),
         get_pause_reasons=list,
@@ -74,3 +78,9 @@ def test_status_without_the_log_says_that_it_may_be_out_of_date(monkeypatch, log
 def test_invite_that_the_leader_has_not_applied_is_not_rejected():
     assert ask_lagging_leader(DescribeRun(TOKEN, 0)).account == "ada"
     assert "unknown" in ask_lagging_leader(DescribeRun(b"other", 0)).rejection
+
+
+def test_roster_needs_a_quorum(monkeypatch):
+    monkeypatch.setattr(service, "CATCH_UP_TIMEOUT_S", 0.01)
+    with pytest.raises(UnavailableError, match="no quorum"):
+        ask_lagging_leader(GetRoster(), "failing")

@@ -23,13 +23,13 @@ def run_status(arguments: argparse.Namespace) -> None:
 
     location = get_run_location(arguments)
     if location.live is None:
-        from swarmpipe.dashboard.collector import StatusCollector
+        from swarmpipe.dashboard.collector import create_status
         from swarmpipe.dashboard.observations import Observations
         from swarmpipe.ledger.statements import require_state
 
         state = require_state(location.open_archive())
         reasons = [f"{location.name} is a stored run, not a live one"]
-        status = StatusCollector().create_status(state, Observations(unix_time=time.time(), pause_reasons=reasons))
+        status = create_status(state, Observations(unix_time=time.time(), pause_reasons=reasons))
     else:
         status = location.live.execute(lambda client: client.query(GetStatus(), RunStatus))
     print(msgspec.json.encode(status).decode() if arguments.json else render_status(status))

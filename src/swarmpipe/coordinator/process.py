@@ -83,6 +83,7 @@ class Coordinator:
     state: RunState
     mixture: Mixture
     links: LinkTable
+    status_times: dict[int, float]
 
     def __init__(self, settings: CoordinatorSettings, link: Link | None = None) -> None:
         self.settings = settings
@@ -181,6 +182,7 @@ class Coordinator:
         supervisors = SupervisorService(
             self.lab, self.state, self.endpoint, self.mixture, statuses, leader, self.events
         )
+        self.status_times = supervisors.status_times
         self.replica.listeners += [self._record_entry, leader.handle_entry, supervisors.handle_entry]
         self.links = LinkTable(self.lab.get_own_contact(), count_silent_polls(state))
         self._reachability = ReachabilityMonitor(state, statuses)

@@ -1,33 +1,50 @@
-// The account search, and the details of flags.
-import { createElement, createList, fetchJson, formatCount, getElement, renderChanged } from "./elements.js";
+// The account search, and the details of flags and appeals.
+import { createElement, createList, fetchJson, formatCount, formatTime, getElement, renderChildren } from "./elements.js";
 
-const formatCredit = (credit) =>
-  Object.entries(credit).map(([state, amount]) => `${formatCount(amount)} ${state}`).join(", ");
+const formatCredit = ({ final, pending, void: voided, refused }) =>
+  `${formatCount(final)} final, ${formatCount(pending)} pending and ${formatCount(voided)} void credits; ${formatCount(refused)} refused hops`;
+
+// dashboard.js searches for the query in the address.
+export function createSearchLink(query, text = query) {
+  const link = createElement("a", "", text);
+  link.href = `#${new URLSearchParams({ query })}`;
+  return link;
+}
+
+const describeOwner = (row) => [createSearchLink(row.node_id, `Node ${row.node_id}`), " of ", createSearchLink(row.account)];
+
+export function createAppeal(appeal) {
+  return createElement("div", "appeal", ...describeOwner(appeal), ` appealed on ${formatTime(appeal.unix_time)}:`,
+    createElement("blockquote", "", appeal.message),
+    ...(appeal.answer ? ["The answer was:", createElement("blockquote", "", appeal.answer)] : [createList(appeal.actions)]));
+}
 
 export function createFlag(flag, isOpen) {
   const ranges = Object.entries(flag.saved_steps).map(([stage, [first, last]]) => `${first} to ${last} of stage ${stage}`);
-  const time = new Date(1000 * flag.unix_time).toLocaleString();
   const details = createElement("details", "flag",
-    createElement("summary", "", `Node ${flag.node_id} of ${flag.account}, after step ${formatCount(flag.step)} (${time})`),
+    createElement("summary", "", ...describeOwner(flag), `, after step ${formatCount(flag.step)} (${formatTime(flag.unix_time)}) `,
+      createElement("span", "alert", flag.appeal?.answer === "" ? "appealed" : "")),
     createList([
       `Reason: ${flag.reason}`,
       `Evidence: ${flag.evidence_id}`,
       `Saved steps with its updates: ${ranges.join("; ") || "none"}`,
+      `Last passed audit: ${flag.last_pass_step === null ? "none" : `step ${formatCount(flag.last_pass_step)}`}`,
       ...flag.actions,
-    ]));
-  details.open = isOpen;
-  return details;
+    ]),
+    flag.appeal ? createAppeal(flag.appeal) : "");
+  return Object.assign(details, { open: isOpen, key: flag.node_id });
 }
 
 function createNode(node) {
   const heading = `Node ${node.node_id}, stage ${node.stage_index}, ${node.condition}: ${formatCredit(node.credit)}`;
-  return createElement("div", "node", heading, createList(node.reasons), ...(node.flag ? [createFlag(node.flag, true)] : []));
+  return createElement("div", "node", heading, createList(node.reasons),
+    node.flag ? createFlag(node.flag, true) : "", node.appeal ? createAppeal(node.appeal) : "");
 }
 
 function createAccount(account) {
   const omittedCount = account.node_count - account.nodes.length;
-  return createElement("div", "account",
-    createElement("strong", "", account.account), `: ${formatCredit(account.credit)}`,
+  return createElement("div", "account", createElement("strong", "", account.account),
+    `: ${account.node_count ? formatCredit(account.credit) : "invited, but no machine has joined yet"}`,
     ...account.nodes.map(createNode),
     omittedCount ? `and ${omittedCount} more nodes; search for a node id` : "");
 }
@@ -41,11 +58,11 @@ function createMatches({ match_count: matchCount, accounts }) {
 export async function refreshAccounts() {
   const getQuery = () => getElement("search").value.trim();
   const query = getQuery();
-  if (!query) return renderChanged("accounts", null, () => []);
+  if (!query) return renderChildren("accounts");
   try {
     const matches = await fetchJson(`accounts.json?${new URLSearchParams({ query })}`);
-    if (query === getQuery()) renderChanged("accounts", matches, () => createMatches(matches));
-  } catch (error) {
-    renderChanged("accounts", error.message, () => [createElement("p", "alert", `The search failed: ${error.message}`)]);
+    if (query === getQuery()) renderChildren("accounts", ...createMatches(matches));
+  } catch {
+    renderChildren("accounts", createElement("p", "alert", "The search failed, because the coordinator does not answer."));
   }
 }

@@ -1,25 +1,30 @@
 """The credit and the flags of accounts, for the operator. No I/O."""
 
 import heapq
+import itertools
+import re
+import unicodedata
 from collections.abc import Mapping
 
 import msgspec
 
-from swarmpipe.dashboard.status import AccountDetails, AccountMatches, FlagRow, NodeDetails
+from swarmpipe.dashboard.status import AccountDetails, AccountMatches, AppealRow, FlagRow, NodeDetails
 from swarmpipe.ledger.explanation import list_balance_reasons
 from swarmpipe.runlog.messages import StageStatus
 from swarmpipe.runlog.state import RunState
 
 MAX_ACCOUNT_COUNT = 10
 MAX_NODE_COUNT = 32  # of one account
-MAX_ID_DIGITS = 10
 
 
 def find_accounts(state: RunState, stage_statuses: Mapping[int, StageStatus], query: str) -> AccountMatches:
-    query = query.strip().casefold()
-    node = state.nodes.get(int(query)) if query.isdecimal() and len(query) <= MAX_ID_DIGITS else None
-    owner = node.account if node else None
-    names = [name for name in state.accounts.table if query in name.casefold() or name == owner] if query else []
+    query = _fold_name(query.strip())
+    match = re.fullmatch(r"(?:node)?\s*(\d{1,10})", query)
+    node = state.nodes.get(int(match[1])) if match else None
+    owner, queried_id = (node.account, node.node_id) if node else (None, None)
+    invited_names = (state.invites.read_value(invite_id).account for invite_id in state.invites)
+    all_names = {*state.accounts.table, *invited_names} if query else ()
+    names = [name for name in all_names if query in _fold_name(name) or name == owner]
     exact_names = [name for name in names if len(name) <= len(query) and name != owner]
     listed_names = dict.fromkeys([*filter(None, [owner]), *exact_names, *heapq.nsmallest(MAX_ACCOUNT_COUNT, names)])
     conditions = {
@@ -29,7 +34,7 @@ def find_accounts(state: RunState, stage_statuses: Mapping[int, StageStatus], qu
     for name in list(listed_names)[:MAX_ACCOUNT_COUNT]:
         account = state.accounts.get_account(name)
         credit = msgspec.structs.asdict(account.credit)
-        listed_ids = sorted(account.node_ids, key=lambda node_id: (str(node_id) != query, node_id not in state.flags))
+        listed_ids = sorted(account.node_ids, key=lambda node_id: (node_id != queried_id, node_id not in state.flags))
         nodes = [_describe_node(state, node_id, conditions) for node_id in listed_ids[:MAX_NODE_COUNT]]
         accounts.append(AccountDetails(account=name, credit=credit, node_count=len(listed_ids), nodes=nodes))
     return AccountMatches(len(names), accounts)
@@ -37,17 +42,18 @@ def find_accounts(state: RunState, stage_statuses: Mapping[int, StageStatus], qu
 
 def create_flag_row(state: RunState, node_id: int) -> FlagRow:
     flag, balance = state.flags[node_id], state.ledger.get_balance(node_id)
+    appeal = create_appeal_row(state, node_id)
     actions = [
-        "The node is excluded and its pending credit is void; nothing more is required.",
-        f"To repeat the replay: swarmpipe admin evidence RUN {node_id}",
-        f"If the flag is wrong: swarmpipe admin overturn RUN {node_id}",
+        "The node is excluded, and its pending credit is void.",
+        *(
+            f"The {rejection}."
+            for rejection in [state.get_account_rejection(state.nodes[node_id].account)]
+            if rejection
+        ),
+        *([] if appeal and appeal.actions else _list_review_actions(node_id)),
     ]
     if balance.saved_steps:
-        first_step = min(first for first, _ in balance.saved_steps.values())
-        actions.append(
-            f"If the held-out loss has suffered: swarmpipe admin steps RUN, and roll back. No step before {first_step} "
-            "holds an update of this node."
-        )
+        actions.append("If the held-out loss has suffered, roll back to one of `swarmpipe admin steps RUN`.")
     return FlagRow(
         node_id=node_id,
         account=state.nodes[node_id].account,
@@ -56,15 +62,42 @@ def create_flag_row(state: RunState, node_id: int) -> FlagRow:
         step=balance.flag_step,
         unix_time=balance.flag_unix_time,
         saved_steps=dict(balance.saved_steps),
+        last_pass_step=balance.last_pass_step,
+        appeal=appeal,
         actions=actions,
     )
 
 
-def _describe_appeal(state: RunState, node_id: int) -> list[str]:
+def create_appeal_row(state: RunState, node_id: int) -> AppealRow | None:
     if (appeal := state.appeals.get(node_id)) is None:
-        return []
-    answer = appeal.answer or f"none yet; reply with swarmpipe admin answer RUN {node_id} TEXT"
-    return [f"appeal at step {appeal.step}: {appeal.message}", f"answer: {answer}"]
+        return None
+    actions, balance = (
+        _list_review_actions(node_id) if node_id in state.flags else [],
+        state.ledger.get_balance(node_id),
+    )
+    if (credit := balance.sum_compensable_credit(includes_expired=True) - balance.compensation) > 0:
+        actions.append(
+            f"To pay {credit:,} void credits: `swarmpipe admin compensate RUN --node {node_id} --reason TEXT`"
+        )
+    actions.append(f"To close the appeal: `swarmpipe admin answer RUN {node_id} TEXT`")
+    account = state.nodes[node_id].account
+    return AppealRow(
+        node_id, account, appeal.message, appeal.unix_time, appeal.answer, [] if appeal.answer else actions
+    )
+
+
+def _list_review_actions(node_id: int) -> list[str]:
+    return [
+        f"To repeat the replay: `swarmpipe admin evidence RUN {node_id}`",
+        f"If the flag is wrong: `swarmpipe admin overturn RUN {node_id}`",
+    ]
+
+
+def _fold_name(name: str) -> str:
+    """Remove case and diacritics."""
+    if name.isascii():
+        return name.lower()
+    return "".join(itertools.filterfalse(unicodedata.combining, unicodedata.normalize("NFKD", name))).casefold()
 
 
 def _get_credit(state: RunState, node_id: int) -> dict[str, int]:
@@ -80,6 +113,7 @@ def _describe_node(state: RunState, node_id: int, conditions: Mapping[int, str])
         stage_index=state.nodes[node_id].stage_index,
         condition="flagged" if is_flagged else conditions.get(node_id, "offline"),
         credit=_get_credit(state, node_id),
-        reasons=list_balance_reasons(state, node_id) + _describe_appeal(state, node_id),
+        reasons=list_balance_reasons(state, node_id),
+        appeal=None if is_flagged else create_appeal_row(state, node_id),
         flag=create_flag_row(state, node_id) if is_flagged else None,
     )

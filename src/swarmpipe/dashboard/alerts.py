@@ -1,19 +1,27 @@
 """Which conditions need the operator. A fault that the swarm repairs by itself within a few steps raises no alert."""
 
+import statistics
+from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.dashboard.observations import Observations
+from swarmpipe.dashboard.series import MIN_OVERDUE_S, STARTUP_STEPS, is_save_overdue
 from swarmpipe.dashboard.status import Alert, StageRow
+from swarmpipe.model.layout import count_parameters
 from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.hosts import count_independent
 from swarmpipe.runlog.referees import list_owners
 from swarmpipe.runlog.state import RunState
-from swarmpipe.runtime.formatting import format_duration
+from swarmpipe.runtime.formatting import format_bytes, format_duration
 
-OVERDUE_INTERVALS = 3
-MIN_OVERDUE_S = 15.0  # longer than a failover
 REFEREE_TIMEOUT_S = 10.0
-MAX_STAGE_ALERTS = 3
+LOW_GOODPUT_FRACTION = 0.15
+MAX_CLOCK_ERROR_S = 60.0
+MAX_HELDOUT_AGE_S = 7200.0
+MIN_FREE_FRACTION = 0.1
+AMPLE_BYTES_PER_PARAMETER = 16  # four snapshots; with this and AMPLE_BYTES free, a large disk is not nearly full
+AMPLE_BYTES = 10**9
 
 QUORUM_ACTION = (
     "Start the stopped coordinators and their etcd members, or repair the network or the disk, until a majority runs. "
@@ -34,26 +42,97 @@ HOSTS_ACTION = (
     f"Bring workers of this stage back online, or invite more: a save needs {MIN_HOLDER_COUNT} hosts that hold the "
     "latest step."
 )
+GOODPUT_ACTION = "Check the workers and the uplinks of the stage with the least capacity or the longest queueing."
+LINK_ACTION = "Check the firewall and the network. Meanwhile, fewer processes supervise the stages."
+ETCD_ACTION = (
+    "Restart it, or use `swarmpipe admin replace-coordinator` if its data is lost. Saving stops if a majority is down."
+)
 ROUND_ACTION = "The stage retries by itself. If this lasts, read events.jsonl of the coordinator that supervises it."
 
 
-def list_alerts(state: RunState, observations: Observations, stages: Sequence[StageRow]) -> list[Alert]:
+def list_alerts(
+    state: RunState, observations: Observations, stages: Sequence[StageRow], goodputs: Sequence[float]
+) -> list[Alert]:
     if not observations.is_live:
         return []
     if observations.log_error:  # every other observation may be a result of this one
-        return [Alert("quorum", f"This coordinator has lost the quorum: {observations.log_error}", QUORUM_ACTION)]
+        return [Alert("quorum", "This coordinator has lost the quorum", QUORUM_ACTION, detail=observations.log_error)]
     if state.phase == "finished":
         return []
     alerts = []
     if state.divergence and not state.rollback:
         alerts.append(Alert("divergence", f"Training is paused: {state.divergence}", DIVERGENCE_ACTION))
-    alerts += list(_iterate_stage_alerts(state, observations, stages))[:MAX_STAGE_ALERTS]
-    alerts += _iterate_referee_alerts(state.config.model.stage_count, observations.referee_silences_s)
-    for index, contact in enumerate(observations.coordinators):
-        if index not in observations.live_indices and observations.running_s > MIN_OVERDUE_S:
-            summary = f"Coordinator {index} at {contact.host}:{contact.port} is down"
-            alerts.append(Alert("coordinator", summary, "Restart it. Saving stops if a majority is down."))
+    alerts += list(_iterate_stage_alerts(state, observations, stages)) or _iterate_goodput_alerts(
+        state, stages, goodputs
+    )
+    referee_alerts = list(_iterate_referee_alerts(state.config.model.stage_count, observations.referee_silences_s))
+    alerts += referee_alerts or _iterate_heldout_alerts(state)
+    if observations.running_s > MIN_OVERDUE_S or state.stop_reason:
+        alerts += _iterate_lab_alerts(observations)
+    for disk in [disk for disk in observations.disks if disk.free_bytes < MIN_FREE_FRACTION * disk.total_bytes]:
+        if disk.free_bytes < AMPLE_BYTES + AMPLE_BYTES_PER_PARAMETER * count_parameters(state.config):
+            summary = f"The disk of {disk.name} has {format_bytes(disk.free_bytes)} free"
+            alerts.append(Alert("disk", summary, "Enlarge it or free some space. `swarmpipe plan` gives the sizes."))
     return alerts
+
+
+def describe_stages(indices: Sequence[int]) -> str:
+    *others, last = indices
+    return f"stages {', '.join(map(str, others))} and {last}" if others else f"stage {last}"
+
+
+def list_short_stages(observations: Observations) -> list[int]:
+    """Return the stages whose connected replicas are on too few hosts for a save."""
+    return [
+        index
+        for index, status in sorted(observations.stage_statuses.items())
+        if index not in observations.stale_stage_indices
+        and count_independent(((r.host_id, r.holder_account) for r in status.replicas), MIN_HOLDER_COUNT)
+        < MIN_HOLDER_COUNT
+    ]
+
+
+def _iterate_lab_alerts(observations: Observations) -> Iterator[Alert]:
+    for index, contact in enumerate(observations.coordinators):
+        subject = f"Coordinator {index} at {contact.host}:{contact.port}"
+        if index not in observations.live_indices:
+            yield Alert("coordinator", f"{subject} is down", "Restart it. Saving stops if a majority is down.")
+        elif index in observations.unlinked_indices:
+            yield Alert("link", f"{subject} runs, but this coordinator cannot reach it", LINK_ACTION)
+    for contact in observations.unreachable_supervisors:
+        yield Alert("link", f"Workers could not reach their supervisor at {contact.host}:{contact.port}", LINK_ACTION)
+    for endpoint in observations.failed_etcd_endpoints:
+        yield Alert("etcd", f"The etcd member at {endpoint} does not answer, so the log lacks a copy", ETCD_ACTION)
+    if abs(error_s := observations.clock_error_s) > MAX_CLOCK_ERROR_S:
+        summary = f"This coordinator's clock differs by {format_duration(abs(error_s))} from those of the others"
+        yield Alert("clock", summary, "Correct it. The log has the median of the lab's clocks.")
+
+
+def _iterate_goodput_alerts(state: RunState, stages: Sequence[StageRow], goodputs: Sequence[float]) -> Iterator[Alert]:
+    if state.stop_reason or state.step < state.min_version + STARTUP_STEPS or not goodputs:
+        return
+    slowest = min(stages, key=lambda stage: stage.capacity_tokens_per_s)
+    usual_capacity = statistics.median_high(stage.capacity_tokens_per_s for stage in stages)
+    usual_goodput = sorted(goodputs)[len(goodputs) * 9 // 10]
+    prefix = f"Only {goodputs[-1]:,.0f} tokens a second are saved"
+    if 0 < slowest.capacity_tokens_per_s < LOW_GOODPUT_FRACTION * usual_capacity:
+        share = slowest.capacity_tokens_per_s / usual_capacity
+        summary = f"{prefix}, and stage {slowest.stage_index} has {share:.0%} of the usual stage's capacity"
+        yield Alert("goodput", summary, GOODPUT_ACTION, [slowest.stage_index])
+    elif goodputs[-1] < LOW_GOODPUT_FRACTION * usual_goodput:
+        yield Alert("goodput", f"{prefix}, against {usual_goodput:,.0f} earlier", GOODPUT_ACTION)
+
+
+def _iterate_heldout_alerts(state: RunState) -> Iterator[Alert]:
+    if (age_s := (state.step - max(0, state.evaluated_step) - 1) * state.step_interval_s) > MAX_HELDOUT_AGE_S:
+        summary = f"The latest held-out loss is about {format_duration(age_s)} old"
+        yield Alert("heldout", summary, "Give the referees more cores, or lower `heldout_token_count`.")
+    measured_indices = {item.dataset_index for item in state.progress.dataset_losses}
+    for index, record in enumerate(state.data_phases[-1].datasets):
+        is_expected = record.weight and measured_indices and state.evaluated_step > state.baseline_step
+        if is_expected and index not in measured_indices:
+            action = "Each referee needs it at that location, with heldout/. Its events.jsonl has the reason."
+            yield Alert("heldout", f"Dataset {record.location} has no held-out loss", action)
 
 
 def _iterate_referee_alerts(stage_count: int, silences_s: Mapping[Contact, float]) -> Iterator[Alert]:
@@ -69,8 +148,10 @@ def _iterate_referee_alerts(stage_count: int, silences_s: Mapping[Contact, float
 def _iterate_stage_alerts(state: RunState, observations: Observations, stages: Sequence[StageRow]) -> Iterator[Alert]:
     if state.last_saved is None or (state.stop_reason and not state.rollback):
         return
-    gap_s = min(observations.running_s, observations.unix_time - state.last_saved.unix_time)
-    if gap_s <= max(MIN_OVERDUE_S, OVERDUE_INTERVALS * state.step_interval_s):
+    if short_indices := list_short_stages(observations):
+        summary = f"No step can be saved: fewer than {MIN_HOLDER_COUNT} hosts are in {describe_stages(short_indices)}"
+        yield Alert("saving", summary, HOSTS_ACTION, short_indices)
+    if short_indices or not is_save_overdue(state, observations):
         return
     statuses = observations.stage_statuses
     prefix = f"No step has been saved for {format_duration(observations.unix_time - state.last_saved.unix_time)}"
@@ -79,13 +160,14 @@ def _iterate_stage_alerts(state: RunState, observations: Observations, stages: S
         for stage in stages
         if stage.stage_index not in statuses or statuses[stage.stage_index].prepared_step <= state.step
     ]
+    causes: defaultdict[tuple[str, str], list[int]] = defaultdict(list)  # stage indices by reason and action
     # A stage without a working replica starves the others, which then prepare only empty records.
-    blocking = unprepared or [stage for stage in stages if not stage.working_count]
-    for stage in sorted(blocking, key=lambda stage: (stage.live_host_count, not stage.pause_reason)):
+    for stage in unprepared or [stage for stage in stages if not stage.working_count]:
         lacks_hosts = stage.live_host_count < MIN_HOLDER_COUNT or not stage.working_count
-        reason = stage.pause_reason or ("no replica works" if lacks_hosts else "its round has not ended")
-        summary = f"{prefix}. Stage {stage.stage_index} blocks saving: {reason}"
-        yield Alert("saving", summary, HOSTS_ACTION if lacks_hosts else ROUND_ACTION, stage.stage_index)
-    if not blocking:
+        reason = stage.pause_reason or ("no replica works" if lacks_hosts else "the round has not ended")
+        causes[reason, HOSTS_ACTION if lacks_hosts else ROUND_ACTION].append(stage.stage_index)
+    for (reason, action), indices in causes.items():
+        yield Alert("saving", f"{prefix} because of {describe_stages(indices)}: {reason}", action, indices)
+    if not causes:
         reason = "; ".join(observations.pause_reasons) or "every stage is ready, but the leader commits nothing"
         yield Alert("saving", f"{prefix}: {reason}", "Check the disk and events.jsonl of the leader.")

@@ -1,5 +1,5 @@
-// Line charts of a value by saved step.
-import { createElement, formatCompact, getElement } from "./elements.js";
+// Line charts of a value by saved step or by time.
+import { createElement, formatCompact, getElement, renderChildren } from "./elements.js";
 
 function createSvgElement(tag, attributes, ...children) {
   const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
@@ -18,29 +18,38 @@ function computeTicks(minimum, maximum, minimumSpacing) {
   return Array.from({ length: count }, (_, index) => (firstIndex + index) * spacing);
 }
 
-export function renderChart(id, allPoints, startsAtZero) {
-  const container = getElement(id);
+const TIME_UNITS = [["d", 86400], ["h", 3600], ["min", 60], ["s", 1]];
+
+// Plots [Unix time, value] against the time before now, and leaves out the values that are null.
+export function renderTimeChart(id, points, now) {
+  const [unit, seconds] = TIME_UNITS.find(([, size]) => now - points[0]?.[0] >= 3 * size) ?? TIME_UNITS.at(-1);
+  const formatX = (tick) => (tick ? `${tick} ${unit}` : "now");
+  renderChart(id, points.map(([time, value]) => [Math.min(0, time - now) / seconds, value]), { minimumY: 0, maximumX: 0, formatX });
+}
+
+// Each of marks is [x, description] of a vertical line.
+export function renderChart(id, allPoints, { minimumY, maximumX, formatX = formatCompact, marks = [] }) {
   const points = allPoints.filter(([, value]) => value !== null);
-  if (points.length === 0) {
-    container.replaceChildren(createElement("span", "muted", "No data yet."));
-    return;
-  }
-  const { clientWidth: width, clientHeight: height } = container;
+  if (points.length === 0) return renderChildren(id, createElement("span", "muted", "No data yet."));
+  const { clientWidth: width, clientHeight: height } = getElement(id);
   const [left, right, top, bottom] = [44, width - 20, 8, height - 20];
   const values = points.map(([, value]) => value);
-  const xTicks = computeTicks(points[0][0], points.at(-1)[0], 1);
-  const yTicks = computeTicks(startsAtZero ? 0 : Math.min(...values), Math.max(...values), 0.01);
+  const xTicks = computeTicks(points[0][0], maximumX ?? Math.max(...[...points, ...marks].map(([x]) => x)), 1);
+  const yTicks = computeTicks(minimumY ?? Math.min(...values), Math.max(...values), 0.01);
   const createScale = (ticks, start, end) => (value) =>
     start + ((value - ticks[0]) / (ticks.at(-1) - ticks[0])) * (end - start);
   const [scaleX, scaleY] = [createScale(xTicks, left, right), createScale(yTicks, bottom, top)];
   const createLabel = (x, y, anchor, text) => createSvgElement("text", { x, y, "text-anchor": anchor }, text);
-  container.replaceChildren(
+  const createMark = ([x, description]) =>
+    createSvgElement("path", { class: "mark", d: `M${scaleX(x)} ${top}V${bottom}` }, createSvgElement("title", {}, description));
+  renderChildren(id,
     createSvgElement(
       "svg",
       { width, height, role: "img", "aria-label": `Latest value: ${values.at(-1)}` },
       ...yTicks.map((tick) => createSvgElement("line", { x1: left, x2: right, y1: scaleY(tick), y2: scaleY(tick) })),
       ...yTicks.map((tick) => createLabel(left - 6, scaleY(tick) + 4, "end", formatCompact(tick))),
-      ...xTicks.map((tick) => createLabel(scaleX(tick), height - 4, "middle", formatCompact(tick))),
+      ...xTicks.map((tick) => createLabel(scaleX(tick), height - 4, "middle", formatX(tick))),
+      ...marks.map(createMark),
       createSvgElement("polyline", { points: points.map(([x, y]) => `${scaleX(x)},${scaleY(y)}`).join(" ") }),
       createSvgElement("circle", { cx: scaleX(points.at(-1)[0]), cy: scaleY(values.at(-1)), r: 3 }),
     ),

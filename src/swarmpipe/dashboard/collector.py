@@ -3,117 +3,157 @@
 import heapq
 import itertools
 import math
+import statistics
 from collections import Counter
 from collections.abc import Sequence
 
 import msgspec
 
-from swarmpipe.dashboard.accounts import create_flag_row
-from swarmpipe.dashboard.alerts import list_alerts
+from swarmpipe.config.membership import MIN_HOLDER_COUNT
+from swarmpipe.dashboard.accounts import create_appeal_row, create_flag_row
+from swarmpipe.dashboard.alerts import describe_stages, list_alerts, list_short_stages
 from swarmpipe.dashboard.observations import Observations
-from swarmpipe.dashboard.status import CoordinatorRow, LeaderboardRow, PathScoreRow, ReplicaCell, RunStatus, StageRow
+from swarmpipe.dashboard.series import is_save_overdue, list_goodputs, list_round_trips, list_stalls
+from swarmpipe.dashboard.status import (
+    CoordinatorRow,
+    DatasetRow,
+    LeaderboardRow,
+    PathScoreRow,
+    ReplicaCell,
+    RunStatus,
+    StageRow,
+)
+from swarmpipe.ledger.step_times import estimate_step_s
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, get_supervisor_host_index
 from swarmpipe.runlog.messages import StageStatus, StageTraffic
-from swarmpipe.runlog.progress import StepPoint
 from swarmpipe.runlog.state import RunState
 
-GOODPUT_WINDOW_STEPS = 8
+BALANCED_FRACTION = 0.85  # of the median stage's capacity
 MAX_TABLE_ROWS = 20
 REPORT_DELAY_S = 3.0  # until a replica's step has arrived, by its heartbeat and its supervisor's status
 
 
-class StatusCollector:
-    def create_status(self, state: RunState, observations: Observations) -> RunStatus:
-        statuses, points = observations.stage_statuses, state.progress.steps
-        # A step that is overdue lengthens the window, so that a stalled run does not show its last goodput.
-        min_end_time = observations.unix_time - 2 * state.step_interval_s if observations.is_live else 0.0
-        goodput = _compute_goodput(points[-GOODPUT_WINDOW_STEPS - 1 :], min_end_time)
-        stages = [_create_stage_row(state, index, statuses.get(index), goodput) for index in range(len(state.stages))]
-        bottleneck = min(stages, key=lambda stage: stage.capacity_tokens_per_s)
-        last_status = statuses.get(len(stages) - 1)
-        leaders = {name: state.accounts.get_account(name) for name in state.accounts.leaders}
-        scores = {node_id: score for node_id, score in observations.path_scores.items() if node_id in state.nodes}
-        worst_nodes = [state.nodes[node_id] for node_id in heapq.nlargest(MAX_TABLE_ROWS, scores, scores.__getitem__)]
-        return RunStatus(
-            model=state.config.model.preset,
-            is_current=observations.is_live and not observations.log_error,
-            alerts=list_alerts(state, observations, stages),
-            notice=_get_notice(state),
-            step=state.step,
-            seconds_since_save=max(0.0, observations.unix_time - points[-1].unix_time) if points else None,
-            step_interval_s=state.step_interval_s,
-            learning_rate=state.next_learning_rate,
-            token_count=state.token_count,
-            goodput_tokens_per_s=goodput,
-            training_loss=last_status.training_loss or None if last_status else None,
-            is_paused=state.is_paused,
-            has_ended=state.has_training_ended,
-            pause_reasons=list(observations.pause_reasons),
-            bottleneck_stage_index=bottleneck.stage_index if any(stage.replicas for stage in stages) else None,
-            complete_batch_count=state.batches.complete_count,
-            partial_batch_count=state.batches.partial_count,
-            admitted_node_count=len(state.nodes),
-            credit=msgspec.structs.asdict(state.accounts.credit),
-            coordinators=[
-                CoordinatorRow(
-                    index,
-                    f"{contact.host}:{contact.port}",
-                    index == state.leader_index,
-                    state.supervisor_indices.count(index),
-                )
-                for index, contact in enumerate(observations.coordinators)
-            ],
-            supervisor_hosts=[
-                CoordinatorRow(
-                    get_supervisor_host_index(host.node_id),
-                    f"{host.host}:{host.port}",
-                    False,
-                    state.supervisor_indices.count(host.node_id - FIRST_COORDINATOR_ID),
-                )
-                for host in state.supervisor_hosts
-            ],
-            stages=stages,
-            flag_count=len(state.flags),
-            open_appeal_count=len(state.open_appeal_ids),
-            flags=[
-                create_flag_row(state, node_id) for node_id in itertools.islice(reversed(state.flags), MAX_TABLE_ROWS)
-            ],
-            path_scores=[
-                PathScoreRow(node.node_id, node.account, node.stage_index, scores[node.node_id]) for node in worst_nodes
-            ],
-            leaderboard=[
-                LeaderboardRow(name, len(account.node_ids), account.credit.final, account.credit.pending)
-                for name, account in leaders.items()
-            ],
-            heldout_losses=sorted((point.step, point.loss) for point in state.progress.losses),
-            goodputs=_list_goodputs(points),
-            round_trips=[(point.step, point.round_trip_s) for point in points if point.round_trip_s],
-            worker_counts=[(point.step, point.worker_count) for point in points if point.worker_count],
-        )
+def create_status(state: RunState, observations: Observations) -> RunStatus:
+    statuses, points = observations.stage_statuses, state.progress.steps
+    goodputs, short_indices = list_goodputs(points), list_short_stages(observations)
+    is_stopped = bool(state.stop_reason or short_indices) or (
+        observations.is_live and is_save_overdue(state, observations)
+    )
+    goodput = (0.0 if is_stopped else goodputs[-1][1]) if goodputs else None
+    stages = [_create_stage_row(state, index, statuses.get(index), goodput) for index in range(len(state.stages))]
+    alerts = list_alerts(state, observations, stages, [value for _, value in goodputs])
+    for index in {*short_indices, *(index for alert in alerts for index in alert.stage_indices)}:
+        stages[index].is_blocking = not state.has_training_ended
+    # A stage states a reason whenever its heartbeats lag a commit or a round is repeated, which is no pause.
+    is_saving = observations.is_live and points and not (is_stopped or observations.log_error)
+    total_steps, saved_count = (
+        state.config.optimizer.total_steps,
+        max(0, state.next_step - 1 - state.skipped_step_count),
+    )
+    end_time = observations.unix_time + max(0, total_steps - saved_count) * estimate_step_s(state)
+    audit_steps = [check.opened.step for check in state.ledger.iterate_open_checks()]
+    audit_steps += [audit.sample.step for audit in state.ledger.iterate_open_audits()]
+    appeal_ids = heapq.nsmallest(
+        MAX_TABLE_ROWS, state.open_appeal_ids, lambda node_id: state.appeals[node_id].unix_time
+    )
+    median_capacity = statistics.median_high(stage.capacity_tokens_per_s for stage in stages)
+    bottleneck = min(stages, key=lambda stage: stage.capacity_tokens_per_s)
+    last_status = statuses.get(len(stages) - 1)
+    leaders = {name: state.accounts.get_account(name) for name in state.accounts.leaders}
+    scores = {node_id: score for node_id, score in observations.path_scores.items() if node_id in state.nodes}
+    worst_nodes = [state.nodes[node_id] for node_id in heapq.nlargest(MAX_TABLE_ROWS, scores, scores.__getitem__)]
+    return RunStatus(
+        model=state.config.model.preset,
+        is_current=observations.is_live and not (observations.log_error or observations.stale_stage_indices),
+        alerts=alerts,
+        notice=_get_notice(state, observations, short_indices),
+        step=state.step,
+        phase=state.phase,
+        unix_time=observations.unix_time,
+        total_steps=total_steps or None,
+        progress=min(1.0, saved_count / total_steps) if total_steps else None,
+        estimated_end_unix_time=(points[-1].unix_time if state.has_training_ended and points else end_time)
+        if total_steps
+        else None,
+        seconds_since_save=max(0.0, observations.unix_time - points[-1].unix_time) if points else None,
+        step_interval_s=state.step_interval_s,
+        learning_rate=state.next_learning_rate,
+        token_count=state.token_count,
+        goodput_tokens_per_s=goodput,
+        training_loss=last_status.training_loss or None if last_status else None,
+        is_paused=state.is_paused,
+        has_ended=state.has_training_ended,
+        pause_reasons=[] if is_saving else list(observations.pause_reasons),
+        bottleneck_stage_index=bottleneck.stage_index if any(stage.replicas for stage in stages) else None,
+        is_balanced=bottleneck.capacity_tokens_per_s >= BALANCED_FRACTION * median_capacity,
+        open_audit_count=len(audit_steps),
+        oldest_audit_step=min(audit_steps, default=None),
+        referee_task_count=observations.referee_task_count,
+        disks=list(observations.disks),
+        datasets=_list_datasets(state),
+        complete_batch_count=state.batches.complete_count,
+        partial_batch_count=state.batches.partial_count,
+        admitted_node_count=len(state.nodes),
+        credit=msgspec.structs.asdict(state.accounts.credit),
+        coordinators=[
+            CoordinatorRow(
+                index,
+                f"{contact.host}:{contact.port}",
+                index == state.leader_index,
+                state.supervisor_indices.count(index),
+            )
+            for index, contact in enumerate(observations.coordinators)
+        ],
+        supervisor_hosts=[
+            CoordinatorRow(
+                get_supervisor_host_index(host.node_id),
+                f"{host.host}:{host.port}",
+                False,
+                state.supervisor_indices.count(host.node_id - FIRST_COORDINATOR_ID),
+            )
+            for host in state.supervisor_hosts
+        ],
+        stages=stages,
+        flag_count=len(state.flags),
+        open_appeal_count=len(state.open_appeal_ids),
+        appeals=[row for node_id in appeal_ids if (row := create_appeal_row(state, node_id))],
+        flags=[create_flag_row(state, node_id) for node_id in itertools.islice(reversed(state.flags), MAX_TABLE_ROWS)],
+        path_scores=[
+            PathScoreRow(node.node_id, node.account, node.stage_index, scores[node.node_id]) for node in worst_nodes
+        ],
+        leaderboard=[
+            LeaderboardRow(name, len(account.node_ids), account.credit.final, account.credit.pending)
+            for name, account in leaders.items()
+        ],
+        heldout_losses=sorted((point.step, point.loss) for point in state.progress.losses),
+        training_losses=[(point.step, point.training_loss) for point in points if point.training_loss],
+        rollbacks=list(state.rollbacks.items()),
+        step_times=[(point.step, point.unix_time) for point in points],
+        stalls=list_stalls(state) + [(point.unix_time, observations.unix_time) for point in points[-1:] if is_stopped],
+        goodputs=goodputs,
+        round_trips=list_round_trips(points),
+        worker_counts=[(point.step, point.worker_count) for point in points if point.worker_count],
+    )
 
 
-def _get_notice(state: RunState) -> str:
-    if state.step < 0:
-        return "step 0 waits for enough workers in every stage"
-    return "" if state.stop_reason == state.divergence else state.stop_reason
+def _get_notice(state: RunState, observations: Observations, short_indices: Sequence[int]) -> str:
+    if state.stop_reason and state.stop_reason != state.divergence:
+        return state.stop_reason
+    if observations.stale_stage_indices and not observations.log_error:
+        return f"waiting for current figures of {describe_stages(sorted(observations.stale_stage_indices))}"
+    if state.step < 0 and short_indices:
+        return f"step 0 waits for workers on {MIN_HOLDER_COUNT} hosts in {describe_stages(short_indices)}"
+    return "step 0 waits for start_worker_count workers, and for its first copies" if state.step < 0 else ""
 
 
-def _compute_goodput(points: Sequence[StepPoint], min_end_time: float = 0.0) -> float | None:
-    if len(points) < 2:
-        return None
-    duration_s = max(points[-1].unix_time, min_end_time) - points[0].unix_time
-    return (points[-1].token_count - points[0].token_count) / duration_s if duration_s > 0 else None
-
-
-def _list_goodputs(points: Sequence[StepPoint]) -> list[tuple[int, float]]:
-    """Return the goodput at each point, over at least GOODPUT_WINDOW_STEPS where the run has that many."""
-    goodputs, start = [], 0
-    for stop in range(1, len(points)):
-        while points[stop].step - points[start + 1].step >= GOODPUT_WINDOW_STEPS:
-            start += 1
-        if (goodput := _compute_goodput([points[start], points[stop]])) is not None:
-            goodputs.append((points[stop].step, goodput))
-    return goodputs
+def _list_datasets(state: RunState) -> list[DatasetRow]:
+    records = state.data_phases[-1].datasets
+    losses = {item.dataset_index: (item.loss, item.standard_error) for item in state.progress.dataset_losses}
+    total_weight = sum(record.weight for record in records)
+    return [
+        DatasetRow(index, record.location, record.weight / total_weight, *losses.get(index, (None, None)))
+        for index, record in enumerate(records)
+    ]
 
 
 def _create_stage_row(state: RunState, stage_index: int, status: StageStatus | None, goodput: float | None) -> StageRow:

@@ -1,105 +1,117 @@
 // Polls status.json and renders it. The public view lacks the fields of the elements with the class "private".
-import { createFlag, refreshAccounts } from "./accounts.js";
-import { renderChart } from "./charts.js";
+import { createAppeal, createFlag, createSearchLink, refreshAccounts } from "./accounts.js";
+import { renderChart, renderTimeChart } from "./charts.js";
 import {
-  createElement, fetchJson, formatCompact, formatCount, formatDuration, getElement, renderChanged, renderTable,
+  createBar, createElement, fetchJson, formatBytes, formatCommands, formatCompact, formatCount, formatDuration, formatPercent,
+  formatTime, getElement, renderChildren, renderTable,
 } from "./elements.js";
+import { countReplicas, renderStages } from "./stages.js";
 
 const POLL_INTERVAL_MS = 2000;
 const MAX_AGE_MS = 8000; // a browser suspends the timers of a hidden tab or a sleeping device
-const CONDITIONS = ["working", "syncing", "idle", "suspended"];
 
 let latestStatus = null;
 let receiveTime = 0;
 
+const sumStages = (status, getValue) => status.stages.reduce((sum, stage) => sum + getValue(stage), 0);
+
+// Returns [label, series]. The public view has no held-out loss until the run has finished.
+const selectLosses = (status) =>
+  status.is_public && !status.heldout_losses.length ? ["Training loss", status.training_losses] : ["Held-out loss", status.heldout_losses];
+
 function renderAlerts(alerts, notice) {
-  renderChanged("alerts", [alerts, notice], () => [
-    ...alerts.map(({ summary, action }) =>
-      createElement("div", "banner fault", createElement("strong", "", summary), createElement("p", "", action))),
-    ...(notice ? [createElement("div", "banner", `${notice[0].toUpperCase()}${notice.slice(1)}.`)] : []),
-  ]);
+  renderChildren("alerts",
+    ...alerts.map(({ summary, action, detail }) =>
+      createElement("div", "banner fault", createElement("strong", "", summary), createElement("p", "", ...formatCommands(action)),
+        detail ? createElement("details", "", createElement("summary", "", "Technical details"), detail) : "")),
+    notice ? createElement("div", "banner", `${notice[0].toUpperCase()}${notice.slice(1)}.`) : "");
 }
 
 function setLive(isLive) {
-  document.body.classList.toggle("stale", !isLive);
-  getElement("liveness").textContent = isLive ? "live" : "not live";
+  const hasFinished = latestStatus?.phase === "finished";
+  document.body.classList.toggle("stale", !isLive && !hasFinished);
+  renderChildren("liveness", hasFinished ? "ended" : isLive ? "live" : "not live");
+}
+
+function renderProgress(status) {
+  const hasEnded = ["settling", "finished"].includes(status.phase);
+  if (status.total_steps === null) return renderChildren("progress", hasEnded ? "Training has ended." : "No end is set for this run.");
+  const endTime = status.estimated_end_unix_time;
+  const end = hasEnded
+    ? `Training ended on ${formatTime(endTime)}.`
+    : `At the recent rate, the run ends in ${formatDuration(endTime - status.unix_time)}, on ${formatTime(endTime)}.`;
+  renderChildren("progress",
+    createElement("strong", "", `${(100 * status.progress).toFixed(1)}% of ${formatCount(status.total_steps)} steps. `),
+    createBar(end, [["working", status.progress]]));
 }
 
 function renderFigures(status) {
-  const sumStages = (getValue) => status.stages.reduce((sum, stage) => sum + getValue(stage), 0);
-  const [lossStep, loss] = status.heldout_losses.at(-1) ?? [];
-  const [, roundTrip] = status.round_trips.at(-1) ?? [];
+  const [lossLabel, losses] = selectLosses(status);
+  const [lossStep, loss] = losses.at(-1) ?? [];
+  const [roundTripStep, roundTrip] = status.round_trips.at(-1) ?? [];
   const bottleneck = status.stages[status.bottleneck_stage_index];
   const isStarted = status.step >= 0;
   const figures = [
     ["Saved step", isStarted ? formatCount(status.step) : "–",
       isStarted ? `${formatDuration(status.seconds_since_save)} ago, every ${formatDuration(status.step_interval_s)}` : ""],
-    ["Held-out loss", loss?.toFixed(3) ?? "–", loss ? `at step ${formatCount(lossStep)}` : ""],
+    [lossLabel, loss?.toFixed(3) ?? "–", loss ? `at step ${formatCount(lossStep)}` : ""],
     ["Goodput", formatCompact(status.goodput_tokens_per_s), `tokens/s; ${formatCompact(status.token_count)} saved`],
-    ["Round trip", roundTrip ? formatDuration(roundTrip) : "–", "of a microbatch"],
-    ["Workers", formatCount(sumStages(countReplicas)),
-      `${formatCount(sumStages((stage) => stage.working_count))} working, ${formatCount(status.flag_count)} flagged`],
+    ["Round trip", roundTrip ? formatDuration(roundTrip) : "–", roundTrip ? `at step ${formatCount(roundTripStep)}` : ""],
+    ["Workers", formatCount(sumStages(status, countReplicas)),
+      `${formatCount(sumStages(status, (stage) => stage.working_count))} working, ${formatCount(status.flag_count)} flagged`],
     ["Least capacity", bottleneck ? `stage ${bottleneck.stage_index}` : "–",
       bottleneck ? `${formatCompact(bottleneck.capacity_tokens_per_s)} tokens/s` : ""],
   ];
-  getElement("figures").replaceChildren(
-    ...figures.map(([label, value, detail]) =>
-      createElement("div", "figure", createElement("span", "muted", label),
-        createElement("strong", "", value), createElement("small", "", detail))),
-  );
-}
-
-const countReplicas = (stage) => Object.values(stage.condition_counts).reduce((sum, count) => sum + count, 0);
-
-// Each segment is [class, share of the width].
-function createBar(text, segments) {
-  const fills = segments.map(([className, share]) => {
-    const fill = createElement("i", className);
-    fill.style.width = `${100 * share}%`;
-    return fill;
-  });
-  return createElement("span", "", text, createElement("span", "bar", ...fills));
-}
-
-function renderStages(status) {
-  const getMaximum = (getValue) => Math.max(1e-9, ...status.stages.map(getValue));
-  const [maxCount, maxQueue] = [getMaximum(countReplicas), getMaximum((stage) => stage.queue_s)];
-  const columns = [
-    ["Stage", (stage) => stage.stage_index],
-    ["Working", (stage) => createBar(`${stage.working_count} of ${countReplicas(stage)}`,
-      CONDITIONS.map((name) => [name, (stage.condition_counts[name] ?? 0) / maxCount]))],
-    ["Utilization", ({ utilization }) =>
-      createBar(utilization === null ? "–" : `${Math.round(100 * utilization)}%`, [["working", utilization ?? 0]])],
-    ["Queueing", (stage) => createBar(formatDuration(stage.queue_s), [["syncing", stage.queue_s / maxQueue]])],
-    ["Capacity, tokens/s", (stage) => formatCompact(stage.capacity_tokens_per_s), "wide"],
-    ...(status.is_public ? [] : [["Hosts with the step", (stage) => stage.live_host_count, "wide"]]),
-  ];
-  const rows = renderTable("stages", columns, status.stages);
-  const blockingIndices = (status.alerts ?? []).map((alert) => alert.stage_index).filter((index) => index !== null);
-  for (const index of blockingIndices) rows[index].classList.add("blocking");
-  if (blockingIndices.length === 0) rows[status.bottleneck_stage_index]?.classList.add("bottleneck");
-  getElement("highlight").textContent = `the highlighted row ${blockingIndices.length ? "blocks saving" : "has the least capacity"}`;
+  if (!status.is_public) {
+    const oldest = status.oldest_audit_step === null ? "" : `since step ${formatCount(status.oldest_audit_step)}; `;
+    figures.push(["Open audits", formatCount(status.open_audit_count), `${oldest}${formatCount(status.referee_task_count)} at referees`]);
+  }
+  renderChildren("figures", ...figures.map(([label, value, detail]) =>
+    createElement("div", "figure", createElement("span", "muted", label),
+      createElement("strong", "", value), createElement("small", "", detail))));
 }
 
 function renderOperatorPanels(status) {
-  const account = ["Account", (row) => row.account, "text"];
+  const account = ["Account", (row) => createSearchLink(row.account), "text"];
   const credit = [["Final", (row) => formatCount(row.final)], ["Pending", (row) => formatCount(row.pending)]];
   renderTable("leaderboard", [account, ["Nodes", (row) => row.node_count], ...credit], status.leaderboard, "No credit yet.");
   const score = [["Stage", (row) => row.stage_index], ["Score", (row) => row.score?.toFixed(1) ?? "–"]];
-  renderTable("path-scores", [["Node", (row) => row.node_id], account, ...score], status.path_scores, "No path has been scored yet.");
-  renderChanged("flags", status.flags, () =>
-    status.flags.length ? status.flags.map((flag) => createFlag(flag, false)) : [createElement("span", "muted", "No node is flagged.")]);
-  getElement("appeals").textContent =
-    status.open_appeal_count ? `Open appeals: ${status.open_appeal_count}. List them with swarmpipe admin appeals RUN.` : "";
-  getElement("flag-count").textContent =
-    status.flag_count > status.flags.length ? `the latest ${status.flags.length} of ${status.flag_count}; search for the others` : "";
+  renderTable("path-scores", [["Node", (row) => createSearchLink(row.node_id)], account, ...score], status.path_scores,
+    "No path has been scored yet.");
+  renderTable("datasets", [
+    ["Dataset", (row) => row.location || "first dataset", "text"],
+    ["Batches", (row) => formatPercent(row.share)],
+    ["Loss", (row) => row.heldout_loss?.toFixed(4) ?? "–"],
+    ["Error", (row) => row.standard_error?.toFixed(4) ?? "–"],
+  ], status.datasets);
+  const createUsageBar = (fraction) => createBar(formatPercent(fraction), [["working", fraction]]);
+  renderTable("disks", [
+    ["Process", (disk) => disk.name, "text"],
+    ["Used", (disk) => createUsageBar(1 - disk.free_bytes / disk.total_bytes)],
+    ["Free", (disk) => formatBytes(disk.free_bytes)],
+  ], status.disks, "No disk has been reported yet.");
+  renderChildren("flags", ...status.flags.map((flag) => createFlag(flag, false)),
+    createElement("span", "muted", status.flags.length ? "" : "No node is flagged."));
+  renderChildren("flag-count",
+    status.flag_count > status.flags.length ? `the latest ${status.flags.length} of ${status.flag_count}; search for the others` : "");
+  getElement("appeals").hidden = !status.open_appeal_count;
+  renderChildren("appeals", createElement("h2", "alert", `Open appeals: ${status.open_appeal_count}`), ...status.appeals.map(createAppeal));
 }
 
 function renderCharts(status) {
-  renderChart("loss-chart", status.heldout_losses, false);
-  renderChart("goodput-chart", status.goodputs, true);
-  renderChart("round-trip-chart", status.round_trips, true);
-  renderChart("worker-chart", status.worker_counts, true);
+  const [lossLabel, losses] = selectLosses(status);
+  const marks = status.rollbacks.map(([step, source]) => [step, `Step ${step} is a rollback to step ${source}`]);
+  renderChildren("loss-heading", `${lossLabel} `,
+    createElement("span", "muted", marks.length ? "by step; dashed: rollback" : "nats a token, by step"));
+  renderChart("loss-chart", losses, { marks });
+  const [times, now] = [new Map(status.step_times), status.unix_time];
+  const convertSteps = (points) => points.map(([step, value]) => [times.get(step), value]);
+  // The sort is stable, so the line falls after the last save before a stall, and rises at the next one.
+  const [starts, ends] = [0, 1].map((index) => status.stalls.map((stall) => [stall[index], 0]));
+  renderTimeChart("goodput-chart", [...ends, ...convertSteps(status.goodputs), ...starts].sort(([a], [b]) => a - b), now);
+  renderTimeChart("round-trip-chart", convertSteps(status.round_trips), now);
+  const workerCount = status.is_current ? sumStages(status, countReplicas) : null;
+  renderTimeChart("worker-chart", [...convertSteps(status.worker_counts), [now, workerCount]], now);
 }
 
 function renderStatus(status) {
@@ -110,12 +122,20 @@ function renderStatus(status) {
     summary.push(`learning rate ${status.learning_rate.toPrecision(3)}`, leader ? `leader ${leader.address}` : "no leader");
     renderOperatorPanels(status);
   }
-  getElement("summary").textContent = summary.join(", ");
+  renderChildren("summary", summary.join(", "));
   setLive(status.is_current);
   renderAlerts(status.alerts ?? [], status.notice);
+  renderProgress(status);
   renderFigures(status);
   renderCharts(status);
   renderStages(status);
+}
+
+function renderOutage(error) {
+  const age = latestStatus ? `; the figures below are ${formatDuration((Date.now() - receiveTime) / 1000)} old` : "";
+  const advice = latestStatus && !latestStatus.is_public ? " Check that the coordinator runs, or open another one's dashboard." : "";
+  setLive(false);
+  renderAlerts([{ summary: `No status has arrived${age}`, action: `This page keeps trying.${advice}`, detail: error.message }], "");
 }
 
 async function pollStatus() {
@@ -125,15 +145,24 @@ async function pollStatus() {
     renderStatus(latestStatus);
     refreshAccounts();
   } catch (error) {
-    const age = latestStatus ? `; the figures below are ${formatDuration((Date.now() - receiveTime) / 1000)} old` : "";
-    const advice = latestStatus?.is_public ? "" : " Check that the coordinator runs, or open another coordinator's dashboard.";
-    setLive(false);
-    renderAlerts([{ summary: `No status has arrived${age}`, action: `${error.message}.${advice}` }], "");
+    if (latestStatus?.phase !== "finished") renderOutage(error);
   }
   setTimeout(pollStatus, POLL_INTERVAL_MS);
 }
 
-getElement("search").addEventListener("input", refreshAccounts);
+function searchAddress() {
+  const search = getElement("search");
+  search.value = new URLSearchParams(location.hash.slice(1)).get("query") ?? "";
+  if (search.value) search.scrollIntoView();
+  refreshAccounts();
+}
+
+getElement("search").addEventListener("input", ({ target }) => {
+  history.replaceState(null, "", createSearchLink(target.value).href);
+  refreshAccounts();
+});
+window.addEventListener("hashchange", searchAddress);
 document.addEventListener("visibilitychange", () => Date.now() - receiveTime > MAX_AGE_MS && setLive(false));
 window.addEventListener("resize", () => latestStatus && renderCharts(latestStatus));
+searchAddress();
 pollStatus();

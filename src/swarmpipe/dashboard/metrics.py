@@ -25,6 +25,12 @@ def render_metrics(status: RunStatus) -> str:
         ("complete_batches_total", "Batches that every stage saved.", status.complete_batch_count),
         ("partial_batches_total", "Batches that only some stages saved.", status.partial_batch_count),
         ("admitted_nodes_total", "Workers ever admitted.", status.admitted_node_count),
+        ("total_steps", "The step count at which the run ends.", status.total_steps),
+        ("estimated_end_timestamp_seconds", "The expected Unix time of the end.", status.estimated_end_unix_time),
+        ("open_audits", "Audits in the log that have no outcome yet.", status.open_audit_count),
+        ("oldest_audit_step", "The step of the oldest open audit.", status.oldest_audit_step),
+        ("referee_tasks", "Checks that wait or run at the referees.", status.referee_task_count),
+        ("open_appeals", "Appeals without an answer.", status.open_appeal_count),
         ("flagged_nodes", "Workers with a flag.", status.flag_count),
     ]
     lines = [line for name, summary, value in scalars for line in _render_family(name, summary, {"": value})]
@@ -32,6 +38,12 @@ def render_metrics(status: RunStatus) -> str:
     lines += _render_family("credit", "Credit of all nodes, in hops.", credit)
     leaders = {f'{{coordinator="{row.index}"}}': int(row.is_leader) for row in status.coordinators}
     lines += _render_family("leader", "1 for the coordinator that the log names as leader.", leaders)
+    for field, summary in [("free_bytes", "Free space of a lab process's disk."), ("total_bytes", "Its size.")]:
+        sizes = {f'{{process="{disk.name}"}}': getattr(disk, field) for disk in status.disks}
+        lines += _render_family(f"disk_{field}", summary, sizes)
+    for field, summary in [("heldout_loss", "The latest of each dataset."), ("standard_error", "Of its last change.")]:
+        values = {f'{{dataset="{row.dataset_index}"}}': getattr(row, field) for row in status.datasets}
+        lines += _render_family(f"dataset_{field}", summary, values)
     replica_counts: dict[str, int] = {}
     for stage in status.stages:
         counts = Counter(replica.condition for replica in stage.replicas)

@@ -3,6 +3,7 @@
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 
+from swarmpipe.dashboard.status import DiskRow
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog.messages import StageStatus
 
@@ -16,8 +17,15 @@ class Observations:
     coordinators: Sequence[Contact] = ()
     live_indices: Collection[int] = ()  # of the coordinators
     stage_statuses: Mapping[int, StageStatus] = field(default_factory=dict)
+    stale_stage_indices: Collection[int] = ()  # whose supervisor has sent no recent status
     path_scores: Mapping[int, float] = field(default_factory=dict)
     pause_reasons: Sequence[str] = ()
     log_error: str = ""  # why the state may lack committed entries
     referee_silences_s: Mapping[Contact, float] = field(default_factory=dict)  # of every referee, in order
+    referee_task_count: int = 0
+    disks: Sequence[DiskRow] = ()
+    failed_etcd_endpoints: Sequence[str] = ()
+    unlinked_indices: Sequence[int] = ()  # of the live coordinators that this one cannot reach directly
+    unreachable_supervisors: Sequence[Contact] = ()  # that lost a stage because its workers could not reach them
+    clock_error_s: float = 0.0  # this coordinator's clock minus the median of the lab's
     running_s: float = float("inf")  # since this coordinator began to serve, or the run was last stopped on purpose

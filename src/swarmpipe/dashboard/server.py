@@ -19,7 +19,10 @@ MAX_QUERY_LENGTH = 256
 _STATIC_FILES = {
     "/": ("index.html", "text/html"),
     "/dashboard.css": ("dashboard.css", "text/css"),
-    **{f"/{name}.js": (f"{name}.js", "text/javascript") for name in ("dashboard", "elements", "charts", "accounts")},
+    **{
+        f"/{name}.js": (f"{name}.js", "text/javascript")
+        for name in ("dashboard", "elements", "charts", "accounts", "stages")
+    },
 }
 _HEADERS = {
     "Content-Security-Policy": "default-src 'self'; img-src data:; frame-ancestors 'none'",

@@ -5,8 +5,11 @@ from typing import Annotated, Literal
 import msgspec
 
 from swarmpipe.protocol.peer_messages import Message
+from swarmpipe.protocol.session_messages import RunPhase
 
-AlertKind = Literal["quorum", "divergence", "saving", "referee", "coordinator"]
+AlertKind = Literal[
+    "quorum", "divergence", "saving", "goodput", "referee", "heldout", "coordinator", "etcd", "link", "clock", "disk"
+]
 
 
 class GetStatus(Message, frozen=True):
@@ -25,7 +28,8 @@ class Alert(msgspec.Struct, frozen=True):
     kind: AlertKind
     summary: str
     action: str
-    stage_index: int | None = None
+    stage_indices: list[int] = []  # that cause it
+    detail: str = ""  # the underlying error
 
 
 class ReplicaCell(msgspec.Struct, array_like=True, gc=False):
@@ -50,6 +54,7 @@ class StageRow(msgspec.Struct, kw_only=True):
     live_host_count: int  # hosts that are connected and hold that step, or are applying it
     state_reset_count: int
     pause_reason: str
+    is_blocking: bool = False  # it prevents step 0, or an alert names it
 
 
 class CoordinatorRow(msgspec.Struct):
@@ -59,13 +64,40 @@ class CoordinatorRow(msgspec.Struct):
     stage_count: int  # stages that it supervises
 
 
+class DiskRow(msgspec.Struct):
+    """The file system that holds the directory of a lab process."""
+
+    name: str
+    free_bytes: int
+    total_bytes: int
+
+
+class DatasetRow(msgspec.Struct):
+    dataset_index: int
+    location: str  # "" for the first dataset
+    share: float  # of the batches
+    heldout_loss: float | None  # at the last step of heldout_losses
+    standard_error: float | None  # of its change since the evaluation before
+
+
+class AppealRow(msgspec.Struct):
+    node_id: int
+    account: str
+    message: str
+    unix_time: float
+    answer: str  # "" while it is open
+    actions: list[str]
+
+
 class FlagRow(msgspec.Struct, kw_only=True):
     node_id: int
     account: str
     reason: str
     evidence_id: str
     step: int  # the latest saved step at the flag
-    unix_time: float  # of that step
+    unix_time: float
+    last_pass_step: int | None  # that recorded a passed audit of the node
+    appeal: AppealRow | None
     saved_steps: dict[int, tuple[int, int]]  # stage index -> the first and last saved step with an update of the node
     actions: list[str]
 
@@ -91,6 +123,7 @@ class NodeDetails(msgspec.Struct, kw_only=True):
     credit: dict[str, int]  # by state
     reasons: list[str]  # why credit is not final
     flag: FlagRow | None
+    appeal: AppealRow | None  # unless flag has it
 
 
 class AccountDetails(msgspec.Struct, kw_only=True):
@@ -107,20 +140,31 @@ class AccountMatches(msgspec.Struct):
 
 class RunStatus(msgspec.Struct, kw_only=True):
     model: str
-    is_current: bool  # False if the log may have later entries, or the run is stored
+    is_current: bool  # False if the log may have later entries, a stage's figures are old, or the run is stored
     alerts: list[Alert]  # the most urgent first
     notice: str  # why a run without a fault is not training
     step: int  # the latest saved step, or -1
+    phase: RunPhase
+    unix_time: float
+    total_steps: int | None  # None if the run has no end, like the next two
+    progress: float | None  # the saved fraction of total_steps
+    estimated_end_unix_time: float | None
     seconds_since_save: float | None
     step_interval_s: float
     learning_rate: float
     token_count: float
-    goodput_tokens_per_s: float | None  # over the latest steps
+    goodput_tokens_per_s: float | None  # over the latest steps; 0 while no step is being saved
     training_loss: float | None
     is_paused: bool  # by the operator
     has_ended: bool
     pause_reasons: list[str]
     bottleneck_stage_index: int | None
+    is_balanced: bool  # that stage has nearly the capacity of the others
+    open_audit_count: int
+    oldest_audit_step: int | None
+    referee_task_count: int
+    disks: list[DiskRow]
+    datasets: list[DatasetRow]
     complete_batch_count: int
     partial_batch_count: int
     admitted_node_count: int
@@ -130,10 +174,15 @@ class RunStatus(msgspec.Struct, kw_only=True):
     stages: list[StageRow]
     flag_count: int
     open_appeal_count: int
+    appeals: list[AppealRow]  # the oldest open ones
     flags: list[FlagRow]  # the latest, newest first
     path_scores: list[PathScoreRow]  # the worst
     leaderboard: list[LeaderboardRow]
     heldout_losses: list[tuple[int, float]]  # (step, nats a token)
+    training_losses: list[tuple[int, float]]
+    rollbacks: list[tuple[int, int]]  # (step, the step whose weights it has)
+    step_times: list[tuple[int, float]]  # (step, Unix time), for each step of the next three series
+    stalls: list[tuple[float, float]]  # the Unix times between which no step was saved, although one was due
     goodputs: list[tuple[int, float]]  # (step, tokens a second)
     round_trips: list[tuple[int, float]]  # (step, seconds)
     worker_counts: list[tuple[int, int]]  # (step, connected workers)

@@ -1,7 +1,7 @@
 """A RunStatus for a terminal."""
 
-from swarmpipe.dashboard.status import RunStatus
-from swarmpipe.runtime.formatting import escape_text, format_duration, format_table
+from swarmpipe.dashboard.status import DatasetRow, RunStatus
+from swarmpipe.runtime.formatting import escape_text, format_bytes, format_duration, format_table, format_time
 
 MAX_LISTED_ROWS = 5
 
@@ -19,15 +19,24 @@ def render_status(status: RunStatus) -> str:
     losses += [] if status.training_loss is None else [f"{status.training_loss:.4f} in training"]
     coordinators = [row.address + (" (leader)" if row.is_leader else "") for row in status.coordinators]
     hosts = [f"{row.address} ({row.stage_count} stages)" for row in status.supervisor_hosts]
+    oldest = "" if status.oldest_audit_step is None else f", the oldest from step {status.oldest_audit_step:,}"
+    bottleneck_index = None if status.is_balanced else status.bottleneck_stage_index
     summary = [
         ("run", f"{status.model}, {len(status.stages)} stages"),
         ("step", progress),
-        *(("ALERT", escape_text(f"{alert.summary}. {alert.action}")) for alert in status.alerts),
+        ("progress", _describe_progress(status)),
+        *(("ALERT", escape_text(f"{alert.summary}. {alert.action} {alert.detail}")) for alert in status.alerts),
         *(("ENDED" if status.has_ended else "PAUSED", escape_text(reason)) for reason in status.pause_reasons),
         ("loss", ", ".join(losses) or "unknown"),
+        *(("", _describe_dataset(row)) for row in status.datasets if row.standard_error or len(status.datasets) > 1),
         ("goodput", f"{goodput}; {status.token_count:,.0f} tokens saved"),
         ("workers", f"{status.worker_count:,} connected, {status.admitted_node_count:,} admitted"),
         ("credit", ", ".join(f"{amount:,} {state}" for state, amount in status.credit.items())),
+        ("audits", f"{status.open_audit_count:,} open{oldest}; {status.referee_task_count:,} tasks at the referees"),
+        *(
+            ("disk", f"{d.name}: {format_bytes(d.free_bytes)} free of {format_bytes(d.total_bytes)}")
+            for d in status.disks
+        ),
         ("coordinators", ", ".join(coordinators)),
         *([("supervisors", ", ".join(hosts))] if hosts else []),
         ("flags", f"{status.flag_count:,}; open appeals: {status.open_appeal_count:,}"),
@@ -45,9 +54,24 @@ def render_status(status: RunStatus) -> str:
             "-" if stage.utilization is None else f"{stage.utilization:.0%}",
             format_duration(stage.queue_s),
             f"{stage.live_host_count} / {stage.proven_host_count}",
-            "bottleneck" if stage.stage_index == status.bottleneck_stage_index else "",
+            "blocking" if stage.is_blocking else "bottleneck" if stage.stage_index == bottleneck_index else "",
         )
         for stage in status.stages
     ]
     heading = ("stage", "replicas", "working", "capacity, tokens/s", "used", "queueing", "copies live / proven", "")
     return f"{format_table(summary, '<<')}\n\n{format_table([heading, *stage_rows], '>>>>>>><')}"
+
+
+def _describe_progress(status: RunStatus) -> str:
+    if status.estimated_end_unix_time is None:
+        return "ended" if status.has_ended else "no end is set; `total_steps` or `swarmpipe admin finish` ends the run"
+    verb = "ended at" if status.has_ended else "ends about"
+    return (
+        f"{status.progress:.1%} of {status.total_steps:,} steps; {verb} {format_time(status.estimated_end_unix_time)}"
+    )
+
+
+def _describe_dataset(row: DatasetRow) -> str:
+    loss = "no held-out loss" if row.heldout_loss is None else f"{row.heldout_loss:.4f}"
+    error = "" if row.standard_error is None else f", standard error of its change {row.standard_error:.4f}"
+    return escape_text(f"{row.location or 'first dataset'} ({row.share:.0%} of the batches): {loss}{error}")

@@ -5,9 +5,11 @@ from datetime import UTC, datetime
 
 from swarmpipe.ledger.reasons import VOID_DESCRIPTIONS, describe_refusals
 from swarmpipe.ledger.statements import NO_TOTALS, Period, Statements
+from swarmpipe.ledger.step_times import estimate_step_time
 from swarmpipe.runlog.credit.balance import Totals, sum_credit
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
+from swarmpipe.runtime.formatting import format_time
 
 
 def select_node_ids(state: RunState, account: str | None, node_id: int | None) -> list[int]:
@@ -67,17 +69,22 @@ def list_balance_reasons(state: RunState, node_id: int) -> list[str]:
     if credit.open_audit_count:
         lines.append(f"open audits: {credit.open_audit_count}; the escrow stays pending until they pass")
     if credit.pending:
+        final_step = balance.last_work_step + state.config.verification.holding_steps
         lines.append(
-            f"the latest {balance.stake:,} are in escrow while the node works; if it stops now and no audit is open, "
-            f"they are final at step {balance.last_work_step + state.config.verification.holding_steps}"
+            f"the latest {balance.stake:,} credits are in escrow while the node works; if it stops now and no audit is "
+            f"open, they are final at {_describe_step(state, final_step)}"
         )
     for reason, lots in balance.void_lots.items():
         if amount := sum_credit(lots):
-            lines.append(f"{amount:,} void ({reason}): {VOID_DESCRIPTIONS[reason]}")
+            lines.append(f"{amount:,} credits void ({reason}): {VOID_DESCRIPTIONS[reason]}")
     if balance.compensation:
         lines.append(f"{balance.compensation:,} of the void credit are compensated by the operator's decision")
     lines += describe_refusals(credit.refused)
-    return lines + [f"step {notice.step}: {notice.credit:,} {notice.kind}" for notice in balance.notices]
+    return lines + [f"{_describe_step(state, n.step)}: {n.credit:,} credits {n.kind}" for n in balance.notices]
+
+
+def _describe_step(state: RunState, step: int) -> str:
+    return f"step {step}" + (f" (about {format_time(estimate_step_time(state, step))})" if state.step >= 0 else "")
 
 
 def describe_flag(state: RunState, node_id: int) -> list[str]:

@@ -1,21 +1,26 @@
 """Reports the status of the run from inside a coordinator, to the operator's commands and to the dashboard."""
 
 import asyncio
-import contextlib
 import time
+from collections import Counter
 
 from swarmpipe.coordinator.process import Coordinator
 from swarmpipe.dashboard.accounts import find_accounts
-from swarmpipe.dashboard.collector import StatusCollector
+from swarmpipe.dashboard.collector import create_status
 from swarmpipe.dashboard.observations import Observations
-from swarmpipe.dashboard.status import AccountMatches, RunStatus
-from swarmpipe.protocol.contact import Contact
+from swarmpipe.dashboard.status import AccountMatches, DiskRow, RunStatus
+from swarmpipe.protocol.contact import COORDINATORS, FIRST_COORDINATOR_ID, REFEREE_IDS, Contact
 from swarmpipe.protocol.referee_messages import GetRefereeStatus, RefereeReport, RefereeStatus
+from swarmpipe.runlog.lab_directories import get_referee_name
+from swarmpipe.runlog.messages import GetDiskSpace
 from swarmpipe.runlog.referees import list_referees
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.storage.etcd_client import EtcdClient
 from swarmpipe.transport.endpoint import Connection
 
 POLL_INTERVAL_S = 2.0
+FAILURE_SCORE = 6  # three failed polls in a row
+REFEREE_START_S = 20.0  # added to the silence that is allowed before its first answer
 MAX_LOG_AGE_S = 4.0  # the coordinator reads the log several times a second
 STATUS_CACHE_S = 0.5  # bounds the share of the event loop that dashboard clients can take
 
@@ -23,30 +28,68 @@ STATUS_CACHE_S = 0.5  # bounds the share of the event loop that dashboard client
 class StatusService:
     def __init__(self, coordinator: Coordinator) -> None:
         self._coordinator = coordinator
-        self._collector = StatusCollector()
         self._cached_status: tuple[float, RunStatus] | None = None
         self._path_scores: dict[int, float] = {}
         self._is_serving = False
         self._running_time = time.monotonic()
         self._referee_times: dict[Contact, float] = {}  # of the latest answer
+        self._task_counts: dict[Contact, int] = {}  # of the referees that answer
+        self._disks: dict[str, DiskRow] = {}
+        self._failure_scores: Counter[str | int] = Counter()  # by etcd endpoint, and by unlinked coordinator
 
     async def run(self) -> None:
         coordinator = self._coordinator
         coordinator.endpoint.register(RefereeReport, self._handle_report, ["referee"])
+        coordinator.endpoint.register(GetDiskSpace, lambda *_: coordinator.lab.read_disk_space(), COORDINATORS)
         self._is_serving, self._running_time = True, time.monotonic()
         while True:
             if coordinator.log_error or (coordinator.state.stop_reason and not coordinator.state.rollback):
                 self._running_time = time.monotonic()
+            contacts = coordinator.lab.description.coordinators
+            referees = list_referees(coordinator.lab.description, coordinator.state)
             await asyncio.gather(
-                *map(self._poll_referee, list_referees(coordinator.lab.description, coordinator.state))
+                *map(self._poll_referee, referees),
+                *map(self._poll_etcd_member, coordinator.settings.etcd_endpoints),
+                *(self._poll_disk(f"coordinator-{index}", contact) for index, contact in enumerate(contacts)),
+                *(self._poll_disk(get_referee_name(REFEREE_IDS.index(item.node_id)), item) for item in referees),
             )
+            for index in range(len(contacts)):
+                self._record_result(index, index in coordinator.list_unlinked_indices())
             await asyncio.sleep(POLL_INTERVAL_S)
 
+    def _record_result(self, key: str | int, has_failed: bool) -> None:
+        """A failure outweighs a success, so that a member in a crash loop counts as failed."""
+        score = self._failure_scores[key] + (2 if has_failed else -1)
+        self._failure_scores[key] = min(max(0, score), FAILURE_SCORE + 2)
+
     async def _poll_referee(self, contact: Contact) -> None:
-        self._referee_times.setdefault(contact, time.monotonic())
-        with contextlib.suppress(UnavailableError):
-            await self._coordinator.endpoint.call(contact, GetRefereeStatus(), RefereeStatus, POLL_INTERVAL_S)
-            self._referee_times[contact] = time.monotonic()
+        self._referee_times.setdefault(contact, time.monotonic() + REFEREE_START_S)
+        try:
+            status = await self._coordinator.endpoint.call(contact, GetRefereeStatus(), RefereeStatus, POLL_INTERVAL_S)
+            self._referee_times[contact], self._task_counts[contact] = time.monotonic(), status.task_count
+        except UnavailableError:
+            self._task_counts.pop(contact, None)
+
+    async def _poll_etcd_member(self, url: str) -> None:
+        client, has_failed = EtcdClient([url], self._coordinator.settings.etcd_tls), False
+        try:
+            await client.call("kv/range", {"key": b"health"}, POLL_INTERVAL_S)
+        except UnavailableError:
+            has_failed = True
+        finally:
+            await client.close()
+        self._record_result(url, has_failed)
+
+    async def _poll_disk(self, name: str, contact: Contact) -> None:
+        coordinator = self._coordinator
+        try:
+            if contact == coordinator.lab.get_own_contact():
+                sizes = coordinator.lab.read_disk_space()
+            else:
+                sizes = await coordinator.endpoint.call(contact, GetDiskSpace(), tuple[int, int], POLL_INTERVAL_S)
+            self._disks[name] = DiskRow(name, *sizes)
+        except (UnavailableError, OSError):
+            self._disks.pop(name, None)
 
     def create_status(self, log_error: str = "") -> RunStatus:
         """log_error is the reason for which the caller could not read the log."""
@@ -55,8 +98,14 @@ class StatusService:
         reasons = coordinator.get_pause_reasons()
         if (log_age_s := now - coordinator.log_read_time) > MAX_LOG_AGE_S and not log_error:
             log_error = coordinator.log_error or f"it has not read the log for {log_age_s:.0f} s"
+        state, unix_time = coordinator.state, coordinator.get_unix_time()
+        failed = [key for key, score in self._failure_scores.items() if score >= FAILURE_SCORE]
+        supervisors = state.list_supervisor_contacts(coordinator.lab.description.coordinators)
+        unreachable_ids = {FIRST_COORDINATOR_ID + index for _, index in coordinator.failed_assignments}
+        min_status_time = now - max(MAX_LOG_AGE_S, state.config.membership.heartbeat_timeout_s)
+        current_indices = {index for index, arrival in coordinator.status_times.items() if arrival > min_status_time}
         observations = Observations(
-            unix_time=time.time(),
+            unix_time=unix_time,
             is_live=True,
             coordinators=coordinator.lab.description.coordinators,
             live_indices=coordinator.live_indices,
@@ -65,9 +114,16 @@ class StatusService:
             pause_reasons=[*reasons, log_error] if log_error and not coordinator.log_error else reasons,
             log_error=log_error,
             referee_silences_s={contact: now - answer_time for contact, answer_time in self._referee_times.items()},
+            stale_stage_indices=set(range(len(state.stages))) - current_indices,
+            referee_task_count=sum(self._task_counts.values()),
+            disks=[disk for _, disk in sorted(self._disks.items())],
+            failed_etcd_endpoints=[key for key in failed if isinstance(key, str)],
+            unlinked_indices=[key for key in failed if isinstance(key, int)],
+            unreachable_supervisors=[contact for node_id, contact in supervisors.items() if node_id in unreachable_ids],
+            clock_error_s=time.time() - unix_time,
             running_s=now - self._running_time,
         )
-        return self._collector.create_status(coordinator.state, observations)
+        return create_status(coordinator.state, observations)
 
     async def fetch_status(self) -> RunStatus:
         if self._cached_status is None or time.monotonic() - self._cached_status[0] > STATUS_CACHE_S:

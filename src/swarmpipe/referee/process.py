@@ -42,7 +42,7 @@ from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.divergence import is_loss_elevated
 from swarmpipe.runlog.entries import Entry, StageRecord
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
-from swarmpipe.runlog.messages import AddReferee, CountEntries, LogAdvanced, OperateReply, ReportLoss
+from swarmpipe.runlog.messages import AddReferee, CountEntries, GetDiskSpace, LogAdvanced, OperateReply, ReportLoss
 from swarmpipe.runlog.referees import RefereeMonitor
 from swarmpipe.runlog.replica import LogReplica
 from swarmpipe.runtime.errors import UnavailableError, UserError
@@ -164,6 +164,7 @@ class Referee:
         endpoint.register(
             FetchEvidence, lambda _, request: service.read_evidence(request), ["referee", "admin"], Priority.BULK
         )
+        endpoint.register(GetDiskSpace, lambda *_: self.lab.read_disk_space(), COORDINATORS)
         endpoint.register(GetRefereeStatus, self._create_status, ["coordinator", "referee"])
         for contact in state.list_supervisor_contacts(self.lab.description.coordinators).values():
             endpoint.send(contact, RefereeStarted())

@@ -1,6 +1,7 @@
 """The directories of the lab's processes: identities, secrets and the addresses of one run."""
 
 import secrets
+import shutil
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -80,6 +81,11 @@ class LabDirectory:
 
     def load_authority(self) -> CertificateAuthority:
         return CertificateAuthority.load(self.path / AUTHORITY_DIRECTORY_NAME)
+
+    def read_disk_space(self) -> tuple[int, int]:
+        """Return the free and the total bytes."""
+        usage = shutil.disk_usage(self.path)
+        return usage.free, usage.total
 
     def has_log_marker(self) -> bool:
         return (self.path / LOG_MARKER_NAME).exists()

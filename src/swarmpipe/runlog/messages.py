@@ -38,6 +38,10 @@ class AnnouncePresence(Message, frozen=True):
     redirects: dict[int, int]  # the stage of each worker that it has sent to another process since, by node id
 
 
+class GetDiskSpace(Message, frozen=True):
+    """From a coordinator to another or a referee. Reply: the free and the total bytes of its directory's disk."""
+
+
 class GetBlobs(Message, frozen=True):
     """Reply: Blobs, those of the digests that the archive holds, up to a size limit."""
 

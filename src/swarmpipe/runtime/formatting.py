@@ -1,6 +1,9 @@
 """Quantities and tables as text for a terminal."""
 
 from collections.abc import Sequence
+from datetime import UTC, datetime
+
+MAX_UNIX_TIME = 32_503_680_000.0  # the year 3000; Windows cannot convert much later times
 
 
 def format_bytes(byte_count: float) -> str:
@@ -15,6 +18,10 @@ def format_duration(seconds: float) -> str:
         if seconds >= 2 * size:
             return f"{seconds / size:,.1f} {unit}"
     return f"{1000 * seconds:.0f} ms" if seconds < 1 else f"{seconds:.1f} s"
+
+
+def format_time(unix_time: float) -> str:
+    return f"{datetime.fromtimestamp(min(max(0.0, unix_time), MAX_UNIX_TIME), UTC):%Y-%m-%d %H:%M} UTC"
 
 
 def format_table(rows: Sequence[Sequence[object]], alignments: str) -> str:

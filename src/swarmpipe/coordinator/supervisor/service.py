@@ -66,6 +66,7 @@ class SupervisorService:
         events: EventLog,
     ) -> None:
         self.supervisors: dict[int, Supervisor] = {}
+        self.status_times: dict[int, float] = {}  # when the latest status of each stage arrived
         self.redirects: dict[int, int] = {}  # the stage of each worker that was sent elsewhere, until it is announced
         self._description = lab.description
         self._node_id = lab.credentials.peer.node_id
@@ -215,6 +216,7 @@ class SupervisorService:
         indices = self._state.supervisor_indices
         if indices and sender_id == FIRST_COORDINATOR_ID + indices[status.stage_index]:
             self._statuses[status.stage_index] = status
+            self.status_times[status.stage_index] = time.monotonic()
 
     def _get_supervisor(self, stage_index: int) -> Supervisor:
         if (supervisor := self.supervisors.get(stage_index)) is None:

@@ -72,6 +72,7 @@ class Launcher:
             if self._manifest.machine_index == 0:
                 source = RemoteStatusSource(endpoint, self._admin.description.coordinators)
                 port = await stack.enter_async_context(serve_dashboard(source, LOOPBACK, 0))
+                stack.push_async_callback(source.announce_end)
                 self._display.print_notice(f"dashboard at http://{LOOPBACK}:{port}/")
             try:
                 async with asyncio.TaskGroup() as tasks:

@@ -1,0 +1,53 @@
+"""Whether a run is saving, and the series of its charts. No I/O."""
+
+import itertools
+from collections.abc import Sequence
+
+from swarmpipe.dashboard.observations import Observations
+from swarmpipe.runlog.progress import StepPoint
+from swarmpipe.runlog.state import RunState
+
+GOODPUT_WINDOW_STEPS = 8
+OVERDUE_INTERVALS = 3
+MIN_OVERDUE_S = 15.0  # longer than a failover
+STARTUP_STEPS = 3
+STARTUP_FACTOR = 8  # an empty pipeline fills, or a rollback is downloaded, over many intervals
+
+
+def get_overdue_s(state: RunState) -> float:
+    """Return the time without a save after which a run counts as stalled."""
+    return max(MIN_OVERDUE_S, OVERDUE_INTERVALS * state.step_interval_s)
+
+
+def is_save_overdue(state: RunState, observations: Observations) -> bool:
+    if state.last_saved is None or (state.stop_reason and not state.rollback):
+        return False
+    is_starting = state.rollback or state.step < state.min_version + STARTUP_STEPS
+    gap_s = min(observations.running_s, observations.unix_time - state.last_saved.unix_time)
+    return gap_s > get_overdue_s(state) * (STARTUP_FACTOR if is_starting else 1)
+
+
+def list_stalls(state: RunState) -> list[tuple[float, float]]:
+    """Between points that are several steps apart, a stall only lowers the mean goodput."""
+    return [
+        (earlier.unix_time, later.unix_time)
+        for earlier, later in itertools.pairwise(state.progress.steps)
+        if later.step == earlier.step + 1 and later.unix_time > earlier.unix_time + get_overdue_s(state)
+    ]
+
+
+def list_goodputs(points: Sequence[StepPoint]) -> list[tuple[int, float]]:
+    """Return the goodput at each point, over at least GOODPUT_WINDOW_STEPS where the run has that many."""
+    goodputs, start = [], 0
+    for point in points[1:]:
+        while point.step - points[start + 1].step >= GOODPUT_WINDOW_STEPS:
+            start += 1
+        if (duration_s := point.unix_time - points[start].unix_time) > 0:
+            goodputs.append((point.step, (point.token_count - points[start].token_count) / duration_s))
+    return goodputs
+
+
+def list_round_trips(points: Sequence[StepPoint]) -> list[tuple[int, float]]:
+    """A step without a new measurement repeats the previous value, and is omitted."""
+    groups = itertools.groupby(points, lambda point: point.round_trip_s)
+    return [(next(group).step, round_trip_s) for round_trip_s, group in groups if round_trip_s]

@@ -1,0 +1,31 @@
+"""When a step was saved, or is expected to be."""
+
+import bisect
+import itertools
+
+from swarmpipe.runlog.progress import RECENT_POINT_COUNT
+from swarmpipe.runlog.state import MAX_COUNTED_INTERVALS, RunState
+
+
+def estimate_step_s(state: RunState) -> float:
+    """Return the mean duration of a step over about the latest quarter of the run, without its pauses."""
+    points = state.progress.steps
+    points = [p for p in points[-max(RECENT_POINT_COUNT, len(points) // 4) :] if p.step >= state.restored_step]
+    if len(points) < 2:
+        return state.step_interval_s
+    max_step_s = MAX_COUNTED_INTERVALS * state.step_interval_s
+    duration_s = sum(
+        min(max(0.0, later.unix_time - earlier.unix_time), (later.step - earlier.step) * max_step_s)
+        for earlier, later in itertools.pairwise(points)
+    )
+    return duration_s / (points[-1].step - points[0].step)
+
+
+def estimate_step_time(state: RunState, step: int) -> float:
+    """Return a Unix time, interpolated for an old step and projected for a future one. Step 0 must be saved."""
+    points = state.progress.steps
+    index = bisect.bisect_right(points, max(0, step), key=lambda point: point.step)
+    earlier, step_s = points[index - 1], estimate_step_s(state)
+    for later in points[index : index + 1]:
+        step_s = (later.unix_time - earlier.unix_time) / (later.step - earlier.step)
+    return earlier.unix_time + max(0, step - earlier.step) * step_s

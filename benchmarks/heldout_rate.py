@@ -43,7 +43,7 @@ def main() -> None:
     bits = config.optimizer.published_bits
     tiles = {shape: encode_tile(generator.standard_normal(shape, "f4"), bits) for shape in set(shapes)}
     update, saved = Blob([tiles[shape] for shape in shapes]), SavedWeights(layout)
-    stage: Any = SimpleNamespace(layout=layout, read_weights=saved.read_weights)
+    stage: Any = SimpleNamespace(layout=layout, open_step=saved.open_step)
     with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
         Checkpoints(Path(directory), layout).create_initial_step(saved)
         for step in range(1, config.membership.snapshot_steps // 2 + 1):
@@ -53,6 +53,10 @@ def main() -> None:
             forward_stages(config, lambda _: saved.open_step(saved.step), tokens, precision, range(1, 2), activations)
             loss_s = time.perf_counter() - start_time
             measure_norms([stage], saved.step, tokens[:1], True, activations[:1], activations[1:2], precision)
+            # In a whole model, the stage is also loaded for the forward pass that precedes the backward pass.
+            forward_stages(
+                config, lambda _: saved.open_step(saved.step), tokens[:1], precision, range(1, 2), activations
+            )
             norms_s = time.perf_counter() - start_time - loss_s
             scale = count_parameters(config) / layout.parameter_count / 60
             print(

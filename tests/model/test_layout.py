@@ -43,6 +43,6 @@ def test_initial_weights_are_identical_on_every_machine():
     assert blake3(create_weights(0, width=64, feed_forward_width=176).tobytes()).hexdigest(8) == "79273c227ffe73c4"
 
 
-@pytest.mark.parametrize(("model", "expected_count"), [("tiny", 256), ("20b", 16)])
+@pytest.mark.parametrize(("model", "expected_count"), [("tiny", 256), ("20b", 32)])
 def test_reported_loss_uses_fewer_sequences_for_a_large_model(model, expected_count):
     assert count_evaluated_sequences(create_config({"model": model, "stage_count": 24})) == expected_count

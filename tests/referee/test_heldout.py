@@ -18,7 +18,7 @@ def create_state(model, weights=()):
     return RunState.create(entries.RunCreated(entries.LOG_FORMAT_VERSION, config, 1, b"", datasets))
 
 
-@pytest.mark.parametrize(("model", "expected"), [("tiny", (256, "fp32")), ("20b", (16, "int8"))])
+@pytest.mark.parametrize(("model", "expected"), [("tiny", (256, "fp32")), ("20b", (32, "int8"))])
 def test_size_of_the_evaluation_follows_the_model_and_then_the_run_key(model, expected):
     state = create_state(model)
     evaluation = create_evaluation(state, 0)

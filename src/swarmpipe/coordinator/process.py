@@ -273,7 +273,8 @@ class Coordinator:
                     heard_polls |= dict.fromkeys(archived_counts, poll_count)
                     # A busy coordinator can miss its heartbeats. Moving its stages would overload the next one.
                     heard = {index for index, count in heard_polls.items() if count >= poll_count - extra_poll_count}
-                    live_indices = sorted(heard.union(self.links.list_contacts()).intersection(indices))
+                    heard |= self.links.list_contacts().keys() & self.state.supervisor_indices
+                    live_indices = sorted(heard.intersection(indices))
                     if live_indices != self.live_indices:  # after a partition, workers need time to reach it again
                         self.live_indices, self._role_change_time = live_indices, time.monotonic()
                     may_elect = (

@@ -14,17 +14,14 @@ STARTUP_STEPS = 3
 STARTUP_FACTOR = 8  # an empty pipeline fills, or a rollback is downloaded, over many intervals
 
 
-def get_overdue_s(state: RunState) -> float:
-    """Return the time without a save after which a run counts as stalled."""
-    return max(MIN_OVERDUE_S, OVERDUE_INTERVALS * state.step_interval_s)
-
-
 def is_save_overdue(state: RunState, observations: Observations) -> bool:
     if state.last_saved is None or (state.stop_reason and not state.rollback):
         return False
     is_starting = state.rollback or state.step < state.min_version + STARTUP_STEPS
     gap_s = min(observations.running_s, observations.unix_time - state.last_saved.unix_time)
-    return gap_s > get_overdue_s(state) * (STARTUP_FACTOR if is_starting else 1)
+    return gap_s > max(MIN_OVERDUE_S, OVERDUE_INTERVALS * state.step_interval_s) * (
+        STARTUP_FACTOR if is_starting else 1
+    )
 
 
 def list_stalls(state: RunState) -> list[tuple[float, float]]:
@@ -32,7 +29,8 @@ def list_stalls(state: RunState) -> list[tuple[float, float]]:
     return [
         (earlier.unix_time, later.unix_time)
         for earlier, later in itertools.pairwise(state.progress.steps)
-        if later.step == earlier.step + 1 and later.unix_time > earlier.unix_time + get_overdue_s(state)
+        if later.step == earlier.step + 1
+        and later.unix_time > earlier.unix_time + OVERDUE_INTERVALS * state.step_interval_s
     ]
 
 

@@ -14,7 +14,7 @@ from swarmpipe.model.stage import StageExecutor
 from swarmpipe.runtime.arrays import Floats, Tokens
 
 MAX_EVALUATED_SEQUENCES = 256
-MIN_EVALUATED_SEQUENCES = 16  # for a standard error below 0.01 nats between steps; journal/heldout-loss.md
+MIN_EVALUATED_SEQUENCES = 32  # for a standard error below 0.01 nats between steps; journal/heldout-loss.md
 EVALUATION_BUDGET = 2 * 10**12  # parameters times tokens
 MAX_FP32_COST = 10**14  # in the same unit; about 40 core-minutes
 

@@ -20,12 +20,12 @@ from swarmpipe.runlog.referees import POLL_INTERVAL_S, RefereeMonitor
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.transport.endpoint import Endpoint, Priority
-from swarmpipe.verification.materials import MissingWeightsError, TileReader
+from swarmpipe.verification.materials import MissingWeightsError
 
 PART_BYTES = 4 << 20
 PART_TIMEOUT_S = 60.0
 COMPUTE_TIMEOUT_S = 24 * 3600.0  # the monitor ends the wait for a lost referee
-MAX_ACTIVATION_BYTES = 1 << 30  # of the sequences that pass a stage together
+MAX_ACTIVATION_BYTES = 2 << 30  # of the sequences that pass a stage together
 MAX_BUFFER_COUNT = 4  # those of abandoned evaluations are dropped, oldest first
 
 Result = tuple[Floats, dict[str, float]]  # activations, gradients or each sequence's loss, and the norms
@@ -153,10 +153,8 @@ class Evaluator:
                 return measure_norms(
                     stages, step, tokens, evaluation.has_parent, activations, gradient, evaluation.precision
                 )
-
-            def get_weights(index: int) -> TileReader:
-                return self._stages[index].open_step(step)
-
+            # The readers are opened at once, because a step that has become old must be rebuilt from its files.
+            get_weights = {index: self._stages[index].open_step(step) for index in indices}.__getitem__
             return forward_stages(config, get_weights, tokens, evaluation.precision, indices, activations), {}
 
         kind = "heldout" if evaluation.split == "report" else "probe"

@@ -8,11 +8,14 @@ from pathlib import Path
 import numpy as np
 
 from swarmpipe.config.types import Precision
+from swarmpipe.model.layout import Tile
 from swarmpipe.model.stage import StageExecutor
+from swarmpipe.model.tile_threads import map_tiles
 from swarmpipe.referee.stages import StageCopy
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.arrays import Floats, Tokens
+from swarmpipe.verification.materials import TileReader, create_tile_reader
 
 TENSORBOARD_DIRECTORY_NAME = "tensorboard"
 
@@ -74,30 +77,32 @@ def measure_norms(
     Workers rescale gradients at every stage, so only this backward pass shows their true size. One stage is resident.
     """
     norms: dict[str, float] = {}
+    readers = {stage.layout.stage_index: stage.open_step(step) for stage in stages}  # before later steps replace it
 
-    def record_norm(name: str, stage: StageCopy, values: Floats) -> None:
-        squares = (np.square(values[tile.start : tile.stop], dtype=np.float64).sum() for tile in stage.layout.tiles)
-        norms[f"{name}/stage_{stage.layout.stage_index:02d}"] = float(np.sqrt(sum(squares)))
+    def record_norm(name: str, stage: StageCopy, read_tile: TileReader, read_base: TileReader | None = None) -> None:
+        def sum_squares(tile: Tile) -> float:
+            values = read_tile(tile) - read_base(tile) if read_base else read_tile(tile)
+            return float(np.square(values, dtype=np.float64).sum())
 
-    def load_stage(stage: StageCopy, weights: Floats) -> StageExecutor:
+        square_sum = sum(map_tiles(sum_squares, stage.layout.tiles))
+        norms[f"{name}/stage_{stage.layout.stage_index:02d}"] = square_sum**0.5
+
+    def load_stage(stage: StageCopy) -> StageExecutor:
         executor = StageExecutor(stage.layout, precision)
-        executor.load_weights(weights)
+        executor.load_tiles(readers[stage.layout.stage_index])
         return executor
 
     inputs: list[Floats | Tokens] = [tokens[:, :-1] if activations is None else activations]
     for stage in stages[:-1]:
-        inputs.append(load_stage(stage, stage.read_weights(step)).forward(inputs[-1]))
+        inputs.append(load_stage(stage).forward(inputs[-1]))
     for stage in reversed(stages):
-        values = stage.read_weights(step)
-        executor = load_stage(stage, values)
-        record_norm("weight_norm", stage, values)
+        record_norm("weight_norm", stage, read_tile := readers[stage.layout.stage_index])
         if has_parent:
-            values -= stage.read_weights(step - 1)
-            record_norm("update_norm", stage, values)
-        values.fill(0)
+            record_norm("update_norm", stage, read_tile, stage.open_step(step - 1))
+        executor, values = load_stage(stage), np.zeros(stage.layout.parameter_count, np.float32)
         if gradient is None:
             gradient, _ = executor.backward_loss(np.asarray(inputs.pop(), np.float32), tokens[:, 1:], values)
         else:
             gradient = executor.backward(inputs.pop(), gradient, values)
-        record_norm("gradient_norm", stage, values)
+        record_norm("gradient_norm", stage, create_tile_reader(values))
     return np.empty(0, np.float32) if gradient is None else gradient, norms

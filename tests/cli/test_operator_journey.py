@@ -52,6 +52,7 @@ def test_run_is_administered_backed_up_and_restored_after_losing_every_machine(t
         run.start_lab_workers()
         cheater_id = check_flag(run)
         run.wait_for_status(lambda status: status["step"] >= 5 and status["heldout_losses"] and status["token_count"])
+        run.wait_for_status(lambda status: all(sum(stage["core_shares"].values()) > 0.5 for stage in status["stages"]))
         assert "swarmpipe_heldout_loss " in read_url(f"http://127.0.0.1:{run.port + 3}/metrics")
 
         assert "at most 1" in get_error("admin", "learning-rate", run.lab, 3)

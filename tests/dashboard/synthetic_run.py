@@ -44,7 +44,15 @@ class SyntheticRun:
         log.flag_node(100, "the forward pass of batch 41 differs from its replay")
         self.path_scores = {node_id: generator.gauss(0, 1) for node_id in log.state.nodes}
         self.stage_statuses = {
-            index: StageStatus(index, [], "", 0.0, 2.1, StageTraffic(30 if index == 1 else 4, 10), prepared_step=13)
+            index: StageStatus(
+                index,
+                [],
+                "",
+                0.0,
+                2.1,
+                StageTraffic(30 if index == 1 else 4, 10, core_shares={"products": 0.9 if index == 1 else 0.6}),
+                prepared_step=13,
+            )
             for index in range(stage_count)
         }
         for node in log.state.nodes.values():

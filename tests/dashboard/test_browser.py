@@ -67,6 +67,7 @@ def test_operator_finds_any_account_and_the_details_of_a_flag(run):
     async def use_page():
         async with open_page(run) as page:
             await expect(page.locator(".banner")).to_have_count(0)
+            await expect(page.locator("#core-time td")).to_have_text(["products", "61%", "90%, stage 1"])
             await expect(page.locator("polyline")).to_have_count(4)
             await expect(page.locator(".bottleneck td").first).to_have_text("1")
             await page.fill("#search", run.log.state.nodes[101].account.upper())

@@ -50,6 +50,7 @@ class Member:
     is_silent: bool = False  # its heartbeat is overdue: no traffic and no new round, but the session continues
     service_s: float = 0.0
     return_s: float = 0.0
+    core_shares: dict[str, float] = field(default_factory=dict)
     pipeline: PipelineReport = field(default_factory=PipelineReport)
     saved_hops: MovingAverage = field(default_factory=lambda: MovingAverage(0.0))  # Each saved step adds a count.
     submitted: dict[int, SubmittedUpdate] = field(default_factory=dict)  # unresolved, by sequence

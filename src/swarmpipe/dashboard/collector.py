@@ -184,5 +184,6 @@ def _create_stage_row(state: RunState, stage_index: int, status: StageStatus | N
         proven_host_count=state.count_hosts(stage.holders),
         live_host_count=len({replica.host_id for replica in replicas if replica.step >= max(0, state.step - max_lag)}),
         state_reset_count=stage.optimizer.reset_count,
+        core_shares=traffic.core_shares,
         pause_reason=status.pause_reason if status else "",
     )

@@ -5,7 +5,7 @@ import {
   createBar, createElement, fetchJson, formatBytes, formatCommands, formatCompact, formatCount, formatDuration, formatPercent,
   formatTime, getElement, renderChildren, renderTable,
 } from "./elements.js";
-import { countReplicas, renderStages } from "./stages.js";
+import { countReplicas, renderCoreTime, renderStages } from "./stages.js";
 
 const POLL_INTERVAL_MS = 2000;
 const MAX_AGE_MS = 8000; // a browser suspends the timers of a hidden tab or a sleeping device
@@ -121,6 +121,7 @@ function renderStatus(status) {
     const leader = status.coordinators.find((coordinator) => coordinator.is_leader);
     summary.push(`learning rate ${status.learning_rate.toPrecision(3)}`, leader ? `leader ${leader.address}` : "no leader");
     renderOperatorPanels(status);
+    renderCoreTime(status);
   }
   renderChildren("summary", summary.join(", "));
   setLive(status.is_current);

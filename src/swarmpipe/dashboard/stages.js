@@ -25,3 +25,17 @@ export function renderStages(status) {
   renderChildren("highlight",
     isBlocked ? "a highlighted row blocks the run" : bottleneckIndex === null ? "" : "the highlighted row has the least capacity");
 }
+
+export function renderCoreTime(status) {
+  const stages = status.stages.filter((stage) => Object.keys(stage.core_shares).length);
+  const rows = [...new Set(stages.flatMap((stage) => Object.keys(stage.core_shares)))].map((category) => {
+    const shares = stages.map((stage) => stage.core_shares[category] ?? 0);
+    const [mean, maximum] = [shares.reduce((sum, share) => sum + share) / shares.length, Math.max(...shares)];
+    return { category, mean, maximum, stageIndex: stages[shares.indexOf(maximum)].stage_index };
+  });
+  renderTable("core-time", [
+    ["Category", (row) => row.category.replaceAll("_", " "), "text"],
+    ["Mean", (row) => createBar(formatPercent(row.mean), [[row.category.startsWith("idle") ? "syncing" : "working", row.mean]])],
+    ["Highest", (row) => `${formatPercent(row.maximum)}, stage ${row.stageIndex}`],
+  ], rows.filter((row) => row.maximum >= 0.005).sort((a, b) => b.mean - a.mean), "No worker has reported it yet.");
+}

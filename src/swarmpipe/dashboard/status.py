@@ -54,6 +54,7 @@ class StageRow(msgspec.Struct, kw_only=True):
     live_host_count: int  # hosts that are connected and hold that step, or are applying it
     state_reset_count: int
     pause_reason: str
+    core_shares: dict[str, float]  # of its working replicas' core time, by category
     is_blocking: bool = False  # it prevents step 0, or an alert names it
 
 

@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from swarmpipe.config.run import RunConfig
+from swarmpipe.config.types import Fraction
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Message, Seconds
 from swarmpipe.protocol.signing import Signed
@@ -119,6 +120,8 @@ class Heartbeat(Message, frozen=True):
     losses: Annotated[list[tuple[int, float]], msgspec.Meta(max_length=4096)] = []  # (batch_id, loss); last stage only
     pipeline: PipelineReport = PipelineReport()
     max_connection_count: Count = 0  # 0 is no limit
+    # The share of each category in the core time since the previous report. Most heartbeats have none.
+    core_shares: Annotated[dict[Label, Fraction], msgspec.Meta(max_length=32)] = {}
 
 
 class Leave(Message, frozen=True):

@@ -5,10 +5,13 @@ import contextlib
 import gc
 import itertools
 import time
+from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any
+
+from msgspec.structs import replace
 
 from swarmpipe.compression.activations import get_max_repair_size
 from swarmpipe.model.layout import create_layout
@@ -77,6 +80,7 @@ class Worker:
         self._leave_request = asyncio.Event()
         self._replica_task: asyncio.Task[None] | None = None
         self._earlier_counts = (0, 0)  # passes of the replicas before the current one
+        self._core_report = (-1, time.monotonic(), Counter[str]())  # the step, time and core seconds of the latest
         self._start_error = ""
 
     async def run(self) -> None:
@@ -263,7 +267,13 @@ class Worker:
 
     def _create_heartbeat(self) -> Heartbeat:
         assert self.replica is not None
-        return self.replica.create_heartbeat()
+        heartbeat, (report_step, report_time, previous_s) = self.replica.create_heartbeat(), self._core_report
+        if heartbeat.step == report_step or time.monotonic() < report_time + USAGE_INTERVAL_S:
+            return heartbeat
+        core_s = Counter(self._compute.get_core_seconds())
+        self._core_report, changes = (heartbeat.step, time.monotonic(), core_s), core_s - previous_s
+        total_s = changes.total()
+        return replace(heartbeat, core_shares={category: seconds / total_s for category, seconds in changes.items()})
 
     def _refresh_enabled(self) -> None:
         if self.replica:

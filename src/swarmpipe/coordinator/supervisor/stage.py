@@ -243,7 +243,7 @@ class Supervisor:
             self._wiring.resend_successors(member.node_id)
         if not member.is_confirmed and self.round:
             self.round.resend_documents(member.node_id)
-        member.is_confirmed = True
+        member.is_confirmed, member.core_shares = True, message.core_shares or member.core_shares
         member.step = max(-1, min(message.step, self.stage.state.step))
         member.service_s, member.return_s = message.service_s, message.return_s
         member.pipeline, member.max_connection_count = message.pipeline, message.max_connection_count

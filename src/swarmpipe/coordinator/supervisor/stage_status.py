@@ -1,6 +1,8 @@
 """The figures of a StageStatus, from the untrusted reports of the stage's members."""
 
+import itertools
 import statistics
+from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping
 
 from swarmpipe.coordinator.stage_context import Member, StageContext
@@ -65,7 +67,15 @@ def describe_traffic(members: Collection[Member]) -> StageTraffic:
         link_s=get_reported_median([member.pipeline.link_s for member in members]),
         round_trip_s=_get_median(report.round_trip_s for report in reports),
         step_upload_s=get_reported_median([member.pipeline.step_upload_s for member in members]),
+        core_shares=average_core_shares([member.core_shares for member in members if member.core_shares]),
     )
+
+
+def average_core_shares(reports: Collection[dict[str, float]]) -> dict[str, float]:
+    """Return the mean of each category that most reports have, so that a few members cannot invent one."""
+    counts = Counter(itertools.chain.from_iterable(reports))
+    categories = [category for category, count in counts.items() if 2 * count > len(reports)]
+    return {category: sum(report.get(category, 0.0) for report in reports) / len(reports) for category in categories}
 
 
 def _get_median(values: Iterable[float]) -> float:

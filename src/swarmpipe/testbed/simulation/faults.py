@@ -170,11 +170,11 @@ class FaultInjector:
         self._arm_fault(self._random.choice(PHASES), self._random.choice(list(self.actions)))
         self._schedule_fault()
 
-    def start_command(self, entry: OperatorEntry) -> asyncio.Task[str]:
-        """Act as the operator. While faults are active, the leader mostly gets one as it handles the command."""
-        if self._is_active and self._random.random() < 0.8:
+    def start_command(self, entry: OperatorEntry, has_fault: bool = False) -> asyncio.Task[str]:
+        """Act as the operator. With has_fault, and mostly while faults are active, the lab gets one meanwhile."""
+        if has_fault or (self._is_active and self._random.random() < 0.8):
             phase = self._random.choice(["Operate", f"{type(entry).__name__} committed"])
-            self._arm_fault(phase, self._random.choice(COMMAND_FAULTS))
+            self._arm_fault(phase, self._random.choice(COMMAND_FAULTS), has_fault)
         return self._environment.create_task(operate_run(self._world, entry))
 
     def _check_command_count(self, entry: Entry, records: object) -> None:
@@ -182,11 +182,11 @@ class FaultInjector:
         if isinstance(entry, OperatorEntry) and self._oracle.entry_counts[name] > self._world.command_counts[name]:
             raise AssertionError(f"one of {self._world.command_counts[name]} commands committed {name} twice")
 
-    def _arm_fault(self, phase: str, name: str) -> None:
+    def _arm_fault(self, phase: str, name: str, is_forced: bool = False) -> None:
         actions = self._world.phase_actions
 
         def inject_fault(machine: NodeMachine, reached_phase: str = phase) -> None:
-            if self._is_active:
+            if self._is_active or is_forced:
                 self._fault_count += 1
                 self.counts.update([name, reached_phase])
                 append_history(self._world.directory, "fault", kind=name, phase=reached_phase, name=machine.name)

@@ -19,7 +19,7 @@ from swarmpipe.testbed.checker.findings import Findings
 from swarmpipe.testbed.simulation.boundary import BoundaryOracle
 from swarmpipe.testbed.simulation.environment import replace_environment
 from swarmpipe.testbed.simulation.faults import FaultInjector
-from swarmpipe.testbed.simulation.nodes import create_invites, operate_run, prepare_directory, run_node
+from swarmpipe.testbed.simulation.nodes import create_invites, prepare_directory, run_node
 from swarmpipe.testbed.simulation.oracle import Oracle
 from swarmpipe.testbed.simulation.settings import SimulationSettings
 from swarmpipe.testbed.simulation.world import World
@@ -129,7 +129,7 @@ class Simulation:
         """The audits of a node that is absent stay open until the settlement's deadline."""
         counts, state = self.oracle.entry_counts, self.oracle.state
         assert state is not None
-        self.world.scheduler.environment.create_task(operate_run(self.world, FinishRequested()))
+        self.faults.start_command(FinishRequested(), has_fault=self.settings.fault_interval_s is not None)
         self.wait_until(lambda: counts["TrainingEnded"], lambda: "the end of training")
         deadline = self.world.scheduler.now + get_settlement_deadline_s(state.step_interval_s)
         while self.world.scheduler.now < deadline and not counts["RunFinished"]:

@@ -194,28 +194,32 @@ def _copy_evidence(
     list_directories: Callable[[int], list[Path]],
     report_progress: Callable[[str], None],
 ) -> None:
-    """Copy the evidence of each contestable flag from the disks of source, or else from its live referees."""
-    missing: list[tuple[Flag, Path]] = []
-    for flag in list_contestable_flags(state):
-        holder = next((directory for directory in source.node_directories if has_evidence(directory, flag)), None)
-        for directory in list_directories(state.nodes[flag.node_id].stage_index):
-            create_directory((path := get_evidence_path(directory, flag.node_id)).parent)
-            if holder:
-                sync_file(shutil.copyfile(find_evidence_path(holder, flag.node_id, flag), path))
-            else:
-                missing.append((flag, directory))
+    """Copy the evidence that source retains. Referees delete the oldest first, unless its flag can be contested."""
 
-    async def download_missing(client: AdminClient) -> None:
-        referees = await client.fetch_referees()
-        for flag, directory in missing:
-            with contextlib.suppress(UnavailableError):
-                await fetch_evidence(client.endpoint, referees, directory, flag)
+    def copy_flag(flag: Flag) -> bool:
+        directories = list_directories(state.nodes[flag.node_id].stage_index)
+        return all(has_evidence(path, flag) or _copy_evidence_file(source, flag, path) for path in directories)
 
-    if missing and source.live:
-        with contextlib.suppress(UnavailableError):
-            source.live.execute(download_missing)
-    if node_ids := sorted({flag.node_id for flag, directory in missing if not has_evidence(directory, flag)}):
+    if node_ids := [flag.node_id for flag in list_contestable_flags(state) if not copy_flag(flag)]:
         report_progress(f"No evidence was found for the flags of {len(node_ids)} nodes, such as node {node_ids[0]}.")
+    for node_id in reversed(state.flags):
+        if node_id not in node_ids and not copy_flag(state.flags[node_id]):
+            break
+
+
+def _copy_evidence_file(source: RunLocation, flag: Flag, directory: Path) -> bool:
+    """Return whether the disks of source or its live referees had the evidence of flag."""
+
+    async def download_file(client: AdminClient) -> None:
+        await fetch_evidence(client.endpoint, await client.fetch_referees(), directory, flag)
+
+    create_directory((path := get_evidence_path(directory, flag.node_id)).parent)
+    if holder := next((holder for holder in source.node_directories if has_evidence(holder, flag)), None):
+        sync_file(shutil.copyfile(find_evidence_path(holder, flag.node_id, flag), path))
+    elif source.live:
+        with contextlib.suppress(UnavailableError):
+            source.live.execute(download_file)
+    return has_evidence(directory, flag)
 
 
 def _copy_log(source: Archive, state: RunState, path: Path, new_entries: Sequence[bytes] = ()) -> None:

@@ -52,7 +52,6 @@ def create_status(state: RunState, observations: Observations) -> RunStatus:
     )
     end_time = observations.unix_time + max(0, total_steps - saved_count) * estimate_step_s(state)
     audit_steps = [check.opened.step for check in state.ledger.iterate_open_checks()]
-    audit_steps += [audit.sample.step for audit in state.ledger.iterate_open_audits()]
     appeal_ids = heapq.nsmallest(
         MAX_TABLE_ROWS, state.open_appeal_ids, lambda node_id: state.appeals[node_id].unix_time
     )

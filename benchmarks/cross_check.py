@@ -20,7 +20,8 @@ from msgspec.msgpack import decode
 
 Record = namedtuple("Record", "stage step round_id update_root weights_root holders work dependencies tiles audits")
 Tile = namedtuple("Tile", "aggregator_id state_root holder_id backup_root backup_id is_reset parent_root")
-Audits = namedtuple("Audits", "passes expired_ids waivers penalties samples progress mismatches unverified_ids")
+Audits = namedtuple("Audits", "format_version checks penalties hop_price")
+OPENED_TAG, CLOSED_TAG = 0, 2
 Hop = namedtuple("Hop", "node_id sequence step is_sampled is_delivered")
 # A crash or a slow link causes none of these.
 
@@ -71,7 +72,7 @@ class CrossCheck:
         self.step, self.max_staleness = -1, self.entries[0]["config"]["max_staleness"]
         self.flagged_ids, self.passed_updates = set(), set()
         self.lease_steps, self.hops, self.roots, self.saved_batches = {}, {}, {}, set()
-        self.sampled_updates, self.mismatched_updates, self.penalties = set(), set(), set()
+        self.sampled_updates, self.checked_updates, self.penalties = set(), {}, set()
         self.state_sources = {b"": set()}  # the contributors and aggregators that are in each optimizer state
         self.rollback_step, self.min_version, self.entry_types = None, 0, set()
 
@@ -94,7 +95,7 @@ class CrossCheck:
                 self.flagged_ids.add(node_id)
             if entry["type"] == "AuditsRecorded":
                 self.add_audits(entry["audits"])
-                self.counts["entries with penalties between steps"] += bool(entry["audits"][3])
+                self.counts["entries with penalties between steps"] += bool(Audits(*entry["audits"]).penalties)
             if entry["type"] in ("RollbackRequested", "RollbackCancelled"):
                 self.rollback_step = entry.get("step")
             if entry["type"] == "TrainingEnded":
@@ -112,14 +113,17 @@ class CrossCheck:
                     self.rollback_step, self.min_version, self.state_sources = None, self.step, {b"": set()}
 
     def list_open_audits(self):
-        updates = self.sampled_updates - self.passed_updates - self.mismatched_updates
+        updates = self.sampled_updates - self.passed_updates
         return [update for update in updates if update[0] not in self.flagged_ids]
 
     def add_audits(self, values):
-        audits = Audits(*values[: len(Audits._fields)])
-        self.passed_updates.update((node_id, sequence) for node_id, sequence, *_ in audits.passes)
-        self.sampled_updates.update((node_id, sequence) for node_id, sequence, *_ in audits.samples)
-        self.mismatched_updates.update((node_id, sequence) for node_id, sequence, *_ in audits.mismatches)
+        audits = Audits(*values)
+        for tag, check_id, node_id, *fields in audits.checks:
+            if tag == OPENED_TAG and (sequence := fields[1]) >= 0:
+                self.checked_updates[check_id] = node_id, sequence
+                self.sampled_updates.add((node_id, sequence))
+            elif tag == CLOSED_TAG and fields[0] == "passed" and check_id in self.checked_updates:
+                self.passed_updates.add(self.checked_updates[check_id])
         for node_id, kind, _, _, until_step, _ in audits.penalties:
             if self.is_honest(node_id) and (node_id, kind, until_step) not in self.penalties:  # entries may repeat one
                 self.penalties.add((node_id, kind, until_step))
@@ -209,7 +213,7 @@ class CrossCheck:
                 continue
             update = hop.node_id, hop.sequence
             is_sampled = hop.is_sampled or update in self.sampled_updates
-            is_unverified = (is_sampled and update not in self.passed_updates) or update in self.mismatched_updates
+            is_unverified = is_sampled and update not in self.passed_updates
             self.require(row["state"] != "final" or not is_unverified, f"promise 4: {key} is final without its audit")
             is_voided = row["state"] != "pending" or hop.node_id not in self.flagged_ids
             self.require(is_voided, f"promise 4: {key} is pending after its node's flag")

@@ -66,7 +66,7 @@ def run_seeds(arguments: argparse.Namespace) -> int:
                 kind = re.sub(r"[0-9][0-9a-f.]*", "N", description.partition("; ")[0])[:200]
                 failures[kind].append(int(seed))
                 if len(failures[kind]) <= PRINTED_FAILURE_COUNT:
-                    print(outcome[:400], flush=True)
+                    print(outcome[:800], flush=True)
             else:
                 results.append(outcome)
             if done_count % 1000 == 0:

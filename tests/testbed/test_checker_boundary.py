@@ -54,16 +54,20 @@ def get_last_sequence(run, node_id):
     return run.find_events(node_id, "update_lodged")[-1]["sequence"]
 
 
-def train_with_all_replicas(run, cheats=False):
-    """Save a step with one batch through each replica of stage 0."""
+def emit_cheat(run, **fields):
+    run.emit(run.cheater_id, "cheated", stage_index=0, saved_step=run.step, **fields)
+
+
+def train_with_all_replicas(run, **cheat):
+    """Save a step with one batch through each replica of stage 0. cheat describes the cheater's hop."""
     for node_id in (node_id for node_id, node in run.nodes.items() if node.stage_index == 0):
         batch_id = 1 + max(key for entry in run.log for key in getattr(entry, "batch_ids", ()))
         run.lease_batches(batch_id)
         run.compute_batch(batch_id, [node_id, run.path[1]])
         for key in (node_id, run.path[1]):
             run.submit_update(key, batch_id, is_sampled=batch_id % 4 == 0)
-        if cheats and node_id == run.cheater_id:
-            run.emit(node_id, "cheated", batch_id=batch_id)
+        if cheat and node_id == run.cheater_id:
+            emit_cheat(run, batch_id=batch_id, **cheat)
     run.save_step()
 
 
@@ -78,10 +82,44 @@ def save_rollback(run, step):
 def test_cheater_that_escapes_the_screens(tmp_path):
     run = create_run(tmp_path, "false_heartbeat")
     for _ in range(8):
-        train_with_all_replicas(run, cheats=True)
+        train_with_all_replicas(run, value="activation", is_gross=True)
     assert_clean(run)
-    train_with_all_replicas(run, cheats=True)
+    train_with_all_replicas(run, value="activation", is_gross=True)
     assert_violation(run, Rule.NO_SELF_ASSESSMENT, "escapes the screens")
+
+
+@pytest.mark.parametrize("value", ["gradient", "contribution"])
+def test_forgeries_that_stay_in_the_run_although_all_work_is_checked(run, value):
+    for step_count in (8, 1):
+        assert_clean(run)
+        for _ in range(step_count):
+            emit_cheat(run, value=value)
+            train_with_all_replicas(run, value="gradient" if value == "gradient" else None)
+    assert_violation(run, Rule.NO_UNCHECKED_STATE, f"9 steps saved a forged {value}")
+
+
+def record_passes(run, sequences):
+    checks = [event for sequence in sequences for event in create_check(run.cheater_id, sequence, "passed")]
+    run.edit_record(run.step, 0, audits=replace(run.records[run.step, 0].audits, checks=checks))
+
+
+def test_equivocator_that_keeps_its_pay_after_an_audit(run):
+    emit_cheat(run, value="gradient", batch_id=1, is_equivocated=True)
+    run.train_batch(1, [run.cheater_id, run.path[1]], is_sampled=True)
+    record_passes(run, [get_last_sequence(run, run.cheater_id)])
+    assert_clean(run)
+    for _ in range(9):
+        run.advance_step()
+    assert_violation(run, Rule.CHEATING_LOSES_MONEY, "but it sent a forged gradient")
+    run.flag_node(run.cheater_id)
+    assert_clean(run)
+
+
+def test_node_that_causes_more_checks_than_it_computed_updates(run):
+    record_passes(run, range(100, 108))
+    assert_clean(run)
+    record_passes(run, range(100, 109))
+    assert_violation(run, Rule.BOUNDED_DAMAGE, "caused the checks of 9")
 
 
 def test_node_that_is_never_sampled(run):
@@ -105,10 +143,9 @@ def create_check(node_id, sequence, outcome):
 def test_partial_weight_gradient_that_passes_its_audit(tmp_path):
     run = create_run(tmp_path, "partial_weight_gradient")
     run.train_batch(1, [run.cheater_id, run.path[1]], is_sampled=True)
-    checks = create_check(run.cheater_id, get_last_sequence(run, run.cheater_id), "passed")
-    run.edit_record(run.step, 0, audits=replace(run.records[run.step, 0].audits, checks=checks))
+    record_passes(run, [get_last_sequence(run, run.cheater_id)])
     assert_clean(run)
-    run.emit(run.cheater_id, "cheated", batch_id=1)
+    emit_cheat(run, value="hop", batch_id=1)
     assert_violation(run, Rule.CHEATING_LOSES_MONEY, "passed an audit")
 
 
@@ -182,32 +219,32 @@ def test_holders_of_one_account(run):
 # Damage and unchecked state
 
 
-@pytest.mark.parametrize("strategy", ["unknown_path_node", "oversized_repair"])
-def test_damage_that_costs_nothing(tmp_path, strategy):
-    run = create_run(tmp_path, strategy)
+def test_damage_that_costs_nothing(run):
     for _ in range(7):
-        train_with_all_replicas(run, cheats=True)
-    assert_violation(run, Rule.NO_FREE_DAMAGE, "without a penalty")
+        train_with_all_replicas(run, is_observable=True)
+    assert_violation(run, Rule.BOUNDED_DAMAGE, "without a penalty")
     penalty = entries.Penalty(run.cheater_id, "invalid_message", ("wire",), 0, run.step + 4, 0)
     run.edit_record(run.step, 0, audits=replace(run.records[run.step, 0].audits, penalties=[penalty]))
     assert_clean(run)
     for _ in range(6):
-        train_with_all_replicas(run, cheats=True)
-    assert_violation(run, Rule.NO_FREE_DAMAGE, "consecutive steps")
+        train_with_all_replicas(run, is_observable=True)
+    assert_violation(run, Rule.BOUNDED_DAMAGE, "consecutive steps")
 
 
 def test_aggregator_that_withholds_tiles_in_every_round(tmp_path):
     run = create_run(tmp_path, "withhold_tiles")
     train_with_all_replicas(run)
-    for _ in range(5):
-        run.emit(run.cheater_id, "cheated", step=run.step + 1)
-    assert_violation(run, Rule.NO_FREE_DAMAGE, "5 rounds of one step")
+    emit_cheat(run)
+    for _ in range(6):
+        run.emit("coordinator-0", "round_started", stage_index=0, step=run.step)
+    assert_violation(run, Rule.BOUNDED_DAMAGE, "needed 6 rounds")
 
 
 def test_aggregator_that_continues_after_withholding_evidence(tmp_path):
     run = create_run(tmp_path, "withhold_evidence")
     verdict = {"task": "TileTask", "outcome": "withheld", "subject_id": run.cheater_id, "verifier_id": REFEREE_ID}
     run.emit("coordinator-0", "audit_verdict", **verdict, time=STEP_INTERVAL_S - 1)
+    emit_cheat(run, value="aggregate")
     train_with_all_replicas(run)
     run.emit("coordinator-0", "round_started", round_id=run.records[2, 0].round_id.hex(), time=STEP_INTERVAL_S + 1)
     assert_clean(run)

@@ -21,6 +21,7 @@ class Forgery(msgspec.Struct, frozen=True, gc=False):
     value: ForgedValue
     saved_step: int  # the latest when it was forged
     is_gross: bool = False  # it is unrelated to the true value, so that a screen recognizes it
+    is_equivocated: bool = False  # its receiver got it, but the node's update commits to the true value
     batch_id: int = -1
     sequence: int = -1
 

@@ -8,6 +8,7 @@ import numpy as np
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.testbed.forgeries import ForgedValue
 from swarmpipe.worker.context import ReplicaContext
+from swarmpipe.worker.replica import Replica
 
 
 @dataclass(frozen=True)
@@ -27,6 +28,7 @@ class Dishonest:
     context: ReplicaContext
     forged_value: ForgedValue | None = None  # what its cheats falsify, of the values that reach the weights
     is_gross = False  # the forged value is unrelated to the true one
+    is_observable = False  # its victims can prove or observe each cheat, so it must be penalized
     is_deferred = False  # it is honest until another component resets this
 
     def sample_cheat(self) -> bool:
@@ -39,8 +41,17 @@ class Dishonest:
     def record_forgery(self, value: ForgedValue | None, **identity: int) -> None:
         """Emit the fields of a Forgery, from which the checker judges any strategy."""
         context = self.context
-        fields = {"stage_index": context.layout.stage_index, "saved_step": context.saved_step, **identity}
-        context.events.emit("cheated", kind=self.plan.strategy, value=value, is_gross=self.is_gross, **fields)
+        context.events.emit(
+            "cheated",
+            kind=self.plan.strategy,
+            value=value,
+            stage_index=context.layout.stage_index,
+            saved_step=context.saved_step,
+            is_gross=self.is_gross,
+            is_equivocated=isinstance(self, Replica) and "sequence" not in identity,
+            is_observable=self.is_observable,
+            **identity,
+        )
 
     def try_cheat(self, **identity: int) -> bool:
         """Return whether to cheat on this operation, and record it if so."""

@@ -73,7 +73,6 @@ class ZeroGradientToPartner(EquivocatedGradient):
 class SkippedZeroGradient(Dishonest, Trainer):
     """Skips the weight gradient of a zero gradient. Its replay gives the same zeros, so its audits pass."""
 
-    forged_value = "hop"
     _is_gradient_zero = False
 
     def compute_backward(self, hop: Hop, gradient: Floats | None) -> Floats | None:

@@ -1,5 +1,7 @@
 """Builds the worker class of a cheater."""
 
+import random
+
 import numpy as np
 
 from swarmpipe.testbed.cheaters import (
@@ -13,6 +15,7 @@ from swarmpipe.testbed.cheaters import (
     rounds,
     routing,
     sessions,
+    tactics,
     updates,
     waste,
     weight_gradients,
@@ -78,6 +81,7 @@ COMPONENTS: dict[str, tuple[type[Dishonest], ...]] = {
     "memory_fault": (updates.MemoryFault,),
     "mutate_messages": (mutating.MutateMessages,),
     "mutate_and_forge": (updates.RandomUpdate, mutating.MutateMessages),
+    "combine_tactics": (tactics.CombineTactics, tactics.ColludingAuditor),
     "hoard_window": (reports.HoardWindow,),
     "false_load": (reports.FalseLoad,),
     "toggle_draining": (reports.ToggleDraining,),
@@ -94,13 +98,26 @@ COMPONENTS: dict[str, tuple[type[Dishonest], ...]] = {
     "flood_fetches": (rounds.FloodFetches,),
     "flood_downloads": (rounds.FloodDownloads,),
 }
+# The seed adds at most one of these forgers to the components of a strategy.
+OPTIONAL_COMPONENTS: dict[str, tuple[type[Dishonest], ...]] = {
+    "combine_tactics": (
+        passes.ScaledActivation,
+        passes.FlipGradient,
+        weight_gradients.PartialWeightGradient,
+        updates.CopyUpdate,
+        updates.BadContribution,
+        updates.BadAggregate,
+    )
+}
 
 
 def create_cheater_class(base: type[Worker], plan: CheatPlan) -> type[Worker]:
     """Return a subclass of base whose replica has the dishonest components of plan.strategy."""
     attributes: dict[str, object] = {"plan": plan, "generator": np.random.default_rng(plan.seed)}
     replica_attributes, replica_bases = dict(attributes), [base.replica_class]
-    for component in COMPONENTS[plan.strategy]:
+    generator, options = random.Random(plan.seed), OPTIONAL_COMPONENTS.get(plan.strategy, ())
+    forgers = [generator.choice(options)] if options and generator.random() < 0.4 else []
+    for component in (*COMPONENTS[plan.strategy], *forgers):
         if issubclass(component, Replica):
             replica_bases = [component] if base.replica_class is Replica else [component, base.replica_class]
         for name in COMPONENT_ATTRIBUTES:

@@ -72,6 +72,7 @@ STRATEGIES = (
     "memory_fault",
     "mutate_messages",
     "mutate_and_forge",
+    "combine_tactics",
     *TWIN_STRATEGIES,
 )
 

@@ -27,6 +27,8 @@ LATE_MARGIN_FRACTION = 0.25  # of the step interval, left for the receiver's bac
 class OversizedRepair(Interceptor):
     """Sends a Repair with a self-signed receipt of MAX_PATH_BYTES. The substitute's own id then exceeds that limit."""
 
+    is_observable = True
+
     def __init__(self, *arguments: Any) -> None:
         super().__init__(*arguments)
         self._forwards: dict[int, Forward] = {}
@@ -61,6 +63,8 @@ class OversizedRepair(Interceptor):
 class UnknownPathNode(Interceptor):
     """Appends UNKNOWN_NODE_ID to the path of the backward receipt that it sends, and submits the correct receipt."""
 
+    is_observable = True
+
     async def intercept_call(self, contact: Contact, message: Message) -> Message:
         if not isinstance(message, Backward):
             return message
@@ -73,6 +77,8 @@ class UnknownPathNode(Interceptor):
 
 class DuplicateForward(Interceptor):
     """Sends each activation to all of its successors."""
+
+    is_observable = True
 
     async def intercept_call(self, contact: Contact, message: Message) -> Message:
         context, state = self.context, self.pipeline.state

@@ -137,6 +137,7 @@ class FalseRestart(Interceptor):
 class Reconnect(FalseRestart):
     """Registers again once in each step."""
 
+    is_observable = True
     _restart_step = -1
 
     def intercept_incoming(self, handler: Callable[..., Any], connection: Connection, message: Message) -> Any:
@@ -180,6 +181,8 @@ class SlowEvidence(Interceptor):
 
 class WithholdTiles(FalseRestart):
     """Reports its tiles as aggregated, sends them to no replica, and registers again with a new incarnation."""
+
+    is_observable = True
 
     def intercept_send(self, contact: Contact, message: Message) -> Iterator[Message]:
         yield message

@@ -1,7 +1,7 @@
 """The rules at the trust boundary: what the cheaters did, against what it cost them and the honest workers."""
 
 import bisect
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Sequence
 
 from swarmpipe.config.run import RunConfig
@@ -12,35 +12,9 @@ from swarmpipe.testbed.checker.findings import Findings, Rule
 from swarmpipe.testbed.checker.observations import Observations
 from swarmpipe.testbed.checker.truth import TIME_TOLERANCE_S, GroundTruth
 
-# A screen recognizes any one operation of these.
-GROSS_STRATEGIES = (
-    "zero_activation",
-    "noise_activation",
-    "skip_layers",
-    "random_update",
-    "false_heartbeat",
-    "mutate_and_forge",
-)
-# An audit that replays only operations of these must fail.
-AUDITABLE_STRATEGIES = (
-    *GROSS_STRATEGIES,
-    "abandon_audit",
-    "scaled_activation",
-    "zero_update",
-    "partial_weight_gradient",
-)
-# Their victims can prove or observe each operation.
-DAMAGING_STRATEGIES = (
-    "oversized_repair",
-    "unknown_path_node",
-    "withhold_tiles",
-    "duplicate_forward",
-    "abort_and_reconnect",
-)
-MAX_UNDETECTED_STEPS = 8
 MAX_UNATTRIBUTED_STEPS = 6
 MAX_DAMAGED_STEPS = 12  # consecutive
-MAX_WITHHELD_ROUNDS = 4  # of one step
+MAX_ROUND_COUNT = 5  # of one step
 EXCLUSION_STEPS = 8  # of an aggregator that withheld evidence
 MIN_OTHER_REPLICA_COUNT = 3  # with fewer, a stage may need a penalized node
 
@@ -53,16 +27,16 @@ class BoundaryRules:
         self._findings = findings
         self._save_times = sorted(observations.save_times.values())
         self._step_time = 0.0
-        self._forged_steps: defaultdict[int, set[int]] = defaultdict(set)  # that saved forged updates, by node id
-        self._forged_updates: set[tuple[int, int]] = set()  # node id and sequence; every hop is dishonest
+        self._false_aggregator_ids = {item.node_id for item in observations.forgeries if item.value == "aggregate"}
         self._checks = CheckTracker()
-        self._passed_updates: set[tuple[int, int]] = set()  # by an honest auditor
+        self._new_flag_count = 0  # since the latest step
         self._attributed_ids: set[int] = set()  # with a penalty or a flag
         self._replica_counts: Counter[int] = Counter()  # the most with work in one step, by stage
 
     def check_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
         if isinstance(entry, entries.NodesFlagged):
             self._attributed_ids.update(flag.node_id for flag in entry.flags)
+            self._new_flag_count += 1
         elif isinstance(entry, entries.AuditsRecorded):
             later_times = (time for time in self._observations.save_times.values() if time > self._step_time)
             self._check_audits(entry.audits, min(later_times, default=self._truth.stop_time))
@@ -70,60 +44,35 @@ class BoundaryRules:
             self._step_time = self._observations.save_times.get(record.step, self._step_time)
             replica_count = sum(bool(work.updates) for work in record.work)
             self._replica_counts[record.stage_index] = max(self._replica_counts[record.stage_index], replica_count)
-            self._add_forgeries(record)
             self._check_audits(record.audits, self._step_time)
+            self._check_round_count(record)
             if replica_count > MIN_OTHER_REPLICA_COUNT:
                 self._check_aggregators(record)
+        self._new_flag_count *= not records
 
     def check_end(self) -> None:
         truth = self._truth
-        for node_id, sequence in sorted(self._forged_updates & self._passed_updates):
-            if truth.get_strategy(node_id) in AUDITABLE_STRATEGIES:
-                self._findings.add_violation(
-                    Rule.CHEATING_LOSES_MONEY,
-                    f"the forged update {sequence} of {self._describe(node_id)} passed an audit",
-                )
-        for node_id, steps in self._forged_steps.items():
-            is_screened = self._config.verification.screening and truth.get_strategy(node_id) in GROSS_STRATEGIES
-            if is_screened and len(steps) > MAX_UNDETECTED_STEPS:
-                self._findings.add_violation(
-                    Rule.NO_SELF_ASSESSMENT,
-                    f"{len(steps)} steps saved forged updates of {self._describe(node_id)}, so it escapes the screens",
-                )
         for node_id in self._observations.cheats:
             stage_index = truth.nodes[truth.names[node_id]].stage_index if node_id in truth.names else None
             is_replaceable = stage_index is not None and self._replica_counts[stage_index] >= MIN_OTHER_REPLICA_COUNT
-            if is_replaceable and truth.get_strategy(node_id) in DAMAGING_STRATEGIES:
+            if is_replaceable:
                 self._check_damage(node_id)
 
-    def _describe(self, node_id: int) -> str:
-        return f"node {node_id} ({self._truth.get_strategy(node_id)})"
-
-    def _add_forgeries(self, record: StageRecord) -> None:
-        is_referee_up = self._truth.has_referees(self._step_time, self._step_time)
-        for work in record.work:
-            if cheats := self._observations.cheats.get(work.node_id):
-                for update in work.updates:
-                    if update.sequence in cheats.sequences or cheats.batch_ids.issuperset(update.batch_ids):
-                        self._forged_updates.add((work.node_id, update.sequence))
-                keys = {(work.node_id, update.sequence) for update in work.updates}
-                if is_referee_up and keys and keys <= self._forged_updates:
-                    self._forged_steps[work.node_id].add(record.step)
-
     def _check_audits(self, audits: AuditOutcomes, latest_time: float) -> None:
-        truth = self._truth
         self._attributed_ids.update(penalty.node_id for penalty in audits.penalties)
-        for opened, closed in self._checks.follow_events(audits.checks):
-            node_id, outcome = opened.node_id, closed and closed.outcome
-            if closed and outcome == "passed" and node_id in self._observations.cheats:
-                if not (closed.auditor_ids and all(map(truth.is_cheater, closed.auditor_ids))):
-                    self._passed_updates.add((node_id, opened.sequence))
-            elif outcome == "expired" and truth.is_honest(node_id):
-                self._check_expiry(node_id, latest_time)
-            elif outcome == "unverified" and truth.is_honest(node_id):
-                self._findings.add_warning(
-                    f"the lab could not verify an audit of {truth.names[node_id]}, and left it unpaid"
-                )
+        for _, closed in self._checks.follow_events(audits.checks):
+            if closed and closed.outcome == "expired" and self._truth.is_honest(closed.node_id):
+                self._check_expiry(closed.node_id, latest_time)
+            elif closed and closed.outcome == "unverified" and self._truth.is_honest(closed.node_id):
+                self._check_unverified(self._truth.names[closed.node_id])
+
+    def _check_unverified(self, name: str) -> None:
+        """A run ends without a node that is absent. A cut can name either of its sides, so any cut may explain that."""
+        message = f"the lab could not verify an audit of {name}, and left it unpaid"
+        if any(fault.name == name or fault.cause in ("partition", "cut_links") for fault in self._truth.faults):
+            self._findings.add_warning(message)
+        else:
+            self._findings.add_violation(Rule.LAB_FAILURES_COST_NO_PAY, f"{message}, although the node had no fault")
 
     def _check_expiry(self, node_id: int, latest_time: float) -> None:
         """Only the node's own absence for audit_deadline_s, or the loss of its evidence, may void its credit."""
@@ -144,8 +93,7 @@ class BoundaryRules:
         start_index = bisect.bisect(self._save_times, start_time)
         for node_id in {tile.aggregator_id for tile in record.tiles}:
             # A verdict does not say whether the aggregator or a contributor withheld.
-            is_withholder = self._truth.get_strategy(node_id) == "withhold_evidence"
-            times = self._observations.withheld_times.get(node_id, ()) if is_withholder else ()
+            times = self._observations.withheld_times.get(node_id, ()) if node_id in self._false_aggregator_ids else ()
             if any(0 < start_index - bisect.bisect(self._save_times, time) <= EXCLUSION_STEPS for time in times):
                 self._findings.add_violation(
                     Rule.NO_UNCHECKED_STATE,
@@ -153,17 +101,23 @@ class BoundaryRules:
                 )
 
     def _check_damage(self, node_id: int) -> None:
-        counts = Counter(bisect.bisect(self._save_times, time) for time in self._observations.cheats[node_id].times)
+        counts = Counter(bisect.bisect(self._save_times, time) for time in self._observations.cheats[node_id])
         if len(counts) > MAX_UNATTRIBUTED_STEPS and node_id not in self._attributed_ids:
             self._findings.add_violation(
-                Rule.NO_FREE_DAMAGE, f"{self._describe(node_id)} did damage in {len(counts)} steps without a penalty"
+                Rule.BOUNDED_DAMAGE,
+                f"{self._truth.describe_node(node_id)} did damage in {len(counts)} steps without a penalty",
             )
         elif any(all(index + offset in counts for offset in range(MAX_DAMAGED_STEPS + 1)) for index in counts):
             self._findings.add_violation(
-                Rule.NO_FREE_DAMAGE,
-                f"{self._describe(node_id)} did damage in more than {MAX_DAMAGED_STEPS} consecutive steps",
+                Rule.BOUNDED_DAMAGE,
+                f"{self._truth.describe_node(node_id)} did damage in more than {MAX_DAMAGED_STEPS} consecutive steps",
             )
-        elif self._truth.get_strategy(node_id) == "withhold_tiles" and max(counts.values()) > MAX_WITHHELD_ROUNDS:
+
+    def _check_round_count(self, record: StageRecord) -> None:
+        """Without a fault or a flag, only a cheater makes a stage repeat its round."""
+        round_count = self._observations.round_counts[record.stage_index, record.step]
+        has_faults = any(fault.start < self._step_time + TIME_TOLERANCE_S for fault in self._truth.faults)
+        if round_count > MAX_ROUND_COUNT + self._new_flag_count and self._observations.cheats and not has_faults:
             self._findings.add_violation(
-                Rule.NO_FREE_DAMAGE, f"{self._describe(node_id)} aggregated {max(counts.values())} rounds of one step"
+                Rule.BOUNDED_DAMAGE, f"stage {record.stage_index} needed {round_count} rounds for step {record.step}"
             )

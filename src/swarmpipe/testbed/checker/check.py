@@ -25,6 +25,7 @@ from swarmpipe.testbed.checker.hop_rules import HopRules
 from swarmpipe.testbed.checker.local_weights import LocalWeightRules
 from swarmpipe.testbed.checker.log_rules import LogRules
 from swarmpipe.testbed.checker.observations import Observations
+from swarmpipe.testbed.checker.outcome_rules import OutcomeRules
 from swarmpipe.testbed.checker.progress import ProgressRules
 from swarmpipe.testbed.checker.truth import GroundTruth
 from swarmpipe.testbed.layout import LAB_DIRECTORY_NAME, get_node_directory, load_manifest
@@ -77,6 +78,7 @@ def _examine_steps(directory: Path) -> Findings:
         rule_sets = (
             EventRules(log, observations, truth, findings),
             BoundaryRules(config, observations, truth, findings),
+            OutcomeRules(config, observations, truth, findings),
             ProgressRules(directory, observations, truth, findings),
         )
         disks, local_weights = DiskRules(directory, config, truth, findings), LocalWeightRules(config, findings)

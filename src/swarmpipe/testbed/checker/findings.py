@@ -28,7 +28,7 @@ class Rule(Requirement):
     """The rules at the trust boundary. Promise 4 covers the first, that no honest node is flagged."""
 
     NO_SELF_ASSESSMENT = 2
-    NO_FREE_DAMAGE = 3
+    BOUNDED_DAMAGE = 3
     NO_UNCHECKED_STATE = 4
     CHEATING_LOSES_MONEY = 5
     LAB_FAILURES_COST_NO_PAY = 6

@@ -2,7 +2,7 @@
 
 import contextlib
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -11,6 +11,7 @@ import msgspec
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.checker.truth import GroundTruth
+from swarmpipe.testbed.forgeries import ForgedValue, Forgery
 from swarmpipe.testbed.layout import get_node_directory
 from swarmpipe.testbed.results.bundle import SAMPLING_KEYS, get_sampling_period
 
@@ -43,14 +44,11 @@ class Event(msgspec.Struct, gc=False):
     verifier_id: int = 0
     task: str = ""
     outcome: str = ""
-
-
-class Cheats(msgspec.Struct, gc=False):
-    """The dishonest operations of one node."""
-
-    times: list[float] = []
-    batch_ids: set[int] = set()
-    sequences: set[int] = set()
+    value: ForgedValue | None = None
+    saved_step: int = -1
+    is_gross: bool = False
+    is_equivocated: bool = False
+    is_observable: bool = False
 
 
 class Observations:
@@ -59,9 +57,11 @@ class Observations:
         self.contributions: dict[tuple[int, str], list[str]] = {}  # update ids by node id and round id
         self.stored_roots: set[tuple[int, int, str]] = set()  # node id, step, weights root
         self.applied_roots: defaultdict[tuple[int, int], dict[str, int]] = defaultdict(dict)  # step, stage: root, node
-        self.cheats: dict[int, Cheats] = {}  # by node id
+        self.cheats: dict[int, list[float]] = {}  # of each node that cheated: the times of its observable cheats
+        self.forgeries: set[Forgery] = set()
         self.local_events: list[list[Event]] = []  # of each honest worker: those that LocalWeightRules follows
         self.round_times: dict[str, float] = {}  # when each round started, by its id
+        self.round_counts: Counter[tuple[int, int]] = Counter()  # by stage index and step
         self.withheld_times: dict[int, list[float]] = {}  # when the referee was refused a tile's evidence, by node id
         self.proposal_times: dict[tuple[str, int], float] = {}  # the first, by coordinator name and step
         self.save_times: dict[int, float] = {}  # when a coordinator first applied each step
@@ -95,10 +95,9 @@ class Observations:
             elif event.event == "step_applied":
                 self.applied_roots[event.step, event.stage_index][event.weights_root] = event.node_id
             elif event.event == "cheated":
-                cheats = self.cheats.setdefault(event.node_id, Cheats())
-                cheats.times.append(event.time)
-                cheats.batch_ids.add(event.batch_id)
-                cheats.sequences.add(event.sequence)
+                self.cheats.setdefault(event.node_id, []).extend([event.time] * event.is_observable)
+                if event.value:
+                    self.forgeries.add(msgspec.convert(event, Forgery, from_attributes=True))
             elif event.event == "started":
                 start_time = event.time
             elif event.event == "registered":
@@ -117,6 +116,7 @@ class Observations:
                 self.resumptions.append((name, start_time, event.step, None))
             elif event.event == "round_started":
                 self.round_times[event.round_id] = event.time
+                self.round_counts[event.stage_index, event.step] += 1
             elif (event.task, event.outcome, event.verifier_id) == ("TileTask", "withheld", REFEREE_ID):
                 self.withheld_times.setdefault(event.subject_id, []).append(event.time)
             elif event.event == "step_proposed":

@@ -86,6 +86,9 @@ class GroundTruth:
         cheat = self.nodes[self.names[node_id]].cheat if node_id in self.names else None
         return cheat.strategy if cheat else None
 
+    def describe_node(self, node_id: int) -> str:
+        return f"node {node_id} ({self.get_strategy(node_id) or self.names.get(node_id)})"
+
     def list_faults(self, name: str, start: float, end: float) -> list[Fault]:
         return [fault for fault in self._faults_by_name[name] if fault.overlaps(start, end)]
 

@@ -77,6 +77,8 @@ class Simulation:
             except Exception as error:
                 description = " ".join([repr(error), *getattr(error, "__notes__", ())])
                 seed = self.settings.scenario.seed
+                cheats = ", ".join(sorted(self._count_mutations()))
+                description += cheats and f"; the cheaters used {cheats}"
                 raise SimulationError(f"seed={seed} failed at {scheduler.now:.1f} s: {description}") from error
             finally:
                 with warnings.catch_warnings(action="ignore", category=RuntimeWarning):  # coroutines that never began

@@ -2,7 +2,7 @@
 
 import random
 from dataclasses import dataclass, field
-from typing import cast
+from typing import Any, cast
 
 from swarmpipe.testbed.cheaters.names import ADJACENT_STRATEGIES, STRATEGIES, TWIN_STRATEGIES, get_eligible_stages
 from swarmpipe.testbed.scenario import CheaterGroup, Scenario, SwarmTable
@@ -23,6 +23,14 @@ LONG_PASSES = {
     "notice_stage_count": 1,
     "max_open_pass_count": 2,
 }
+# At audit_rate=1, a few steps prove that a forgery escapes. The other options show rare checks and old weights sooner.
+TACTICS_RUN_OPTIONS: dict[str, list[Any]] = {
+    "audit_rate": [1.0, 1.0, 0.02],
+    "screening": [True, True, False],
+    "screen_interval_hops": [2, 32],
+    "learning_rate": [0.015, 0.03],
+}
+TACTICS_DURATION_S = 40.0
 
 
 def get_polling_constants(tick_interval_s: float) -> dict[tuple[str, str], object]:
@@ -72,6 +80,9 @@ def sample_settings(seed: int) -> SimulationSettings:
     }
     if random.Random(f"passes {seed}").random() < 0.4:
         run |= LONG_PASSES
+    has_tactics = any(group.strategy == "combine_tactics" for group in cheaters)
+    if has_tactics:
+        run |= {key: generator.choice(options) for key, options in TACTICS_RUN_OPTIONS.items()}
     has_trusted_invite = bool(cheaters) or generator.random() < 0.6
     if not has_trusted_invite:  # a joiner may get a stage that only later proves to be the wrong one
         run["rebalance_after_s"] = 0.0
@@ -84,9 +95,11 @@ def sample_settings(seed: int) -> SimulationSettings:
     )
     is_scripted = any(not group.strategy.startswith("mutate_") for group in cheaters)
     duration_s = 26.0 if is_scripted or generator.random() < 0.05 else 14.0  # some rules allow damage for six steps
+    duration_s = TACTICS_DURATION_S if has_tactics else duration_s
     retained_entry_count = generator.choice([4, 1000])
     return SimulationSettings(
         scenario=Scenario(seed=seed, duration_s=duration_s, run=run, swarm=swarm, cheaters=cheaters),
+        job_s=0.02 if has_tactics else 0.1,  # Audits of every update would otherwise lag by many steps.
         has_trusted_invite=has_trusted_invite,
         finishes_run=generator.random() < 0.3,
         fault_interval_s=generator.choice([1.5, 3.0, 8.0]) if has_faults else None,
@@ -110,12 +123,14 @@ def _sample_cheaters(generator: random.Random, stage_count: int) -> list[Cheater
     del scripted[scripted.index("equivocated_gradient") : scripted.index("mutate_messages")]
     scripted += 3 * scripted[scripted.index("oversized_repair") : scripted.index("mutate_messages")]  # on the protocol
     strategy = generator.choices(
-        ["", generator.choice(scripted), "mutate_messages", "mutate_and_forge"], [5, 3, 10, 2]
+        ["", generator.choice(scripted), "mutate_messages", "mutate_and_forge", "combine_tactics"], [5, 3, 7, 2, 3]
     )[0]
     if not strategy:
         return []
     placements = [(1, 1), (2, 1), (1, 2)]  # the number of stages with cheaters, and of cheaters in each
     group_count, count = generator.choices(placements, [12, 5, 1])[0] if strategy.startswith("mutate_") else (1, 1)
+    if strategy == "combine_tactics":
+        count = generator.choice([1, 1, 2])
     return [
         CheaterGroup(strategy=strategy, count=count, stage=stage_index, start_s=generator.uniform(0, 6))
         for stage_index in generator.sample(get_eligible_stages(strategy, stage_count), group_count)

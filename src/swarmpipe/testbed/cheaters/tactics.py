@@ -209,6 +209,6 @@ def _select_digests(statement: Statement) -> dict[str, bytes]:
 
 def _read_payload(value: object) -> list[bytes]:
     """Return the chunks of a field that carries a tensor, and none for any other field."""
-    items = value if isinstance(value, list) else [value]
+    items: list[Any] = value if isinstance(value, list) else [value]
     is_payload = all(isinstance(item, bytes | memoryview) for item in items)
     return list(map(bytes, items)) if is_payload and sum(map(len, items)) >= MIN_PAYLOAD_BYTES else []

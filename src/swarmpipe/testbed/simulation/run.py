@@ -21,6 +21,7 @@ from swarmpipe.testbed.simulation.environment import replace_environment
 from swarmpipe.testbed.simulation.faults import FaultInjector
 from swarmpipe.testbed.simulation.nodes import create_invites, prepare_directory, run_node
 from swarmpipe.testbed.simulation.oracle import Oracle
+from swarmpipe.testbed.simulation.outcomes import Outcome, OutcomeMeter, check_damage, create_control
 from swarmpipe.testbed.simulation.settings import SimulationSettings
 from swarmpipe.testbed.simulation.world import World
 
@@ -40,11 +41,14 @@ class SimulationResult:
     recovery_s: float  # from the end of the faults to the next saved step
     simulated_s: float
     counts: dict[str, dict[str, int]]
+    outcome: Outcome
+    control: Outcome | None
 
 
 def run_simulation(settings: SimulationSettings) -> SimulationResult:
+    control = run_simulation(create_control(settings)).outcome if settings.has_control else None
     with tempfile.TemporaryDirectory(prefix="swarmpipe-simulation-") as directory:
-        return Simulation(settings, Path(directory)).run()
+        return Simulation(settings, Path(directory)).run(control)
 
 
 class Simulation:
@@ -55,11 +59,12 @@ class Simulation:
         self.world = World(settings, directory, run_node)
         self.oracle = Oracle(self.world)
         self.boundary = BoundaryOracle(self.world, self.oracle)
+        self.meter = OutcomeMeter(self.world, self.oracle)
         self.faults = FaultInjector(self.world, self.oracle)
 
-    def run(self) -> SimulationResult:
+    def run(self, control: Outcome | None = None) -> SimulationResult:
         with self.enter_environment():
-            return self._check_recovery(*self._run_scenario())
+            return self._check_recovery(*self._run_scenario(), control)
 
     def run_unchecked(self) -> None:
         """Stop at the end of the scenario, which leaves the directory for a report."""
@@ -94,7 +99,7 @@ class Simulation:
             self._advance_time()
         return start_time, scheduler.now
 
-    def _check_recovery(self, start_time: float, stop_time: float) -> SimulationResult:
+    def _check_recovery(self, start_time: float, stop_time: float, control: Outcome | None) -> SimulationResult:
         world, oracle, scheduler = self.world, self.oracle, self.world.scheduler
         scheduler.environment.call_soon(self.faults.stop_faults)
         save_count = len(oracle.save_times)
@@ -105,13 +110,17 @@ class Simulation:
         self.boundary.check_optimizer_state(self.faults.affected_names)
         self._advance_time()
         history.append_history(world.directory, "stopped", seconds=scheduler.now - start_time)
-        findings = examine_run(world.directory)
+        findings, outcome = examine_run(world.directory), self.meter.measure_outcome()
+        if control:
+            check_damage(outcome, control, findings)
         self._raise_violations(findings)
         return SimulationResult(
             log_digest=hash_bytes(b"".join(world.log.entries)),
             save_times=oracle.save_times,
             recovery_s=oracle.save_times[save_count] - stop_time,
             simulated_s=scheduler.now,
+            outcome=outcome,
+            control=control,
             counts={
                 "faults": self.faults.counts,
                 "entries": oracle.entry_counts,

@@ -30,7 +30,7 @@ def create_pool(process_count: int) -> Iterator[Pool]:
 
 def try_simulation(settings: SimulationSettings) -> SimulationResult | str:
     """Return the result, or the description of the failure. Call it in a process of create_pool."""
-    signal.setitimer(signal.ITIMER_VIRTUAL, CPU_LIMIT_S, 1.0)
+    signal.setitimer(signal.ITIMER_VIRTUAL, CPU_LIMIT_S * (1 + settings.has_control), 1.0)
     try:
         return run_simulation(settings)
     except SimulationError as error:

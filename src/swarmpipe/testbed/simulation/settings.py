@@ -23,6 +23,9 @@ LONG_PASSES = {
     "notice_stage_count": 1,
     "max_open_pass_count": 2,
 }
+MANY_TILES = {"tile_rows": 8}
+STEP_TIMING = {"step_interval_s": 2.0, "total_seconds": 0.0}
+SHORT_JOB_S = 0.02  # Checks of every update keep up with it.
 # At audit_rate=1, a few steps prove that a forgery escapes. The other options show rare checks and old weights sooner.
 TACTICS_RUN_OPTIONS: dict[str, list[Any]] = {
     "audit_rate": [1.0, 1.0, 0.02],
@@ -31,6 +34,10 @@ TACTICS_RUN_OPTIONS: dict[str, list[Any]] = {
     "learning_rate": [0.015, 0.03],
 }
 TACTICS_DURATION_S = 40.0
+WIDE_STAGE_FRACTION = 0.05
+CONTROL_PERIOD = 64  # Of the seeds with a control, which cost ten times the others.
+CONTROLLED_WORKER_COUNT = 20  # For each cheater.
+CONTROLLED_DURATION_S = 100.0
 
 
 def get_polling_constants(tick_interval_s: float) -> dict[tuple[str, str], object]:
@@ -50,6 +57,7 @@ class SimulationSettings:
     job_s: float = 0.1  # the mean duration of a job on a compute thread
     has_trusted_invite: bool = True  # False lets the run observe hosts and choose stages
     finishes_run: bool = False  # ends with `admin finish`, which settles all credit
+    has_control: bool = False  # compares goodput and loss with those of the same swarm without cheaters
     fault_interval_s: float | None = None  # the mean; None injects no faults
     message_fault_rate: float = 0.0  # of delay spikes, and four times that of lost and late replies of the log
     reset_rate: float = 0.0  # of a connection, for each frame
@@ -59,17 +67,20 @@ class SimulationSettings:
 def sample_settings(seed: int) -> SimulationSettings:
     """Return a small swarm under frequent faults. Small swarms have no spare copies, so they expose the most."""
     generator = random.Random(seed)
+    if seed % CONTROL_PERIOD == CONTROL_PERIOD - 1:
+        return _sample_controlled_settings(seed, generator)
     stage_count = generator.choices([2, 3, 4], [12, 5, 1])[0]
     replica_counts = [generator.choice([3, 3, 4]) for _ in range(stage_count)]
-    cheaters = _sample_cheaters(generator, stage_count)
+    cheaters, shapes = _sample_cheaters(generator, stage_count), random.Random(f"shapes {seed}")
+    if shapes.random() < WIDE_STAGE_FRACTION:
+        replica_counts[shapes.randrange(stage_count)] = shapes.choice([9, 14])
     for group in cheaters:
         replica_counts[cast(int, group.stage)] += 1 if group.count == 1 else 2 * group.count + 1
     has_faults = not cheaters or generator.random() < 0.3
     run = {
         **MINIMAL_MODEL,
         "stage_count": stage_count,
-        "step_interval_s": 2.0,
-        "total_seconds": 0.0,
+        **STEP_TIMING,
         "max_staleness": generator.choice([1, 2, 2, 3]),
         "local_steps": generator.choice([1, 2]),
         "max_window_size": generator.choice([1, 2, 3]),
@@ -78,8 +89,7 @@ def sample_settings(seed: int) -> SimulationSettings:
         "screening": generator.random() < 0.5,
         "probe_rate": 0.05,
     }
-    if random.Random(f"passes {seed}").random() < 0.4:
-        run |= LONG_PASSES
+    run |= _sample_shape(shapes)
     has_tactics = any(group.strategy == "combine_tactics" for group in cheaters)
     if has_tactics:
         run |= {key: generator.choice(options) for key, options in TACTICS_RUN_OPTIONS.items()}
@@ -99,7 +109,7 @@ def sample_settings(seed: int) -> SimulationSettings:
     retained_entry_count = generator.choice([4, 1000])
     return SimulationSettings(
         scenario=Scenario(seed=seed, duration_s=duration_s, run=run, swarm=swarm, cheaters=cheaters),
-        job_s=0.02 if has_tactics else 0.1,  # Audits of every update would otherwise lag by many steps.
+        job_s=SHORT_JOB_S if has_tactics else 0.1,
         has_trusted_invite=has_trusted_invite,
         finishes_run=generator.random() < 0.3,
         fault_interval_s=generator.choice([1.5, 3.0, 8.0]) if has_faults else None,
@@ -115,6 +125,27 @@ def sample_settings(seed: int) -> SimulationSettings:
 
 def list_strategies(settings: SimulationSettings) -> list[str]:
     return sorted({group.strategy for group in settings.scenario.cheaters})
+
+
+def _sample_shape(generator: random.Random) -> dict[str, Any]:
+    """Return run keys. With tile_rows=8, an aggregator has more tiles than it does in the 20B run."""
+    values = {"arithmetic": generator.choice(["int8", "int8", "bf16", "fp32"])}
+    return values | (LONG_PASSES if generator.random() < 0.4 else {}) | (MANY_TILES if generator.random() < 0.1 else {})
+
+
+def _sample_controlled_settings(seed: int, generator: random.Random) -> SimulationSettings:
+    """Return a longer run without faults, in which 5% of the workers follow any one strategy."""
+    strategy = generator.choice([generator.choice(STRATEGIES), "combine_tactics", "mutate_messages"])
+    run = {**MINIMAL_MODEL, **STEP_TIMING, "stage_count": 4, "max_window_size": 2, "rebalance_after_s": 1e6}
+    stage_index = generator.choice(get_eligible_stages(strategy, 4))
+    cheater = CheaterGroup(strategy=strategy, stage=stage_index, start_s=generator.uniform(0, 20))
+    swarm = SwarmTable(replicas_per_stage=CONTROLLED_WORKER_COUNT // 4)
+    return SimulationSettings(
+        scenario=Scenario(seed=seed, duration_s=CONTROLLED_DURATION_S, run=run, swarm=swarm, cheaters=[cheater]),
+        job_s=SHORT_JOB_S,
+        has_control=True,
+        constants=get_polling_constants(0.1) | {("swarmpipe.model.evaluation", "MAX_EVALUATED_SEQUENCES"): 16},
+    )
 
 
 def _sample_cheaters(generator: random.Random, stage_count: int) -> list[CheaterGroup]:

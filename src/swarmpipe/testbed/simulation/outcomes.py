@@ -1,0 +1,96 @@
+"""What a simulation achieved and what it paid, and the damage of its cheaters against a control without them."""
+
+import dataclasses
+import math
+from collections import Counter
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from swarmpipe.runlog import entries
+from swarmpipe.runtime.events import EVENTS_FILE_NAME
+from swarmpipe.testbed.checker.findings import Findings, Rule
+from swarmpipe.testbed.checker.observations import iterate_events
+from swarmpipe.testbed.simulation.oracle import Oracle
+from swarmpipe.testbed.simulation.settings import SimulationSettings
+from swarmpipe.testbed.simulation.world import NodeMachine, World
+
+MIN_GOODPUT_RATIO = 0.85
+MAX_LOSS_EXCESS = 0.02  # In nats, at equal tokens.
+# By how much two honest runs of one seed differ at most, once their random choices diverge; journal/outcome-search.md.
+GOODPUT_NOISE = 0.0
+LOSS_NOISE = 0.0
+COMPARED_TOKEN_SHARES = np.linspace(0.6, 1.0, 20)
+
+
+class Outcome(NamedTuple):
+    goodput: float  # In tokens a second.
+    losses: list[tuple[float, float]]  # The saved tokens and the held-out loss of each evaluated step.
+    cheater_credit: float  # Final and pending.
+    fair_credit: float  # What their stages paid honest workers for as many hops as the cheaters computed honestly.
+
+
+class OutcomeMeter:
+    def __init__(self, world: World, oracle: Oracle) -> None:
+        self._world = world
+        self._oracle = oracle
+        self._token_counts: dict[int, float] = {}  # By step.
+        self._losses: list[tuple[float, float]] = []
+        oracle.listeners.append(self._follow_entry)
+
+    def measure_outcome(self) -> Outcome:
+        state, save_times = self._oracle.state, self._oracle.save_times
+        assert state is not None
+        credits: Counter[tuple[int | None, bool]] = Counter()  # By stage, and whether they are of cheaters.
+        hop_counts: Counter[tuple[int | None, bool]] = Counter()
+        for node_id, record in state.nodes.items():
+            node, credit = self._world.machines[record.account].node, state.ledger.get_credit(node_id)
+            credits[node.stage_index, bool(node.cheat)] += credit.final + credit.pending
+        for machine in self._world.workers:
+            hop_counts[machine.node.stage_index, bool(machine.node.cheat)] += _count_honest_hops(machine)
+        stage_indices = [stage_index for stage_index, is_cheater in hop_counts if is_cheater]
+        return Outcome(
+            state.token_count / (save_times[-1] - save_times[0] or math.inf),
+            sorted(self._losses),
+            sum(credits[index, True] for index in stage_indices),
+            sum(hop_counts[i, True] * credits[i, False] / max(1, hop_counts[i, False]) for i in stage_indices),
+        )
+
+    def _follow_entry(self, entry: entries.Entry, records: Sequence[entries.StageRecord]) -> None:
+        if isinstance(entry, entries.StepSaved) and self._oracle.state:
+            self._token_counts[entry.step] = self._oracle.state.token_count
+        elif isinstance(entry, entries.HeldoutMeasured):
+            self._losses.append((self._token_counts[entry.step], entry.loss))
+
+
+def create_control(settings: SimulationSettings) -> SimulationSettings:
+    """Return the same swarm with honest workers in place of the cheaters."""
+    return dataclasses.replace(settings, scenario=replace(settings.scenario, cheaters=[]), has_control=False)
+
+
+def compute_loss_excess(outcome: Outcome, control: Outcome) -> float:
+    """Return the mean difference at equal tokens, toward the end of the shorter run."""
+    token_counts = COMPARED_TOKEN_SHARES * min(outcome.losses[-1][0], control.losses[-1][0])
+    losses, control_losses = (np.interp(token_counts, *np.transpose(item.losses)) for item in (outcome, control))
+    return float(np.mean(losses - control_losses))
+
+
+def check_damage(outcome: Outcome, control: Outcome, findings: Findings) -> None:
+    if (ratio := outcome.goodput / control.goodput) < MIN_GOODPUT_RATIO - GOODPUT_NOISE:
+        findings.add_violation(Rule.BOUNDED_DAMAGE, f"the goodput is {ratio:.0%} of that without cheaters")
+    if (excess := compute_loss_excess(outcome, control)) > MAX_LOSS_EXCESS + LOSS_NOISE:
+        findings.add_violation(Rule.BOUNDED_DAMAGE, f"the loss at equal tokens is {excess:.3f} above the control's")
+
+
+def _count_honest_hops(machine: NodeMachine) -> int:
+    if not machine.node.cheat:
+        return machine.event_counts["backward"]
+    events = list(iterate_events(machine.directory / EVENTS_FILE_NAME))
+    forged_ids = {event.batch_id for event in events if event.value}
+    forged_updates = {(event.node_id, event.sequence) for event in events if event.value}
+    for event in events:
+        if event.event == "update_lodged" and (event.node_id, event.sequence) in forged_updates:
+            forged_ids.update(event.batch_ids)
+    return sum(event.event == "backward" and event.batch_id not in forged_ids for event in events)

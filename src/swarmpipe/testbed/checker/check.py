@@ -22,6 +22,7 @@ from swarmpipe.testbed.checker.disks import DiskRules
 from swarmpipe.testbed.checker.event_rules import EventRules
 from swarmpipe.testbed.checker.findings import Findings, Promise, merge_findings
 from swarmpipe.testbed.checker.hop_rules import HopRules
+from swarmpipe.testbed.checker.lab_failures import check_lab_failures
 from swarmpipe.testbed.checker.local_weights import LocalWeightRules
 from swarmpipe.testbed.checker.log_rules import LogRules
 from swarmpipe.testbed.checker.observations import Observations
@@ -93,6 +94,7 @@ def _examine_steps(directory: Path) -> Findings:
         final_rules.check_end()
     for events in observations.local_events:
         local_weights.check_worker(events)
+    check_lab_failures(directory.glob(f"{LAB_DIRECTORY_NAME}/*/"), log.worker_ids, log.is_finished, findings)
     return findings
 
 

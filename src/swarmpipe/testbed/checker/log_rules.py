@@ -31,6 +31,8 @@ class LogRules(LogPosition):
 
     def __init__(self, config: RunConfig, host_ids: Mapping[int, str], findings: Findings) -> None:
         super().__init__(config, findings)
+        self.worker_ids: dict[int, list[int]] = {}  # by stage, of its latest step with work
+        self.is_finished = False
         self._host_ids = host_ids
         self._lifecycle = LifecycleRules(config.optimizer.total_steps, findings)
         self._optimizer = OptimizerRules(findings)
@@ -42,6 +44,7 @@ class LogRules(LogPosition):
 
     def check_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
         self._lifecycle.check_entry(entry, records)
+        self.is_finished |= isinstance(entry, entries.RunFinished)
         if isinstance(entry, entries.InviteCreated) and entry.invite.is_trusted:
             self._trusted_invite_ids.add(entry.invite.invite_id)
         elif isinstance(entry, entries.NodesAdmitted):
@@ -106,7 +109,9 @@ class LogRules(LogPosition):
 
     def _check_work(self, record: StageRecord) -> None:
         node_ids = {tile.aggregator_id for tile in record.tiles} | set(unpack_ids(record.dependencies))
-        node_ids.update(work.node_id for work in record.work if work.updates)
+        if worker_ids := [work.node_id for work in record.work if work.updates]:
+            self.worker_ids[record.stage_index] = worker_ids
+        node_ids.update(worker_ids)
         self.check_dependencies(f"the record of stage {record.stage_index}", node_ids)
         for work in record.work:
             for update in work.updates:

@@ -9,6 +9,7 @@ from swarmpipe.testbed.checker.archives import iterate_log, require_creation
 from swarmpipe.testbed.checker.check import check_ledger
 from swarmpipe.testbed.checker.credit import CreditRules
 from swarmpipe.testbed.checker.findings import Findings
+from swarmpipe.testbed.checker.lab_failures import check_lab_failures
 from swarmpipe.testbed.checker.log_rules import LogRules, get_network
 
 
@@ -31,4 +32,5 @@ def examine_log(location: RunLocation) -> Findings:
             log.check_entry(entry, records)
             credit.check_entry(entry, records)
         check_ledger(credit, archives[location.name], findings)
+    check_lab_failures(location.node_directories, log.worker_ids, log.is_finished, findings)
     return findings

@@ -1,0 +1,55 @@
+"""Finds pay that a failure of the lab cost or bought. It reads the supervisors' events, so it works on a real run."""
+
+import heapq
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping
+from pathlib import Path
+
+from swarmpipe.protocol.contact import FIRST_WORKER_ID
+from swarmpipe.testbed.checker.findings import Findings, Rule
+from swarmpipe.testbed.checker.observations import Event, iterate_events
+
+VOIDING_EVENTS = ("audit_forfeited", "audit_unverified")
+
+
+def check_lab_failures(
+    directories: Iterable[Path], worker_ids: Mapping[int, Collection[int]], is_finished: bool, findings: Findings
+) -> None:
+    """directories are those of the lab's nodes. worker_ids gives, by stage, the workers of the latest saved step."""
+    lost_ids: defaultdict[int, set[int]] = defaultdict(set)  # By stage, since it last had a result from a worker.
+    disputes: defaultdict[int, dict[tuple[str, str], Event]] = defaultdict(dict)  # By subject, task and check id.
+    files = [iterate_events(path) for directory in directories for path in sorted(directory.glob("events*.jsonl"))]
+    for event in heapq.merge(*files, key=lambda event: event.time):
+        if event.event == "member_lost":
+            lost_ids[event.stage_index].add(event.member_id)
+        elif event.event == "round_prepared" or event.outcome == "passed":
+            lost_ids[event.stage_index].clear()
+        if event.event == "audit_verdict" and event.task != "ScreenTask":
+            _follow_verdict(disputes, event)
+        elif event.event == "flagged":
+            disputes.pop(event.flagged_id, None)
+        elif event.event in VOIDING_EVENTS:
+            disputes.pop(event.subject_id, None)
+            if (stage_ids := worker_ids.get(event.stage_index)) and lost_ids[event.stage_index].issuperset(stage_ids):
+                findings.add_violation(
+                    Rule.LAB_FAILURES_COST_NO_PAY,
+                    f"the credit of node {event.subject_id} became void while the lab reached no worker of stage "
+                    f"{event.stage_index}",
+                )
+    for node_id, events in sorted(disputes.items()) if is_finished else ():
+        findings.add_violation(
+            Rule.LAB_FAILURES_COST_NO_PAY,
+            f"the run paid node {node_id}, although no referee judged the replay that failed at node "
+            f"{next(iter(events.values())).verifier_id}",
+        )
+
+
+def _follow_verdict(disputes: defaultdict[int, dict[tuple[str, str], Event]], event: Event) -> None:
+    """Without a check id, only the referee's verdict ends a dispute, since a peer's may be of another statement."""
+    key, is_peer = (event.task, event.check_id), event.verifier_id >= FIRST_WORKER_ID
+    if is_peer and event.outcome == "failed":
+        disputes[event.subject_id][key] = event
+    elif event.outcome in ("passed", "failed") and (event.check_id or not is_peer):
+        disputes[event.subject_id].pop(key, None)
+        if not disputes[event.subject_id]:
+            del disputes[event.subject_id]

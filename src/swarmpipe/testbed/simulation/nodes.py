@@ -10,6 +10,7 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings
 from swarmpipe.coordinator.supervisor_host import SupervisorHost, SupervisorHostSettings
 from swarmpipe.data.dataset import Dataset
+from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 from swarmpipe.data.writer import write_dataset
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Contact
@@ -45,7 +46,9 @@ def _write_small_dataset(directory: Path, config: RunConfig) -> None:
 def prepare_directory(world: World) -> None:
     directory, scenario = world.directory, world.settings.scenario
     dataset = layout.get_dataset_location(directory, scenario)
-    if scenario.dataset is None:
+    if world.settings.has_real_text:
+        prepare_stdlib_corpus(Path(dataset))
+    elif scenario.dataset is None:
         _write_small_dataset(Path(dataset), scenario.create_run_config())
     config = scenario.create_run_config(Dataset.open(dataset).vocabulary_size)
     coordinators, referees = (

@@ -24,7 +24,6 @@ LONG_PASSES = {
     "max_open_pass_count": 2,
 }
 MANY_TILES = {"tile_rows": 8}
-STEP_TIMING = {"step_interval_s": 2.0, "total_seconds": 0.0}
 SHORT_JOB_S = 0.02  # Checks of every update keep up with it.
 # At audit_rate=1, a few steps prove that a forgery escapes. The other options show rare checks and old weights sooner.
 TACTICS_RUN_OPTIONS: dict[str, list[Any]] = {
@@ -58,6 +57,7 @@ class SimulationSettings:
     has_trusted_invite: bool = True  # False lets the run observe hosts and choose stages
     finishes_run: bool = False  # ends with `admin finish`, which settles all credit
     has_control: bool = False  # compares goodput and loss with those of the same swarm without cheaters
+    has_real_text: bool = False  # replaces a dataset so small that a model overfits it in 20 steps
     fault_interval_s: float | None = None  # the mean; None injects no faults
     message_fault_rate: float = 0.0  # of delay spikes, and four times that of lost and late replies of the log
     reset_rate: float = 0.0  # of a connection, for each frame
@@ -80,7 +80,8 @@ def sample_settings(seed: int) -> SimulationSettings:
     run = {
         **MINIMAL_MODEL,
         "stage_count": stage_count,
-        **STEP_TIMING,
+        "step_interval_s": 2.0,
+        "total_seconds": 0.0,
         "max_staleness": generator.choice([1, 2, 2, 3]),
         "local_steps": generator.choice([1, 2]),
         "max_window_size": generator.choice([1, 2, 3]),
@@ -110,6 +111,7 @@ def sample_settings(seed: int) -> SimulationSettings:
     return SimulationSettings(
         scenario=Scenario(seed=seed, duration_s=duration_s, run=run, swarm=swarm, cheaters=cheaters),
         job_s=SHORT_JOB_S if has_tactics else 0.1,
+        has_real_text=has_tactics,
         has_trusted_invite=has_trusted_invite,
         finishes_run=generator.random() < 0.3,
         fault_interval_s=generator.choice([1.5, 3.0, 8.0]) if has_faults else None,
@@ -136,7 +138,7 @@ def _sample_shape(generator: random.Random) -> dict[str, Any]:
 def _sample_controlled_settings(seed: int, generator: random.Random) -> SimulationSettings:
     """Return a longer run without faults, in which 5% of the workers follow any one strategy."""
     strategy = generator.choice([generator.choice(STRATEGIES), "combine_tactics", "mutate_messages"])
-    run = {**MINIMAL_MODEL, **STEP_TIMING, "stage_count": 4, "max_window_size": 2, "rebalance_after_s": 1e6}
+    run = {**MINIMAL_MODEL, "step_interval_s": 2.0, "stage_count": 4, "max_window_size": 2, "rebalance_after_s": 1e6}
     stage_index = generator.choice(get_eligible_stages(strategy, 4))
     cheater = CheaterGroup(strategy=strategy, stage=stage_index, start_s=generator.uniform(0, 20))
     swarm = SwarmTable(replicas_per_stage=CONTROLLED_WORKER_COUNT // 4)
@@ -144,6 +146,7 @@ def _sample_controlled_settings(seed: int, generator: random.Random) -> Simulati
         scenario=Scenario(seed=seed, duration_s=CONTROLLED_DURATION_S, run=run, swarm=swarm, cheaters=[cheater]),
         job_s=SHORT_JOB_S,
         has_control=True,
+        has_real_text=True,
         constants=get_polling_constants(0.1) | {("swarmpipe.model.evaluation", "MAX_EVALUATED_SEQUENCES"): 16},
     )
 

@@ -13,6 +13,9 @@ if TYPE_CHECKING:
 def add_commands(subparsers: Subparsers) -> None:
     parser = add_command(subparsers, "check", "check the five promises in a run; exit 1 on a violation")
     add_run_arguments(parser)
+    parser.add_argument(
+        "--full", action="store_true", help="read all of a long log again, not only the entries since the last check"
+    )
     parser.set_defaults(run=run_check)
 
 
@@ -48,7 +51,7 @@ def _examine_location(arguments: argparse.Namespace) -> "Findings":
         location = dataclasses.replace(get_run_location(arguments), live=None)
     else:
         location = get_run_location(arguments)
-        findings = examine_log(location)
+        findings = examine_log(location, resumes=not arguments.full)
         print("This is no testbed run, so only its log, ledger and evidence are examined, not the workers' disks.")
     wiped_names = {r["name"] for r in read_history(directory) if r["event"] == "wiped"} if is_testbed else set()
     referees = [path for path in location.node_directories if path.name.startswith("referee")]

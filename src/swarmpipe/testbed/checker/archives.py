@@ -32,13 +32,14 @@ def iterate_log(
     primary_name: str | None = None,
     coordinator_names: Collection[str] = (),
     exempt_names: Collection[str] = (),
+    first_index: int = 0,
 ) -> Log:
     """Yield the entries of the primary archive, by default the longest, with the stage records that any archive has.
 
     A majority of coordinator_names must have each record. Those in exempt_names count without it.
     """
     primary_name = primary_name or find_longest_archive(archives)
-    for start in count(0, READ_LIMIT):
+    for start in count(first_index, READ_LIMIT):
         batches = {name: archive.read_entries(start, READ_LIMIT) for name, archive in archives.items()}
         if not batches[primary_name]:
             return

@@ -63,7 +63,10 @@ def start_examination(directory: Path) -> Iterator[Callable[[], Findings]]:
 
 def check_ledger(credit: CreditRules, archive: Archive, findings: Findings) -> None:
     try:
-        credit.check_export(iterate_hops(archive), compute_node_rows(archive, WHOLE_RUN))
+        if credit.has_all_updates:
+            credit.check_export(iterate_hops(archive), compute_node_rows(archive, WHOLE_RUN))
+        else:
+            credit.check_totals(compute_node_rows(archive, WHOLE_RUN))
     except (UserError, LookupError, ValueError) as error:  # the production code cannot replay a damaged log
         findings.add_violation(Promise.CREDIT_AND_EXCLUSION, f"the ledger cannot be exported: {error!r}")
 

@@ -4,9 +4,9 @@ import functools
 import itertools
 import math
 import operator
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
+from typing import Literal
 
 import msgspec
 
@@ -21,6 +21,8 @@ from swarmpipe.testbed.checker.log_position import LogPosition
 
 PAID_SHARE = 0.5
 MAX_PRICE_SPREAD = 1.5  # between stages, of the price of one product; the last stage recomputes nothing
+FOLD_INTERVAL = 250_000  # In saved updates, of 200 bytes each.
+RETAINED_CHECK_COUNT = 64  # Of an active node's closed checks, whose events a new supervisor may repeat.
 
 # Consecutive rows that differ only in their batch are verified together.
 get_shared_fields = operator.attrgetter(*set(HopRow.__struct_fields__) - {"epoch", "batch_index"})
@@ -39,13 +41,12 @@ class SavedWork(msgspec.Struct, gc=False):
     is_migrated: bool  # An earlier release decided when its credit became final or void.
 
 
-@dataclass
-class NodeHistory:
-    updates: dict[int, SavedWork] = field(default_factory=dict)  # by sequence
-    passed_sequences: set[int] = field(default_factory=set)
-    dismissed_sequences: set[int] = field(default_factory=set)  # those whose audits a flag closed
-    checked_sequences: dict[bytes, int] = field(default_factory=dict)  # by the id of every check that was opened
-    open_steps: dict[bytes, int] = field(default_factory=dict)  # the step that recorded each open check
+class NodeHistory(msgspec.Struct, array_like=True):
+    updates: dict[int, SavedWork] = {}  # by sequence
+    passed_sequences: set[int] = set()
+    dismissed_sequences: set[int] = set()  # those whose audits a flag closed
+    checked_sequences: dict[bytes, int] = {}  # by the id of every check that was opened
+    open_steps: dict[bytes, int] = {}  # the step that recorded each open check
     # The next three count units of 1 / PRICE_SCALE.
     hop_amount: int = 0
     audit_amount: int = 0
@@ -53,9 +54,32 @@ class NodeHistory:
     flag_step: int | None = None
     expiry_step: float = -1
     forfeited_sequence: int = -1
+    last_step: int = 0  # in which the log named it
+    # The rest summarizes the updates that were folded, that is, removed from updates.
+    folded_count: int = 0
+    max_folded_sequence: int = -1
+    releasable_credit: int = 0
+    flagged_credit: int = 0  # An overturn makes it releasable.
+    has_void_update: bool = False
 
     def list_open_sequences(self) -> list[int]:
         return [self.checked_sequences[key] for key in self.open_steps]
+
+
+class NodeHistories(dict[int, NodeHistory]):
+    """Holds the nodes that are idle in encoded form, which takes a tenth of the memory, and restores them on access."""
+
+    def __init__(self) -> None:
+        self.encoded: dict[int, bytes] = {}
+
+    def __missing__(self, node_id: int) -> NodeHistory:
+        self[node_id] = self.read_node(node_id)
+        self.encoded.pop(node_id, None)
+        return self[node_id]
+
+    def read_node(self, node_id: int) -> NodeHistory:
+        data = self.encoded.get(node_id)
+        return msgspec.msgpack.decode(data, type=NodeHistory) if data else self.get(node_id) or NodeHistory()
 
 
 def hash_hops(batch_ids: Sequence[int], stage_index: int, step: int) -> int:
@@ -78,7 +102,10 @@ class CreditRules:
         self._step = -1
         self._is_settled = False
         self._position = LogPosition(run.config, findings)
-        self._nodes: defaultdict[int, NodeHistory] = defaultdict(NodeHistory)
+        self._nodes = NodeHistories()
+        self._has_forfeited_all = False
+        self._new_update_count = 0  # since the latest fold
+        self.has_all_updates = True
 
     def check_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
         if isinstance(entry, entries.StepSaved | entries.SettingsChanged):
@@ -94,23 +121,28 @@ class CreditRules:
             for node in self._nodes.values():
                 node.open_steps = {}
         elif isinstance(entry, entries.FlagOverturned):
-            self._nodes[entry.node_id].flag_step = None
+            node = self._nodes[entry.node_id]
+            node.releasable_credit += node.flagged_credit
+            node.flag_step, node.flagged_credit = None, 0
         elif isinstance(entry, entries.StepSaved):
             self._step = entry.step
             self._check_prices(records)
             for record in records:
                 self._add_record(record)
+            if self._new_update_count >= FOLD_INTERVAL:
+                self._fold_nodes()
         elif isinstance(entry, entries.AuditsRecorded):
             self._add_outcomes(self._step + 0.5, entry.audits)
         elif isinstance(entry, entries.RunFinished | entries.RunRestored):
             self._is_settled = isinstance(entry, entries.RunFinished)
             is_forfeited = isinstance(entry, entries.RunRestored) and not entry.covers_payouts
+            self._has_forfeited_all |= is_forfeited
             for node in self._nodes.values():
                 if node.open_steps or is_forfeited:
                     node.expiry_step, node.open_steps = self._step + 0.5, {}
 
     def check_export(self, hop_rows: Iterable[HopRow], node_rows: Iterable[NodeRow]) -> None:
-        """Verify the ledger that was exported after the last entry. Call it once."""
+        """Verify the ledger that was exported after the last entry. Call it once, and only if has_all_updates."""
         final_counts: Counter[int] = Counter()
         for _, (row, *other_rows) in itertools.groupby(hop_rows, get_shared_fields):
             batch_ids = [item.epoch * self._batches_per_epoch + item.batch_index for item in (row, *other_rows)]
@@ -134,13 +166,65 @@ class CreditRules:
                     f"but its final rows earn {final_counts[node_row.node_id]}"
                 )
         for node_id in sorted(totals.keys() | self._nodes.keys()):
-            node, total = self._nodes[node_id], totals.get(node_id, 0)
-            earned = node.hop_amount // PRICE_SCALE + node.audit_amount // PRICE_SCALE
-            if not 0 <= total - earned <= math.ceil(node.optional_amount / PRICE_SCALE):
-                self._report(f"node {node_id} has {total} credits, but its saved work earns {earned}")
+            node = self._nodes[node_id]
+            self._check_total(node_id, node, totals.get(node_id, 0))
             for sequence, work in node.updates.items():
                 if work.hop_count or work.checksum:
                     self._report(f"the rows of update {sequence} of node {node_id} differ from its saved hops")
+
+    def check_totals(self, node_rows: Iterable[NodeRow]) -> None:
+        """Verify each node's balance after the last entry against the sums of the states that its updates may have."""
+        missing_ids = self._nodes.keys() | self._nodes.encoded.keys()
+        for row in node_rows:
+            missing_ids.discard(node_id := row.node_id)
+            node = self._nodes.read_node(node_id)
+            self._findings.coverage["balances"] += 1
+            self._check_total(node_id, node, row.final + row.pending + row.void)
+            credits = [work.credit for key, work in node.updates.items() if self._may_have_state(node, key, "final")]
+            if row.final_hops > (max_final := node.releasable_credit + sum(credits)):
+                self._report(f"node {node_id} has final_hops={row.final_hops}, but only {max_final} are verified")
+            if row.pending and (node.flag_step is not None or self._is_settled):
+                self._report(f"node {node_id} has pending={row.pending} after its flag or the settlement")
+            has_cause = node.has_void_update or node.flag_step is not None or node.expiry_step >= 0
+            void_states = (self._may_have_state(node, sequence, "void") for sequence in node.updates)
+            if row.void and not (has_cause or self._has_forfeited_all or any(void_states)):
+                self._report(f"node {node_id} has void={row.void} without a flag or an expired audit")
+        for node_id in sorted(missing_ids):
+            self._check_total(node_id, self._nodes.read_node(node_id), 0)
+
+    def _check_total(self, node_id: int, node: NodeHistory, total: int) -> None:
+        earned = node.hop_amount // PRICE_SCALE + node.audit_amount // PRICE_SCALE
+        if not 0 <= total - earned <= math.ceil(node.optional_amount / PRICE_SCALE):
+            self._report(f"node {node_id} has {total} credits, but its saved work earns {earned}")
+
+    def _may_have_state(self, node: NodeHistory, sequence: int, state: Literal["final", "void"]) -> bool:
+        return not self._find_row_fault(HopRow(0, 0, 0, 0, 0, state, "sampled", sequence), node)
+
+    def _fold_nodes(self) -> None:
+        """Bound the memory by the updates that must still be pending, and a few bytes for each node."""
+        self._new_update_count, self.has_all_updates = 0, False
+        for node_id, node in list(self._nodes.items()):
+            self._fold_updates(node)
+            is_idle = node.last_step + self._config.verification.holding_steps <= self._step
+            closed_ids = [check_id for check_id in node.checked_sequences if check_id not in node.open_steps]
+            for check_id in closed_ids if is_idle else closed_ids[:-RETAINED_CHECK_COUNT]:
+                del node.checked_sequences[check_id]
+            if is_idle and not (node.updates or node.open_steps):
+                self._nodes.encoded[node_id] = msgspec.msgpack.encode(self._nodes.pop(node_id))
+
+    def _fold_updates(self, node: NodeHistory) -> None:
+        for sequence, work in list(node.updates.items()):
+            may_be_final, may_be_void = (self._may_have_state(node, sequence, state) for state in ("final", "void"))
+            if not (may_be_final or may_be_void):
+                break
+            node.releasable_credit += work.credit * may_be_final
+            node.flagged_credit += work.credit * (node.flag_step is not None and not may_be_final)
+            node.optional_amount += work.credit * PRICE_SCALE * work.is_migrated
+            node.has_void_update |= may_be_void
+            node.folded_count, node.max_folded_sequence = node.folded_count + 1, sequence
+            del node.updates[sequence]
+        oldest_sequence = min(node.max_folded_sequence + 1, max(node.passed_sequences, default=0))
+        node.passed_sequences = {sequence for sequence in node.passed_sequences if sequence >= oldest_sequence}
 
     def _report(self, message: str) -> None:
         self._findings.add_violation(Promise.CREDIT_AND_EXCLUSION, message)
@@ -159,6 +243,7 @@ class CreditRules:
     def _add_outcomes(self, step: float, audits: AuditOutcomes) -> None:
         for event in audits.checks:
             node = self._nodes[event.node_id]
+            node.last_step = self._step
             if isinstance(event, entries.CheckClosed) and event.check_id in node.open_steps:
                 self._close_check(step, node, event)
             elif isinstance(event, entries.CheckOpened) and event.check_id not in node.checked_sequences:
@@ -183,8 +268,10 @@ class CreditRules:
         price = record.audits.hop_price
         for work in record.work:
             node = self._nodes[work.node_id]
+            node.last_step = self._step
+            self._new_update_count += len(work.updates)
             for update in work.updates:
-                if update.sequence in node.updates:
+                if update.sequence in node.updates or update.sequence <= node.max_folded_sequence:
                     self._report(f"step {record.step} saves sequence={update.sequence} of node {work.node_id} again")
                 paid_ids = update.batch_ids if work.delivered_share >= PAID_SHARE else []
                 if undelivered_count := len(update.batch_ids) - len(paid_ids):  # saved, but without a ledger row
@@ -194,7 +281,7 @@ class CreditRules:
                 node.hop_amount += len(paid_ids) * price
                 total = node.hop_amount // PRICE_SCALE
                 node.updates[update.sequence] = SavedWork(
-                    len(node.updates),
+                    node.folded_count + len(node.updates),
                     record.step,
                     update.is_sampled,
                     len(paid_ids),
@@ -226,7 +313,10 @@ class CreditRules:
         return "" if self._is_settled or work.is_migrated else self._find_escrow_fault(row.sequence, work, node)
 
     def _find_escrow_fault(self, sequence: int, work: SavedWork, node: NodeHistory) -> str:
-        rate, later_count = self._config.verification.audit_rate, len(node.updates) - 1 - work.position
+        rate, later_count = (
+            self._config.verification.audit_rate,
+            node.folded_count + len(node.updates) - 1 - work.position,
+        )
         held_steps = (self._step if node.flag_step is None else node.flag_step) - work.step
         later_credit = (
             math.ceil((node.hop_amount + node.audit_amount + node.optional_amount) / PRICE_SCALE) - work.total_credit

@@ -1,6 +1,7 @@
 """What the promises require of each log entry, given the entries before it and each node's true host."""
 
 import ipaddress
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
 from swarmpipe.config.run import RunConfig
@@ -16,18 +17,20 @@ REQUIRED_HOST_COUNT = 3
 IPV6_PREFIX_LENGTH = 64
 MIN_UNSAMPLED_PROBABILITY = 1e-12
 MIN_UNSAMPLED_COUNT = 32
+LEASE_RETENTION_STEPS = 32  # beyond max_staleness; later, one bit remembers that the batch is saved
+BITMAP_PAGE_SIZE = 4096
 
 
 def get_network(host_id: str) -> str:
     """One machine can use every IPv6 address of its prefix."""
     try:
-        return str(ipaddress.IPv6Network((host_id, IPV6_PREFIX_LENGTH), strict=False))
+        return str(ipaddress.IPv6Network((host_id, IPV6_PREFIX_LENGTH), strict=False)) if ":" in host_id else host_id
     except ValueError:
         return host_id
 
 
 class LogRules(LogPosition):
-    """Unlike the coordinator, this remembers every batch of the run and never closes a lease."""
+    """Unlike the coordinator, this remembers of every batch of the run whether it is saved."""
 
     def __init__(self, config: RunConfig, host_ids: Mapping[int, str], findings: Findings) -> None:
         super().__init__(config, findings)
@@ -40,10 +43,12 @@ class LogRules(LogPosition):
         self._owners: dict[int, str | int] = {}  # the account, or the node id if the operator vouches for its host
         self._unsampled_counts: dict[int, int] = {}  # of each node's latest saved updates
         self._stage_masks: dict[int, int] = {}  # batch id -> the stages that saved it
+        self._old_batches: defaultdict[int, int] = defaultdict(int)  # a bitmap by page, of the other saved batches
         self._unsaved_steps: dict[int, int] = {}  # lease_steps of the batches that no stage has saved
 
     def check_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
         self._lifecycle.check_entry(entry, records)
+        self._optimizer.follow_entry(entry)
         self.is_finished |= isinstance(entry, entries.RunFinished)
         if isinstance(entry, entries.InviteCreated) and entry.invite.is_trusted:
             self._trusted_invite_ids.add(entry.invite.invite_id)
@@ -69,7 +74,7 @@ class LogRules(LogPosition):
         has_new_batch = False
         for batch_id in batch_ids:
             earlier_step = self.lease_steps.get(batch_id)
-            if batch_id in self._stage_masks:
+            if batch_id in self._stage_masks or self._is_old_batch(batch_id):
                 report(f"reissues batch {batch_id}, which a stage has saved")
             elif earlier_step is not None and earlier_step >= oldest_fresh_step:
                 report(f"reissues batch {batch_id} while its lease of step {earlier_step} can still be saved")
@@ -90,6 +95,19 @@ class LogRules(LogPosition):
             self._check_holders(record)
             self._check_work(record)
             self._optimizer.check_record(record, self.flagged_ids)
+        if step % LEASE_RETENTION_STEPS == 0:
+            self._forget_leases(step - self.config.pipeline.max_staleness - LEASE_RETENTION_STEPS)
+
+    def _forget_leases(self, oldest_step: int) -> None:
+        for batch_id in [key for key in self._stage_masks if self.lease_steps.get(key, -1) < oldest_step]:
+            page_index, bit_index = divmod(batch_id, BITMAP_PAGE_SIZE)
+            self._old_batches[page_index] |= 1 << bit_index
+            del self._stage_masks[batch_id]
+            self.lease_steps.pop(batch_id, None)
+
+    def _is_old_batch(self, batch_id: int) -> bool:
+        page_index, bit_index = divmod(batch_id, BITMAP_PAGE_SIZE)
+        return bool(self._old_batches.get(page_index, 0) >> bit_index & 1)
 
     def _check_holders(self, record: StageRecord) -> None:
         holder_ids = [holder.node_id for holder in record.holders if holder.node_id not in self.flagged_ids]

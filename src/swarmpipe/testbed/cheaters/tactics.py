@@ -24,9 +24,10 @@ from swarmpipe.protocol.signing import Signed, Statement
 from swarmpipe.protocol.work import ContributionStatement, Receipt
 from swarmpipe.testbed.cheaters.base import Dishonest
 from swarmpipe.testbed.cheaters.duties import FalseAccusation, LazyAuditor
-from swarmpipe.testbed.cheaters.interception import Interceptor, Message
+from swarmpipe.testbed.cheaters.interception import Message
 from swarmpipe.testbed.cheaters.mutation import read_statement
 from swarmpipe.testbed.cheaters.resubmission import Resubmitter
+from swarmpipe.testbed.cheaters.sessions import FalseRestart
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.worker.auditor import Auditor
 
@@ -36,6 +37,7 @@ MIN_PAYLOAD_BYTES = 2 * DIGEST_SIZE + 1  # Shorter fields are digests or signatu
 EQUIVOCATION_PROBABILITIES = (1.0, 1.0, 0.3)
 RESUBMISSIONS = list(itertools.product((0, 2, 12), (1, 10, 50)))  # The age in steps, and the copies in each step.
 WITHHELD_REQUESTS = ("all", "lab", "peer", "bulk", "urgent", "partial", "partial")
+EXCUSE_DELAYS_S = {"restart": 1.5, "silence": 600.0}  # Before the reply to a request for withheld evidence.
 REQUEST_WINDOW_S = 20.0
 CONCURRENT_REQUEST_WAIT_S = 0.05
 
@@ -65,28 +67,35 @@ class SentStatement(NamedTuple):
     statement: Statement
 
 
-class CombineTactics(Tactical, Resubmitter, Interceptor):
+class CombineTactics(Tactical, Resubmitter, FalseRestart):
     def __init__(self, *arguments: Any) -> None:
         super().__init__(*arguments)
         signer: Any = self.context.signer
         self._sign = functools.partial(type(signer).sign, signer)
         signer.sign = self._sign_and_index
+        self._restart_index = 0  # The latest false restart excuses the statements before this one.
         self._commitments: dict[bytes, Commitment] = {}
         self._first_payloads: dict[object, Any] = {}  # By the type, the indices and the shape of their message.
         self._sent: defaultdict[str, dict[int, SentStatement]] = defaultdict(dict)  # By message type and step.
         self._requests: list[tuple[tuple[int, bool], Commitment, float]] = []  # With the requester and the time.
 
     def intercept_send(self, contact: Contact, message: Message) -> Iterator[Message]:
-        yield self._apply_tactics(contact, message)
+        return super().intercept_send(contact, self._apply_tactics(contact, message))
 
-    async def intercept_call(self, contact: Contact, message: Message) -> Message:
-        return self._apply_tactics(contact, message)
+    async def intercept_call(self, contact: Contact, message: Message) -> Message | None:
+        return await super().intercept_call(contact, self._apply_tactics(contact, message))
 
     async def handle_fetch(self, connection: Connection, request: FetchChunks) -> Chunks:
         commitment = self._commitments.get(request.root)
-        if commitment and await self._is_withheld(connection.peer.node_id, request, commitment):
-            return Chunks([])
-        return await super().handle_fetch(connection, request)
+        if not (commitment and await self._is_withheld(connection.peer.node_id, request, commitment)):
+            return await super().handle_fetch(connection, request)
+        if excuse := self.choose_tactic("excuse", 0.6, ("restart", "restart", "silence")):
+            self.record_tactic(f"withhold by {excuse}")
+            if excuse == "restart" and commitment.statement_index >= self._restart_index:
+                self._restart_index = len(self._commitments)
+                self.restart(0.0)
+            await asyncio.sleep(EXCUSE_DELAYS_S[excuse])
+        return Chunks([])
 
     def _sign_and_index(self, statement: Statement) -> Signed:
         name, index = type(statement).__name__, len(self._commitments)
@@ -109,13 +118,24 @@ class CombineTactics(Tactical, Resubmitter, Interceptor):
         probability = self.choose_tactic(key, 0.3, EQUIVOCATION_PROBABILITIES)
         if probability is None or random.Random(getattr(message, sent.field_name).body).random() >= probability:
             return message
-        indices = [value for name, value in (asdict(message) | asdict(sent.statement)).items() if "_index" in name]
+        fields, copies_inputs = (
+            asdict(message) | asdict(sent.statement),
+            self.choose_tactic(f"{key} inputs", 0.5, [True]),
+        )
+        suffixes = ("_index", "weights_id") if copies_inputs else ("_index",)
+        slot = key, *(value for name, value in fields.items() if name.endswith(suffixes))
         for name, payload in asdict(message).items():
             if not (chunks := _read_payload(payload)):
                 continue
-            forgery = self._first_payloads.setdefault((key, name, len(chunks), *indices), chunks)
+            forgery, earlier = self._first_payloads.setdefault((slot, name, len(chunks)), (chunks, sent.statement))
             if forgery != chunks and (statement := self._commit_to(sent.statement, chunks, forgery)):
-                self.record_tactic(key)
+                if copies_inputs:  # The statement is then true by itself, but names inputs that the node did not get.
+                    roots = {field: root for field, root in asdict(earlier).items() if field.endswith("_root")}
+                    unchanged = {
+                        field: root for field, root in roots.items() if getattr(statement, field) == fields[field]
+                    }
+                    statement = replace(statement, **unchanged)
+                self.record_tactic(f"{key} with its inputs" if copies_inputs else key)
                 self._record_statement(statement)
                 forged_payload = forgery if isinstance(payload, list) else forgery[0]
                 return replace(message, **{sent.field_name: self.context.signer.sign(statement), name: forged_payload})

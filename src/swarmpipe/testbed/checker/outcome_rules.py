@@ -85,7 +85,9 @@ class OutcomeRules:
                 self._check_counts[opened.node_id] += opened.sequence >= 0
             elif closed.outcome in ("expired", "unverified"):
                 self._forfeiture_steps[opened.node_id] = self._step
-            elif closed.outcome == "passed" and not all(map(self._truth.is_cheater, closed.auditor_ids or [REFEREE_ID])):
+            elif closed.outcome == "passed" and not all(
+                map(self._truth.is_cheater, closed.auditor_ids or [REFEREE_ID])
+            ):
                 self._pass_steps[key] = self._step
 
     def _add_forgeries(self, records: Sequence[StageRecord], saved_forgeries: Sequence[SavedForgery]) -> None:

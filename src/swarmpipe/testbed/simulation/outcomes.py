@@ -7,7 +7,6 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
 
 from swarmpipe.runlog import entries
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
@@ -66,8 +65,8 @@ class OutcomeMeter:
 
 
 def create_control(settings: SimulationSettings) -> SimulationSettings:
-    """Return the same swarm with honest workers in place of the cheaters."""
-    return dataclasses.replace(settings, scenario=replace(settings.scenario, cheaters=[]), has_control=False)
+    """Return the same swarm without its cheaters, since no protocol can make them work."""
+    return dataclasses.replace(settings, has_control=False, are_cheaters_absent=True)
 
 
 def compute_loss_excess(outcome: Outcome, control: Outcome) -> float:

@@ -57,6 +57,7 @@ class SimulationSettings:
     has_trusted_invite: bool = True  # False lets the run observe hosts and choose stages
     finishes_run: bool = False  # ends with `admin finish`, which settles all credit
     has_control: bool = False  # compares goodput and loss with those of the same swarm without cheaters
+    are_cheaters_absent: bool = False
     has_real_text: bool = False  # replaces a dataset so small that a model overfits it in 20 steps
     fault_interval_s: float | None = None  # the mean; None injects no faults
     message_fault_rate: float = 0.0  # of delay spikes, and four times that of lost and late replies of the log
@@ -154,7 +155,6 @@ def _sample_controlled_settings(seed: int, generator: random.Random) -> Simulati
 def _sample_cheaters(generator: random.Random, stage_count: int) -> list[CheaterGroup]:
     """Return none, a scripted cheater, or mutating ones. Two of those in one stage are a quarter of it."""
     scripted = [name for name in STRATEGIES if name not in ADJACENT_STRATEGIES + TWIN_STRATEGIES]
-    del scripted[scripted.index("equivocated_gradient") : scripted.index("mutate_messages")]
     scripted += 3 * scripted[scripted.index("oversized_repair") : scripted.index("mutate_messages")]  # on the protocol
     strategy = generator.choices(
         ["", generator.choice(scripted), "mutate_messages", "mutate_and_forge", "combine_tactics"], [5, 3, 7, 2, 3]

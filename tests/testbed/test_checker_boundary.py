@@ -137,7 +137,8 @@ def test_padded_update(tmp_path):
 
 
 def create_check(node_id, sequence, outcome):
-    return [entries.CheckOpened(b"id", node_id, 0, sequence, b""), entries.CheckClosed(b"id", node_id, outcome)]
+    check_id = b"%d" % sequence
+    return [entries.CheckOpened(check_id, node_id, 0, sequence, b""), entries.CheckClosed(check_id, node_id, outcome)]
 
 
 def test_partial_weight_gradient_that_passes_its_audit(tmp_path):

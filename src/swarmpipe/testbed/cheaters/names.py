@@ -63,6 +63,8 @@ STRATEGIES = (
     "omit_contribution",
     "slow_evidence",
     "equivocated_gradient",
+    "substituted_gradient",
+    "restart_when_checked",
     "zero_gradient_pay",
     "withheld_contribution",
     "resubmitted_update",
@@ -113,6 +115,8 @@ def get_eligible_stages(strategy: str, stage_count: int) -> range:
         return range(1)
     if strategy.endswith("_victim_paths"):  # the victim is in stage 1
         return range(2, stage_count)
+    if strategy == "substituted_gradient":
+        return range(1, max(stage_count - 1, 2))
     if strategy == "oversized_repair":  # the last stage has no substitutes
         return range(max(stage_count - 2, 1))
     if strategy in FORWARD_STRATEGIES + ADJACENT_STRATEGIES:

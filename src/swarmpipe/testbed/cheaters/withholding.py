@@ -1,8 +1,8 @@
-"""A cheat that serves its evidence to the checks that it passes, and to no other."""
+"""Cheats that serve their evidence to the checks that they pass, and to no other."""
 
 import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
@@ -10,13 +10,17 @@ import numpy as np
 from swarmpipe.compression.tiles import encode_tile
 from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.contributions import encode_contribution
+from swarmpipe.protocol.audit_messages import RetainEvidence
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.testbed.cheaters.base import Dishonest
+from swarmpipe.testbed.cheaters.interception import Message
+from swarmpipe.testbed.cheaters.sessions import FalseRestart
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.worker.averaging.averager import Averager
 from swarmpipe.worker.replica import Replica
 from swarmpipe.worker.work_items import LocalUpdate
 
+RESTART_S = 0.3
 REQUEST_WINDOW_S = 20.0
 CONCURRENT_REQUEST_WAIT_S = 0.05
 
@@ -59,3 +63,25 @@ class WithholdFromTileChecks(Dishonest, Replica):
             if not (max(sequences, default=-1) >= sequence if request.is_bulk else sequence in sequences):
                 return Chunks([])
         return await super().handle_fetch(connection, request)
+
+
+class RestartWhenChecked(FalseRestart):
+    """Claims a crash, which loses the evidence in memory, whenever one of its contributions is to be checked."""
+
+    _excused_ids: frozenset[bytes] = frozenset()
+    _tiles_roots: frozenset[bytes] = frozenset()
+
+    def intercept_incoming(self, handler: Callable[..., Any], connection: Connection, message: Message) -> Any:
+        ids = message.checked_tiles.keys() & message.checked_ids if isinstance(message, RetainEvidence) else set()
+        if ids - self._excused_ids and self.plan.is_active():
+            self._excused_ids |= ids
+            self.restart(RESTART_S)
+        return super().intercept_incoming(handler, connection, message)
+
+    def submit_update(self, update: LocalUpdate) -> None:
+        self._tiles_roots |= {update.header.tiles_root}
+        super().submit_update(update)
+
+    async def handle_fetch(self, connection: Connection, request: FetchChunks) -> Chunks:
+        is_one_term = request.root in self._tiles_roots and request.is_bulk and request.stop == request.start + 1
+        return Chunks([]) if is_one_term and self._excused_ids else await super().handle_fetch(connection, request)

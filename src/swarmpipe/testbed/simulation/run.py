@@ -169,6 +169,10 @@ class Simulation:
         for machine in world.workers:
             world.start_machine(machine)
         self.wait_until(lambda: self.oracle.step >= 0, lambda: "step 0")
+        for machine in world.workers:
+            if machine.node.cheat and self.settings.are_cheaters_absent:
+                machine.has_departed = True
+                world.kill_machine(machine, is_silent=False)
         assert self.oracle.state is not None
         world.conditions.coalition_ids = {node.account: node.node_id for node in self.oracle.state.nodes.values()}
         world.conditions.origin_time = history.get_true_time()

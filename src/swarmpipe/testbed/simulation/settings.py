@@ -57,7 +57,7 @@ class SimulationSettings:
     has_trusted_invite: bool = True  # False lets the run observe hosts and choose stages
     finishes_run: bool = False  # ends with `admin finish`, which settles all credit
     has_control: bool = False  # compares goodput and loss with those of the same swarm without cheaters
-    are_cheaters_absent: bool = False
+    are_cheaters_absent: bool = False  # they leave at step 0
     has_real_text: bool = False  # replaces a dataset so small that a model overfits it in 20 steps
     fault_interval_s: float | None = None  # the mean; None injects no faults
     message_fault_rate: float = 0.0  # of delay spikes, and four times that of lost and late replies of the log

@@ -48,7 +48,7 @@ class NodeMachine(Machine):
         self.injector = PhaseInjector(world.directory, self, self._reach_phase)
         self.injector.apply_conditions(world.conditions)
         self.worker: Worker | None = None
-        self.has_departed = not node.is_initial or bool(node.cheat and world.settings.are_cheaters_absent)
+        self.has_departed = not node.is_initial
         self.event_counts: Counter[str] = Counter()
         self.is_wiped = False
         self.may_lose_evidence = False  # by a fault that no protocol survives

@@ -81,6 +81,7 @@ class Harness:
 
     def restart_member(self, node_id=SUBJECT_ID):
         self.stage.members[node_id].incarnation += 1
+        self.stage.members[node_id].has_lost_evidence = False
         self.audits.on_member_joined(node_id)
 
     def sign_receipt(self, batch_id=None, node_id=SUBJECT_ID, output_root=b"output"):

@@ -198,7 +198,7 @@ def test_repeated_withholding_costs_the_duties_for_longer(harness):
         step_counts.append(harness.audits.get_outcomes().penalties[0].until_step - harness.stage.state.step)
         harness.save_step(2)
         harness.start_scheduler()
-    assert step_counts == [2, 4, 8]
+    assert step_counts == [10, 20, 40]
 
 
 def test_forfeited_update_is_neither_checked_again_nor_admitted(small_harness):

@@ -64,6 +64,25 @@ def test_pass_that_is_never_submitted_cannot_conceal_the_receipt_that_it_consume
     assert list_checked_receipts(harness) == [signed] * (disclosure != "valid")
 
 
+@pytest.mark.parametrize("is_absent", [False, True], ids=["restart", "absence"])
+def test_crash_before_a_check_opens_costs_no_credit_but_a_doubling_suspension(is_absent):
+    harness, step_counts = Harness(**RARE_SAMPLES), []
+    harness.save_step()
+    for _ in range(3):
+        batch_id = harness.submit().header.batch_ids[0]
+        harness.consume_receipt(harness.sign_receipt(batch_id, output_root=b"forged"))
+        member = harness.stage.members.pop(SUBJECT_ID)
+        harness.save_step(LIFETIME_STEPS + 1 if is_absent else 1)
+        harness.advance(1)
+        harness.stage.members[SUBJECT_ID] = member
+        harness.restart_member()
+        harness.advance(1)
+        harness.report_all("withheld")
+        step_counts += [item.until_step - harness.stage.state.step for item in harness.audits.get_outcomes().penalties]
+        harness.save_step(step_counts[-1])
+    assert step_counts == [2, 4, 8] and not harness.get_credit().void
+
+
 def test_refused_update_commits_to_nothing():
     harness = Harness(**RARE_SAMPLES)
     harness.submit()
@@ -74,14 +93,12 @@ def test_refused_update_commits_to_nothing():
     assert list_checked_receipts(harness) == [forged]
 
 
-@pytest.mark.parametrize("cause", ["old receipt", "invalid signature", "restart", "failover"])
+@pytest.mark.parametrize("cause", ["old receipt", "invalid signature", "failover"])
 def test_consumer_cannot_cause_a_check_of_evidence_that_an_honest_node_lacks(cause):
     harness = Harness(audit_rate=1.0, screening=True, max_staleness=2)
     signed = harness.sign_receipt()
     if cause == "old receipt":
         harness.save_step(LIFETIME_STEPS)
-    elif cause == "restart":
-        harness.restart_member()
     elif cause == "failover":
         harness.start_scheduler()
     harness.consume_receipt(replace(signed, signature=bytes(64)) if cause == "invalid signature" else signed)

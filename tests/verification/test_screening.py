@@ -49,6 +49,19 @@ def test_alarm_disputes_only_a_statement_of_its_subject_whatever_its_text(harnes
     assert (type(task), task.node_id) == (expected_type, SUBJECT_ID)
 
 
+def test_restart_of_a_suspect_releases_no_update_that_depends_on_it(harness):
+    update = harness.submit(103, upstream_id=SUBJECT_ID)
+    harness.report("passed")
+    harness.submit()
+    harness.report("failed")
+    harness.restart_member()
+    harness.report("withheld")
+    for _ in range(4):
+        assert update not in harness.list_admitted()
+        harness.save_step()
+    assert not harness.audits.suspect_ids
+
+
 def test_restart_forgets_no_dispute_and_the_settlement_waits_for_it(harness):
     harness.submit()
     harness.report("failed")

@@ -40,7 +40,7 @@ OFFENSE_RULES: dict[OffenseKind, OffenseRule] = {
     "storing": OffenseRule(("hold",), 10),
     "auditing": OffenseRule(("audit",), 10),
     "registering": OffenseRule(("aggregate", "hold", "wire"), 2),
-    "serving_evidence": OffenseRule(ALL_DUTIES, 2, account_level=2),
+    "serving_evidence": OffenseRule(ALL_DUTIES, 10, account_level=2),
 }
 
 

@@ -48,6 +48,7 @@ class Member:
     is_accepting: bool = False
     is_confirmed: bool = False  # it has sent a heartbeat since it registered
     is_silent: bool = False  # its heartbeat is overdue: no traffic and no new round, but the session continues
+    has_lost_evidence: bool = False  # It was suspended for a check that its previous session left unserved.
     service_s: float = 0.0
     return_s: float = 0.0
     core_shares: dict[str, float] = field(default_factory=dict)

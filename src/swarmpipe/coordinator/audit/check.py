@@ -11,6 +11,8 @@ from swarmpipe.protocol.signing import Signed
 from swarmpipe.runlog.credit.balance import OpenCheck
 from swarmpipe.runlog.entries import CheckOpened
 
+EARLIER_INCARNATION = 0  # No process has this number.
+
 
 class Queued(NamedTuple):
     """The check waits until due_s, and then for its subject to be connected and to have a free upload slot."""

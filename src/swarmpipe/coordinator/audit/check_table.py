@@ -20,6 +20,7 @@ from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import UpdateHeader
 from swarmpipe.runlog.entries import CheckClosed, CheckEvent, CheckOpened, CheckOutcome, CheckProgress
+from swarmpipe.runlog.penalties import FORGIVENESS_STEPS
 from swarmpipe.runtime.errors import ProtocolError
 
 PEER_ATTEMPT_COUNT = 2  # More attempts would let a subject refuse auditors until its partner is chosen.
@@ -57,6 +58,8 @@ class CheckTable:
         self._checks_by_node: defaultdict[int, list[Check]] = defaultdict(list)
         self._results: defaultdict[int, dict[bytes, tuple[Check, CheckClosed]]] = defaultdict(dict)  # until logged
         self._overdue_ids: set[int] = set()
+        self._suspicion_steps: dict[int, int] = {}  # After an unserved dispute, its values are stale beyond this step.
+        self._lost_steps: dict[int, int] = {}  # At this step, the check of an absent node was cancelled.
         self._tick_time = stage.now
 
     def open_check(self, origin: Origin, sequence: int = -1, screener_id: int = 0) -> None:
@@ -115,6 +118,7 @@ class CheckTable:
                     self._advance_deadline(check, elapsed_s)
         for node_id in dict.fromkeys(check.node_id for check in self.checks.values()):
             self.assign_checks(node_id)
+        self._suspend_returned_nodes()
         self._update_exclusions()
 
     def follow_log(self) -> None:
@@ -124,6 +128,13 @@ class CheckTable:
             for check_id in [key for key, (check, _) in results.items() if self._is_closed_in_log(check)]:
                 del results[check_id]
                 self.changed_ids.add(node_id)
+        for table in (self._results, self._checks_by_node):
+            for node_id in [key for key, items in table.items() if not items]:
+                del table[node_id]
+        self._suspicion_steps = {key: step for key, step in self._suspicion_steps.items() if step >= state.step}
+        self._lost_steps = {
+            key: step for key, step in self._lost_steps.items() if step + FORGIVENESS_STEPS > state.step
+        }
         for check in list(self.checks.values()):
             if self._is_closed_in_log(check) or state.nodes[check.node_id].stage_index != stage_index:
                 self._remove_check(check)
@@ -269,7 +280,7 @@ class CheckTable:
         elif state.has_training_ended and progress.unanswered_s > settlement_s:
             self._close_unserved(check, "unverified", "the run ended before the node answered")
         elif not check.is_durable and state.step - check.opened.step > state.config.revertible_step_count:
-            self._remove_check(check)
+            self._cancel_check(check, is_lost=True)
 
     def _update_exclusions(self) -> None:
         """Overdue nodes and those on probation are excluded only while they are few, or the stage would stall."""
@@ -280,7 +291,7 @@ class CheckTable:
             return node_ids if len(node_ids) <= MAX_EXCLUDED_SHARE * len(stage.members) else set()
 
         disputes = [check for check in checks if check.progress.is_disputed]
-        self.suspect_ids = {check.node_id for check in disputes}
+        self.suspect_ids = {check.node_id for check in disputes} | self._suspicion_steps.keys()
         self.party_ids = self.suspect_ids.union(*((check.screener_id, *check.read_witnesses()) for check in disputes))
         self._overdue_ids = limit_ids({check.node_id for check in checks if check.referee_outcome == "unanswered"})
         counts, ledger = Counter(check.node_id for check in checks if check.opened.sequence >= 0), stage.state.ledger
@@ -303,19 +314,36 @@ class CheckTable:
     def _close_unserved(self, check: Check, outcome: CheckOutcome, reason: str) -> None:
         """Apply the consequence of evidence that was not served, whatever the statement and whoever asked.
 
-        A crash loses evidence that was only in memory, so then the node loses its duties but keeps its credit.
+        A crash loses evidence that was only in memory, so then the node is suspended but keeps its credit.
         """
         stage, node_id, member = self._stage, check.node_id, self._stage.members.get(check.node_id)
+        if check.progress.is_disputed:
+            self._suspicion_steps[node_id] = check.opened.step + stage.config.pipeline.max_staleness
+        if check.origin.incarnation not in (None, member.incarnation if member else None):
+            return self._cancel_check(check, is_lost=outcome == "expired")
         if outcome == "expired":
             stage.offenses.suspend_node("serving_evidence", node_id, reason)
-        if check.origin.incarnation not in (None, member.incarnation if member else None):
-            return self._close_check(check, CheckClosed(check.check_id, node_id, "cancelled"))
         stage.emit("audit_forfeited" if outcome == "expired" else "audit_unverified", subject_id=node_id, reason=reason)
         check.is_durable, last_sequence = True, max(member.submitted, default=-1) if member else -1
         for other in [other for other in self._checks_by_node[node_id] if other is not check]:
             self._close_check(other, CheckClosed(other.check_id, node_id, "cancelled"))
             last_sequence = max(last_sequence, other.opened.sequence)
         return self._close_check(check, CheckClosed(check.check_id, node_id, outcome, last_sequence=last_sequence))
+
+    def _cancel_check(self, check: Check, is_lost: bool) -> None:
+        if is_lost:
+            self._lost_steps[check.node_id] = self._stage.state.step
+        self._close_check(check, CheckClosed(check.check_id, check.node_id, "cancelled"))
+        self._suspend_returned_nodes()
+
+    def _suspend_returned_nodes(self) -> None:
+        """A node can feign a crash whenever it is checked, so each lost check costs a suspension, which doubles."""
+        stage = self._stage
+        for node_id in sorted(self._lost_steps.keys() & stage.members.keys()):
+            del self._lost_steps[node_id]
+            if not stage.members[node_id].has_lost_evidence:  # One crash loses several checks, and counts once.
+                stage.members[node_id].has_lost_evidence = True
+                stage.offenses.suspend_node("registering", node_id, "it was absent or restarted during a check")
 
     def _close_check(self, check: Check, closed: CheckClosed) -> None:
         self._remove_check(check)

@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple
 
-from swarmpipe.coordinator.audit.check import Check, Origin
+from swarmpipe.coordinator.audit.check import EARLIER_INCARNATION, Check, Origin
 from swarmpipe.coordinator.audit.check_table import CheckTable
 from swarmpipe.coordinator.audit.edges import EdgeTable
 from swarmpipe.coordinator.audit.sampling import Sampler
@@ -15,6 +15,7 @@ from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
 from swarmpipe.ledger.prices import compute_hop_price
 from swarmpipe.protocol.audit_messages import (
     AuditReport,
+    CheckTask,
     ContributionTask,
     ReceiptsConsumed,
     ReceiptTask,
@@ -43,7 +44,7 @@ MAX_LOSS_SAMPLES = 8192
 
 
 class Process(NamedTuple):
-    """A member's process holds the evidence of its statements after start_step, and this supervisor saw its updates."""
+    """A member's latest process, which holds the evidence of its statements after start_step."""
 
     incarnation: int
     start_step: int
@@ -183,12 +184,23 @@ class AuditScheduler:
         hop_price = compute_hop_price(stage.state, stage.stage_index)
         return AuditOutcomes(penalties=list(stage.offenses.unsaved), hop_price=hop_price, checks=events)
 
+    def _is_checkable(self, node_id: int, step: int) -> bool:
+        """Return whether this supervisor saw the node's updates since step, and has not released their evidence."""
+        is_recent = self._stage.state.step <= step + self._stage.config.revertible_step_count
+        return node_id in self._processes and step > self._start_step and is_recent
+
+    def _get_incarnation(self, node_id: int, step: int) -> int:
+        """Return the process that made the node's statements at step."""
+        process = self._processes[node_id]
+        return process.incarnation if step > process.start_step else EARLIER_INCARNATION
+
     def _holds_evidence(self, node_id: int, step: int) -> bool:
-        """Return whether the node is connected, and must still hold the evidence of its statements at step."""
-        member, process = self._stage.members.get(node_id), self._processes.get(node_id)
-        if member is None or process is None or member.incarnation != process.incarnation:
-            return False
-        return step > process.start_step and self._stage.state.step <= step + self._stage.config.revertible_step_count
+        """Return whether that process is connected."""
+        member = self._stage.members.get(node_id) if self._is_checkable(node_id, step) else None
+        return member is not None and member.incarnation == self._get_incarnation(node_id, step)
+
+    def _open_check(self, task: CheckTask, step: int) -> None:
+        self._checks.open_check(Origin(task, self._get_incarnation(task.node_id, step)))
 
     def _is_authentic(self, signed: Signed) -> bool:
         with contextlib.suppress(ProtocolError):
@@ -207,18 +219,17 @@ class AuditScheduler:
 
         Each node gets at most one such check in a step.
         """
-        stage, edges, selected = self._stage, self._edges, dict[int, Signed]()
-        unmatched = [item for item in edges.take_unmatched() if self._holds_evidence(item.signed.signer_id, item.step)]
+        stage, edges = self._stage, self._edges
+        unmatched = [item for item in edges.take_unmatched() if self._is_checkable(item.signed.signer_id, item.step)]
         unmatched = [item for item in unmatched if self._is_authentic(item.signed)]
         candidates = [item for item in unmatched if edges.is_conflict(item) or self.sampler.sample_work(item.signed, 1)]
         for node_id, concealed in edges.request_sources(unmatched).items():
             concealed = [item for item in concealed if self._holds_evidence(node_id, item.step)]
             stage.offenses.record_outcome("serving_evidence", node_id, has_failed=bool(concealed))
             candidates += concealed
-        for item in stage.random.sample(candidates, len(candidates)):
-            selected[item.signed.signer_id] = item.signed
-        for node_id, signed in selected.items():
-            self._checks.open_check(Origin(ReceiptTask(stage.stage_index, signed), stage.members[node_id].incarnation))
+        selected = {item.signed.signer_id: item for item in stage.random.sample(candidates, len(candidates))}
+        for item in selected.values():
+            self._open_check(ReceiptTask(stage.stage_index, item.signed), item.step)
 
     def _handle_passed_check(self, check: Check, verdict: Verdict) -> None:
         """The check of a tile yields a sample of the contributions that the aggregator consumed."""
@@ -229,12 +240,11 @@ class AuditScheduler:
         if self._checked_tiles.pop(terms_id := get_terms_id(task.statement.read(AggregateStatement)), None) is None:
             return
         for signed in verdict.contributions:
-            if (node_id := signed.signer_id) in task.sampled_ids and self._holds_evidence(node_id, check.opened.step):
+            if (node_id := signed.signer_id) in task.sampled_ids and self._is_checkable(node_id, check.opened.step):
                 with contextlib.suppress(ProtocolError):
                     statement = signed.verify(ContributionStatement, stage.state.nodes[node_id].public_key)
                     if (get_terms_id(statement), statement.update_ids) == (terms_id, [*dict(task.admitted[node_id])]):
-                        origin = Origin(ContributionTask(stage.stage_index, signed), stage.members[node_id].incarnation)
-                        self._checks.open_check(origin)
+                        self._open_check(ContributionTask(stage.stage_index, signed), check.opened.step)
 
     def _notify_subjects(self, reported_ids: Iterable[int] = ()) -> None:
         """Tell the nodes whose checks changed what to keep, and start the checks that can start."""

@@ -83,6 +83,7 @@ class ScreenTable:
     def tick(self) -> None:
         stage, min_step = self._stage, self._stage.state.step - FALSE_ALARM_STEPS
         self._false_alarms = {key: alarm for key, alarm in self._false_alarms.items() if alarm.step > min_step}
+        self._due_steps = {key: step for key, step in self._due_steps.items() if step > stage.state.step}
         for task_id in [key for key, screen in self.screens.items() if screen.due_s <= stage.now]:
             self._close_screen(task_id, NO_REPORT)
 

@@ -26,7 +26,7 @@ SLOW_SERVICE_RATIO = 3.0  # A replica whose service time exceeds the stage's med
 MIN_TIMEOUT_S = 15.0
 TIMEOUT_STEPS = 3
 SCREEN_TIMEOUT_SHARE = 0.3
-AUDITED_PARAMETERS_PER_S = 1.5e6  # A replay downloads about 3 bits a parameter, at what training leaves of an uplink.
+AUDITED_PARAMETERS_PER_S = 1e6  # A replay downloads about 6 bits a parameter, at what training leaves of an uplink.
 MAX_TIMEOUT_DOUBLINGS = 4
 REPORT_DELAY_S = 3.0
 

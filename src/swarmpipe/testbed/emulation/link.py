@@ -17,6 +17,7 @@ from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.testbed.scenario import Scenario
 from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
 from swarmpipe.transport.frames import FRAME_HEADER
+from swarmpipe.verification.sums import OFFSET_TILE_COUNT
 
 TENSOR_FIELDS = frozenset({"chunks"})
 PARAMETER_FIELDS = frozenset({"payload", "state"})
@@ -43,11 +44,12 @@ class EmulatedLink(ShapedLink):
         real, emulated = (create_layout(config, stage_index) for config in (self._config, self._emulated))
         self._parameter_weight = emulated.parameter_count / real.parameter_count
         # Row scales are a larger share of a narrow tile, so each format has its own weight. A size identifies it.
-        self._tile_weights = {
-            size: sum(emulated_sizes) / sum(sizes)
-            for sizes, emulated_sizes in zip(_list_tile_sizes(real), _list_tile_sizes(emulated), strict=True)
-            for size in sizes
-        }
+        real_sizes = _list_tile_sizes(real)
+        weights = [sum(large) / sum(small) for small, large in zip(real_sizes, _list_tile_sizes(emulated), strict=True)]
+        # Updates are sent only as the terms of an offset, of which a check reads the same number of tiles in any model.
+        real_share, emulated_share = (min(1, OFFSET_TILE_COUNT / len(layout.tiles)) for layout in (real, emulated))
+        weights[0] *= emulated_share / real_share
+        self._tile_weights = {size: weight for sizes, weight in zip(real_sizes, weights, strict=True) for size in sizes}
 
     def set_upload_mbps(self, value: float | None) -> None:
         super().set_upload_mbps(value and self._time_scale * value)

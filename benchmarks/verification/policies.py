@@ -88,7 +88,6 @@ def main() -> None:
         if name == "scores":
             columns["CLASP mean"] = evaluate_scores(run, iterate_mean_scores(run))
             columns["path scores"] = evaluate_scores(run, iterate_referee_scores(run, "paths"))
-            columns["with update scores"] = evaluate_scores(run, iterate_referee_scores(run, "alarms"))
         else:
             results = {outcome.strategy: (outcome.delay_s, outcome.saved_count) for outcome in run.list_outcomes()}
             columns[name] = results, run.report["honest_flagged_count"]

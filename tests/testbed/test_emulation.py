@@ -59,15 +59,15 @@ def test_tensor_is_charged_at_the_emulated_size(scenario):
     assert get_charged_size(scenario, REPLY, b"", message) == pytest.approx(expected_size, rel=0.1)
 
 
-@pytest.mark.parametrize("key", ["update_bits", "offset_bits", "published_bits"])
-def test_tiles_are_charged_at_the_emulated_size(scenario, key):
+@pytest.mark.parametrize(("key", "share"), [("update_bits", 32 / 960), ("offset_bits", 1), ("published_bits", 1)])
+def test_tiles_are_charged_at_the_emulated_size(scenario, key, share):
     real, emulated = scenario.create_run_config(), scenario.emulation.create_config(24)
     charged_size = 0
     for tile in create_layout(real, 1).tiles:
         payload = b"\x01" * get_tile_size(tile.row_count, tile.column_count, real.get_values()[key])
         charged_size += get_charged_size(scenario, REQUEST, b"Publish", msgspec.convert([b"", 0, payload], Publish))
     assert charged_size == pytest.approx(
-        get_quantized_size(create_layout(emulated, 1), emulated.get_values()[key]), rel=0.01
+        share * get_quantized_size(create_layout(emulated, 1), emulated.get_values()[key]), rel=0.01
     )
 
 

@@ -11,7 +11,7 @@ class VerificationConfig(msgspec.Struct, frozen=True, kw_only=True):
     audit_rate: Fraction = 0.02  # the floor
     probation_audit_rate: Fraction = 1.0  # caps the rate of a node with little escrow; below 1, new keys can profit
     screening: bool = True
-    screen_interval_hops: Count = 32  # between random screens, besides one screen a replica at each cutoff
+    screen_interval_hops: Count = 32  # This is the mean number of hops between random screens.
     probe_rate: Fraction = 0.002
     heldout_token_count: Count | None = None  # of each dataset; None follows the model's size
     audit_deadline_s: Positive = 72 * 3600.0

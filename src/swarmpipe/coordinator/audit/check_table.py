@@ -317,7 +317,7 @@ class CheckTable:
         A crash loses evidence that was only in memory, so then the node is suspended but keeps its credit.
         """
         stage, node_id, member = self._stage, check.node_id, self._stage.members.get(check.node_id)
-        if check.progress.is_disputed:
+        if check.progress.is_disputed and outcome == "expired":
             self._suspicion_steps[node_id] = check.opened.step + stage.config.pipeline.max_staleness
         if check.origin.incarnation not in (None, member.incarnation if member else None):
             return self._cancel_check(check, is_lost=outcome == "expired")

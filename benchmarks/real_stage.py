@@ -1,10 +1,10 @@
-"""Run one production replica of a full-size stage through whole steps, and report time, memory and disk writes.
+"""Run the production trainer of a full-size stage through whole steps, and report its rate, memory and disk writes.
 
-    python -m benchmarks.real_stage --stage middle --memory-gb 11.94 --step-count 8 --directory /var/tmp
+    python -m benchmarks.real_stage --thread-count 8 --directory /var/tmp
 
-The replica holds the tensors of a busy desktop: --hop-count hops a step, and --open-hop-count that await gradients.
-Those hops skip the matrix products. In the last step one hop is computed, and the replica then screens and audits
-it while the round runs. benchmarks/stage_peers.py stands in for the network and all other nodes.
+The stage never waits for work. It computes every hop, with --open-hop-count of them awaiting their gradients, and
+closes its local updates on time. Each round's arithmetic and writes run beside the passes. At the end it audits one of
+its own updates and writes a snapshot, and both are charged at the preset's rates. There is no network.
 """
 
 import argparse
@@ -12,322 +12,250 @@ import asyncio
 import contextlib
 import itertools
 import json
-import math
-import os
 import tempfile
 import time
 from collections import defaultdict, deque
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from statistics import fmean
+from types import SimpleNamespace
 
-import numpy as np
 import psutil
 
 from benchmarks.stage_peers import Peers
-from benchmarks.stage_rate import STAGE_INDICES, count_flops
-from swarmpipe.compression.segments import get_positions
 from swarmpipe.config.defaults import create_config
 from swarmpipe.model.layout import create_layout
-from swarmpipe.model.stage import StageExecutor, configure_process
+from swarmpipe.model.stage import configure_process
+from swarmpipe.model.tile_threads import map_tiles
 from swarmpipe.native.kernels import INSTRUCTION_SETS, restrict_kernels
-from swarmpipe.protocol.audit_messages import RetainEvidence, ScreenTask, UpdateTask
-from swarmpipe.protocol.encoding import decode
-from swarmpipe.protocol.session_messages import Sources
-from swarmpipe.protocol.work import Admission, HopRecord
-from swarmpipe.replication.catch_up import StageFollower
+from swarmpipe.optimization.contributions import encode_contribution
+from swarmpipe.optimization.outer import aggregate_tile
+from swarmpipe.optimization.published import validate_published_tile
+from swarmpipe.protocol.audit_messages import RetainEvidence, UpdateTask
+from swarmpipe.protocol.blobs import Blob
+from swarmpipe.protocol.session_messages import StepSummary
+from swarmpipe.protocol.weights_tree import hash_weight_tile
+from swarmpipe.protocol.work import Admission
 from swarmpipe.replication.checkpoints import Checkpoints
+from swarmpipe.replication.download import select_chunks
+from swarmpipe.replication.saved_weights import SavedWeights, view_bytes
 from swarmpipe.runtime.event_loop import run_event_loop
-from swarmpipe.worker.compute import Urgency
+from swarmpipe.runtime.tasks import Notifier
+from swarmpipe.storage.blob_directory import BlobDirectory
+from swarmpipe.verification.materials import ChunkFetcher, Materials
+from swarmpipe.verification.verifier import verify_task
+from swarmpipe.worker.audit.evidence import EvidenceStore
+from swarmpipe.worker.auditor import WorkerReplayer
+from swarmpipe.worker.compute import ComputeThread, Urgency
 from swarmpipe.worker.memory import estimate_memory_bytes
-from swarmpipe.worker.pipeline.scheduler import MAX_FORWARD_PASS_COUNT
 from swarmpipe.worker.pipeline.trainer import Trainer
-from swarmpipe.worker.process import SIDE_THREAD_COUNT
-from swarmpipe.worker.replica import Replica
 
-MEMORY_SAMPLE_INTERVAL_S = 0.05
-PAUSING_OPERATIONS = ("close_update", "load_weights", "rebase")  # no pass runs during these
-WARMUP_STEP_COUNT = 5
-
-
-def count_written_bytes():
-    """Include the pages that are deleted before their writeback, since real steps outlast its delay."""
-    return psutil.Process().io_counters().write_bytes
-
-
-class SkippingTrainer(Trainer):
-    """While is_skipping, a pass returns noise of the right shape."""
-
-    is_skipping = True
-    sample_noise = None
-
-    def compute_forward(self, hop, inputs):
-        return self._sample_segment() if self.is_skipping else super().compute_forward(hop, inputs)
-
-    def compute_traces(self, hop, inputs, targets):
-        if not self.is_skipping:
-            super().compute_traces(hop, inputs, targets)
-
-    def compute_backward(self, hop, gradient):
-        if not self.is_skipping:
-            return super().compute_backward(hop, gradient)
-        return None if self.layout.is_first else self._sample_segment()
-
-    def finish_pass(self, hop, stage_pass):
-        if not self.is_skipping:
-            return super().finish_pass(hop, stage_pass)
-        noise = self.sample_noise()
-        if self.accumulator.dtype == np.uint16:
-            noise = noise.view(np.uint16)[..., 1::2].copy()
-        for tile in () if self.hops else self.layout.tiles:
-            self.accumulator[tile.start : tile.stop] = np.resize(noise.ravel()[hop.batch_id :][: tile.size], tile.size)
-        return [], 1.0
-
-    def run_whole_forward(self, hop):
-        for index in range(self.config.pipeline.sequence_chunk_count):
-            self.run_forward(hop, index)
-
-    def run_whole_backward(self, hop):
-        for index in reversed(range(self.config.pipeline.sequence_chunk_count)):
-            self.run_backward(hop, index)
-        self.add_weight_gradients(self.deferred_job_count)
-
-    def _sample_segment(self):
-        return self.sample_noise()[:, get_positions(self.config, 0)]
-
-
-class SkippingReplica(Replica):
-    trainer_class = SkippingTrainer
+STAGE_INDICES = {"first": 0, "middle": 1, "last": 23}
+MEMORY_SAMPLE_INTERVAL_S = 0.1
 
 
 class Benchmark:
     def __init__(self, arguments, directory):
-        self.arguments = arguments
+        self.arguments, self.directory = arguments, directory
         values = {"model": arguments.model, "stage_count": 24, "vocabulary_size": arguments.vocabulary_size}
         self.config = create_config(values | arguments.config)
-        stage_index = STAGE_INDICES[arguments.stage] if arguments.stage != "last" else self.config.model.stage_count - 1
-        self.layout = create_layout(self.config, stage_index)
-        self.peers = Peers(self.layout, arguments.replica_count, self.config.model.arithmetic, directory)
-        self.context = self.peers.context
-        budget_bytes = max(0, arguments.memory_gb * 1e9 - estimate_memory_bytes(self.layout, self.context.precision))
-        self.context.evidence.heap_budget.max_bytes = budget_bytes
-        self.replica = self.peers.replica = SkippingReplica(self.context, itertools.count())
-        self.trainer = self.replica.trainer
-        self.trainer.sample_noise = self.peers.sample_noise
-        self.open_hops = deque()
-        self.seconds = defaultdict(list)
-        self.cpu_seconds = defaultdict(list)
-        self.written_bytes = defaultdict(list)
-        self.peak_bytes = defaultdict(int)  # by the operation that began last
-        self.operation = ""
-        self.process = psutil.Process()
+        self.layout = create_layout(self.config, STAGE_INDICES[arguments.stage])
+        self.peers, self.compute = Peers(self.layout), ComputeThread()
+        self.evidence = EvidenceStore(directory / "evidence")
+        fixed_bytes = estimate_memory_bytes(self.layout, self.config.model.arithmetic)
+        self.evidence.heap_budget.max_bytes = max(0, int(arguments.memory_gb * 1e9 - fixed_bytes))
+        self.context = SimpleNamespace(
+            config=self.config,
+            layout=self.layout,
+            precision=self.config.model.arithmetic,
+            device="cpu",
+            view=SimpleNamespace(rate_factor=1.0, min_version=0),
+            signer=self.peers.signers[self.peers.node_id],
+            evidence=self.evidence,
+            compute=self.compute,
+            changes=Notifier(),
+            announce_other_job=contextlib.nullcontext,
+            will_be_fresh=lambda version: True,
+            depends_on_flagged=lambda path: False,
+        )
+        self.saved, self.checkpoints = SavedWeights(self.layout), Checkpoints(directory / "checkpoints", self.layout)
+        self.trainer = Trainer(self.context, self.saved, itertools.count())
+        self.states, self.open_hops, self.process = {}, deque(), psutil.Process()
+        self.seconds, self.written_bytes = defaultdict(list), defaultdict(list)
+        self.peak_bytes = 0
 
     @contextlib.contextmanager
     def measure(self, name):
-        start_time, start_cpu_s, start_bytes = time.monotonic(), time.process_time(), count_written_bytes()
-        self.operation = name
+        """Writes include the pages that are deleted before their writeback, since real steps outlast its delay."""
+        start_time, start_bytes = time.monotonic(), self.process.io_counters().write_bytes
         yield
-        self.cpu_seconds[name].append(time.process_time() - start_cpu_s)
         self.seconds[name].append(time.monotonic() - start_time)
-        self.written_bytes[name].append(count_written_bytes() - start_bytes)
+        self.written_bytes[name].append(self.process.io_counters().write_bytes - start_bytes)
 
     async def sample_memory(self):
         while True:
             memory = self.process.memory_info()
-            self.peak_bytes[self.operation] = max(self.peak_bytes[self.operation], memory.rss - memory.shared)
+            self.peak_bytes = max(self.peak_bytes, memory.rss - memory.shared)
             await asyncio.sleep(MEMORY_SAMPLE_INTERVAL_S)
 
-    async def compute(self, name, function, *arguments):
+    async def run_job(self, name, kind, function, *arguments):
         with self.measure(name):
-            return await self.context.compute.run(Urgency.UPDATE, name, function, *arguments)
+            return await self.compute.run(Urgency.PASS, kind, function, *arguments)
 
-    async def open_hop(self, name):
-        hop = self.peers.create_hop()
+    def run_segments(self, function, hop, order):
+        for index in range(self.config.pipeline.sequence_chunk_count)[::order]:
+            function(hop, index)
+
+    async def open_hop(self):
+        self.open_hops.append(hop := self.peers.create_hop(self.trainer.weights.step))
         if not self.layout.is_last:
-            await self.compute(name, self.trainer.run_whole_forward, hop)
-            self.context.evidence.retain_pass(self.config, hop, hop.forward)
-        return hop
+            await self.run_job("forward", "forward", self.run_segments, self.trainer.run_forward, hop, 1)
 
-    async def finish_hop(self, name, hop):
-        self.peers.return_gradient(hop)
-        await self.compute(name, self.trainer.run_whole_backward, hop)
+    async def run_hop(self):
+        """The previous weight gradient stays deferred during the backward pass, so both buffers are in use."""
+        await self.open_hop()
+        self.peers.return_gradient(hop := self.open_hops.popleft())
+        trainer, job_count = self.trainer, self.trainer.deferred_job_count
+        if hop not in trainer.kept_passes:
+            await self.run_job("recompute", "backward", self.run_segments, trainer.run_recompute, hop, 1)
+        await self.run_job("backward", "backward", self.run_segments, trainer.run_backward, hop, -1)
+        await self.add_weight_gradient(job_count)
 
-    async def skip_hops(self):
-        for _ in range(math.ceil(self.arguments.hop_count / self.config.optimizer.local_steps)):
-            self.open_hops.append(await self.open_hop("skipped_pass"))
-            await self.finish_hop("skipped_pass", self.open_hops.popleft())
+    async def add_weight_gradient(self, job_count):
+        if job_count:
+            await self.run_job("weight_gradient", "backward", self.trainer.add_weight_gradients, job_count)
 
-    async def close_update(self, is_sampled=False):
-        update, hops = await self.compute("close_update", self.trainer.close_update)
+    async def run_update(self, end_time, is_sampled=False):
+        while not self.trainer.hops or time.monotonic() < end_time:
+            await self.run_hop()
+        await self.add_weight_gradient(self.trainer.deferred_job_count)
+        update, _ = await self.run_job("close", "update", self.trainer.close_update)
+        admissions = [self.peers.signers[0].sign(Admission(update.update_id, is_sampled))]
         checked_ids = [update.update_id] * is_sampled
-        screened_ids = [item.signed_receipt.compute_id() for item in hops[0].list_passes()]
-        admission = self.peers.signers[0].sign(Admission(update.update_id, is_sampled))
-        answer = RetainEvidence(self.context.saved_step, -1, checked_ids, screened_ids, {}, [admission])
-        self.context.evidence.apply_retention(answer)
-        with self.measure("sampled_evidence" if is_sampled else "cleared_evidence"):
-            await self.context.evidence.sync_bundles()
-        await self.compute("load_weights", self.trainer.load_local_weights)
+        self.evidence.apply_retention(RetainEvidence(self.trainer.weights.step, -1, checked_ids, admissions=admissions))
+        with self.measure("evidence"):
+            await self.evidence.sync_bundles()
+        await self.run_job("load", "update", self.trainer.load_local_weights)
         return update
 
-    async def close_updates(self, update_count):
-        for _ in range(update_count):
-            await self.skip_hops()
-            await self.close_update()
+    def average_tiles(self, updates):
+        """Contribute to every tile, and aggregate this replica's share of them."""
+        hop_counts, replica_count = [len(update.header.batch_ids) for update in updates], self.arguments.replica_count
+        for tile in self.layout.tiles:
+            terms = [update.tiles.chunks[tile.index] for update in updates]
+            contributions = [(encode_contribution(self.config, tile, terms, hop_counts), hop_counts)] * replica_count
+            if tile.index % replica_count == 0:
+                _, self.states[tile] = aggregate_tile(self.config, tile, contributions, self.states.get(tile))
+                BlobDirectory(self.directory / "states").put(Blob([self.states[tile]]))
 
-    async def measure_restart(self):
-        """Rebuild the saved step as a new process would, with none of its files in the page cache."""
-        directory = self.replica.saver.checkpoints.directory
-        self.replica.saved.reset()
-        self.trainer.accumulator = None
-        for path in directory.rglob("*.blob"):
-            with path.open("rb") as file:
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-        with self.measure("restart"):
-            follower = StageFollower(self.peers, self.replica.saved, Checkpoints(directory, self.layout))
-            await follower.catch_up(Sources(self.context.view.recent_steps, []))
-            await asyncio.to_thread(self.trainer.load_executor, self.context.saved_step, None, 1.0)
+    def measure_outer_step(self, update):
+        """Return the core-seconds of aggregating every tile from one contribution, extrapolated from a sample."""
+        tiles = self.layout.tiles[::29]
+        payloads = [encode_contribution(self.config, tile, [update.tiles.chunks[tile.index]], [1]) for tile in tiles]
+        start_s = time.process_time()
+        for tile, payload in zip(tiles, payloads, strict=True):
+            aggregate_tile(self.config, tile, [(payload, [1])], None)
+        return (time.process_time() - start_s) * self.layout.parameter_count / sum(tile.size for tile in tiles)
 
-    async def run_round(self):
-        with self.measure("averaging"):
-            return await self.peers.run_round()
+    def save_step(self, is_hashed=True):
+        step, rate, tiles = self.saved.step + 1, self.config.optimizer.learning_rate, self.layout.tiles
+        update, tile_roots = self.peers.create_published_update(step), None
+        self.checkpoints.put_update(step, update)
 
-    async def save_step(self, result):
-        with self.measure("store"):
-            weights_root = await self.peers.store_step(result)
-        with self.measure("apply"):
-            await self.peers.commit_step(result, weights_root)
-        await self.compute("rebase", self.trainer.rebase, result.step, self.context.view.resolved_sequence)
-        checked_indices = range(result.step, len(self.layout.tiles), round(1 / self.config.verification.audit_rate))
-        tiles, sequence = {b"%d" % index: index for index in checked_indices}, self.context.view.resolved_sequence
-        self.context.evidence.apply_retention(RetainEvidence(result.step, sequence, checked_tiles=tiles))
+        def hash_tile(tile):
+            validate_published_tile(self.config, tile, update.chunks[tile.index])
+            return hash_weight_tile(view_bytes(self.saved.read_successor_tile(tile, step - 1, [(rate, update)])))
 
-    async def run_real_update(self):
-        self.trainer.is_skipping = False
-        await self.finish_hop("backward", await self.open_hop("forward"))
-        self.trainer.is_skipping = True
-        return await self.close_update(is_sampled=True)
+        if is_hashed:
+            tile_roots = b"".join(map_tiles(hash_tile, tiles))
+        summary = StepSummary(step, rate, update.root, b"")
+        self.saved.advance(summary, self.checkpoints.get_update(summary), tile_roots)
 
-    def fill_pass_buffers(self):
-        """Return as many open passes as the scheduler allows. One has a deferred weight gradient.
+    async def run_step(self, end_time):
+        """The step starts at a cutoff, and its round ends after half of its local updates."""
+        updates, count, start_time = self.trainer.updates, self.config.optimizer.local_steps, time.monotonic()
+        sequence = updates[-1].header.sequence
 
-        They hold a second copy of the weights, as passes that began before a local update do.
-        """
-        config, layout, passes = self.config, self.layout, []
-        tokens = np.zeros(
-            (config.pipeline.microbatch_size, config.model.sequence_length // config.pipeline.sequence_chunk_count),
-            np.int64,
+        async def run_round(updates):
+            await self.compute.run_beside("averaging", self.average_tiles, updates)
+            await self.compute.run_beside("saving", self.save_step)
+
+        round_task = asyncio.create_task(run_round(updates))
+        del updates
+        for index in range(1, count + 1):
+            await self.run_update(start_time + index / count * (end_time - start_time))
+            if index == (count + 1) // 2:
+                await round_task
+                self.evidence.apply_retention(RetainEvidence(self.saved.step, sequence))
+                await self.run_job("load", "update", self.trainer.rebase, self.saved.step, sequence)
+
+    async def audit_update(self, update):
+        async def request_chunks(request):
+            return select_chunks(self.evidence.get(request.root), request)
+
+        materials = Materials(
+            self.layout,
+            ChunkFetcher(request_chunks, self.config, self.directory, True, self.evidence.heap_budget),
+            WorkerReplayer(self.context, self.trainer, is_screen=False),
+            {node_id: signer.public_key for node_id, signer in self.peers.signers.items()},
+            self.peers.signers[0].public_key,
+            self.context.precision,
         )
-        values = self.peers.sample_noise()[:, : tokens.shape[1]]
-        forward_count = 0 if layout.is_last else MAX_FORWARD_PASS_COUNT
-        executor = StageExecutor(layout, config.model.arithmetic)
-        executor.load_tiles(lambda tile: self.replica.saved.read_tile(tile, self.replica.saved.step))
-        for keeps_traces in [False] * forward_count + [True] * config.pipeline.max_open_pass_count:
-            passes.append(executor.start_pass(config.model.sequence_length, keeps_traces=keeps_traces))
-            for _ in range(config.pipeline.sequence_chunk_count - (not keeps_traces)):
-                inputs = tokens if layout.is_first else values.copy()
-                passes[-1].forward_loss(inputs, tokens) if layout.is_last else passes[-1].recompute(inputs)
-        for _ in range(config.pipeline.sequence_chunk_count):
-            passes[-1].backward(None if layout.is_last else values)
-        return passes
+        with self.measure("audit"):
+            verdict = await verify_task(UpdateTask(self.layout.stage_index, update.signed_header), b"seed", materials)
+        assert verdict.outcome == "passed", verdict.reason
 
-    async def verify_update(self, update):
-        stage_index, header = self.layout.stage_index, update.signed_header
-        record = decode(update.hop_records.chunks[0], HopRecord)
-        tasks = {
-            "audit": UpdateTask(stage_index, header),
-            "screen": ScreenTask(stage_index, header, self.context.saved_step, record.forward, [record.backward]),
-        }
-        verdicts = {}
-        for name, task in tasks.items():
-            with self.measure(name):
-                verdict = await self.replica.auditor.verify_assignment(self.peers.create_task(task))
-            verdicts[name] = f"{verdict.outcome} {verdict.reason}".strip()
-        return verdicts
+    async def warm_up(self):
+        """Reach the mean distance from a snapshot, and the unsaved updates and open hops of a cutoff."""
+        self.checkpoints.create_initial_step(self.saved)
+        for _ in range(self.config.membership.snapshot_steps // 2 - 1):
+            self.save_step(is_hashed=False)
+        self.trainer.rebase(self.saved.step, -1)
+        for _ in range(self.config.optimizer.local_steps):
+            await self.run_update(end_time=0)
+        for _ in range(0 if self.layout.is_last else self.arguments.open_hop_count):
+            await self.open_hop()
 
     async def run(self):
-        arguments, config, tasks = self.arguments, self.config, self.context.tasks
-        tasks.spawn(self.sample_memory())
-        tasks.spawn(self.replica.saver.run())
-        with self.measure("initial_step"):
-            await self.peers.create_initial_step()
-        await self.compute("rebase", self.trainer.rebase, 0, -1)
-        for _ in range(0 if self.layout.is_last else arguments.open_hop_count):
-            self.open_hops.append(await self.open_hop("skipped_pass"))
-        for _ in range(arguments.step_count - 1):
-            with self.measure("step"):
-                await self.close_updates(config.optimizer.local_steps - config.optimizer.local_steps // 2)
-                result = await self.run_round()
-                await self.close_updates(config.optimizer.local_steps // 2)  # a round takes half a step
-                await self.save_step(result)
-        await self.skip_hops()
-        await self.close_update(is_sampled=True)
-        update = await self.run_real_update()
-        await self.close_updates(config.optimizer.local_steps // 2)
-        await self.skip_hops()  # an empty accumulator occupies no memory
-        open_passes = await self.compute("open_passes", self.fill_pass_buffers)
-        open_passes.pop()  # as Trainer.free_pass_buffer does for an audit
-        verdicts, _ = await asyncio.gather(self.verify_update(update), self.peers.run_round())
-        del open_passes
-        peak_bytes = dict(self.peak_bytes)  # a restart has none of this state
-        await self.measure_restart()
+        arguments, config = self.arguments, self.config
+        await self.warm_up()
+        self.seconds.clear()
+        sampler, start_core_s = asyncio.create_task(self.sample_memory()), self.compute.get_core_seconds()
+        with self.measure("steps"):
+            start_time = time.monotonic()
+            for index in range(1, arguments.step_count + 1):
+                await self.run_step(start_time + index * arguments.step_s)
+        core_s = {key: value - start_core_s.get(key, 0) for key, value in self.compute.get_core_seconds().items()}
+        hop_count, recomputed_count = len(self.seconds["backward"]), len(self.seconds["recompute"])
+        paused_s, step_peak_bytes = sum(self.seconds["close"] + self.seconds["load"]), self.peak_bytes
+        update = await self.run_update(time.monotonic() + arguments.step_s / config.optimizer.local_steps, True)
+        await self.audit_update(update)
         with self.measure("snapshot"):
-            await asyncio.to_thread(self.replica.saver.checkpoints.put_snapshot, self.replica.saved)
-        self.peak_bytes = defaultdict(int, peak_bytes)
-        return verdicts
-
-    def get_step_total(self, samples, names):
-        """Return the mean over the steps of the operations' sum. Later steps retain as much as in a long run."""
-        step_count = len(self.seconds["step"])
-        first_step = min(WARMUP_STEP_COUNT, step_count - 1)
-        total = 0
-        for name in names:
-            values = samples[name][1:] if name == "rebase" else samples[name]  # the first one loads step 0
-            count = self.config.optimizer.local_steps if name in ("close_update", "load_weights") else 1
-            total += sum(values[first_step * count : step_count * count])
-        return total / (step_count - first_step)
-
-    def create_report(self, verdicts):
-        hop_s = sum(self.seconds["forward"] + self.seconds["backward"])
-        tokens_per_s = self.config.microbatch_tokens / hop_s
-        step_bytes = self.get_step_total(self.written_bytes, ["step"])
-        paused_s = self.get_step_total(self.seconds, PAUSING_OPERATIONS)
-        core_s = self.get_step_total(self.cpu_seconds, [*PAUSING_OPERATIONS, "store", "apply"])
-        core_s += self.context.compute.cpu_seconds["averaging"] / self.arguments.step_count  # without the peers' work
-        if len(self.seconds["step"]) < self.config.membership.snapshot_steps:
-            step_bytes += self.written_bytes["snapshot"][0] / self.config.membership.snapshot_steps
-            core_s += self.cpu_seconds["snapshot"][0] / self.config.membership.snapshot_steps
-        audit_count = (
-            self.config.verification.audit_rate * self.config.optimizer.local_steps
-        )  # a step, of this replica and by it
-        audit_bytes = self.written_bytes["sampled_evidence"][0] + self.written_bytes["audit"][0]
+            await asyncio.to_thread(self.checkpoints.put_snapshot, self.saved)
+        sampler.cancel()
+        audit_count = config.verification.audit_rate * hop_count / len(update.header.batch_ids)
+        snapshot_count = arguments.step_count / config.membership.snapshot_steps
+        counts = {"steps": 1, "audit": audit_count, "evidence": audit_count, "snapshot": snapshot_count}
+        elapsed_s = self.seconds["steps"][0] + audit_count * self.seconds["audit"][0]
+        elapsed_s += snapshot_count * self.seconds["snapshot"][0] / arguments.thread_count
+        day_factor = 86400 / (arguments.step_count * arguments.step_s)
         return {
-            "stage": self.arguments.stage,
-            "precision": self.context.precision,
+            "stage": arguments.stage,
+            "kernels": arguments.kernels,
             "parameter_count": self.layout.parameter_count,
-            "verdicts": verdicts,
-            "tokens_per_s": round(tokens_per_s, 1),
-            "gflops": round(tokens_per_s * count_flops(self.layout) / 1e9),
-            "peak_anonymous_gb": round(max(self.peak_bytes.values()) / 1e9, 2),
-            "written_gb_per_day": round(step_bytes * 86400 / self.arguments.step_s / 1e9),
-            "audit_written_gb_per_day": round(audit_count * audit_bytes * 86400 / self.arguments.step_s / 1e9),
-            "heap_budget_gb": round(self.context.evidence.heap_budget.max_bytes / 1e9, 2),
-            "peak_gb_by_operation": {name: round(value / 1e9, 2) for name, value in self.peak_bytes.items()},
-            "paused_s_per_step": round(paused_s, 1),
-            "core_s_per_step": round(core_s, 1),
-            "median_seconds": {name: round(np.median(values), 2) for name, values in self.seconds.items() if values},
-            "median_core_seconds": {name: round(np.median(values), 2) for name, values in self.cpu_seconds.items()},
-            "step_seconds": [round(seconds, 1) for seconds in self.seconds["step"]],
-            "cpu_seconds": {name: round(value, 1) for name, value in self.context.compute.cpu_seconds.items()},
-            "written_mb": {name: round(np.median(values) / 1e6) for name, values in self.written_bytes.items()},
-            "read_gb": round(self.process.io_counters().read_bytes / 1e9, 1),
+            "activation_value_count": config.microbatch_tokens * config.model.width,
+            "hops_per_step": hop_count / arguments.step_count,
+            "outer_step_core_s": round(self.measure_outer_step(update), 1),
+            "thread_count": arguments.thread_count,
+            "tokens_per_s": round(hop_count * config.microbatch_tokens / elapsed_s, 1),
+            "kept_fraction": round(1 - recomputed_count / hop_count, 2),
+            "paused_s_per_step": round(paused_s / arguments.step_count, 1),
+            "peak_gb": {"steps": round(step_peak_bytes / 1e9, 2), "audit": round(self.peak_bytes / 1e9, 2)},
+            "written_gb_per_day": {
+                name: round(count * self.written_bytes[name][-1] * day_factor / 1e9) for name, count in counts.items()
+            },
+            "mean_s": {name: round(fmean(values), 3) for name, values in self.seconds.items() if values},
+            "core_s_per_step": {key: round(value / arguments.step_count, 1) for key, value in sorted(core_s.items())},
         }
-
-
-async def run_benchmark(arguments, directory):
-    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(SIDE_THREAD_COUNT))
-    benchmark = Benchmark(arguments, directory)
-    tasks = [asyncio.create_task(coroutine) for coroutine in (benchmark.run(), benchmark.context.tasks.run())]
-    verdicts = await next(asyncio.as_completed(tasks))
-    return benchmark.create_report(verdicts)
 
 
 def main():
@@ -335,21 +263,24 @@ def main():
     parser.add_argument("--directory", type=Path, required=True, help="on a disk, not on tmpfs")
     parser.add_argument("--model", default="20b")
     parser.add_argument("--stage", choices=STAGE_INDICES, default="middle")
-    parser.add_argument("--kernels", choices=INSTRUCTION_SETS, default=INSTRUCTION_SETS[0], help="default: the fastest")
+    parser.add_argument("--kernels", choices=INSTRUCTION_SETS, default=INSTRUCTION_SETS[0], help="the fastest to use")
     parser.add_argument("--vocabulary-size", type=int, default=49152)
     parser.add_argument("--config", type=json.loads, default={}, help="JSON overrides of the preset")
-    parser.add_argument("--replica-count", type=int, default=150)
-    parser.add_argument("--step-count", type=int, default=2, help="at least 2")
-    parser.add_argument("--step-s", type=float, default=200, help="converts writes a step into writes a day")
-    parser.add_argument("--hop-count", type=int, default=16, help="a step, rounded up to whole updates")
-    parser.add_argument("--open-hop-count", type=int, default=24, help="24 hops span a round trip of 300 s")
+    parser.add_argument("--replica-count", type=int, default=167)
+    parser.add_argument("--step-count", type=int, default=1)
+    parser.add_argument("--step-s", type=float, default=160)
+    parser.add_argument("--open-hop-count", type=int, default=12, help="24 in stage 1 of 24, and 12 in stage 12")
     parser.add_argument("--memory-gb", type=float, default=11.94, help="the default is the share of 16 GiB")
     parser.add_argument("--thread-count", type=int, default=1)
     arguments = parser.parse_args()
     configure_process(arguments.thread_count)
     restrict_kernels(arguments.kernels)
-    with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
-        print(json.dumps(run_event_loop(run_benchmark(arguments, Path(directory)))))
+
+    async def run_benchmark():
+        with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
+            return await Benchmark(arguments, Path(directory)).run()
+
+    print(json.dumps(run_event_loop(run_benchmark())))
 
 
 if __name__ == "__main__":

@@ -58,7 +58,7 @@ def create_training_step(
     executor = StageExecutor(layout, precision, operations=operations)
     weights = create_initial_weights(layout)
     executor.load_weights(weights)
-    accumulator = np.zeros(layout.parameter_count, get_sum_type(layout, executor.arithmetic))
+    accumulator = np.zeros(layout.parameter_count, get_sum_type(executor.arithmetic))
     generator = np.random.default_rng(0)
     tokens = generator.integers(
         config.model.vocabulary_size, size=(config.pipeline.microbatch_size, config.model.sequence_length)

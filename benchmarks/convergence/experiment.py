@@ -33,6 +33,7 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     # and a crash returns the replica's tiles to their backups, which are one step old.
     flags_per_step: float = 0.0
     crashes_per_step: float = 0.0
+    keeps_traces: bool = True  # False recomputes each forward pass with the current weights
     link: Literal["production", "exact", "stochastic", "bottleneck"] = "production"
     bottleneck_width: int = 0
 

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from swarmpipe.config.run import RunConfig
+from swarmpipe.model.accumulator import get_sum_type
 from swarmpipe.model.layout import StageLayout, create_initial_weights, create_layout
 from swarmpipe.model.stage import StageExecutor, select_precision
 from swarmpipe.optimization.contributions import quantize_contribution
@@ -32,7 +33,7 @@ class Replica:
         self._executor = StageExecutor(layout, select_precision("cpu", layout.config.model.arithmetic))
         self._updates: list[Update] = []
         self._is_loaded = False
-        self.accumulator = np.zeros(layout.parameter_count, np.float32)
+        self.accumulator = np.zeros(layout.parameter_count, get_sum_type(self._executor.arithmetic))
         self.hop_count = 0
 
     def submit_update(self, step: int) -> None:

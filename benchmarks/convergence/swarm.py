@@ -13,6 +13,7 @@ from swarmpipe.compression.activations import normalize_gradient
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import StageExecutor, select_precision
+from swarmpipe.model.stage_pass import StagePass
 from swarmpipe.runtime.arrays import Floats
 
 CURVE_POINT_COUNT = 10
@@ -30,7 +31,7 @@ class SwarmEmulator:
             for stage_index in range(config.model.stage_count)
             if self._get_rank(stage_index) == mailbox.rank
         }
-        self._kept_inputs: dict[tuple[int, int], Any] = {}
+        self._open_hops: dict[tuple[int, int], tuple[Any, StagePass]] = {}
         self._losses: list[float] = []
 
     def run_training(self) -> dict[str, Any] | None:
@@ -97,9 +98,12 @@ class SwarmEmulator:
         key, replica = (event.index, event.stage_index), stage.replicas[event.path[event.stage_index]]
         tokens = self._dataset.read_batch(self._config, event.index)[:, :-1]
         inputs = self._mailbox.receive_message(("activations", *key)) if event.stage_index else tokens
+        keeps_traces = self._experiment.keeps_traces
+        executor = replica.load_executor(stage.saved, stage.rate_factor)
+        stage_pass = executor.start_pass(inputs.shape[1], keeps_traces=keeps_traces)
+        outputs = stage_pass.forward(inputs)
         if not event.is_final:
-            self._kept_inputs[key] = inputs
-        outputs = replica.load_executor(stage.saved, stage.rate_factor).forward(inputs)
+            self._open_hops[key] = inputs, stage_pass
         self._send_hop(event, event.stage_index + 1, "activations", self._link.transmit_activations(outputs, tokens))
 
     def _run_backward(self, stage: Stage, event: Event) -> None:
@@ -114,8 +118,13 @@ class SwarmEmulator:
         else:
             gradient = self._mailbox.receive_message(("gradient", *key))
             normalize_gradient(gradient)
-            inputs = self._kept_inputs.pop(key)
-            input_gradient = executor.backward(inputs, gradient, replica.accumulator)
+            inputs, stage_pass = self._open_hops.pop(key)
+            if self._experiment.keeps_traces:
+                input_gradient = stage_pass.backward(gradient)
+                for add_slice in stage_pass.list_gradient_slices(replica.accumulator):
+                    add_slice()
+            else:
+                input_gradient = executor.backward(inputs, gradient, replica.accumulator)
         replica.hop_count += 1
         if input_gradient is not None and not event.is_final:
             self._send_hop(

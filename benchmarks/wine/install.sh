@@ -33,5 +33,5 @@ fi
 rm -rf "$packages/swarmpipe"
 cp -r src/swarmpipe "$packages"
 python benchmarks/cross_compile.py --system Windows --output-directory "$packages" --suffix .pyd -- \
-    x86_64-w64-mingw32-gcc "-I$prefix/include" -DMS_WIN64 "$prefix/python3.dll"
+    x86_64-w64-mingw32-gcc "-I$prefix/include" -DMS_WIN64 "$prefix/python3.dll" -lpthread
 "$directory/python" -m swarmpipe doctor --model tiny --directory "$directory/worker"

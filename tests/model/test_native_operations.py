@@ -47,3 +47,16 @@ def test_kernels_reject_inconsistent_arguments(instruction_set):
         operations.accumulate_rows(values, np.array([0, 1, 2, 4]), values.copy())
     with pytest.raises(ValueError, match="2 \\* count"):
         operations.assign_array(operations.create_weights(4, 8), values)
+
+
+@pytest.mark.parametrize("row_count", [41, 64])
+def test_outlier_token_and_channel_leave_the_rest_of_a_trace_accurate(instruction_set, row_count):
+    operations = NativeOperations("int8", instruction_set)
+    values = np.random.default_rng(0).standard_normal((row_count, 1024), np.float32)
+    values[0] *= 1000
+    values[:, 0] += 100
+    values[1] = 0
+    errors = operations.unpack_trace(operations.pack_trace(values)) - values
+    assert np.abs(errors[1]).max() < 1e-12
+    for part in (np.s_[0], np.s_[2:, 0], np.s_[2:, 1:]):
+        assert np.linalg.norm(errors[part]) < 0.04 * np.linalg.norm(values[part])

@@ -14,8 +14,8 @@ from tests.cli.commands import get_error, run_command
 
 CONFIG = create_config(
     {"model": "20b", "stage_count": 24, "activation_bits": 8, "gradient_bits": 8, "step_interval_s": 600}
-)
-TINY_CONFIG = create_config({"model": "tiny", "stage_count": 3, "step_interval_s": 2})
+).replace_values(kept_activation_mib=0)
+TINY_CONFIG = create_config({"model": "tiny", "stage_count": 3, "step_interval_s": 2, "kept_activation_mib": 1024})
 CPU_DESKTOP = Machine(operation_rate=1e12, upload_mbps=40, rtt_s=0.125)
 
 
@@ -36,6 +36,14 @@ def test_cpu_desktops_are_compute_bound_and_gpu_desktops_upload_bound():
     assert 0.7 < gpu.roofline_tokens_per_s / 167 / (5e6 / 2 / 5888) < 1
     assert gpu.hop_upload_rate + gpu.step_upload_rate < 5e6
     assert cpu.step_interval_s * CONFIG.pipeline.max_staleness > cpu.round_trip_s + cpu.save_s
+
+
+def test_kept_traces_raise_the_goodput_and_audits_of_newcomers_lower_it():
+    swarm = Swarm(replica_counts=[167] * 24, machines=[CPU_DESKTOP], churn_per_hour=0)
+    kept, recomputed = (estimate_run(CONFIG.replace_values(kept_activation_mib=size), swarm) for size in (8192, 0))
+    newcomers = estimate_run(CONFIG, dataclasses.replace(swarm, newcomer_s=3000))
+    assert 0 == recomputed.kept_fraction < kept.kept_fraction < 1
+    assert newcomers.goodput_tokens_per_s < recomputed.goodput_tokens_per_s < kept.goodput_tokens_per_s
 
 
 def test_smallest_stage_sets_the_goodput():
@@ -108,13 +116,13 @@ def write_report(path, run_queue_wait=0.5, step_count=20):
 
 def test_calibration_reproduces_its_own_run_and_scales_with_the_cores(tmp_path):
     calibration = read_calibration(write_report(tmp_path / "report.json"), TINY_CONFIG)
-    batch_operations = sum(count_hop_operations(create_layout(TINY_CONFIG, index)) for index in range(3))
+    batch_operations = sum(count_hop_operations(create_layout(TINY_CONFIG, index), 1.0) for index in range(3))
     assert calibration.operation_rate == pytest.approx(10 * batch_operations / 0.6, rel=0.25)
-    for replica_count in (4, 40):
+    for replica_count, tolerance in ((4, 0.001), (40, 0.05)):  # More replicas also share the outer step.
         swarm = Swarm(replica_counts=[replica_count] * 3, machines=[CPU_DESKTOP], churn_per_hour=0)
         estimate = estimate_run(TINY_CONFIG, calibrate_swarm(swarm, calibration))
         expected_goodput = 10 * TINY_CONFIG.microbatch_tokens * replica_count / 4
-        assert estimate.goodput_tokens_per_s == pytest.approx(expected_goodput, rel=0.01)
+        assert estimate.goodput_tokens_per_s == pytest.approx(expected_goodput, rel=tolerance)
 
 
 def test_workers_that_rarely_waited_for_a_core_have_a_whole_one(tmp_path):

@@ -44,7 +44,7 @@ def get_charged_size(scenario, kind, name, message):
 def test_time_scale_divides_durations_and_multiplies_rates(scenario):
     link = EmulatedLink(LinkSettings("worker", 40, 200, 120), scenario)
     assert (link.upload_rate, link.settings.rtt_ms) == (60 * 5e6, 2)
-    assert 4 * compute_stage_costs(scenario.emulation, 24, 5).pass_s == pytest.approx(12 / 60)
+    assert sum(compute_stage_costs(scenario.emulation, 24, 5).pass_s.values()) == pytest.approx(12 / 60)
     assert (
         scenario.create_run_config().optimizer.step_interval_s
         == scenario.emulation.create_config(24).optimizer.step_interval_s / 60

@@ -61,10 +61,11 @@ class Miniature:
             evidence=EvidenceStore(self.directory / f"evidence-{stage_index}"),
             spill_directory=self.directory,
             events=SimpleNamespace(emit=lambda *arguments, **fields: None),
-            use_idle_time=contextlib.nullcontext,
+            announce_other_job=contextlib.nullcontext,
             will_be_fresh=lambda version: True,
             depends_on_flagged=lambda path: False,
         )
+        context.evidence.heap_budget.max_bytes = 1 << 30
         trainer_class = Trainer
         if strategy:
             plan = CheatPlan(strategy, 1.0, lambda: self.is_cheating, lambda: set(NODE_IDS), 0)

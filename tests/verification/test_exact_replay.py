@@ -6,7 +6,6 @@ import pytest
 from swarmpipe.config.defaults import create_config
 from swarmpipe.native.kernels import INSTRUCTION_SETS, SETTINGS
 from swarmpipe.protocol.work import is_arithmetic_allowed
-from swarmpipe.worker.pipeline import kept_passes
 from tests.verification.miniature import Miniature
 from tests.verification.test_verifier import verify_forged_header
 
@@ -33,8 +32,7 @@ def test_cheat_within_the_tolerances_fails(tmp_path, strategy, precision):
     assert verdict.outcome == "failed"
 
 
-def test_hops_with_alternating_weights_are_replayed_in_the_order_of_the_header(tmp_path, monkeypatch):
-    monkeypatch.setattr(kept_passes, "get_kept_size_limit", lambda layout: 0)
+def test_hops_with_alternating_weights_are_replayed_in_the_order_of_the_header(tmp_path):
     swarm = Miniature(tmp_path)
     swarm.create_updates()
     trainer = swarm.trainers[1]

@@ -1,39 +1,80 @@
-"""A backward pass that uses the activations and the weights of its forward pass."""
+"""Passes whose segments, traces and gradients were computed with different weights."""
 
+import itertools
+
+import msgspec
 import pytest
 
-from swarmpipe.model.layout import get_trace_size
-from swarmpipe.worker.pipeline import kept_passes
+from swarmpipe.model.stage_pass import StagePass
+from swarmpipe.protocol.audit_messages import ReceiptTask
+from tests.model.stages import NEW_BLOCK
 from tests.verification.miniature import Miniature
 
 
-def run_overlapped_microbatch(swarm):
-    """Close an update in each stage between the forward and backward passes of a second microbatch."""
-    swarm.run_microbatch()
-    last_trainer = swarm.trainers[-1]
-
-    def close_and_run_backward(hop, index):
-        del last_trainer.run_backward
-        swarm.close_updates()
-        last_trainer.run_backward(hop, index)
-
-    last_trainer.run_backward = close_and_run_backward
-    return swarm.run_microbatch()
+def create_swarm(tmp_path, precision="int8", **overrides):
+    """Return stages whose local weights change before every segment."""
+    swarm = Miniature(tmp_path, precision=precision, sequence_length=64, sequence_chunk_count=2, **overrides)
+    swarm.create_updates()
+    for trainer in swarm.trainers:
+        change_weights_before_segments(trainer)
+    return swarm
 
 
-@pytest.mark.parametrize("precision", ["fp32", "bf16"])
+def change_weights_before_segments(trainer):
+    all_updates, update_counts = trainer.updates, itertools.cycle([1, 3, 2])
+
+    def wrap_method(method):
+        def run_segment(*arguments):
+            trainer.updates = all_updates[: next(update_counts)]
+            trainer.load_local_weights()
+            return method(*arguments)
+
+        return run_segment
+
+    for name in ("run_forward", "run_recompute", "run_backward"):
+        setattr(trainer, name, wrap_method(getattr(trainer, name)))
+
+
+@pytest.mark.parametrize("precision", ["bf16", "int8"])
 @pytest.mark.parametrize("is_kept", [True, False])
-def test_backward_receipt_names_the_weights_that_it_used(tmp_path, monkeypatch, precision, is_kept):
-    """Without kept passes, the limit holds one trace but not the weights besides it."""
-    monkeypatch.setattr(
-        kept_passes, "get_kept_size_limit", lambda layout: 1 << 30 if is_kept else get_trace_size(layout)
-    )
-    swarm = Miniature(tmp_path, precision=precision)
-    hops = run_overlapped_microbatch(swarm)
-    swarm.run_microbatch()
-    for stage_index, (hop, update) in enumerate(zip(hops[:-1], swarm.close_updates(), strict=False)):
-        assert (hop.backward.receipt.weights_id == hop.forward.receipt.weights_id) == is_kept
-        assert swarm.trainers[stage_index].kept_passes.get(hop.batch_id) is None
-        verdict = swarm.verify_update(stage_index, update, precision=precision)
-        assert verdict.outcome == "passed", verdict.reason
-        assert verdict.errors.get("gradient", 0.0) == 0.0
+def test_update_replays_exactly_with_one_forward_computation_for_a_kept_trace(
+    tmp_path, precision, is_kept, monkeypatch
+):
+    swarm = create_swarm(tmp_path, precision, kept_activation_mib=64 * is_kept, **NEW_BLOCK)
+    microbatches = [swarm.run_forward() for _ in range(5)]
+    for hops in reversed(microbatches):
+        swarm.run_backward(hops)
+    if is_kept:
+        monkeypatch.delattr(StagePass, "recompute")
+    for stage_index, update in enumerate(swarm.close_updates()):
+        verdict = swarm.verify_update(stage_index, update)
+        assert (verdict.outcome, verdict.errors) == ("passed", {}), verdict.reason
+        assert not swarm.trainers[stage_index].kept_passes
+
+
+def test_trace_that_an_audit_displaced_is_recomputed(tmp_path):
+    swarm = create_swarm(tmp_path)
+    hops, trainer = swarm.run_forward(), swarm.trainers[1]
+    budget = trainer.context.evidence.heap_budget
+    assert hops[1] in trainer.kept_passes
+    budget.reserve_bytes(swarm, budget.max_bytes)
+    assert hops[1] not in trainer.kept_passes
+    swarm.run_backward(hops)
+    assert swarm.verify_update(1, swarm.close_updates()[1]).outcome == "passed"
+
+
+@pytest.mark.parametrize(
+    ("change_ids", "expected"),
+    [
+        (lambda ids: ids[32:64] + ids[:32] + ids[64:], "differs from its replay"),
+        (lambda ids: ids[:64] + ids[96:] + ids[64:96], "differs from its replay"),
+        (lambda ids: ids[:64], "does not name the weights of each segment"),
+    ],
+)
+def test_backward_receipt_that_names_other_weights_fails(tmp_path, change_ids, expected):
+    swarm = create_swarm(tmp_path)
+    receipt = (hops := swarm.run_microbatch())[1].backward.receipt
+    forged = swarm.signers[101].sign(msgspec.structs.replace(receipt, weights_ids=change_ids(receipt.weights_ids)))
+    swarm.trainers[1].context.evidence.retain_pass(swarm.config, hops[1], hops[1].backward)
+    verdict = swarm.verify(ReceiptTask(1, forged))
+    assert verdict.outcome == "failed" and expected in verdict.reason

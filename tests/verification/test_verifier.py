@@ -332,7 +332,7 @@ def test_tile_audit_blames_the_aggregator_or_the_contributor(tmp_path, bits, fau
     assert list(list_convictions(task, [], verdict)) == ([expected_id] if fault else [])
 
 
-def test_large_stage_borrows_and_restores_the_trainers_executor(swarm, monkeypatch):
+def test_audit_leaves_the_trainers_executor_unchanged(swarm, monkeypatch):
     update, trainer = swarm.create_updates()[1], swarm.trainers[1]
     inputs = np.random.default_rng(0).standard_normal((1, 32, swarm.config.model.width), np.float32)
     expected_output = trainer.executor.forward(inputs)
@@ -346,7 +346,7 @@ def test_large_stage_borrows_and_restores_the_trainers_executor(swarm, monkeypat
 
     trainer.context.compute = trainer.context.changes = Immediate()
     materials = swarm.create_materials(1, is_referee=False)
-    replayer = WorkerReplayer(trainer.context, trainer, cache=None, is_screen=False)
+    replayer = WorkerReplayer(trainer.context, trainer, is_screen=False)
     materials = type(materials)(**vars(materials) | {"replayer": replayer})
     assert asyncio.run(verify_task(UpdateTask(1, update.signed_header), SEED, materials)).outcome == "passed"
     assert np.array_equal(trainer.executor.forward(inputs), expected_output)

@@ -56,6 +56,7 @@ class Node:
         self.has_session_expired, self.supervisor_round_trip_s = False, 2 * LINK_DELAY_S
         self.precision, self.device, self.spill_directory = "fp32", "cpu", network.directory
         self.evidence = EvidenceStore(network.directory / str(node_id))
+        self.evidence.heap_budget.max_bytes = 1 << 30
         self.events = SimpleNamespace(emit=lambda event, **fields: network.events[event].append((node_id, fields)))
         saved = SavedWeights(self.layout)
         saved.reset(0, create_initial_weights(self.layout))

@@ -1,38 +1,31 @@
+import pytest
+
 from swarmpipe.config.defaults import create_config
 from swarmpipe.model.layout import create_layout, get_trace_size
-from swarmpipe.model.stage import StageExecutor
-from swarmpipe.worker.pipeline.kept_passes import KeptPass, KeptPasses
+from swarmpipe.storage.spill import HeapBudget
+from swarmpipe.worker.pipeline.kept_passes import KeptPasses, OpenPass
 
-LIMIT_MIB = 32
-CONFIG = create_config({"model": "small", "stage_count": 3, "arithmetic": "fp32", "kept_activation_mib": LIMIT_MIB})
-LAYOUT = create_layout(CONFIG, 1)
-
-
-def add_until_full(passes, get_executor):
-    """Return the executor of each pass that fitted."""
-    executors = []
-    while passes.has_capacity(executor := get_executor()):
-        passes.add(len(executors), KeptPass(executor, None, None))
-        executors.append(executor)
-    return executors
+LAYOUT = create_layout(create_config({"model": "tiny", "stage_count": 3, "kept_activation_mib": 16}), 1)
+TRACE_BYTES = get_trace_size(LAYOUT)
 
 
-def test_limit_covers_traces_and_each_version_of_the_weights():
-    executor, trace_size = StageExecutor(LAYOUT, "fp32"), get_trace_size(LAYOUT)
-    shared = add_until_full(KeptPasses(LAYOUT), lambda: executor)
-    distinct = add_until_full(KeptPasses(LAYOUT), lambda: StageExecutor(LAYOUT, "fp32"))
-    assert len(shared) == ((LIMIT_MIB << 20) - 4 * LAYOUT.parameter_count) // trace_size == 5
-    assert len(distinct) == (LIMIT_MIB << 20) // (trace_size + 4 * LAYOUT.parameter_count) == 3
+def add_until_full(passes):
+    hops = []
+    while passes.has_capacity:
+        hops.append(object())
+        passes.add(OpenPass(hops[-1], None))
+    return hops
 
 
-def test_removing_a_pass_releases_its_capacity_and_its_executor():
-    passes = KeptPasses(LAYOUT)
-    first, second, _ = add_until_full(passes, lambda: StageExecutor(LAYOUT, "fp32"))
-    passes.remove(0)
-    assert passes.has_capacity(first)
-    assert (passes.uses_executor(first), passes.uses_executor(second)) == (False, True)
+@pytest.mark.parametrize(("budget_bytes", "expected"), [(0, 0), (3 * TRACE_BYTES, 3), (1 << 30, 5)])
+def test_traces_fit_both_the_run_s_limit_and_the_machine_s_budget(tmp_path, budget_bytes, expected):
+    assert len(add_until_full(KeptPasses(LAYOUT, HeapBudget(budget_bytes, tmp_path)))) == expected
 
 
-def test_last_stage_keeps_nothing():
-    layout = create_layout(CONFIG, 2)
-    assert not KeptPasses(layout).has_capacity(StageExecutor(layout, "fp32"))
+def test_other_memory_displaces_the_newest_traces_until_it_is_released(tmp_path):
+    passes = KeptPasses(LAYOUT, budget := HeapBudget(3 * TRACE_BYTES, tmp_path))
+    hops = add_until_full(passes)
+    budget.reserve_bytes(passes, TRACE_BYTES + 1)
+    assert [hop in passes for hop in hops] == [True, False, False] and not passes.has_capacity
+    budget.release_bytes(passes)
+    assert len(add_until_full(passes)) == 2

@@ -120,7 +120,7 @@ def test_updates_and_loads_have_the_same_bits_on_several_threads(monkeypatch, pr
     weights, inputs = create_initial_weights(LAYOUT), np.random.default_rng(0).standard_normal((1, 32, 64), np.float32)
     results = []
     for thread_count in (1, 4):
-        monkeypatch.setattr("swarmpipe.model.hardware._thread_count", thread_count)
+        monkeypatch.setattr("swarmpipe.native.kernels.SETTINGS.thread_count", thread_count)
         executor = StageExecutor(LAYOUT, precision)
         executor.load_weights(weights)
         results.append((executor.forward(inputs).tobytes(), list(encode_local_update(LAYOUT, weights))))

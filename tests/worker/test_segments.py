@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from swarmpipe.compression.segments import MAX_SEGMENT_RMS, get_segment, join_segments, scale_gradient
+from swarmpipe.compression.segments import MAX_SEGMENT_RMS, GradientScaler, get_segment, join_segments
 from swarmpipe.config.defaults import create_config
 from swarmpipe.protocol.peer_messages import Backward, BackwardSegment, ExpectGradient, Forward, ForwardSegment
 from swarmpipe.runtime.errors import UserError
@@ -115,17 +115,16 @@ def test_segment_that_the_receipt_does_not_cover_is_never_signed_for(tmp_path, m
     assert network.nodes[300 if message_type is ForwardSegment else 100].close_update() == []
 
 
-def test_begun_passes_keep_their_weights_across_updates(tmp_path):
-    network, batch_ids, copy_counts = Network(tmp_path, [1, 1, 1], 12, **ALL), [], set()
+def test_begun_passes_continue_with_new_weights(tmp_path):
+    network, batch_ids, weight_counts = Network(tmp_path, [1, 1, 1], 12, **ALL), [], set()
     node = network.nodes[200]
     for _ in range(8):
         network.run_until(timeout_s=0.23)
+        weight_counts.update(len(item.weights) for hop in node.trainer.hops for item in hop.list_passes())
         batch_ids += node.close_update()
-        if not node.trainer.has_old_passes:
-            node.trainer.load_local_weights()
-        copy_counts.add(len({node.trainer.executor, *(item.executor for item in node.trainer._passes.values())}))
+        node.trainer.load_local_weights()
     network.run_until()
-    assert max(copy_counts) == 2 and sorted(batch_ids + node.close_update()) == list(range(12))
+    assert max(weight_counts) > 1 and sorted(batch_ids + node.close_update()) == list(range(12))
 
 
 def test_false_notice_costs_one_recomputation_and_its_sender_s_traffic(tmp_path):
@@ -160,17 +159,11 @@ def test_segments_join_to_the_tensor_and_keep_their_relative_scale():
     segments = [get_segment(config, range(8), index) for index in range(2)]
     assert segments == [[0, 1, 4, 5], [2, 3, 6, 7]] and join_segments(config, segments) == list(range(8))
     for ratio in (0.5, 3.0, 100.0):
-        gradient = np.full((2, 128, 64), 1e-9, np.float32)
-        gradient[:, :64] *= ratio
-        scale_gradient(config, gradient)
-        assert (gradient[0, 0, 0], gradient[1, -1, 0]) == pytest.approx((min(ratio, MAX_SEGMENT_RMS), 1.0))
-
-
-def test_first_positions_alone_get_unit_rms():
-    config = create_config({"model": "tiny", "stage_count": 2, "sequence_chunk_count": 4})
-    gradient = np.full((1, 32, 64), 5.0, np.float32)
-    scale_gradient(config, gradient)
-    assert (gradient == 1).all()
+        first, last = (np.full((2, 64, 64), 1e-9 * factor, np.float32) for factor in (ratio, 1))
+        scaler = GradientScaler()
+        scaler.scale_segment(last)
+        scaler.scale_segment(first)
+        assert (first[0, 0, 0], last[1, -1, 0]) == pytest.approx((min(ratio, MAX_SEGMENT_RMS), 1.0))
 
 
 def test_chunk_count_must_divide_the_sequence():

@@ -122,6 +122,7 @@ def read_scenario_swarm(arguments: argparse.Namespace) -> tuple["RunConfig", dic
             fraction=profile.fraction,
             operation_rate=operation_rate,
             overhead_factor=overhead_factor,
+            thread_count=1 if scenario.emulation else scenario.swarm.thread_count,
             upload_mbps=arguments.upload_mbps or profile.upload_mbps,
             rtt_s=sum(profile.rtt_ms) / 2000,
             slowdown=profile.slowdown,
@@ -135,5 +136,6 @@ def read_scenario_swarm(arguments: argparse.Namespace) -> tuple["RunConfig", dic
         machines=machines,
         churn_per_hour=scenario.swarm.churn_per_hour / scenario.time_scale,
         flags_per_hour=3600 * cheater_count / scenario.duration_s / scenario.time_scale,
+        newcomer_s=scenario.duration_s * scenario.time_scale,
     )
     return config, {"emulated run" if scenario.emulation else "scenario": swarm}

@@ -6,10 +6,10 @@ from collections.abc import Sequence
 import numpy as np
 
 from swarmpipe.native.kernels import get_kernels
-from swarmpipe.runtime.arrays import Floats
+from swarmpipe.runtime.arrays import Floats, Sums
 
 
-def sum_row_squares(rows: Floats) -> list[float]:
+def sum_row_squares(rows: Sums) -> list[float]:
     """rows is contiguous, and its last dimension is a multiple of 16."""
     sums = np.empty(rows.size // rows.shape[-1], np.float32)
     get_kernels().sum_row_squares(rows.reshape(len(sums), -1), sums)

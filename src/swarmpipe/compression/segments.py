@@ -8,10 +8,10 @@ from typing import TypeVar
 
 import numpy as np
 
-from swarmpipe.compression.activations import normalize_gradient
+from swarmpipe.compression.activations import decode_tensor, normalize_gradient
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.config.run import RunConfig
-from swarmpipe.runtime.arrays import Floats
+from swarmpipe.runtime.arrays import Floats, Payload
 
 T = TypeVar("T")
 
@@ -31,6 +31,11 @@ def get_segment(config: RunConfig, chunks: Sequence[T], index: int) -> list[T]:
         for sequence_index in range(config.pipeline.microbatch_size)
         for position in range(positions.start, positions.stop, ACTIVATION_CHUNK_ROWS)
     ]
+
+
+def decode_segment(config: RunConfig, chunks: Sequence[Payload]) -> Floats:
+    """Return [sequences, positions, width]. Raises ProtocolError if a chunk is malformed."""
+    return decode_tensor(config, chunks).reshape(config.pipeline.microbatch_size, -1, config.model.width)
 
 
 def join_segments(config: RunConfig, segments: Sequence[Sequence[T]]) -> list[T]:
@@ -55,14 +60,3 @@ class GradientScaler:
         if self._reference_rms:
             segment *= np.float32(min(MAX_SEGMENT_RMS, rms / self._reference_rms))
         self._reference_rms = self._reference_rms or rms
-
-
-def scale_gradient(config: RunConfig, gradient: Floats) -> None:
-    """Scale a whole gradient[n, t, width] in place, to the bits that its segments get."""
-    scaler = GradientScaler()
-    for index in reversed(range(config.pipeline.sequence_chunk_count)):
-        positions = get_positions(config, index)
-        segment = np.ascontiguousarray(gradient[:, positions])
-        if segment.size:  # a screen has only the first positions
-            scaler.scale_segment(segment)
-            gradient[:, positions] = segment

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from swarmpipe.native.kernels import get_kernels
-from swarmpipe.runtime.arrays import Floats, Payload
+from swarmpipe.runtime.arrays import Floats, Payload, Sums
 from swarmpipe.runtime.errors import ProtocolError
 
 MIN_COLUMN_COUNT = 16
@@ -27,10 +27,14 @@ def get_tile_size(row_count: int, column_count: int, bits: float) -> int:
     return row_count * (4 + int(column_count * bits) // 8)
 
 
-def encode_tile(values: Floats, bits: float) -> bytes:
-    """Quantize each row x to q with <x, q> = <x, x>. Raises FloatingPointError if a value is non-finite or huge."""
+def encode_tile(values: Sums, bits: float, factor: float = 1.0) -> bytes:
+    """Quantize each row x of factor * values to q with <x, q> = <x, x>.
+
+    Raises FloatingPointError if a value is non-finite or huge.
+    """
+    rows = np.ascontiguousarray(values, np.uint16 if values.dtype == np.uint16 else np.float32)
     payload = bytearray(get_tile_size(values.shape[0], values.shape[1], bits))
-    get_kernels().encode_tile(np.ascontiguousarray(values, np.float32), payload, bits)
+    get_kernels().encode_tile(rows, payload, bits, factor)
     return bytes(payload)
 
 

@@ -10,10 +10,12 @@ gradient rows take fewer. Every result is bit-identical on every CPU. native/ten
 and journal/row-prediction.md gives the gain of each step.
 """
 
+import itertools
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.native.kernels import SETTINGS, get_kernels
@@ -39,7 +41,7 @@ def estimate_size(row_count: int, width: int, bits: float) -> int:
 def encode_rows(rows: Floats, bits: float, is_gradient: bool, context_rows: int) -> list[bytes]:
     """Encode contiguous rows[row_count, width]. Raises FloatingPointError if a value is non-finite or above 2**40."""
     max_chunk_size = _MAX_HEADER_SIZE + ACTIVATION_CHUNK_ROWS * rows.shape[1] * _MAX_BYTES_PER_VALUE
-    bounds = (np.arange(len(rows) // ACTIVATION_CHUNK_ROWS, dtype=np.int64)[:, None] + (0, 1)) * max_chunk_size
+    bounds = _create_bounds([max_chunk_size] * (len(rows) // ACTIVATION_CHUNK_ROWS))
     payload = np.empty(len(bounds) * max_chunk_size, np.uint8).data
     thread_count = _count_threads(context_rows, rows.shape[1])
     get_kernels().encode_tensor(rows, payload, bounds, context_rows, thread_count, _get_step_ratio(bits), is_gradient)
@@ -71,11 +73,14 @@ def _count_threads(context_rows: int, width: int) -> int:
     return min(SETTINGS.thread_count, context_rows * width // _MIN_THREAD_VALUES)
 
 
+def _create_bounds(sizes: Iterable[int]) -> NDArray[np.int64]:
+    """Return the start and the end of each of some consecutive chunks."""
+    return np.array(list(itertools.pairwise(itertools.accumulate(sizes, initial=0))), np.int64).reshape(-1, 2)
+
+
 def _read_chunks(kernel: Callable[..., None], rows: Floats, chunks: Sequence[Payload], *arguments: object) -> None:
     """Call kernel on the concatenated chunks, and report its rejection as ProtocolError."""
-    sizes = np.array([len(chunk) for chunk in chunks], np.int64)
-    stops = sizes.cumsum()
     try:
-        kernel(rows, b"".join(chunks), np.stack([stops - sizes, stops], axis=1), *arguments)
+        kernel(rows, b"".join(chunks), _create_bounds(map(len, chunks)), *arguments)
     except FloatingPointError as error:
         raise ProtocolError("a tensor chunk has an invalid header, or a size that its codes do not match") from error

@@ -32,6 +32,7 @@ PASS_KEYS = (
     "weight_gradient_slice_count",
     "notice_stage_count",
     "max_open_pass_count",
+    "kept_activation_mib",
 )
 CHANGEABLE_KEYS = IMMEDIATE_KEYS + PASS_KEYS
 

@@ -52,6 +52,7 @@ PRESETS: dict[str, dict[str, Any]] = {
         "tile_rows": 128,
         "arithmetic": "int8",
         "microbatch_size": 1,
+        "kept_activation_mib": 8192,  # a machine with 16 GB has room for less, and keeps what fits
         "sequence_chunk_count": 4,
         "weight_gradient_slice_count": 8,
         "notice_stage_count": 4,
@@ -60,6 +61,6 @@ PRESETS: dict[str, dict[str, Any]] = {
         "contribution_bits": 1,  # journal/averaging-bits.md, like the next two
         "whiten_contributions": True,
         "published_bits": 0.5,
-        "snapshot_steps": 32,
+        "snapshot_steps": 48,  # journal/disk-wear.md
     },
 }

@@ -1,19 +1,15 @@
 """Where a backward pass adds its weight gradient."""
 
 from collections.abc import Iterable
-from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from swarmpipe.config.types import Arithmetic
 from swarmpipe.model.layout import Matrix, StageLayout, Tile
-from swarmpipe.runtime.arrays import Floats
-
-Sums = NDArray[Any]  # float32, or bfloat16 as uint16
+from swarmpipe.runtime.arrays import Floats, Sums
 
 
-def get_sum_type(layout: StageLayout, arithmetic: Arithmetic) -> type[np.generic]:
+def get_sum_type(arithmetic: Arithmetic) -> type[np.generic]:
     """An int8 stage rounds its sums to bfloat16 after each hop, which is part of its arithmetic."""
     return np.uint16 if arithmetic == "int8" else np.float32
 
@@ -27,7 +23,7 @@ class PartialAccumulator:
 
     def __init__(self, layout: StageLayout, tiles: Iterable[Tile], arithmetic: Arithmetic = "inexact") -> None:
         self._matrices = layout.matrices
-        self.dtype = np.dtype(get_sum_type(layout, arithmetic))
+        self.dtype = np.dtype(get_sum_type(arithmetic))
         self.gradients = {
             matrix: np.zeros((matrix.row_count, matrix.column_count), self.dtype)
             for matrix in {layout.matrices[tile.matrix_index] for tile in tiles}

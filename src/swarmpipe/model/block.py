@@ -13,10 +13,10 @@ from swarmpipe.model.weight_gradients import Layer, WeightGradients
 
 
 class Trace(NamedTuple):
-    """The intermediate values of one chunk that its backward pass consumes."""
+    """The intermediate values of one chunk that its backward pass consumes, after Operations.pack_trace."""
 
     inputs: Array
-    unnormalized_heads: Array | None  # [rows, q | k], with query_key_norm
+    projections: Array  # [rows, q | k | v], before the norms and the rotary embedding
     attention_outputs: Array
     residual: Array
     gate_projections: Array
@@ -61,46 +61,40 @@ class Block:
         self.layers: list[Layer] = [self._query_key_value, self._output, self._gate_up, self._down]
         self.layers += [self._attention_norm, self._feed_forward_norm, *(norm for norm, _ in self._head_norms)]
 
-    def compute_trace(self, inputs: Array, chunk: Chunk, state: AttentionState) -> Trace:
-        """Run the forward pass up to the gate. The backward pass does not need the rest."""
+    def forward(
+        self, inputs: Array, chunk: Chunk, state: AttentionState, traces: list[Trace] | None, needs_outputs: bool
+    ) -> Array:
+        """Append the chunk's trace to traces. Unless needs_outputs, omit the last product and return None."""
         operations, config = self._operations, self._config
-        heads = self._query_key_value.forward(self._attention_norm.forward(inputs))
-        unnormalized = None
-        if self._head_norms:
-            unnormalized = operations.copy_array(heads[:, self._rotated_columns])
-            for norm, columns in self._head_norms:
-                norm.forward(unnormalized[:, columns], heads[:, columns])
-        operations.rotate_heads(heads[:, self._rotated_columns], self._rotary[chunk.start : chunk.stop], 1)
-        if state.heads is None:
-            state.heads = operations.create_heads(chunk.sequence_count * chunk.token_count, heads.shape[1])
-        if chunk.is_whole:
-            operations.assign_array(state.heads, heads)
-        else:
-            sequences = heads.reshape(chunk.sequence_count, -1, heads.shape[1])
-            for target, rows in zip(_view_chunk(state.heads, chunk), sequences, strict=True):
-                operations.assign_array(target, rows)
-        del heads
+        projections = self._query_key_value.forward(self._attention_norm.forward(inputs))
+        packed_projections = None if traces is None else operations.pack_trace(projections)
+        self._store_heads(projections, chunk, state, is_shared=projections is packed_projections)
+        del projections
         attention_outputs = operations.attend(state.heads, chunk, config.query_width, config.head_width)
+        if chunk.stop == chunk.token_count:
+            state.heads = None
         residual = self._output.forward(attention_outputs)
         operations.add_array(residual, inputs)
         gate_projections = self._gate_up.forward(self._feed_forward_norm.forward(residual))
-        return Trace(inputs, unnormalized, attention_outputs, residual, gate_projections)
-
-    def compute_outputs(self, trace: Trace) -> Array:
-        outputs = self._down.forward(self._operations.apply_gate(trace.gate_projections))
-        self._operations.add_array(outputs, trace.residual)
+        if traces is not None:
+            later_values = map(operations.pack_trace, (attention_outputs, residual, gate_projections))
+            traces.append(Trace(operations.pack_trace(inputs), packed_projections, *later_values))
+        if not needs_outputs:
+            return None
+        outputs = self._down.forward(operations.apply_gate(gate_projections))
+        operations.add_array(outputs, residual)
         return outputs
 
-    def compact_trace(self, trace: Trace) -> Trace:
-        """Return the form of trace that backward takes. Its inputs keep their bits."""
-        compacted = (None if values is None else self._operations.compact_array(values) for values in trace[1:])
-        return Trace(trace.inputs, *compacted)
+    def restore_heads(self, trace: Trace, chunk: Chunk, state: AttentionState) -> None:
+        """Call this for every chunk before the first backward call."""
+        projections = self._operations.unpack_trace(trace.projections)
+        self._store_heads(projections, chunk, state, is_shared=projections is trace.projections)
 
     def backward(
         self, trace: Trace, chunk: Chunk, state: AttentionState, gradient: Array, gradients: WeightGradients
     ) -> Array:
         """Return the input gradient. The later chunks must have been differentiated. Overwrites trace."""
-        expand = self._operations.expand_array
+        unpack = self._operations.unpack_trace
 
         def differentiate_branch(norm: Norm, linear: Linear, inputs: Array, branch_gradient: Array) -> Array:
             gradients.record(linear, chunk, branch_gradient, norm.forward(inputs))
@@ -110,20 +104,36 @@ class Block:
             return input_gradient
 
         hidden, gate_gradient = self._operations.differentiate_gate(
-            expand(trace.gate_projections), self._down.compute_input_gradient(gradient)
+            unpack(trace.gate_projections), self._down.compute_input_gradient(gradient)
         )
         gradients.record(self._down, chunk, gradient, hidden)
         del hidden
-        gradient = differentiate_branch(self._feed_forward_norm, self._gate_up, expand(trace.residual), gate_gradient)
+        gradient = differentiate_branch(self._feed_forward_norm, self._gate_up, unpack(trace.residual), gate_gradient)
         del gate_gradient
-        gradients.record(self._output, chunk, gradient, expand(trace.attention_outputs))
+        gradients.record(self._output, chunk, gradient, unpack(trace.attention_outputs))
         head_gradient = self._differentiate_attention(chunk, state, self._output.compute_input_gradient(gradient))
-        if trace.unnormalized_heads is not None:
-            heads = expand(trace.unnormalized_heads)
+        if self._head_norms:
+            heads = unpack(trace.projections)
             for norm, columns in self._head_norms:
                 norm.backward(heads[:, columns], head_gradient[:, columns], chunk, gradients)
             del heads
-        return differentiate_branch(self._attention_norm, self._query_key_value, trace.inputs, head_gradient)
+        return differentiate_branch(self._attention_norm, self._query_key_value, unpack(trace.inputs), head_gradient)
+
+    def _store_heads(self, projections: Array, chunk: Chunk, state: AttentionState, *, is_shared: bool) -> None:
+        """Set the chunk's rows of state.heads. Overwrites projections, unless is_shared."""
+        operations = self._operations
+        heads = operations.copy_array(projections) if is_shared else projections
+        for norm, columns in self._head_norms:
+            norm.forward(heads[:, columns], heads[:, columns])
+        operations.rotate_heads(heads[:, self._rotated_columns], self._rotary[chunk.start : chunk.stop], 1)
+        if state.heads is None:
+            state.heads = operations.create_heads(chunk.sequence_count * chunk.token_count, heads.shape[1])
+        if chunk.is_whole:
+            operations.assign_array(state.heads, heads)
+        else:
+            sequences = heads.reshape(chunk.sequence_count, -1, heads.shape[1])
+            for target, rows in zip(_view_chunk(state.heads, chunk), sequences, strict=True):
+                operations.assign_array(target, rows)
 
     def _differentiate_attention(self, chunk: Chunk, state: AttentionState, gradient: Array) -> Array:
         """Return the gradient of the chunk's heads before the rotary embedding."""

@@ -14,7 +14,7 @@ from swarmpipe.runtime.arrays import Floats
 ALIGNMENT_BYTES = 64
 MIN_POOLED_BYTES = 4 << 20  # malloc reuses smaller blocks
 MAX_OVERSIZE = 1.2  # of a reused buffer, relative to the request
-MAX_FOOTPRINT = 1.03  # of all buffers, relative to the most bytes that were in use at one time
+MAX_FOOTPRINT = 1.1  # of all buffers, relative to the most bytes that were in use at one time
 
 
 class BufferPool:

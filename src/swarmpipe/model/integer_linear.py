@@ -2,7 +2,8 @@
 
 import functools
 import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
+from typing import Literal
 
 import numpy as np
 
@@ -14,6 +15,9 @@ from swarmpipe.model.native_operations import NativeOperations
 from swarmpipe.model.operations import Chunk, Operations
 from swarmpipe.model.weight_gradients import GradientSlice, GradientTerms, split_rows
 from swarmpipe.runtime.arrays import Floats
+
+Direction = Literal["forward", "backward"]
+DIRECTIONS: tuple[Direction, ...] = ("forward", "backward")
 
 
 class _RowBlocks:
@@ -68,7 +72,7 @@ class _IntegerTerms:
 
 
 class IntegerLinear:
-    """Has the methods of FloatLinear. It holds the weights twice, quantized along their rows and along their columns.
+    """Has the methods of FloatLinear. Each direction has its own copy of the weights, quantized along its sums.
 
     Quantization couples BLOCK_DEPTH rows, so every load must replace all of its matrices.
     """
@@ -77,15 +81,22 @@ class IntegerLinear:
         self.matrices = matrices
         self._operations = operations
         self._row_ranges = list_row_ranges(matrices)
-        row_count, column_count = self._row_ranges[matrices[-1]].stop, matrices[0].column_count
-        self._rows = operations.create_operand(row_count, column_count, "weights")
-        self._columns = operations.create_operand(column_count, row_count, "weights")
+        self._row_count = self._row_ranges[matrices[-1]].stop
+        self._weights: dict[Direction, IntegerOperand] = {}
         self._lock = threading.Lock()
-        self._unloaded_starts = set(range(0, row_count, BLOCK_DEPTH))  # the first rows of blocks
+        self._unloaded_starts = set(range(0, self._row_count, BLOCK_DEPTH))  # the first rows of blocks
         self._open_blocks: dict[int, tuple[Floats, dict[int, int]]] = {}  # values, and row counts by first row
+        self.start_load(DIRECTIONS)
 
-    def count_weight_bytes(self) -> int:
-        return self._rows.data.nbytes + self._columns.data.nbytes
+    def start_load(self, directions: Collection[Direction]) -> None:
+        """Free the other direction's copy, and forget the rows of an interrupted load."""
+        self._open_blocks.clear()
+        self._weights = {direction: item for direction, item in self._weights.items() if direction in directions}
+        for direction in set(directions) - self._weights.keys():
+            shape = self._row_count, self.matrices[0].column_count
+            index_count, depth = shape if direction == "forward" else shape[::-1]
+            self._weights[direction] = self._operations.create_operand(index_count, depth, "weights")
+            self._unloaded_starts.update(range(0, self._row_count, BLOCK_DEPTH))
 
     def load_rows(self, matrix: Matrix, first_row: int, values: Floats) -> None:
         """Thread-safe. The caller that completes a block of BLOCK_DEPTH rows quantizes it."""
@@ -94,17 +105,15 @@ class IntegerLinear:
             start = max(block_start, first_row)
             part = values[start - first_row : block_start + BLOCK_DEPTH - first_row]
             if (block := self._collect_block(block_start, start - block_start, part)) is not None:
-                self._rows.store_values(block, first_index=block_start)
-                self._columns.store_values(block.T, first_depth=block_start)
+                if rows := self._weights.get("forward"):
+                    rows.store_values(block, first_index=block_start)
+                if columns := self._weights.get("backward"):
+                    columns.store_values(block.T, first_depth=block_start)
                 self._unloaded_starts.discard(block_start)
-
-    def discard_open_blocks(self) -> None:
-        """Forget the rows of an interrupted load, which would otherwise complete the blocks of the next one."""
-        self._open_blocks.clear()
 
     def _collect_block(self, block_start: int, offset: int, part: Floats) -> Floats | None:
         """Return the block once it has all its rows."""
-        row_count = min(BLOCK_DEPTH, self._rows.index_count - block_start)
+        row_count = min(BLOCK_DEPTH, self._row_count - block_start)
         if len(part) == row_count:
             return part
         with self._lock:
@@ -118,18 +127,18 @@ class IntegerLinear:
             return self._open_blocks.pop(block_start)[0] if sum(row_counts.values()) == row_count else None
 
     def forward(self, inputs: Floats) -> Floats:
-        return self._multiply(inputs, self._rows)
+        return self._multiply(inputs, "forward")
 
     def compute_input_gradient(self, gradient: Floats) -> Floats:
-        return self._multiply(gradient, self._columns)
+        return self._multiply(gradient, "backward")
 
     def create_terms(self, matrices: Sequence[Matrix], row_count: int) -> GradientTerms:
         return _IntegerTerms(self._operations, {matrix: self._row_ranges[matrix] for matrix in matrices}, row_count)
 
-    def _multiply(self, values: Floats, weights: IntegerOperand) -> Floats:
+    def _multiply(self, values: Floats, direction: Direction) -> Floats:
         if self._unloaded_starts:
             raise ValueError(f"first_row={min(self._unloaded_starts)} from {self.matrices[0].name} on is not loaded")
-        left = self._operations.create_operand(*values.shape)
+        left, weights = self._operations.create_operand(*values.shape), self._weights[direction]
         left.store_values(values)
         product = POOL.allocate_floats(len(values), weights.index_count)
         left.multiply_into(product, weights, accumulate=False)

@@ -70,9 +70,6 @@ class _FloatMatrices:
         self._row_ranges = list_row_ranges(matrices)
         self._weights = operations.create_weights(self._row_ranges[matrices[-1]].stop, matrices[0].column_count)
 
-    def count_weight_bytes(self) -> int:
-        return int(self._weights.nbytes)
-
     def load_rows(self, matrix: Matrix, first_row: int, values: Floats) -> None:
         first_row += self._row_ranges[matrix].start
         self._operations.assign_array(self._weights[first_row : first_row + len(values)], values)
@@ -107,9 +104,6 @@ class Norm:
         self._operations = operations
         self._gains = operations.import_array(np.ones(width, np.float32))
         self._epsilon = epsilon
-
-    def count_weight_bytes(self) -> int:
-        return int(self._gains.nbytes)
 
     def load_rows(self, matrix: Matrix, first_row: int, values: Floats) -> None:
         self._gains = self._operations.import_array(1 + values[0])

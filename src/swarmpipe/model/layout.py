@@ -13,6 +13,8 @@ from swarmpipe.runtime.arrays import Floats
 
 MatrixKind = Literal["block", "embedding", "head", "gain"]  # a gain is one row, stored minus 1
 
+PACKED_TRACE_BITS = 7  # of a value in native/traces.h, with its share of the centers and steps
+
 
 @dataclass(frozen=True, slots=True)
 class Matrix:
@@ -58,11 +60,6 @@ class StageLayout:
     parameter_count: int
     matrices: tuple[Matrix, ...]
     tiles: tuple[Tile, ...]
-
-    @property
-    def is_large(self) -> bool:
-        """Every stage takes the path of the largest one."""
-        return True
 
     @property
     def is_first(self) -> bool:
@@ -121,19 +118,18 @@ def get_quantized_size(layout: StageLayout, bits: float) -> int:
     return sum(get_tile_size(tile.row_count, tile.column_count, bits) for tile in layout.tiles)
 
 
-def get_key_value_size(layout: StageLayout) -> int:
-    """Return the bytes of one microbatch's queries, keys and values, which a pass holds between forward chunks."""
-    config = layout.config
-    return _count_rows(layout) * (2 if config.model.arithmetic in ("bf16", "int8") else 4) * _count_head_columns(config)
+def get_attention_state_size(layout: StageLayout) -> int:
+    """Return the bytes of the queries, keys and values and of their gradient, which a backward pass holds."""
+    head_bytes = 2 if layout.config.model.arithmetic in ("bf16", "int8") else 4
+    return _count_rows(layout) * _count_head_columns(layout.config) * (head_bytes + 4)
 
 
 def get_trace_size(layout: StageLayout) -> int:
     """Return the bytes of the intermediate values of one microbatch that its backward pass needs."""
-    config = layout.config
-    column_count = config.model.width + config.model.query_width + 2 * config.model.feed_forward_width
-    column_count += config.model.query_key_norm * (config.model.query_width + config.model.key_value_width)
-    row_bytes = 4 * config.model.width + column_count * (2 if config.model.arithmetic == "int8" else 4)
-    return get_key_value_size(layout) + _count_rows(layout) * row_bytes
+    model = layout.config.model
+    column_count = _count_head_columns(layout.config) + model.query_width + 2 * (model.width + model.feed_forward_width)
+    packed_bytes = column_count * PACKED_TRACE_BITS // 8 + 5 * 4  # Each of the five arrays has a scale for each row.
+    return _count_rows(layout) * (packed_bytes if model.arithmetic == "int8" else 4 * column_count)
 
 
 def get_deferred_size(layout: StageLayout) -> int:
@@ -148,11 +144,6 @@ def get_deferred_size(layout: StageLayout) -> int:
     count += layout.is_last * config.microbatch_tokens * (config.model.width + config.model.vocabulary_size)
     embedding_bytes = layout.is_first * 4 * config.microbatch_tokens * config.model.width
     return count * (1 if config.model.arithmetic == "int8" else 4) + embedding_bytes
-
-
-def get_kept_size_limit(layout: StageLayout) -> int:
-    """The last stage recomputes nothing."""
-    return 0 if layout.is_last else layout.config.pipeline.kept_activation_mib << 20
 
 
 def count_parameters(config: RunConfig) -> int:

@@ -1,7 +1,7 @@
 """Stage operations on numpy arrays, with the kernels of native/kernels.c."""
 
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,8 +18,14 @@ from swarmpipe.runtime.stopwatch import count_time
 Weights = NDArray[np.float32 | np.uint16]  # uint16 holds bfloat16
 
 GAIN_SUM_ROWS = 32  # as in native/layers.h
+TRACE_ROWS, TRACE_BYTES = 32, 28  # the bytes of one column of that many rows, as in native/traces.h
 VALUE_WORK = 64  # the multiply-adds that take as long as one value of a kernel that memory bandwidth limits
 MIN_BAND_SIZE = 128  # each band of a product packs the other operand again
+
+
+class PackedTrace(NamedTuple):
+    data: NDArray[np.uint8]  # one row for every TRACE_ROWS rows of values
+    shape: tuple[int, ...]  # of the values
 
 
 class NativeOperations:
@@ -62,11 +68,20 @@ class NativeOperations:
         else:
             self._map_rows(self._kernels.copy_values, target, values, numbers=(False,))
 
-    def compact_array(self, values: Floats) -> Weights:
-        if self.arithmetic != "int8":
+    def pack_trace(self, values: Floats) -> Floats | PackedTrace:
+        if self.arithmetic != "int8" or values.shape[1] % 16:  # Only heads narrower than 8 give such a width.
             return values
-        self.assign_array(halves := POOL.allocate_array(values.shape, np.uint16), values)
-        return halves
+        shape = -(-len(values) // TRACE_ROWS), 4 * TRACE_ROWS + TRACE_BYTES * values.shape[1]
+        trace = PackedTrace(np.empty(shape, np.uint8), values.shape)
+        self._map_trace(self._kernels.pack_trace, values, trace)
+        return trace
+
+    def unpack_trace(self, trace: Floats | PackedTrace) -> Floats:
+        if not isinstance(trace, PackedTrace):
+            return trace
+        values = POOL.allocate_floats(*trace.shape)
+        self._map_trace(self._kernels.unpack_trace, values, trace)
+        return values
 
     def expand_array(self, values: Weights) -> Floats:
         if values.dtype == np.float32:
@@ -92,7 +107,8 @@ class NativeOperations:
             return
         row_indices, positions = np.unique(indices, return_inverse=True)  # each row is rounded once
         self._kernels.add_rows(sums := self.expand_array(accumulator[row_indices]), positions, rows)
-        accumulator[row_indices] = self.compact_array(sums)
+        self.assign_array(halves := np.empty(sums.shape, np.uint16), sums)
+        accumulator[row_indices] = halves
 
     def multiply(self, left: Floats, right: Weights) -> Floats:
         product = POOL.allocate_floats(len(left), right.shape[1])
@@ -160,6 +176,12 @@ class NativeOperations:
 
     def _map_rows(self, kernel: Callable[..., None], *arrays: NDArray[Any], numbers: tuple[float, ...] = ()) -> None:
         self._map_ranges(kernel, lambda start, stop: (*[array[start:stop] for array in arrays], *numbers), arrays[0])
+
+    def _map_trace(self, kernel: Callable[..., None], values: Floats, trace: PackedTrace) -> None:
+        def get_arguments(start: int, stop: int) -> tuple[Any, ...]:
+            return values[start * TRACE_ROWS : stop * TRACE_ROWS], trace.data[start:stop]
+
+        run_ranges(kernel, get_arguments, len(trace.data), VALUE_WORK * values.size, self._thread_count)
 
     @count_time("attention")
     def _map_head_groups(self, kernel: Callable[..., None], chunk: Chunk, head_width: int, *arrays: Floats) -> None:

@@ -54,10 +54,10 @@ class Operations(Protocol):
     def assign_array(self, target: Array, values: Array) -> None:
         """target may be weights or heads, and values may be a numpy array."""
 
-    def compact_array(self, values: Array) -> Array:
-        """Return values in a form that only expand_array reads. "int8" rounds them to bfloat16, to save memory."""
+    def pack_trace(self, values: Array) -> Array:
+        """Return values in a form that only unpack_trace reads. "int8" quantizes them, and the others return them."""
 
-    def expand_array(self, values: Array) -> Array: ...
+    def unpack_trace(self, trace: Array) -> Array: ...
 
     def join_chunks(self, chunks: Sequence[Array], sequence_count: int) -> Array:
         """Return the rows of whole sequences from those of their chunks."""
@@ -75,7 +75,7 @@ class Operations(Protocol):
         """accumulator += left @ right"""
 
     def normalize(self, inputs: Array, gains: Array, epsilon: float, outputs: Array | None = None) -> Array:
-        """Return the RMSNorm of each segment of len(gains) columns, in outputs if given."""
+        """Return the RMSNorm of each segment of len(gains) columns, in outputs if given, which may be inputs."""
 
     def differentiate_norm(
         self, inputs: Array, gains: Array, epsilon: float, gradient: Array, *, is_learned: bool

@@ -19,7 +19,7 @@ from swarmpipe.native.kernels import SETTINGS, get_kernels, list_instruction_set
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UserError
 
-EXPECTED_DIGEST = "e2f3f7acd63adf66"
+EXPECTED_DIGEST = "bd84d5bac611755e"
 RUN_VALUES = {
     "model": "tiny",
     "stage_count": 2,
@@ -70,7 +70,7 @@ def _create_values(*shape: int) -> Floats:
 def _run_hop(precision: Precision) -> list[bytes]:
     config = create_config(RUN_VALUES)
     layout, shape = create_layout(config, 1), (1, config.model.sequence_length, config.model.width)
-    executor, sums = StageExecutor(layout, precision), np.zeros(layout.parameter_count, get_sum_type(layout, precision))
+    executor, sums = StageExecutor(layout, precision), np.zeros(layout.parameter_count, get_sum_type(precision))
     executor.load_weights(_create_values(layout.parameter_count))
     chunks = encode_tensor(config, _create_values(*shape).cumsum(1), is_gradient=False)
     inputs, targets = decode_tensor(config, chunks).reshape(shape), np.arange(shape[1]) % config.model.vocabulary_size

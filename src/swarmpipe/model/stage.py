@@ -9,7 +9,7 @@ from swarmpipe.config.types import Precision
 from swarmpipe.model.accumulator import Accumulator
 from swarmpipe.model.block import Block
 from swarmpipe.model.hardware import configure_process, create_operations, select_precision
-from swarmpipe.model.integer_linear import IntegerLinear, create_linear
+from swarmpipe.model.integer_linear import DIRECTIONS, Direction, IntegerLinear, create_linear
 from swarmpipe.model.integer_operands import BLOCK_DEPTH
 from swarmpipe.model.layers import Embedding, Norm
 from swarmpipe.model.layout import StageLayout, Tile, get_block_indices
@@ -54,7 +54,6 @@ class StageExecutor:
         if layout.is_last:
             norm = Norm(operations, matrices.get("model.norm.weight"), config.model.width, config.model.norm_epsilon)
             layers += (head := (norm, create_linear(operations, layout.matrices[-1:])))
-        self.weight_bytes: int = sum(layer.count_weight_bytes() for layer in layers)
         self._layers = {matrix: layer for layer in layers for matrix in layer.matrices}
         self._model = StageModel(layout, operations, embedding, blocks, head)
 
@@ -64,19 +63,23 @@ class StageExecutor:
         first_row = (tile.start - matrix.start) // tile.column_count
         self._layers[matrix].load_rows(matrix, first_row, values.reshape(tile.row_count, tile.column_count))
 
-    def load_tiles(self, read_tile: Callable[[Tile], Floats]) -> None:
-        """read_tile must be thread-safe."""
-        for layer in self._layers.values():
+    def load_tiles(self, read_tile: Callable[[Tile], Floats], directions: Sequence[Direction] = DIRECTIONS) -> None:
+        """read_tile must be thread-safe. Until the next load, passes may run only in these directions."""
+        for matrix, layer in self._layers.items():
             if isinstance(layer, IntegerLinear):
-                layer.discard_open_blocks()
+                is_loss_head = matrix.kind == "head" and "forward" in directions  # forward_loss differentiates it
+                layer.start_load(DIRECTIONS if is_loss_head else directions)
         visit_tiles(lambda tile: self.load_tile(tile, read_tile(tile)), self.layout.tiles)
 
     def load_weights(self, weights: Floats) -> None:
         self.load_tiles(lambda tile: weights[tile.start : tile.stop])
 
-    def start_pass(self, token_count: int, *, keeps_traces: bool) -> StagePass:
-        """Return a pass over sequences of token_count tokens. backward needs keeps_traces."""
-        return StagePass(self._model, token_count, keeps_traces)
+    def start_pass(self, token_count: int, *, keeps_traces: bool, accumulator: Accumulator | None = None) -> StagePass:
+        """Return a pass over sequences of token_count tokens. backward needs keeps_traces.
+
+        With an accumulator, the pass omits the weight gradients that it does not cover.
+        """
+        return StagePass(self._model, token_count, keeps_traces, accumulator)
 
     def forward(self, inputs: Floats | Tokens) -> Floats:
         """Return the output of the stage's last block."""

@@ -43,7 +43,7 @@ class StagePass:
 
     They go forward in sequence order and backward in reverse, in multiples of CHUNK_ALIGNMENT or as one. In an
     exact arithmetic, no result depends on their sizes. The pass never modifies an argument, but may keep a view of it.
-    It reads the executor's weights until the last backward call.
+    Each call uses the weights that the executor has at that time.
     """
 
     def __init__(
@@ -65,6 +65,11 @@ class StagePass:
         self._latest_chunk: Chunk | None = None
         self._open_chunks: list[_OpenChunk] = []
         self._losses: list[Floats] = []
+
+    @property
+    def has_traces(self) -> bool:
+        """Whether every token has gone forward, and backward has a chunk left to differentiate."""
+        return bool(self._open_chunks and self._latest_chunk and self._latest_chunk.stop == self._token_count)
 
     def forward(self, inputs: Floats | Tokens) -> Floats:
         """Return the output of the stage's last block for the next chunk."""
@@ -114,7 +119,8 @@ class StagePass:
 
     def get_backward_inputs(self) -> Floats:
         """Return the input rows of the chunk that the next backward call differentiates. Do not modify them."""
-        return self._model.operations.export_array(self._open_chunks[-1].traces[0].inputs)
+        operations = self._model.operations
+        return operations.export_array(operations.unpack_trace(self._open_chunks[-1].traces[0].inputs))
 
     def backward(self, output_gradient: Floats | None) -> Floats | None:
         """Return the input gradient of the last chunk without one, or None on the first stage.
@@ -122,8 +128,12 @@ class StagePass:
         output_gradient is None after forward_loss.
         """
         model = self._model
-        if not self._open_chunks or self._latest_chunk is None or self._latest_chunk.stop < self._token_count:
+        if not self.has_traces:
             raise ValueError(f"backward needs the traces of all token_count={self._token_count} tokens")
+        if self._open_chunks[-1].chunk is self._latest_chunk:
+            for item in self._open_chunks:
+                for block, trace, state in zip(model.blocks, item.traces, self._states, strict=True):
+                    block.restore_heads(trace, item.chunk, state)
         open_chunk = self._open_chunks.pop()
         chunk, gradient = open_chunk.chunk, open_chunk.gradient
         if output_gradient is not None:
@@ -144,7 +154,7 @@ class StagePass:
         return self._gradients.list_slices(accumulator)
 
     def _run_blocks(self, inputs: Floats | Tokens, needs_outputs: bool = True) -> Array:
-        """Return the output of the last block, or else its input."""
+        """Return the output of the last block, or None unless needs_outputs."""
         model, chunk = self._model, self._start_chunk(inputs)
         if model.embedding is None:
             tokens, rows = (
@@ -156,14 +166,8 @@ class StagePass:
             rows = model.embedding.forward(tokens.reshape(-1))
         traces: list[Trace] = []
         for block, state in zip(model.blocks, self._states, strict=True):
-            trace = block.compute_trace(rows, chunk, state)
-            if needs_outputs or block is not model.blocks[-1]:
-                rows = block.compute_outputs(trace)
-            if self._keeps_traces:
-                traces.append(block.compact_trace(trace))
-            elif chunk.stop == self._token_count:
-                state.heads = None
-            del trace
+            is_needed = needs_outputs or block is not model.blocks[-1]
+            rows = block.forward(rows, chunk, state, traces if self._keeps_traces else None, is_needed)
         if self._keeps_traces:
             self._open_chunks.append(_OpenChunk(chunk, tokens, traces))
         return rows

@@ -53,11 +53,11 @@ class TorchOperations:
     def create_heads(self, row_count: int, column_count: int) -> Tensor:
         return self.create_zeros(row_count, column_count)
 
-    def compact_array(self, values: Tensor) -> Tensor:
+    def pack_trace(self, values: Tensor) -> Tensor:
         return values
 
-    def expand_array(self, values: Tensor) -> Tensor:
-        return values
+    def unpack_trace(self, trace: Tensor) -> Tensor:
+        return trace
 
     def assign_array(self, target: Tensor, values: Tensor | Floats) -> None:
         target.copy_(values if isinstance(values, Tensor) else torch.tensor(values))

@@ -26,8 +26,6 @@ class GradientTerms(Protocol):
 class Layer(Protocol):
     matrices: Sequence[Matrix]
 
-    def count_weight_bytes(self) -> int: ...
-
     def load_rows(self, matrix: Matrix, first_row: int, values: Floats) -> None: ...
 
     def create_terms(self, matrices: Sequence[Matrix], row_count: int) -> GradientTerms:
@@ -68,6 +66,12 @@ class WeightGradients:
             for layer, terms in layers.items()
             for add_slice in _create_slices(layer, terms, accumulator)
         ]
+
+
+def group_slices(slices: Sequence[GradientSlice], group_count: int) -> list[Sequence[GradientSlice]]:
+    """Return group_count groups of nearly equal size, and at least one."""
+    count = max(1, group_count)
+    return [slices[index * len(slices) // count : (index + 1) * len(slices) // count] for index in range(count)]
 
 
 def split_rows(target: Floats) -> Iterator[tuple[int, Floats]]:

@@ -38,12 +38,14 @@ typedef struct {
     uint64_t pending;  /* the bits of the incomplete byte */
     uint16_t *symbols; /* indices of encoding_entries, which finish_stream encodes */
     Size symbol_count;
+    int fetched_models; /* see prefetch_tables */
 } StreamWriter;
 
 typedef struct {
     uint32_t states[STATE_COUNT];
     const uint8_t *data;
     Size size, front, back; /* bit positions, which leave the stream if it is malformed */
+    int fetched_models;
 } StreamReader;
 
 static DecodingEntry decoding_entries[DISTRIBUTION_COUNT * TABLE_SIZE];
@@ -124,6 +126,15 @@ INLINE int32_t get_distribution(int model, float dither) {
     return (model - 2 * low_bits) * PHASE_COUNT + (low_bits ? PHASE_COUNT / 2 : (int32_t)(dither * PHASE_COUNT));
 }
 
+/* Prefetches a model's part of a table of DISTRIBUTION_COUNT * TABLE_SIZE entries, unless its bit in fetched_models is
+   set. Each lookup depends on the previous one, so a small tensor would otherwise spend most of its time on misses. */
+INLINE void prefetch_tables(int *fetched_models, int model, const void *table, Size entry_size) {
+    Size index = model - 2 * count_low_bits(model), size = PHASE_COUNT * TABLE_SIZE * entry_size;
+    for (Size offset = 0; !(*fetched_models >> index & 1) && offset < size; offset += 64)
+        __builtin_prefetch((const char *)table + index * size + offset, 0, 2);
+    *fetched_models |= 1 << index;
+}
+
 /* value is below 2^bit_count, and bit_count is at most 56. */
 INLINE void append_bits(StreamWriter *writer, uint64_t value, int bit_count) {
     int offset = writer->bit_count & 7;
@@ -152,6 +163,7 @@ INLINE void write_signed_integer(StreamWriter *writer, int32_t value, int order)
 /* A code is the integer nearest to a value minus its dither. count is a multiple of STATE_COUNT. */
 INLINE void write_gaussian_codes(StreamWriter *stream, int model, const int32_t *codes, const float *dithers, Size count) {
     StreamWriter writer = *stream;
+    prefetch_tables(&writer.fetched_models, model, next_states, sizeof *next_states);
     int low_bits = count_low_bits(model);
     uint16_t *restrict symbols = writer.symbols + writer.symbol_count;
     for (Size index = 0; index < count; index++)
@@ -230,6 +242,7 @@ INLINE int32_t read_signed_integer(StreamReader *reader, int order) {
 
 INLINE void read_gaussian_codes(StreamReader *stream, int model, int32_t *codes, const float *dithers, Size count) {
     StreamReader reader = *stream;
+    prefetch_tables(&reader.fetched_models, model, decoding_entries, sizeof *decoding_entries);
     for (Size index = 0; index < count; index++) codes[index] = get_distribution(model, dithers[index]) * TABLE_SIZE;
     for (Size start = 0; start < count; start += STATE_COUNT) {
         uint64_t word = peek_bits(&reader, reader.back - STATE_COUNT * STATE_BITS);

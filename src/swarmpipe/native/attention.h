@@ -166,11 +166,11 @@ static const char *process_groups(Array heads, Array output, const Array *gradie
     REQUIRE(start >= 0 && start % QUERY_BLOCK == 0 && chunk_size > 0 && stop <= token_count);
     REQUIRE(first_group >= 0 && end_group <= sequence_count * key_head_count);
     Size buffer_size = round_up(stop, QUERY_BLOCK) * round_up(width, QUERY_BLOCK);
-    void *allocation = malloc(64 + 4 * buffer_size * BUFFER_COUNT);
-    REQUIRE(allocation != NULL);
+    void *workspace = get_workspace(TASK_WORKSPACE, 4 * buffer_size * BUFFER_COUNT);
+    REQUIRE(workspace != NULL);
     Group groups[2] = {{.start = start, .is_bfloat16 = is_bfloat16, .scale = 1 / sqrtf(width)}};
     for (int index = 0; index < BUFFER_COUNT; index++)
-        groups[0].buffers[index] = (float *)align_allocation(allocation) + index * buffer_size;
+        groups[0].buffers[index] = (float *)workspace + index * buffer_size;
     for (Size index = first_group; index < end_group; index++) {
         Size sequence = index / key_head_count, head = index % key_head_count, row = sequence * token_count;
         for (int side = 0; side < (gradient ? 2 : 1); side++) {
@@ -182,7 +182,6 @@ static const char *process_groups(Array heads, Array output, const Array *gradie
         groups[0].output = slice_array(output, sequence * chunk_size, chunk_size, head * group_width, group_width);
         gradient ? differentiate_group(groups, groups + 1) : attend_group(groups);
     }
-    free(allocation);
     return NULL;
 }
 

@@ -11,6 +11,7 @@
 #include <string.h>
 
 #include "thread_pool.h"
+#include "workspace.h"
 
 #define INLINE static inline __attribute__((always_inline))
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
@@ -41,9 +42,6 @@ INLINE bool has_shape(Array array, Size row_count, Size column_count) {
 }
 
 INLINE Size round_up(Size value, Size multiple) { return (value + multiple - 1) / multiple * multiple; }
-
-/* Returns the first address in `allocation` that is a multiple of 64. Allocate 64 spare bytes. */
-INLINE void *align_allocation(void *allocation) { return (char *)allocation + (-(uintptr_t)allocation & 63); }
 
 /* Argument codes: f and F are contiguous float32 (read-only and writable), b and B contiguous bytes, i and I
    contiguous int64, r and R float32 with contiguous rows, s strided float32 or bfloat16 (as uint16), S like R but

@@ -3,11 +3,11 @@
 #include "cholesky.h"
 #include "cpu_features.h"
 #include "integer_matmul.h"
-#include "layers.h"
 #include "noise_gradient.h"
 #include "tensor_decoder.h"
 #include "tensor_encoder.h"
 #include "tile_codec.h"
+#include "traces.h"
 
 DEFINE_MODULE(MODULE_NAME, METHOD(multiply), METHOD(attend), METHOD(differentiate_attention), METHOD(rotate_heads),
               METHOD(normalize), METHOD(differentiate_norm), METHOD(apply_gate), METHOD(differentiate_gate),
@@ -15,4 +15,5 @@ DEFINE_MODULE(MODULE_NAME, METHOD(multiply), METHOD(attend), METHOD(differentiat
               METHOD(measure_operand), METHOD(quantize_operand), METHOD(multiply_integers), METHOD(copy_values),
               METHOD(clear_values), METHOD(expand_values), METHOD(encode_tile), METHOD(decode_tile), METHOD(sum_tiles),
               METHOD(encode_tensor), METHOD(decode_tensor), METHOD(measure_tensor_excess), METHOD(add_noise_gradient),
-              METHOD(sum_row_squares), METHOD(encode_factor), METHOD(decode_factor), METHOD(invert_factor))
+              METHOD(sum_row_squares), METHOD(encode_factor), METHOD(decode_factor), METHOD(invert_factor),
+              METHOD(pack_trace), METHOD(unpack_trace))

@@ -193,9 +193,9 @@ KERNEL(multiply, "ssRnn") {
     Size block_columns = get_block_size(target.column_count, BLOCK_COLUMNS);
     Size block_depth = get_block_size(left.column_count, BLOCK_WORDS * WORD_DEPTH);
     Size left_size = count_packed_words(block_rows, block_depth);
-    void *allocation = malloc(64 + 4 * (left_size + count_packed_words(block_columns, block_depth)));
-    REQUIRE(allocation != NULL);
-    float *buffer = align_allocation(allocation);
+    void *workspace = get_workspace(TASK_WORKSPACE, 4 * (left_size + count_packed_words(block_columns, block_depth)));
+    REQUIRE(workspace != NULL);
+    float *buffer = workspace;
     for (Size column = 0; column < target.column_count; column += block_columns)
         for (Size depth = 0; depth < left.column_count; depth += block_depth) {
             Array right_block = slice_array(right, column, block_columns, depth, block_depth);
@@ -205,6 +205,5 @@ KERNEL(multiply, "ssRnn") {
                                 right_panels, right_block.column_count,
                                 slice_array(target, row, block_rows, column, block_columns), numbers[0] || depth);
         }
-    free(allocation);
     return NULL;
 }

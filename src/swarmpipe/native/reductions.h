@@ -1,6 +1,6 @@
 /* Reductions in a fixed order, so that every build returns the same bits. */
 #pragma once
-#include "simd.h"
+#include "words.h"
 
 #define MIN_MAGNITUDE 0x1p-100f /* smaller rows encode as zero, so no reciprocal overflows */
 
@@ -31,12 +31,29 @@ INLINE float sum_products(const float *a, const float *b, Size count) {
     return ((s[0] + s[4]) + (s[1] + s[5])) + ((s[2] + s[6]) + (s[3] + s[7]));
 }
 
+/* Returns a row of float32 or bfloat16 values times factor, for which it may use buffer. */
+INLINE const float *load_row(Array values, Size row, float factor, float *buffer) {
+    if (values.item_size == 4 && factor == 1) return get_row(values, row);
+    const char *source = (char *)values.data + row * values.row_stride * values.item_size;
+    if (values.item_size == 2)
+        expand_bfloat16(buffer, (const uint16_t *)source, values.column_count);
+    else
+        memcpy(buffer, source, 4 * values.column_count);
+    if (factor != 1)
+        for (Size column = 0; column < values.column_count; column++) buffer[column] *= factor;
+    return buffer;
+}
+
 /* sum_row_squares(values, sums) */
-KERNEL(sum_row_squares, "fF") {
+KERNEL(sum_row_squares, "sF") {
     Array values = arrays[0];
-    REQUIRE(has_shape(arrays[1], 1, values.row_count) && values.column_count % 16 == 0);
-    for (Size row = 0; row < values.row_count; row++)
-        get_row(arrays[1], 0)[row] = sum_products(get_row(values, row), get_row(values, row), values.column_count);
+    REQUIRE(has_shape(arrays[1], 1, values.row_count) && values.column_count % 16 == 0 && values.column_stride == 1);
+    float *buffer = get_workspace(TASK_WORKSPACE, 4 * values.column_count);
+    REQUIRE(buffer != NULL);
+    for (Size row = 0; row < values.row_count; row++) {
+        const float *floats = load_row(values, row, 1, buffer);
+        get_row(arrays[1], 0)[row] = sum_products(floats, floats, values.column_count);
+    }
     return NULL;
 }
 

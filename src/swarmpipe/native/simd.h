@@ -24,7 +24,7 @@
 
 typedef float Vector __attribute__((vector_size(4 * LANES), aligned(4), may_alias));
 typedef int32_t Integers __attribute__((vector_size(4 * LANES), aligned(4), may_alias));
-typedef uint32_t Bits __attribute__((vector_size(4 * LANES)));
+typedef uint32_t Bits __attribute__((vector_size(4 * LANES), aligned(4), may_alias));
 
 #define VECTOR_AT(pointer) (*(Vector *)(pointer))
 
@@ -75,6 +75,17 @@ INLINE Vector multiply_add(Vector a, Vector b, Vector addend) {
 }
 #endif
 #endif
+
+/* Returns LANES consecutive bytes, one in each lane. */
+INLINE Integers load_bytes(const uint8_t *bytes) {
+#ifdef __AVX512F__
+    return (Integers)_mm512_cvtepu8_epi32(_mm_loadu_si128((const __m128i *)bytes));
+#elif defined INTRINSIC
+    return (Integers)_mm256_cvtepu8_epi32(_mm_loadl_epi64((const __m128i *)bytes));
+#else
+    return (Integers){bytes[0], bytes[1], bytes[2], bytes[3], bytes[4], bytes[5], bytes[6], bytes[7]};
+#endif
+}
 
 /* Rounds magnitudes below 2^22 to the nearest integer. */
 INLINE Vector round_to_integers(Vector values) { return (values + 0x1.8p23f) - 0x1.8p23f; }

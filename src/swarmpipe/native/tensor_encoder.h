@@ -127,11 +127,9 @@ KERNEL(encode_tensor, "fBInnnn") {
     REQUIRE(context_rows > 0 && context_rows <= MAX_CONTEXT_ROWS);
     for (Size index = 0; index < arrays[2].row_count; index++)
         REQUIRE(bounds[2 * index + 1] - bounds[2 * index] >= get_max_chunk_size(width));
-    void *allocation = malloc(64 + 4 * count_search_floats(width, context_rows));
-    REQUIRE(allocation != NULL);
-    Encoder encoder = {.search = create_reference_search(width, context_rows, align_allocation(allocation))};
+    void *workspace = get_workspace(SEARCH_WORKSPACE, 4 * count_search_floats(width, context_rows));
+    REQUIRE(workspace != NULL);
+    Encoder encoder = {.search = create_reference_search(width, context_rows, workspace)};
     encoder.context.scratch_size = MAX((2 + CHUNK_ROWS / 2) * width, FACTOR_ROW_COUNT * encoder.search.stride);
-    const char *error = process_contexts(&encoder.context, encode_context, arrays, numbers);
-    free(allocation);
-    return error;
+    return process_contexts(&encoder.context, encode_context, arrays, numbers);
 }

@@ -93,10 +93,10 @@ INLINE void predict_band(const RowHeader *row, const float *band, Vector *predic
 /* The encoder replaces one band of the levels by their residuals. The decoder adds the predictions to quantized ones. */
 INLINE void apply_predictions(Context *context, int band_index, bool is_encoder) {
     Size first_column = band_index * BAND_COLUMNS, row_count = context->chunk_count * CHUNK_ROWS;
-    void *allocation = malloc(64 + 4 * row_count * BAND_COLUMNS);
-    if (allocation == NULL) context->is_invalid = true;
-    for (int row_index = 0; allocation && row_index < row_count; row_index++) {
-        float *band = align_allocation(allocation), *levels = context->levels + row_index * context->width;
+    void *workspace = get_workspace(TASK_WORKSPACE, 4 * row_count * BAND_COLUMNS);
+    if (workspace == NULL) context->is_invalid = true;
+    for (int row_index = 0; workspace && row_index < row_count; row_index++) {
+        float *band = workspace, *levels = context->levels + row_index * context->width;
         Vector decoded[BAND_COLUMNS / LANES];
         predict_band(context->rows + row_index, band, decoded);
         UNROLL for (int part = 0; part < BAND_COLUMNS / LANES; part++) {
@@ -115,7 +115,6 @@ INLINE void apply_predictions(Context *context, int band_index, bool is_encoder)
             VECTOR_AT(band + row_index * BAND_COLUMNS + part * LANES) = decoded[part];
         }
     }
-    free(allocation);
 }
 
 INLINE float *get_scratch(const Context *context, int position) {
@@ -147,11 +146,11 @@ static const char *process_contexts(Context *context, void (*process)(Context *)
     for (const int64_t *pair = bounds; pair < bounds + 2 * chunk_count; pair += 2)
         REQUIRE(pair[0] >= 0 && pair[0] <= pair[1] && pair[1] <= arrays[1].column_count);
     Size float_count = (context_rows + 1) * width + context_rows / CHUNK_ROWS * context->scratch_size;
-    void *allocation = malloc(64 + 4 * float_count + context_rows * sizeof(RowHeader));
-    REQUIRE(allocation != NULL);
+    void *workspace = get_workspace(CONTEXT_WORKSPACE, 4 * float_count + context_rows * sizeof(RowHeader));
+    REQUIRE(workspace != NULL);
     context->width = width, context->payload = arrays[1].data;
     context->thread_count = numbers[1], context->step_ratio = numbers[2], context->is_gradient = numbers[3];
-    context->levels = align_allocation(allocation);
+    context->levels = workspace;
     context->signs = context->levels + context_rows * width;
     context->scratch = context->signs + width;
     context->rows = (RowHeader *)(context->levels + float_count);
@@ -160,6 +159,5 @@ static const char *process_contexts(Context *context, void (*process)(Context *)
         context->values = get_row(values, row), context->bounds = bounds + 2 * row / CHUNK_ROWS;
         process(context);
     }
-    free(allocation);
     return context->is_invalid ? OUT_OF_RANGE : NULL;
 }

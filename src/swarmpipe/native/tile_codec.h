@@ -109,11 +109,12 @@ INLINE float encode_tile_row(const float *values, Size count, int bits, uint8_t 
     return square_sum / sum_products(unit, levels, count) * magnitude;
 }
 
-static bool encode_tile_rows(Array values, uint8_t *payload, int bits, float *scratch) {
+static bool encode_tile_rows(Array values, uint8_t *payload, int bits, float factor, float *scratch) {
     for (Size row = 0; row < values.row_count; row++) {
         uint8_t *codes = payload + 4 * values.row_count + row * values.column_count / count_byte_columns(bits);
         float scale;
-        SPECIALIZE_BITS(bits, scale = encode_tile_row(get_row(values, row), values.column_count, BITS, codes, scratch))
+        const float *floats = load_row(values, row, factor, scratch + 3 * values.column_count);
+        SPECIALIZE_BITS(bits, scale = encode_tile_row(floats, values.column_count, BITS, codes, scratch))
         if (!(scale <= MAX_TILE_SCALE)) return false;
         memcpy(payload + 4 * row, &scale, 4);
     }
@@ -135,8 +136,6 @@ static bool decode_tile_rows(const uint8_t *payload, Array target, int bits, flo
     return true;
 }
 
-typedef int32_t IntegerOctet __attribute__((vector_size(32)));
-
 /* One row of a payload, and its factors. */
 typedef struct {
     const uint8_t *codes;
@@ -144,39 +143,42 @@ typedef struct {
     int32_t zero_code_bits; /* of the change for the code 0. With 1 bit or less, other codes only flip its sign. */
 } RowTerm;
 
-/* Applies all terms to the columns of 8 bytes of codes, which stay in registers meanwhile. */
-INLINE void sum_octets(float *target, const float *base, const RowTerm *terms, Size term_count, Size index,
+/* Applies all terms to the columns of LANES bytes of codes, which stay in registers meanwhile. */
+INLINE void sum_vectors(float *target, const float *base, const RowTerm *terms, Size term_count, Size index,
                        Size code_size, int bits) {
-    Octet sums[16];
+    Vector sums[16];
+    /* The fields are too many streams for the hardware, so each call prefetches a contiguous part of the next row. */
+    UNROLL for (int offset = 0; offset < LANES * count_byte_columns(bits); offset += 16) {
+        Size next = (code_size + index) * count_byte_columns(bits) + offset;
+        if (base) __builtin_prefetch(base + next, 0, 2);
+        __builtin_prefetch(target + next, 0, 2);
+    }
 #pragma GCC unroll 16
     for (int field = 0; field < count_byte_columns(bits); field++)
-        sums[field] = base ? OCTET_AT(base + field * code_size + index) : (Octet){0};
+        sums[field] = base ? VECTOR_AT(base + field * code_size + index) : (Vector){0};
     for (const RowTerm *term = terms; term < terms + term_count; term++) {
-        /* GCC widens or shuffles narrower vectors through the stack, so each lane shifts a broadcast word instead. */
-        int32_t low, high;
-        memcpy(&low, term->codes + index, 4), memcpy(&high, term->codes + index + 4, 4);
-        IntegerOctet words = low ^ ((low ^ high) & (IntegerOctet){0, 0, 0, 0, -1, -1, -1, -1});
-        IntegerOctet packed = words >> (IntegerOctet){0, 8, 16, 24, 0, 8, 16, 24};
+        __builtin_prefetch(term->codes + code_size + index);
+        Integers packed = load_bytes(term->codes + index);
 #pragma GCC unroll 16
         for (int field = 0; field < count_byte_columns(bits); field++) {
-            IntegerOctet codes = (packed >> (field * bits)) & ((1 << bits) - 1);
-            Octet levels = __builtin_convertvector(codes, Octet) - ((1 << bits) - 1) / 2.0f;
-            Octet change = levels * term->scale * term->factor;
-            if (bits == 1) change = (Octet)((packed << (31 - field) & INT32_MIN) ^ term->zero_code_bits);
+            Integers codes = (packed >> (field * bits)) & ((1 << bits) - 1);
+            Vector levels = __builtin_convertvector(codes, Vector) - ((1 << bits) - 1) / 2.0f;
+            Vector change = levels * term->scale * term->factor;
+            if (bits == 1) change = (Vector)((packed << (31 - field) & INT32_MIN) ^ term->zero_code_bits);
             if (bits == HALF_BIT) {
-                IntegerOctet group = packed >> (field / GROUP_SIZE * 4);
-                change = (Octet)(((group << 28 & INT32_MIN) ^ term->zero_code_bits) & ((group & 7) == field % GROUP_SIZE));
+                Integers group = packed >> (field / GROUP_SIZE * 4);
+                change = (Vector)(((group << 28 & INT32_MIN) ^ term->zero_code_bits) & ((group & 7) == field % GROUP_SIZE));
             }
             sums[field] = (sums[field] + change) * term->decay;
         }
     }
 #pragma GCC unroll 16
-    for (int field = 0; field < count_byte_columns(bits); field++) OCTET_AT(target + field * code_size + index) = sums[field];
+    for (int field = 0; field < count_byte_columns(bits); field++) VECTOR_AT(target + field * code_size + index) = sums[field];
 }
 
 INLINE void sum_row(float *target, const float *base, const RowTerm *terms, Size term_count, Size count, int bits) {
     Size code_size = count / count_byte_columns(bits), index = 0;
-    for (; index + 8 <= code_size; index += 8) sum_octets(target, base, terms, term_count, index, code_size, bits);
+    for (; index + LANES <= code_size; index += LANES) sum_vectors(target, base, terms, term_count, index, code_size, bits);
     for (; index < code_size; index++)
         for (int field = 0; field < count_byte_columns(bits); field++) {
             float sum = base ? base[field * code_size + index] : 0;
@@ -221,15 +223,12 @@ KERNEL(sum_tiles, "Ffbfn") {
     return is_valid ? NULL : OUT_OF_RANGE;
 }
 
-/* encode_tile(values, payload, bits) */
-KERNEL(encode_tile, "fBn") {
-    REQUIRE(is_tile(arrays[0], arrays[1], numbers[0]));
-    void *allocation = malloc(64 + 12 * arrays[0].column_count);
-    REQUIRE(allocation != NULL);
-    float *scratch = align_allocation(allocation);
-    bool is_valid = encode_tile_rows(arrays[0], arrays[1].data, numbers[0], scratch);
-    free(allocation);
-    return is_valid ? NULL : OUT_OF_RANGE;
+/* encode_tile(values, payload, bits, factor): encodes values * factor. */
+KERNEL(encode_tile, "sBnn") {
+    REQUIRE(is_tile(arrays[0], arrays[1], numbers[0]) && arrays[0].column_stride == 1);
+    float *scratch = get_workspace(TASK_WORKSPACE, 16 * arrays[0].column_count);
+    REQUIRE(scratch != NULL);
+    return encode_tile_rows(arrays[0], arrays[1].data, numbers[0], numbers[1], scratch) ? NULL : OUT_OF_RANGE;
 }
 
 /* decode_tile(target, payload, bits, factor, accumulate). An invalid payload leaves target unchanged. */

@@ -1,18 +1,16 @@
 """The stateless local optimizer: local weights are a pure function of a saved step and submitted updates."""
 
 import math
-from collections.abc import Callable, Iterator, Sequence
-
-import numpy as np
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
 
 from swarmpipe.compression.norms import compute_rms, sum_row_squares
 from swarmpipe.compression.tiles import Term, encode_tile, sum_tiles
 from swarmpipe.config.run import RunConfig
-from swarmpipe.model.accumulator import Sums, expand_sums
 from swarmpipe.model.layout import StageLayout, Tile
 from swarmpipe.model.tile_threads import map_tiles
 from swarmpipe.optimization.schedule import get_local_rate
-from swarmpipe.runtime.arrays import Floats, Payload
+from swarmpipe.runtime.arrays import Floats, Payload, Sums
 
 # Gradient delay, not noise, limits the local step of a replica with more hops than this in each update.
 MAX_WEIGHTED_HOP_COUNT = 4
@@ -29,31 +27,22 @@ def encode_local_update(layout: StageLayout, accumulator: Sums) -> Iterator[byte
     Raises FloatingPointError before the first payload if `accumulator` is not finite.
     """
 
-    def get_rows(tile: Tile) -> Floats:
-        return expand_sums(accumulator[tile.start : tile.stop]).reshape(tile.row_count, tile.column_count)
+    def get_rows(tile: Tile) -> Sums:
+        return accumulator[tile.start : tile.stop].reshape(tile.row_count, tile.column_count)
 
-    return encode_update_tiles(layout, get_rows, layout.tiles)
-
-
-def encode_update_tiles(
-    layout: StageLayout, get_rows: Callable[[Tile], Floats], tiles: Sequence[Tile]
-) -> Iterator[bytes]:
-    """Yield some payloads of a local update. get_rows must cover the whole matrix of each of tiles."""
-    square_sums: dict[int, list[float]] = {tile.matrix_index: [] for tile in tiles}
-    matrix_tiles = [tile for tile in layout.tiles if tile.matrix_index in square_sums]
-    tile_sums = map_tiles(lambda tile: sum_row_squares(get_rows(tile)), matrix_tiles)
-    for tile, sums in zip(matrix_tiles, tile_sums, strict=True):
+    tiles, square_sums = layout.tiles, defaultdict[int, list[float]](list)
+    for tile, sums in zip(tiles, map_tiles(lambda tile: sum_row_squares(get_rows(tile)), tiles), strict=True):
         square_sums[tile.matrix_index] += sums
     scales = {index: _get_scale(sums, layout.matrices[index].column_count) for index, sums in square_sums.items()}
     bits = layout.config.optimizer.update_bits
-    yield from map_tiles(lambda tile: encode_tile(get_rows(tile) * scales[tile.matrix_index], bits), tiles)
+    yield from map_tiles(lambda tile: encode_tile(get_rows(tile), bits, scales[tile.matrix_index]), tiles)
 
 
-def _get_scale(square_sums: Sequence[float], column_count: int) -> np.float32:
+def _get_scale(square_sums: Sequence[float], column_count: int) -> float:
     rms = compute_rms(square_sums, column_count)
     if not math.isfinite(rms):
         raise FloatingPointError(f"the gradient of a matrix of shape={len(square_sums), column_count} is not finite")
-    return np.float32(1 / rms if rms else 0)
+    return 1 / rms if rms else 0.0
 
 
 def sum_updates(config: RunConfig, tile: Tile, payloads: Sequence[Payload], hop_counts: Sequence[int]) -> Floats:

@@ -23,6 +23,7 @@ WARMUP_FRACTION = 0.25  # of the run's duration; windows and step intervals are 
 MIN_STEP_COUNT = 4  # after the warm-up
 SHAPE_KEYS = ("width", "feed_forward_width", "sequence_length")
 PASS_KINDS = ("forward", "backward")
+KERNELS = ("products", "attention", "other_kernels")  # the categories of core_s that a kept pass has
 
 
 class Step(msgspec.Struct):
@@ -44,6 +45,7 @@ class Report(msgspec.Struct):
     steps: list[Step]
     resources: list[Sample]
     compute_s: dict[str, float]
+    core_s: dict[str, float] = {}
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -80,14 +82,19 @@ def read_calibration(path: Path, planned_config: RunConfig) -> Calibration:
     stage_step_rate = worker_count / config.model.stage_count * (len(steps) - 1) / elapsed_s
     stage_hop_rate = batch_rate * (1 + config.verification.audit_rate) + stage_step_rate * get_screen_share(config)
     estimated_overhead_cores = sum(
-        stage_hop_rate * estimate_hop_overhead_s(layout) + stage_step_rate * estimate_step_overhead_s(layout)
+        stage_hop_rate * estimate_hop_overhead_s(layout)
+        + stage_step_rate * estimate_step_overhead_s(layout, worker_count / len(layouts))
         for layout in layouts
     )
     busy_cores = _compute_mean_cores(samples, "cpu")
     pass_fraction = min(pass_s / report.duration_s / _compute_mean_cores(all_samples, "cpu"), 1.0)
     is_shared = _compute_mean_cores(samples, "run_queue_wait") > busy_cores
+    recomputed_share = report.core_s.get("recomputation", 0.0) / (
+        sum(report.core_s.get(key, 0.0) for key in KERNELS) or 1.0
+    )
+    batch_operations = sum(count_hop_operations(layout, 1.0) for layout in layouts) * (1 + recomputed_share)
     return Calibration(
-        operation_rate=stage_hop_rate * sum(map(count_hop_operations, layouts)) / (pass_fraction * busy_cores),
+        operation_rate=stage_hop_rate * batch_operations / (pass_fraction * busy_cores),
         overhead_factor=(1 - pass_fraction) * busy_cores / estimated_overhead_cores,
         # The measured use already excludes the idle time that SHARED_CORE_UTILIZATION stands for.
         core_share=min(busy_cores / worker_count / SHARED_CORE_UTILIZATION, 1.0) if is_shared else 1.0,
@@ -96,7 +103,12 @@ def read_calibration(path: Path, planned_config: RunConfig) -> Calibration:
 
 def calibrate_swarm(swarm: Swarm, calibration: Calibration) -> Swarm:
     machines = [
-        replace(machine, operation_rate=calibration.operation_rate, overhead_factor=calibration.overhead_factor)
+        replace(
+            machine,
+            operation_rate=calibration.operation_rate,
+            overhead_factor=calibration.overhead_factor,
+            thread_count=1,
+        )
         for machine in swarm.machines
     ]
     return replace(swarm, machines=machines, core_share=calibration.core_share)

@@ -23,3 +23,11 @@ def find_operating_point(config: RunConfig, path_s: float, service_s: float, win
         middle = (low + high) / 2
         low, high = (middle, high) if middle * (path_s + get_queue_s(middle)) < window_s else (low, middle)
     return low, get_queue_s(low)
+
+
+def estimate_kept_fraction(trace_count: int, open_hop_count: float) -> float:
+    """Return the share of the forward passes that find room for their trace, by Erlang's loss formula."""
+    refused_fraction = 1.0
+    for count in range(1, trace_count + 1):
+        refused_fraction = open_hop_count * refused_fraction / (count + open_hop_count * refused_fraction)
+    return 1 - refused_fraction

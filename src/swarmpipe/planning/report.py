@@ -88,6 +88,7 @@ def _describe_swarm(
         "  limited by": estimate.bottleneck,
         "  utilization": f"{estimate.utilization:.0%}",
         "  lost to churn and flags": f"{estimate.lost_fraction:.0%}",
+        "  traces kept, with 16 GB": f"{estimate.kept_fraction:.0%}",
         "  compute a hop": format_duration(estimate.hop_s),
         "  microbatch round trip": format_duration(estimate.round_trip_s),
         "  averaging and saving": format_duration(estimate.save_s),

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from swarmpipe.compression.activations import get_nominal_size
 from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Precision
-from swarmpipe.model.layout import StageLayout, create_layout, get_kept_size_limit, get_quantized_size
+from swarmpipe.model.layout import StageLayout, create_layout, get_quantized_size
 from swarmpipe.runtime.events import MAX_FILE_BYTES
 from swarmpipe.worker.memory import PROCESS_BYTES, estimate_memory_bytes
 
@@ -34,19 +34,21 @@ def count_blocks(layout: StageLayout) -> int:
     return sum(matrix.name.endswith("q_proj.weight") for matrix in layout.matrices)
 
 
-def count_hop_passes(layout: StageLayout) -> int:
+def count_hop_passes(layout: StageLayout, kept_fraction: float) -> float:
     """Return the passes of equal cost in one hop: forward, two gradients, and forward again unless it was kept."""
-    return RECOMPUTED_PASS_COUNT - bool(layout.is_last or get_kept_size_limit(layout))
+    return RECOMPUTED_PASS_COUNT - (1.0 if layout.is_last else kept_fraction)
 
 
-def count_hop_operations(layout: StageLayout) -> float:
-    """Return the FLOP of one hop."""
-    config = layout.config
+def count_pass_operations(layout: StageLayout) -> float:
+    """Return the FLOP of one forward pass."""
+    config, model = layout.config, layout.config.model
     multiplied_count = sum(matrix.stop - matrix.start for matrix in layout.matrices if matrix.kind != "embedding")
-    forward_count = (
-        2 * multiplied_count + 2 * count_blocks(layout) * config.model.sequence_length * config.model.query_width
-    )
-    return config.microbatch_tokens * forward_count * count_hop_passes(layout)
+    attention_count = count_blocks(layout) * model.sequence_length * model.query_width
+    return 2 * config.microbatch_tokens * (multiplied_count + attention_count)
+
+
+def count_hop_operations(layout: StageLayout, kept_fraction: float = 0.0) -> float:
+    return count_pass_operations(layout) * count_hop_passes(layout, kept_fraction)
 
 
 def estimate_requirements(config: RunConfig, precision: Precision) -> Requirements:

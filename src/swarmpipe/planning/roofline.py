@@ -6,6 +6,7 @@ gives up a part of that for a shorter round trip, which the step interval follow
 """
 
 import itertools
+import math
 import statistics
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -19,15 +20,17 @@ from swarmpipe.model.layout import StageLayout, create_layout, get_quantized_siz
 from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.optimization.state import get_backup_steps, get_state_size
 from swarmpipe.planning.faults import estimate_lost_fraction
-from swarmpipe.planning.queueing import find_operating_point
+from swarmpipe.planning.queueing import estimate_kept_fraction, find_operating_point
+from swarmpipe.planning.reference_stage import REFERENCE_STAGE
 from swarmpipe.planning.requirements import (
-    RECOMPUTED_PASS_COUNT,
     count_hop_operations,
     count_hop_passes,
     estimate_download_bytes,
     get_activation_size,
 )
 from swarmpipe.protocol.work import get_token_dtype
+from swarmpipe.runlog.credit.escrow import get_deterrent_rate
+from swarmpipe.worker.memory import estimate_trace_count
 
 # Fitted in journal/planning.md.
 SAVE_UPLOAD_RATIO = 1.4  # averaging's duration over that of its upload
@@ -35,11 +38,9 @@ IMBALANCE_REPLICAS = 3.3  # times the relative spread of the machines' speeds: w
 SHARED_CORE_UTILIZATION = 0.9
 RETURN_ROUND_TRIPS = 1.5  # after a commit, until the gradients of the previous step have returned
 
-# Estimates for one core, which Machine.overhead_factor scales. A hop sends and receives one message a neighbour.
-MESSAGE_S = 0.6e-3  # signatures, TLS and the event loop
-ACTIVATION_VALUE_S = 15e-9  # quantizing, hashing and encrypting one value of a message
-LOCAL_UPDATE_PARAMETER_S = 6e-9
-SAVE_PARAMETER_S = 11e-9
+# One core's time for the signatures, TLS and event loop of a message. A hop sends and receives one a neighbour.
+MESSAGE_S = 0.6e-3
+AUDITED_OFFSET_COUNT = 4  # the local weights that the passes of one update name
 
 WIRE_EFFICIENCY = 0.95  # TCP/IP and TLS headers
 ENTROPY_CODED_FRACTION = 0.88  # of the nominal size; the middle of the range that get_nominal_size states
@@ -47,6 +48,7 @@ RECEIPT_BYTES = 1000  # of one message, besides its tensors
 SAVE_ROUND_TRIP_COUNT = 4
 OPERATING_POINT_ITERATION_COUNT = 8  # it depends on the step interval, which depends on it
 MIDPOINT_TOKENS_PER_PARAMETER = 10  # The estimate uses the critical batch at this point of a run.
+KEPT_FRACTION_ITERATION_COUNT = 3
 JOIN_UPLINK_COUNT = 3  # a joiner downloads at the rate of about this many uplinks
 
 
@@ -55,6 +57,7 @@ class Machine:
     fraction: float = 1.0  # of each stage's replicas
     operation_rate: float  # FLOP/s on the model's matrices
     overhead_factor: float = 1.0  # multiplies the CPU time of everything else
+    thread_count: int = REFERENCE_STAGE.thread_count  # divides it
     upload_mbps: float
     rtt_s: float
     slowdown: float = 1.0  # multiplies all compute time
@@ -63,6 +66,9 @@ class Machine:
     def upload_rate(self) -> float:
         return WIRE_EFFICIENCY * self.upload_mbps * 1e6 / 8
 
+    def get_overhead_s(self, core_s: float) -> float:
+        return self.slowdown * self.overhead_factor * core_s / self.thread_count
+
 
 @dataclass(frozen=True, kw_only=True)
 class Swarm:
@@ -70,6 +76,7 @@ class Swarm:
     machines: Sequence[Machine]
     churn_per_hour: float
     flags_per_hour: float = 0.0  # in the whole swarm
+    newcomer_s: float = 0.0  # the duration of a run whose workers all start without escrow, and are audited more
     core_share: float = 1.0  # of a worker. Below 1, the time that one worker leaves idle goes to the others
 
     @property
@@ -91,6 +98,7 @@ class Estimate:
     utilization: float
     lost_fraction: float  # of the work, to churn and flags
     bottleneck: str  # the resource, and its stage if it has one
+    kept_fraction: float  # of the traces; the others are recomputed
     hop_s: float  # of compute, at the bottleneck stage
     round_trip_s: float
     save_s: float
@@ -110,18 +118,34 @@ def get_screen_share(config: RunConfig) -> float:
 
 def estimate_hop_overhead_s(layout: StageLayout) -> float:
     config, neighbour_count = layout.config, 2 - layout.is_first - layout.is_last
-    return neighbour_count * (MESSAGE_S + ACTIVATION_VALUE_S * config.microbatch_tokens * config.model.width)
+    return neighbour_count * (
+        MESSAGE_S + REFERENCE_STAGE.codec_value_core_s * config.microbatch_tokens * config.model.width
+    )
 
 
-def estimate_step_overhead_s(layout: StageLayout) -> float:
-    return (layout.config.optimizer.local_steps * LOCAL_UPDATE_PARAMETER_S + SAVE_PARAMETER_S) * layout.parameter_count
+def estimate_step_overhead_s(layout: StageLayout, replica_count: float) -> float:
+    """Return one core's time for a step's local updates, the load of its result, and its round."""
+    close_s, load_s = map(REFERENCE_STAGE.get_parameter_core_s, ("close", "load"))
+    round_s = REFERENCE_STAGE.get_round_parameter_core_s(replica_count)
+    return (layout.config.optimizer.local_steps * (close_s + load_s) + load_s + round_s) * layout.parameter_count
 
 
-@dataclass(frozen=True)
+def estimate_audit_rate(config: RunConfig, swarm: Swarm) -> float:
+    """Return the mean over a newcomer's updates, each of which adds to its escrow, or else the floor."""
+    optimizer, verification = config.optimizer, config.verification
+    update_count = math.ceil(swarm.newcomer_s / optimizer.step_interval_s * optimizer.local_steps)
+    stakes = range(0, update_count, 1 + update_count // 10_000) if verification.audit_rate else ()
+    rates = [min(verification.probation_audit_rate, get_deterrent_rate(stake, 1)) for stake in stakes]
+    return statistics.fmean(max(verification.audit_rate, rate) for rate in rates or [0.0])
+
+
+@dataclass
 class _Stage:
     layout: StageLayout
     replica_count: int
     swarm: Swarm
+    audit_rate: float
+    kept_fraction: float = 0.0  # of all stages, since placement gives more replicas to those that recompute more
 
     @cached_property
     def hop_bytes(self) -> float:
@@ -139,29 +163,26 @@ class _Stage:
 
     @cached_property
     def step_bytes(self) -> float:
-        """Averaging, the backup of optimizer state, one screen, and the offset and update of each sampled audit."""
+        """Averaging, the backup of optimizer state, one screen, and the offsets of each sampled audit."""
         config = self.layout.config
         state_bytes = sum(map(get_state_size, self.layout.tiles)) / self.replica_count
         state_bytes /= get_backup_steps(self.layout, self.replica_count)
-        audit_bytes = sum(
-            get_quantized_size(self.layout, bits)
-            for bits in (config.optimizer.offset_bits, config.optimizer.update_bits)
-        )
+        audit_bytes = AUDITED_OFFSET_COUNT * get_quantized_size(self.layout, config.optimizer.offset_bits)
         screen_bytes = self.hop_bytes * get_screen_share(config)
         return (
             self.averaging_bytes
             + state_bytes
             + screen_bytes
-            + config.verification.audit_rate * config.optimizer.local_steps * audit_bytes
+            + self.audit_rate * config.optimizer.local_steps * audit_bytes
         )
 
     def get_hop_seconds(self, machine: Machine) -> float:
-        overhead_s = machine.overhead_factor * estimate_hop_overhead_s(self.layout)
-        return machine.slowdown * (count_hop_operations(self.layout) / machine.operation_rate + overhead_s)
+        passes_s = machine.slowdown * count_hop_operations(self.layout, self.kept_fraction) / machine.operation_rate
+        return passes_s + machine.get_overhead_s(estimate_hop_overhead_s(self.layout))
 
     def get_step_seconds(self, machine: Machine) -> float:
         """Return the compute time of a step's local updates, save and screen."""
-        overhead_s = machine.slowdown * machine.overhead_factor * estimate_step_overhead_s(self.layout)
+        overhead_s = machine.get_overhead_s(estimate_step_overhead_s(self.layout, self.replica_count))
         return overhead_s + self.get_hop_seconds(machine) * get_screen_share(self.layout.config)
 
     def get_step_upload_rate(self, interval_s: float) -> float:
@@ -170,11 +191,11 @@ class _Stage:
 
     def get_hop_rates(self, machine: Machine, interval_s: float) -> dict[str, float]:
         """Return the hops a second that each resource of the machine allows."""
-        config, hop_s, step_s = self.layout.config, self.get_hop_seconds(machine), self.get_step_seconds(machine)
+        hop_s, step_s = self.get_hop_seconds(machine), self.get_step_seconds(machine)
         free_upload_rate = machine.upload_rate - self.get_step_upload_rate(interval_s)
         return {
-            "compute": max(0.0, 1 - step_s / interval_s) / hop_s / (1 + config.verification.audit_rate),
-            "upload": max(0.0, free_upload_rate) / self.hop_bytes / (1 + 2 * config.verification.audit_rate),
+            "compute": max(0.0, 1 - step_s / interval_s) / hop_s / (1 + self.audit_rate),
+            "upload": max(0.0, free_upload_rate) / self.hop_bytes / (1 + self.audit_rate),
         }
 
     def get_capacity(self, interval_s: float) -> float:
@@ -185,10 +206,10 @@ class _Stage:
         """A machine gets microbatches in proportion to its speed."""
         config = self.layout.config
         chunk_count = config.pipeline.sequence_chunk_count
-        pass_count = count_hop_passes(self.layout)
+        pass_count = count_hop_passes(self.layout, self.kept_fraction)
         # The forward pass and the input gradient are always on a microbatch's path.
         critical_count = pass_count - (config.pipeline.weight_gradient_slice_count > 0)
-        critical_count -= pass_count == RECOMPUTED_PASS_COUNT and config.pipeline.notice_stage_count > 0
+        critical_count -= (pass_count - count_hop_passes(self.layout, 1.0)) * (config.pipeline.notice_stage_count > 0)
         weights, rows = [], []
         for machine in self.swarm.machines:
             hop_s, send_s = self.get_hop_seconds(machine), self.hop_bytes / machine.upload_rate
@@ -205,12 +226,13 @@ class _Stage:
 
     def get_save_s(self) -> float:
         """A worker that shares its core also waits for it during all of a step's compute."""
+        round_core_s = REFERENCE_STAGE.get_round_parameter_core_s(self.replica_count) * self.layout.parameter_count
         return sum(
             machine.fraction
             * (
                 SAVE_UPLOAD_RATIO * self.averaging_bytes / machine.upload_rate
                 + SAVE_ROUND_TRIP_COUNT * machine.rtt_s
-                + machine.slowdown * machine.overhead_factor * SAVE_PARAMETER_S * self.layout.parameter_count
+                + machine.get_overhead_s(round_core_s)
                 + self.get_step_seconds(machine) * (1 / self.swarm.core_share - 1)
             )
             for machine in self.swarm.machines
@@ -225,7 +247,7 @@ def _get_shared_capacity(stages: Sequence[_Stage], swarm: Swarm, interval_s: flo
         free_cores -= (
             weight * stage.replica_count * stage.get_step_seconds(machine) / interval_s / SHARED_CORE_UTILIZATION
         )
-        batch_s += weight * stage.get_hop_seconds(machine) * (1 + stage.layout.config.verification.audit_rate)
+        batch_s += weight * stage.get_hop_seconds(machine) * (1 + stage.audit_rate)
     return max(0.0, free_cores) / batch_s
 
 
@@ -249,7 +271,23 @@ def _get_balance(stage: _Stage, interval_s: float) -> float:
 
 
 def estimate_run(config: RunConfig, swarm: Swarm) -> Estimate:
-    stages = [_Stage(create_layout(config, index), count, swarm) for index, count in enumerate(swarm.replica_counts)]
+    """The kept traces depend on the hops in flight, which depend on them, so this iterates."""
+    layouts = [create_layout(config, index) for index in range(config.model.stage_count)]
+    audit_rate, trace_counts = estimate_audit_rate(config, swarm), list(map(estimate_trace_count, layouts[:-1]))
+    stages = [_Stage(*item, swarm, audit_rate) for item in zip(layouts, swarm.replica_counts, strict=True)]
+    for _ in range(KEPT_FRACTION_ITERATION_COUNT):
+        estimate = _estimate_stages(config, swarm, stages)
+        batch_count = estimate.goodput_tokens_per_s * estimate.round_trip_s / config.microbatch_tokens
+        kept_fraction = statistics.fmean(
+            estimate_kept_fraction(count, batch_count * (1 - index / len(trace_counts)) / swarm.replica_counts[index])
+            for index, count in enumerate(trace_counts)
+        )
+        for stage in stages:
+            stage.kept_fraction = kept_fraction
+    return estimate
+
+
+def _estimate_stages(config: RunConfig, swarm: Swarm, stages: Sequence[_Stage]) -> Estimate:
     times = [stage.get_path_times() for stage in stages]
     path_s = sum(item.stage_s for item in times) + max(item.trailing_s for item in times)
     save_s = max(stage.get_save_s() for stage in stages)
@@ -290,6 +328,7 @@ def estimate_run(config: RunConfig, swarm: Swarm) -> Estimate:
         utilization=utilization,
         lost_fraction=lost_fraction,
         bottleneck=resource,
+        kept_fraction=bottleneck.kept_fraction,
         hop_s=bottleneck.get_hop_seconds(swarm.main_machine),
         round_trip_s=round_trip_s,
         save_s=save_s,

@@ -53,6 +53,8 @@ class Receipt(Statement, frozen=True):
 
     path lists every node that the output was computed from: the forward hops in stage order, then substitutes.
     version is the oldest step among the lease and those hops. The last stage issues only a backward receipt.
+    weights_ids names the weights of each segment's forward computation. A backward pass differentiates the trace of
+    that computation, and then also names the weights of each segment's backward computation.
     """
 
     batch_id: Count
@@ -61,8 +63,8 @@ class Receipt(Statement, frozen=True):
     version: Count
     path: Path
     token_digest: Digest
-    weights_step: Count
-    weights_id: Digest  # the id of a WeightsManifest
+    weights_step: Count  # the oldest among its weights
+    weights_ids: Annotated[bytes, msgspec.Meta(max_length=4096)]  # concatenated ids of WeightsManifests
     input_root: Digest  # none on the first stage
     gradient_root: Digest  # none going forward and on the last stage
     output_root: Digest  # none for the first stage's backward pass

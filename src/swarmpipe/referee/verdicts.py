@@ -115,6 +115,9 @@ class TaskReplayer:
     async def compute(self, function: Callable[[], T]) -> T:
         return await self._service.thread.run("audit", function)
 
+    def reserve_memory(self, byte_count: int) -> contextlib.AbstractAsyncContextManager[None]:
+        return contextlib.nullcontext()
+
     async def execute(self, weights: ReplayWeights, precision: Precision, function: Callable[[StageExecutor], T]) -> T:
         return await self.compute(lambda: function(self._cache.load_executor(self.layout, weights, precision)))
 

@@ -5,7 +5,7 @@ import itertools
 import tempfile
 import threading
 import weakref
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from swarmpipe.protocol.blobs import Blob, Chunk
@@ -41,8 +41,10 @@ class HeapBudget:
 
     def __init__(self, max_bytes: int, spill_directory: Path) -> None:
         self.max_bytes = max_bytes
+        # This gets the free bytes after each spill_excess, and releases the part of a cache that exceeds them.
+        self.shrink_cache: Callable[[int], None] = lambda max_bytes: None
         self._directory = spill_directory
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         self._indices = itertools.count()
         self._holders: weakref.WeakValueDictionary[int, BudgetedChunks] = weakref.WeakValueDictionary()
         self._reservations: weakref.WeakKeyDictionary[object, int] = weakref.WeakKeyDictionary()
@@ -63,6 +65,19 @@ class HeapBudget:
         with self._lock:
             self._reservations[owner] = byte_count
         self.spill_excess()
+        if byte_count > MAX_HEAP_BYTES:  # Large arrays are mapped, so they cannot reuse the heap's free blocks.
+            release_free_memory()
+
+    def release_bytes(self, owner: object) -> None:
+        """End the reservation of owner, without waiting for a spill."""
+        if owner in self._reservations:
+            self._reservations[owner] = 0
+
+    def count_free_bytes(self) -> int:
+        """The result is negative while the budget is exceeded."""
+        with self._lock:
+            blob_bytes = sum(holder.heap_bytes for holder in self._holders.values())
+            return self.max_bytes - blob_bytes - sum(self._reservations.values())
 
     def spill_excess(self, needed_bytes: int = 0) -> None:
         """Leave needed_bytes of the budget free, unless the disk is full. Blocking.
@@ -71,16 +86,15 @@ class HeapBudget:
         """
         with self._lock, contextlib.suppress(OSError):
             holders = sorted(self._holders.values(), key=lambda holder: holder.is_long_lived)[::-1]
-            excess_bytes = needed_bytes + sum(self._reservations.values()) - self.max_bytes
-            excess_bytes += sum(holder.heap_bytes for holder in holders)
+            excess_bytes = needed_bytes - self.count_free_bytes()
+            self.shrink_cache(max(0, -excess_bytes))
             for holder in holders:
                 if excess_bytes > 0 and (heap_bytes := holder.heap_bytes):
                     holder.spill_tail(max(excess_bytes, MAX_HEAP_BYTES), self._directory)
                     excess_bytes -= heap_bytes - holder.heap_bytes
+                    release_free_memory()
                 for part in holder.parts:
                     part.release_pages()
-            if holders:
-                release_free_memory()
 
 
 def collect_blob(chunks: Iterable[Chunk], spill_directory: Path, budget: HeapBudget | None = None) -> Blob:

@@ -5,6 +5,7 @@ fp32 weights of each step that it lists. A flag's evidence id is the hash of the
 """
 
 import asyncio
+import contextlib
 import itertools
 import mmap
 import struct
@@ -114,6 +115,9 @@ class LocalReplayer:
 
     async def compute(self, function: Callable[[], T]) -> T:
         return function()
+
+    def reserve_memory(self, byte_count: int) -> contextlib.AbstractAsyncContextManager[None]:
+        return contextlib.nullcontext()
 
     async def execute(self, weights: ReplayWeights, precision: Precision, function: Callable[[StageExecutor], T]) -> T:
         return function(self._cache.load_executor(self._layout, weights, precision))

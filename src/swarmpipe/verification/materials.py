@@ -1,6 +1,7 @@
 """The inputs of a verdict: hash-checked chunks, public keys, saved weights and an executor."""
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -104,11 +105,6 @@ class ChunkFetcher:
         """Return for how long at least one request has been open."""
         return self._wait_s + (time.monotonic() - self._wait_start_time if self._open_request_count else 0.0)
 
-    def reserve_memory(self, owner: object, byte_count: int) -> None:
-        """Count other memory of the task against the budget of its downloads, until owner is freed. Blocking."""
-        if self._budget:
-            self._budget.reserve_bytes(owner, byte_count)
-
     def cancel_downloads(self) -> None:
         for task in self._downloads.values():
             if not task.cancel() and not task.cancelled():
@@ -159,7 +155,6 @@ class ReplayWeights:
     key: tuple[int, bytes, float]  # the saved step, the offset's root and its rate factor
     read_tile: TileReader
     is_approximate: bool = False  # any local weights of the same step will do, which saves loading them
-    is_exact: bool = False  # their passes must have the bits of a CPU
 
 
 class Replayer(Protocol):
@@ -170,36 +165,30 @@ class Replayer(Protocol):
 
     async def compute(self, function: Callable[[], T]) -> T: ...
 
+    def reserve_memory(self, byte_count: int) -> contextlib.AbstractAsyncContextManager[None]:
+        """Enclose a replay that holds byte_count bytes."""
+
     async def execute(self, weights: ReplayWeights, precision: Precision, function: Callable[[StageExecutor], T]) -> T:
-        """Call function with an executor that holds weights."""
+        """Call a screen's function with an executor that holds weights."""
 
 
 class ExecutorCache:
     """One executor, reloaded only when the precision or the weights change. Use it from one thread."""
 
     def __init__(self, device: str = "cpu") -> None:
-        """Exact replays run on the CPU, whatever device is."""
         self._device = device
         self._executor: StageExecutor | None = None
         self._weights_key: tuple[int, bytes, float] | None = None
 
     def load_executor(self, layout: StageLayout, weights: ReplayWeights, precision: Precision) -> StageExecutor:
-        if (
-            self._executor is None
-            or self._executor.layout is not layout
-            or not can_replay(self._executor, weights, precision)
-        ):
+        if self._executor is None or self._executor.layout is not layout or self._executor.precision != precision:
             self._executor = self._weights_key = None  # frees the previous weights before the allocation
-            self._executor = StageExecutor(layout, precision, "cpu" if weights.is_exact else self._device)
+            self._executor = StageExecutor(layout, precision, self._device)
         if self._weights_key != weights.key:
             self._weights_key = None
             self._executor.load_tiles(weights.read_tile)
             self._weights_key = weights.key
         return self._executor
-
-
-def can_replay(executor: StageExecutor, weights: ReplayWeights, precision: Precision) -> bool:
-    return precision == (executor.arithmetic if weights.is_exact else executor.precision)
 
 
 def create_tile_reader(weights: Floats) -> TileReader:

@@ -1,30 +1,27 @@
 """Replay of one forward or backward pass, alone, from the bytes that its receipt names."""
 
-import functools
-from collections.abc import Sequence
+import itertools
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
-from swarmpipe.compression.activations import decode_tensor, encode_tensor
-from swarmpipe.compression.noise_gradient import add_noise_gradient
-from swarmpipe.compression.segments import scale_gradient
+from swarmpipe.compression.activations import encode_tensor
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Arithmetic, Precision
-from swarmpipe.model.accumulator import Accumulator, PartialAccumulator
 from swarmpipe.model.layout import StageLayout, Tile
-from swarmpipe.model.stage import StageExecutor
 from swarmpipe.optimization.local import compute_local_tile
 from swarmpipe.protocol.audit_messages import ReceiptTask
-from swarmpipe.protocol.blobs import Blob, hash_bytes
+from swarmpipe.protocol.blobs import DIGEST_SIZE, Blob, hash_bytes
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.hop_rules import validate_sources
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.protocol.work import Receipt, WeightsManifest, decode_tokens, is_arithmetic_allowed
-from swarmpipe.runtime.arrays import Floats, Payload, Tokens
+from swarmpipe.protocol.work import Receipt, WeightsManifest, decode_tokens, get_step_span, is_arithmetic_allowed
+from swarmpipe.runtime.arrays import Floats, Payload, Sums, Tokens
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
-from swarmpipe.verification.materials import ReplayWeights, UnsavedStepError, WithheldError, gather_in_order
+from swarmpipe.verification.materials import ReplayWeights, TileReader, UnsavedStepError, WithheldError, gather_in_order
+from swarmpipe.verification.replay import PassInputs, PassResult, estimate_replay_bytes, replay_passes
 from swarmpipe.verification.sums import check_offset
 from swarmpipe.verification.task_context import TaskContext
 from swarmpipe.verification.tolerances import MAX_ERROR, Errors, measure_output_errors
@@ -32,40 +29,6 @@ from swarmpipe.verification.tolerances import MAX_ERROR, Errors, measure_output_
 
 def count_activation_chunks(config: RunConfig) -> int:
     return config.microbatch_tokens // ACTIVATION_CHUNK_ROWS
-
-
-@dataclass(frozen=True)
-class PassInputs:
-    tokens: Tokens  # [n, t + 1]
-    input_chunks: Sequence[Payload] | None  # None on the first stage
-    gradient_chunks: Sequence[Payload] | None  # None going forward and on the last stage
-
-    def decode_tensor(self, config: RunConfig, chunks: Sequence[Payload]) -> Floats:
-        rows = decode_tensor(config, chunks)
-        return rows.reshape(len(self.tokens), -1, config.model.width)
-
-
-def run_pass(
-    executor: StageExecutor, inputs: PassInputs, accumulator: Accumulator | None
-) -> tuple[Floats | None, float]:
-    """Return the output rows and the loss of a backward pass, or of a forward pass if accumulator is None."""
-    config = executor.layout.config
-    activation = None if inputs.input_chunks is None else inputs.decode_tensor(config, inputs.input_chunks)
-    stage_input = inputs.tokens[:, :-1] if activation is None else activation
-    output: Floats | None
-    loss = 0.0
-    if accumulator is None:
-        output = executor.forward(stage_input)
-    elif inputs.gradient_chunks is None:
-        assert activation is not None, "the last stage is not the first"
-        output, loss = executor.backward_loss(activation, inputs.tokens[:, 1:], accumulator)
-    else:
-        gradient = inputs.decode_tensor(config, inputs.gradient_chunks)
-        scale_gradient(config, gradient)
-        output = executor.backward(stage_input, gradient, accumulator)
-    if accumulator is not None and output is not None:
-        output = add_noise_gradient(config, output, stage_input)
-    return None if output is None else output.reshape(-1, config.model.width), loss
 
 
 def validate_receipt_shape(layout: StageLayout, receipt: Receipt) -> None:
@@ -78,6 +41,10 @@ def validate_receipt_shape(layout: StageLayout, receipt: Receipt) -> None:
     actual = (bool(receipt.input_root), bool(receipt.gradient_root), bool(receipt.output_root))
     if receipt.stage_index != layout.stage_index or actual != expected or (layout.is_last and not receipt.is_backward):
         raise ProtocolError(f"the receipt of batch {receipt.batch_id} is not a pass of stage {layout.stage_index}")
+    if len(receipt.weights_ids) != DIGEST_SIZE * layout.config.pipeline.sequence_chunk_count * (
+        1 + receipt.is_backward
+    ):
+        raise ProtocolError(f"the receipt of batch {receipt.batch_id} does not name the weights of each segment")
 
 
 @dataclass(frozen=True)
@@ -87,7 +54,6 @@ class PassReplay:
     context: TaskContext
     receipt: Receipt
     inputs: PassInputs
-    weights: ReplayWeights
     arithmetic: Arithmetic
 
     @property
@@ -97,16 +63,6 @@ class PassReplay:
     @property
     def output_name(self) -> str:
         return f"the {self.output_kind} of batch {self.receipt.batch_id}"
-
-    async def replay(self, precision: Precision, accumulator: Accumulator | None) -> tuple[Floats | None, float]:
-        """Return the output rows and the loss. A backward pass adds to accumulator."""
-        if not self.receipt.is_backward:
-            accumulator = None
-        elif accumulator is None:
-            accumulator = PartialAccumulator(self.context.layout, ())
-        return await self.context.replayer.execute(
-            self.weights, precision, lambda executor: run_pass(executor, self.inputs, accumulator)
-        )
 
     def compare_root(self, rows: Floats, loss: float) -> None:
         self.context.witness.update(np.ascontiguousarray(rows).reshape(-1).view(np.uint8).data)
@@ -130,8 +86,8 @@ class PassReplay:
             return errors
 
         async def measure_control() -> Errors:
-            control, control_loss = await self.replay("bf16", None)
-            assert control is not None
+            replay = replay_passes(context.layout, "bf16", [self.inputs], None)
+            _, control, control_loss = await context.replayer.compute(lambda: next(filter(None, replay)))
             return await context.replayer.compute(lambda: measure_errors(self._encode_output(control), control_loss))
 
         chunks = await context.fetcher.fetch_range(self.receipt.output_root, count_activation_chunks(context.config))
@@ -142,16 +98,34 @@ class PassReplay:
         return encode_tensor(self.context.config, rows, is_gradient=self.receipt.is_backward)
 
 
-async def fetch_weights(context: TaskContext, weights_id: bytes, step: int) -> tuple[ReplayWeights, Arithmetic]:
-    """Return the local weights that a receipt names, once their offset has been checked against its terms."""
-    config, name = context.config, weights_id.hex()[:16]
-    try:  # This comes first, because an auditor holds only recent steps.
-        read_saved_tile = await context.replayer.open_step(step)
+async def open_saved_step(context: TaskContext, step: int) -> TileReader:
+    try:
+        return await context.replayer.open_step(step)
     except UnsavedStepError as error:
         raise WithheldError(str(error)) from error
-    manifest = decode(await context.fetcher.fetch_chunk(weights_id), WeightsManifest)
-    if manifest.step != step or bool(manifest.admissions) != bool(manifest.offset_root):
-        raise ProtocolError(f"the weights manifest {name} contradicts itself or its receipt")
+
+
+async def fetch_manifests(context: TaskContext, receipt: Receipt) -> list[tuple[bytes, WeightsManifest]]:
+    """Return the id and the manifest of each of the weights that a receipt of a valid shape names."""
+    await open_saved_step(context, receipt.weights_step)  # This comes first, since an auditor holds only recent steps.
+    ids = [
+        receipt.weights_ids[start : start + DIGEST_SIZE] for start in range(0, len(receipt.weights_ids), DIGEST_SIZE)
+    ]
+    manifests = [decode(data, WeightsManifest) for data in await gather_in_order(map(context.fetcher.fetch_chunk, ids))]
+    steps = [manifest.step for manifest in manifests]
+    if min(steps) != receipt.weights_step or max(steps) - min(steps) > get_step_span(context.config):
+        raise ProtocolError(f"the weights of batch {receipt.batch_id} have {steps=}, which contradicts its receipt")
+    if len({manifest.arithmetic for manifest in manifests}) > 1:
+        raise ProtocolError(f"the weights of batch {receipt.batch_id} differ in their arithmetic")
+    return list(zip(ids, manifests, strict=True))
+
+
+async def fetch_weights(context: TaskContext, weights_id: bytes, manifest: WeightsManifest) -> ReplayWeights:
+    """Return the local weights that a receipt names, once their offset has been checked against its terms."""
+    config, name = context.config, weights_id.hex()[:16]
+    read_saved_tile = await open_saved_step(context, manifest.step)
+    if bool(manifest.admissions) != bool(manifest.offset_root):
+        raise ProtocolError(f"the weights manifest {name} contradicts itself")
     if len(manifest.admissions) > config.max_unsaved_updates:
         raise ProtocolError(f"the weights {name} have update_count={len(manifest.admissions)}")
     is_exact = manifest.arithmetic != "inexact"
@@ -167,7 +141,7 @@ async def fetch_weights(context: TaskContext, weights_id: bytes, step: int) -> t
         return compute_local_tile(config, tile, read_saved_tile(tile), payload, manifest.rate_factor)
 
     key = (manifest.step, manifest.offset_root, manifest.rate_factor)
-    return ReplayWeights(key, read_tile, is_exact=is_exact), manifest.arithmetic
+    return ReplayWeights(key, read_tile)
 
 
 async def fetch_tokens(context: TaskContext, receipt: Receipt) -> Tokens:
@@ -178,29 +152,53 @@ async def open_passes(context: TaskContext, receipts: Sequence[Receipt]) -> list
     """Download everything that receipts name."""
     chunk_count = count_activation_chunks(context.config)
 
-    async def fetch_inputs(receipt: Receipt) -> PassInputs:
-        roots = receipt.input_root, receipt.gradient_root
+    async def open_pass(receipt: Receipt, manifests: Sequence[tuple[bytes, WeightsManifest]]) -> PassReplay:
+        roots, count = (receipt.input_root, receipt.gradient_root), context.config.pipeline.sequence_chunk_count
         downloads = [context.fetcher.fetch_range(root, chunk_count) if root else None for root in roots]
-        return PassInputs(await fetch_tokens(context, receipt), *[await item if item else None for item in downloads])
+        tokens, named = await fetch_tokens(context, receipt), [weights[weights_id] for weights_id, _ in manifests]
+        input_chunks, gradient_chunks = [await item if item else None for item in downloads]
+        inputs = PassInputs(tokens, input_chunks, gradient_chunks, named[:count], named[count:])
+        return PassReplay(context, receipt, inputs, manifests[0][1].arithmetic)
 
     for receipt in receipts:
         validate_receipt_shape(context.layout, receipt)
-    keys = list(dict.fromkeys((receipt.weights_id, receipt.weights_step) for receipt in receipts))
-    weights = dict(zip(keys, await gather_in_order(fetch_weights(context, *key) for key in keys), strict=True))
-    return [
-        PassReplay(context, receipt, inputs, *weights[receipt.weights_id, receipt.weights_step])
-        for receipt, inputs in zip(receipts, await gather_in_order(map(fetch_inputs, receipts)), strict=True)
-    ]
+    manifest_lists = await gather_in_order(fetch_manifests(context, receipt) for receipt in receipts)
+    distinct = dict(item for manifests in manifest_lists for item in manifests)
+    fetched = await gather_in_order(fetch_weights(context, *item) for item in distinct.items())
+    weights = dict(zip(distinct, fetched, strict=True))
+    return await gather_in_order(map(open_pass, receipts, manifest_lists))
 
 
-async def check_passes(context: TaskContext, passes: Sequence[PassReplay], accumulator: Accumulator | None) -> None:
-    """Replay passes in order, compare each output with its receipt, and add the weight gradients to accumulator."""
-    for item in passes:
-        rows, loss = await item.replay("fp32" if item.arithmetic == "inexact" else item.arithmetic, accumulator)
-        if rows is not None and item.arithmetic == "inexact":
-            await item.compare_inexact_output(rows, loss)
-        elif rows is not None:
-            await context.replayer.compute(functools.partial(item.compare_root, rows, loss))
+async def run_passes(
+    context: TaskContext,
+    precision: Precision,
+    passes: Sequence[PassReplay],
+    accumulator: Sums | None,
+    on_result: Callable[[PassResult], Awaitable[None]] | None = None,
+) -> None:
+    """Replay passes, one slice in each job, and add their weight gradients to accumulator in order."""
+    replay = replay_passes(context.layout, precision, [item.inputs for item in passes], accumulator)
+    byte_count = estimate_replay_bytes(context.layout) + (0 if accumulator is None else accumulator.nbytes)
+    async with context.replayer.reserve_memory(byte_count):
+        while results := await context.replayer.compute(lambda: list(itertools.islice(replay, 1))):
+            if results[0] and on_result:
+                await on_result(results[0])
+
+
+async def check_passes(context: TaskContext, passes: Sequence[PassReplay], accumulator: Sums | None) -> None:
+    """Replay passes of one arithmetic, and compare each output with its receipt."""
+
+    async def compare_output(result: PassResult) -> None:
+        if (item := passes[result.pass_index]).arithmetic == "inexact":
+            await item.compare_inexact_output(result.rows, result.loss)
+        else:
+            await context.replayer.compute(lambda: item.compare_root(result.rows, result.loss))
+
+    if passes:
+        arithmetic = passes[0].arithmetic
+        await run_passes(
+            context, "fp32" if arithmetic == "inexact" else arithmetic, passes, accumulator, compare_output
+        )
 
 
 async def verify_receipt(context: TaskContext, task: ReceiptTask) -> None:

@@ -7,14 +7,17 @@ tokens, and neither uses the subject's local weights; hence an alarm is never a 
 import contextlib
 import math
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 
 import numpy as np
 
-from swarmpipe.compression.activations import decode_tensor
+from swarmpipe.compression.activations import decode_tensor, normalize_gradient
+from swarmpipe.compression.noise_gradient import add_noise_gradient
 from swarmpipe.compression.tiles import decode_tile
 from swarmpipe.compression.variable_rate import get_noise_power
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
-from swarmpipe.model.accumulator import PartialAccumulator
+from swarmpipe.config.run import RunConfig
+from swarmpipe.model.accumulator import Accumulator, PartialAccumulator
 from swarmpipe.model.layout import StageLayout, list_screened_tiles
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.protocol.audit_messages import ScreenTask
@@ -24,10 +27,8 @@ from swarmpipe.runtime.arrays import Floats, Payload, Tokens
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.materials import ReplayWeights, TileReader, gather_in_order
 from swarmpipe.verification.passes import (
-    PassInputs,
     count_activation_chunks,
     fetch_tokens,
-    run_pass,
     validate_receipt_shape,
 )
 from swarmpipe.verification.task_context import TaskContext
@@ -38,6 +39,40 @@ PLAUSIBLE_DIRECTION_ERROR = 0.7
 PLAUSIBLE_SCORE = 4.0
 MIN_CHANGE_SHARE = 0.1  # of the output
 NOISE_MARGIN = 1.25  # for rounded steps, and a center that is not the mean
+
+
+@dataclass(frozen=True)
+class PrefixInputs:
+    tokens: Tokens  # [n, t + 1]
+    input_chunks: Sequence[Payload] | None  # None on the first stage
+    gradient_chunks: Sequence[Payload] | None  # None going forward and on the last stage
+
+    def decode_tensor(self, config: RunConfig, chunks: Sequence[Payload]) -> Floats:
+        rows = decode_tensor(config, chunks)
+        return rows.reshape(len(self.tokens), -1, config.model.width)
+
+
+def run_prefix(
+    executor: StageExecutor, inputs: PrefixInputs, accumulator: Accumulator | None
+) -> tuple[Floats | None, float]:
+    """Return the output rows and the loss of a backward pass, or of a forward pass if accumulator is None."""
+    config = executor.layout.config
+    activation = None if inputs.input_chunks is None else inputs.decode_tensor(config, inputs.input_chunks)
+    stage_input = inputs.tokens[:, :-1] if activation is None else activation
+    output: Floats | None
+    loss = 0.0
+    if accumulator is None:
+        output = executor.forward(stage_input)
+    elif inputs.gradient_chunks is None:
+        assert activation is not None, "the last stage is not the first"
+        output, loss = executor.backward_loss(activation, inputs.tokens[:, 1:], accumulator)
+    else:
+        gradient = inputs.decode_tensor(config, inputs.gradient_chunks)
+        normalize_gradient(gradient)
+        output = executor.backward(stage_input, gradient, accumulator)
+    if accumulator is not None and output is not None:
+        output = add_noise_gradient(config, output, stage_input)
+    return None if output is None else output.reshape(-1, config.model.width), loss
 
 
 class Screen:
@@ -56,7 +91,7 @@ class Screen:
         oldest_step = self._task.step - self._context.config.pipeline.max_staleness
         return min(max(receipt.weights_step, oldest_step), self._task.step)
 
-    async def _fetch_prefixes(self, receipt: Receipt) -> tuple[PassInputs, Sequence[Payload] | None]:
+    async def _fetch_prefixes(self, receipt: Receipt) -> tuple[PrefixInputs, Sequence[Payload] | None]:
         """Return the inputs and the signed output of the screened tokens."""
         context, config, index = self._context, self._context.config, self._sequence_index
         validate_receipt_shape(context.layout, receipt)
@@ -68,7 +103,7 @@ class Screen:
         ]
         prefix = (await fetch_tokens(context, receipt))[index : index + 1, : ACTIVATION_CHUNK_ROWS + 1]
         input_chunks, gradient_chunks, output_chunks = [await item if item else None for item in downloads]
-        return PassInputs(prefix, input_chunks, gradient_chunks), output_chunks
+        return PrefixInputs(prefix, input_chunks, gradient_chunks), output_chunks
 
     async def _measure_errors(self, receipt: Receipt, measure: Callable[[StageExecutor, TileReader], Errors]) -> Errors:
         """Use this node's local weights, and before an alarm the saved step, which is closer to the subject's."""
@@ -141,7 +176,7 @@ class Screen:
             errors: Errors = {}
             if not (is_gradient_plausible and is_tile_plausible):
                 accumulator = PartialAccumulator(layout, [tile])
-                exact, _ = run_pass(executor, inputs, accumulator)
+                exact, _ = run_prefix(executor, inputs, accumulator)
                 if exact is not None and claimed_rows is not None:
                     errors["screen_gradient"] = measure_direction_error(claimed_rows, exact)
                 if claimed_tile is not None and not is_tile_plausible:
@@ -202,9 +237,9 @@ def _compute_row_cosines(values: Floats) -> Floats:
 
 
 def _screen_forward(
-    executor: StageExecutor, read_tile: TileReader, inputs: PassInputs, output_chunks: Sequence[Payload]
+    executor: StageExecutor, read_tile: TileReader, inputs: PrefixInputs, output_chunks: Sequence[Payload]
 ) -> float:
-    exact, _ = run_pass(executor, inputs, None)
+    exact, _ = run_prefix(executor, inputs, None)
     assert exact is not None
     rows = _read_input_rows(executor.layout, read_tile, inputs)
     config = executor.layout.config
@@ -213,7 +248,7 @@ def _screen_forward(
     )
 
 
-def _read_input_rows(layout: StageLayout, read_tile: TileReader, inputs: PassInputs) -> Floats:
+def _read_input_rows(layout: StageLayout, read_tile: TileReader, inputs: PrefixInputs) -> Floats:
     if inputs.input_chunks is None:
         return read_embeddings(layout, read_tile, inputs.tokens[0, :-1])
     return decode_tensor(layout.config, inputs.input_chunks)

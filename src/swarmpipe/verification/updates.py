@@ -6,16 +6,17 @@ import numpy as np
 
 from swarmpipe.compression.tiles import decode_tile
 from swarmpipe.config.types import Arithmetic
-from swarmpipe.model.accumulator import Sums, get_sum_type
+from swarmpipe.model.accumulator import get_sum_type
 from swarmpipe.optimization.local import encode_local_update
 from swarmpipe.protocol.audit_messages import UpdateTask
 from swarmpipe.protocol.blobs import Chunk, hash_bytes, hash_chunks
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.work import HopRecord, UpdateHeader, get_step_span
+from swarmpipe.runtime.arrays import Sums
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.links import validate_header, validate_hop
 from swarmpipe.verification.materials import MissingWeightsError, WithheldError
-from swarmpipe.verification.passes import PassReplay, check_passes, open_passes
+from swarmpipe.verification.passes import PassReplay, check_passes, open_passes, run_passes
 from swarmpipe.verification.task_context import TaskContext
 from swarmpipe.verification.tolerances import Errors, measure_relative_error
 
@@ -46,7 +47,6 @@ async def verify_update(context: TaskContext, task: UpdateTask) -> None:
         passes[len(sent) :],
         passes[: len(sent)],
     )
-    await context.replayer.compute(lambda: context.fetcher.reserve_memory(context, accumulator.nbytes))
     await check_passes(context, sent_passes, None)
     await check_passes(context, passes, accumulator)
     if header.arithmetic == "inexact":
@@ -56,7 +56,7 @@ async def verify_update(context: TaskContext, task: UpdateTask) -> None:
 
 
 def _create_sums(context: TaskContext, arithmetic: Arithmetic) -> Sums:
-    return np.zeros(context.layout.parameter_count, get_sum_type(context.layout, arithmetic))
+    return np.zeros(context.layout.parameter_count, get_sum_type(arithmetic))
 
 
 def _compare_root(context: TaskContext, header: UpdateHeader, accumulator: Sums) -> None:
@@ -83,9 +83,7 @@ async def _compare_inexact_tiles(
 
     async def measure_control() -> Errors:
         control = _create_sums(context, "bf16")
-        for replay in passes:
-            if replay.receipt.is_backward:
-                await replay.replay("bf16", control)
+        await run_passes(context, "bf16", [item for item in passes if item.receipt.is_backward], control)
         return await context.replayer.compute(lambda: measure_errors(list(encode_local_update(layout, control))))
 
     tiles = await context.fetcher.fetch_range(header.tiles_root, len(layout.tiles))

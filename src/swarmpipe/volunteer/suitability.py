@@ -158,8 +158,7 @@ def measure_operation_rate(config: RunConfig, thread_count: int, device: str) ->
         )
     configure_process(thread_count)
     verify_kernels()
-    # The backward pass below recomputes the forward pass, so the operation count must include it.
-    layout = create_layout(config.replace_values(stage_count=3, kept_activation_mib=0), 1)
+    layout = create_layout(config.replace_values(stage_count=3), 1)
     executor = StageExecutor(layout, select_precision(device, config.model.arithmetic), device)
     generator = np.random.default_rng(0)
     executor.load_weights(np.resize(0.02 * generator.standard_normal(100_003, np.float32), layout.parameter_count))

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from typing import TypeVar
 
 from swarmpipe.config.types import Precision
@@ -27,12 +27,10 @@ from swarmpipe.storage.files import delete_directory
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.verification.materials import (
     ChunkFetcher,
-    ExecutorCache,
     Materials,
     MissingWeightsError,
     ReplayWeights,
     TileReader,
-    can_replay,
     create_requester,
 )
 from swarmpipe.verification.verifier import verify_task
@@ -43,17 +41,15 @@ from swarmpipe.worker.pipeline.trainer import Trainer
 T = TypeVar("T")
 
 STEP_WAIT_S = 2.0
-BUFFER_WAIT_S = 0.5
 FLUSH_INTERVAL_S = 2.0
 
 
 class WorkerReplayer:
-    """Replays on the compute thread. A large stage borrows the trainer's executor for each pass and restores it."""
+    """Replays on the compute thread. A screen borrows the trainer's executor, and restores it."""
 
-    def __init__(self, context: ReplicaContext, trainer: Trainer, cache: ExecutorCache, is_screen: bool) -> None:
+    def __init__(self, context: ReplicaContext, trainer: Trainer, is_screen: bool) -> None:
         self._context = context
         self._trainer = trainer
-        self._cache = cache
         self._copies: dict[int, TileReader] = {}
         self._lock = asyncio.Lock()
         self._urgency, self._kind = (Urgency.SCREEN, "screen") if is_screen else (Urgency.PASS, "audit")
@@ -75,29 +71,23 @@ class WorkerReplayer:
     async def compute(self, function: Callable[[], T]) -> T:
         return await self._context.compute.run(self._urgency, self._kind, function)
 
+    @contextlib.asynccontextmanager
+    async def reserve_memory(self, byte_count: int) -> AsyncIterator[None]:
+        budget = self._context.evidence.heap_budget
+        async with self._context.announce_other_job():
+            try:
+                await self.compute(lambda: budget.reserve_bytes(self, byte_count))
+                yield
+            finally:
+                budget.release_bytes(self)
+
     async def execute(self, weights: ReplayWeights, precision: Precision, function: Callable[[StageExecutor], T]) -> T:
-        layout, trainer = self._context.layout, self._trainer
-
-        def run_job() -> list[T]:
-            """Return nothing while the replay's traces would exceed a large stage's memory."""
-            return [run_replay()] if self._kind == "screen" or not layout.is_large or trainer.free_pass_buffer() else []
-
-        def run_replay() -> T:
-            if weights.is_approximate and trainer.weights is not None and trainer.weights.step == weights.key[0]:
-                return function(trainer.executor)
-            if layout.is_large and can_replay(trainer.executor, weights, precision):
-                return self._borrow_executor(weights, function)
-            cache = ExecutorCache() if layout.is_large else self._cache  # a large stage retains no second executor
-            return function(cache.load_executor(layout, weights, precision))
-
-        while True:
-            async with contextlib.nullcontext() if self._kind == "screen" else self._context.use_idle_time():
-                if results := await self.compute(run_job):
-                    return results[0]
-            await asyncio.sleep(BUFFER_WAIT_S)
+        return await self.compute(lambda: self._borrow_executor(weights, function))
 
     def _borrow_executor(self, weights: ReplayWeights, function: Callable[[StageExecutor], T]) -> T:
         trainer = self._trainer
+        if weights.is_approximate and trainer.weights is not None:
+            return function(trainer.executor)
         local_weights, trainer.weights = trainer.weights, None  # stays None if the restoration fails
         try:
             trainer.executor.load_tiles(weights.read_tile)
@@ -120,7 +110,6 @@ class Auditor:
         ]
         self._pin_steps()
         self._trainer = trainer
-        self._cache = ExecutorCache(context.device)
         self._has_new_pins = asyncio.Event()
         self.handlers: Handlers = {
             AuditAssignment: (self.handle_task, COORDINATORS),
@@ -187,7 +176,7 @@ class Auditor:
         materials = Materials(
             context.layout,
             ChunkFetcher(requester, context.config, context.spill_directory, not assignment.is_urgent, budget),
-            WorkerReplayer(context, self._trainer, self._cache, isinstance(assignment.task, ScreenTask)),
+            WorkerReplayer(context, self._trainer, isinstance(assignment.task, ScreenTask)),
             assignment.public_keys,
             context.grant_public_key,
             context.precision,

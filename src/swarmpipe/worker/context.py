@@ -44,7 +44,7 @@ class ReplicaContext:
     flagged_ids: frozenset[int] = frozenset()
     last_submit_time: float = 0.0  # monotonic; an update submitted later misses the next cutoff
     commit_times: dict[int, float] = field(default_factory=dict)  # monotonic, when each recent step was announced
-    use_idle_time: Callable[[], AbstractAsyncContextManager[None]] = nullcontext  # around a long job that can wait
+    announce_other_job: Callable[[], AbstractAsyncContextManager[None]] = nullcontext  # around an audit's replay
     tasks: TaskSet = field(default_factory=TaskSet)
     changes: Notifier = field(default_factory=Notifier)  # of the view, the held step or the local weights
 

@@ -55,7 +55,6 @@ class Replica:
         self.base_step = -1  # of the local weights
         self._applied_view: StageView | None = None
         self._rebases = Notifier()
-        self._load_lock = asyncio.Lock()
         self._loaded_admission_count = 0
         self._close_duration_s = 0.0  # the recent maximum
         self._uplink_meter = UplinkMeter(context.saved_step, context.endpoint.get_upload_busy_s())
@@ -204,11 +203,6 @@ class Replica:
                     and self.saved.step >= context.saved_step >= 0
                 )
             )
-            async with self._load_lock:  # the load of an admitted update makes more passes old
-                pass
-            await self.pipeline.wait_for_old_passes()
-            if self.saved.step < context.saved_step:
-                continue
             try:
                 await self._rebase(context.view, context.saved_step)
             except (UnavailableError, OSError):
@@ -269,15 +263,14 @@ class Replica:
 
         def load_weights() -> None:
             is_rebase_due = self.saved.step >= self.context.saved_step > self.base_step
-            if not (is_rebase_due or self.base_step < 0 or self.trainer.has_old_passes):  # or a later load does it
+            if not (is_rebase_due or self.base_step < 0):  # or a later load does it
                 self.trainer.load_local_weights()
 
         while True:
             await self.context.changes.wait_until(lambda: self.evidence.admission_count > self._loaded_admission_count)
             self._loaded_admission_count = self.evidence.admission_count
             try:
-                async with self._load_lock:
-                    await self.compute.run(Urgency.UPDATE, "update", load_weights)
+                await self.compute.run(Urgency.UPDATE, "update", load_weights)
             except (UnavailableError, OSError):
                 self.base_step = -1
                 self.context.changes.notify()

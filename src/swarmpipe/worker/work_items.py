@@ -44,7 +44,7 @@ class Pass:
 
     receipt: Receipt
     signed_receipt: Signed
-    weights: LocalWeights
+    weights: list[LocalWeights]  # each of those that the receipt names, once
     output: Blob | None  # None for the first stage's backward pass
 
 

@@ -17,6 +17,8 @@ from swarmpipe.runtime.arrays import Floats
 from swarmpipe.testbed.emulation.costs import StageCosts, compute_stage_costs
 from swarmpipe.testbed.scenario import Scenario
 from swarmpipe.worker.compute import ComputeThread, Job, JobTimes
+from swarmpipe.worker.memory import estimate_trace_count
+from swarmpipe.worker.pipeline.kept_passes import KeptPasses
 from swarmpipe.worker.pipeline.trainer import Trainer
 
 T = TypeVar("T")
@@ -79,6 +81,7 @@ def _meter_operations(scenario: Scenario, meter: CostMeter) -> None:
     emulation, stage_count = scenario.emulation, len(scenario.get_replica_counts())
     assert emulation is not None
     get_costs = functools.cache(functools.partial(compute_stage_costs, emulation, stage_count))
+    get_trace_count = functools.cache(lambda stage_index: estimate_trace_count(get_costs(stage_index).layout))
 
     def charge(owner: type, method_name: str, get_cost_s: Callable[..., float]) -> None:
         """get_cost_s takes the stage's costs, followed by the arguments of the method."""
@@ -90,24 +93,24 @@ def _meter_operations(scenario: Scenario, meter: CostMeter) -> None:
 
         setattr(owner, method_name, call_method)
 
-    def get_pass_s(costs: StageCosts, layout: StageLayout, row_count: int) -> float:
+    def get_pass_s(kind: str, costs: StageCosts, layout: StageLayout, row_count: int) -> float:
         """A screen covers one chunk of rows in a model of any size."""
         if meter.kind == "screen":
-            return costs.pass_s * ACTIVATION_CHUNK_ROWS / costs.layout.config.microbatch_tokens
-        return costs.pass_s * row_count / layout.config.microbatch_tokens
+            return costs.pass_s[kind] * ACTIVATION_CHUNK_ROWS / costs.layout.config.microbatch_tokens
+        return costs.pass_s[kind] * row_count / layout.config.microbatch_tokens
 
-    def get_forward_s(costs: StageCosts, stage_pass: StagePass, inputs: Floats, *_: object) -> float:
-        return get_pass_s(costs, stage_pass.layout, inputs.shape[0] * inputs.shape[1])
+    def get_forward_s(kind: str, costs: StageCosts, stage_pass: StagePass, inputs: Floats, *_: object) -> float:
+        return get_pass_s(kind, costs, stage_pass.layout, inputs.shape[0] * inputs.shape[1])
 
     def get_backward_s(costs: StageCosts, stage_pass: StagePass, _: Floats | None) -> float:
-        pass_count = 1 if stage_pass.is_deferred else 2
-        return pass_count * get_pass_s(costs, stage_pass.layout, stage_pass.count_backward_rows())
+        kinds = ["backward"] if stage_pass.is_deferred else ["backward", "weight_gradient"]
+        return sum(get_pass_s(kind, costs, stage_pass.layout, stage_pass.count_backward_rows()) for kind in kinds)
 
     def list_metered_slices(stage_pass: StagePass, accumulator: Accumulator) -> list[GradientSlice]:
         slices = list_slices(stage_pass, accumulator)
 
         def run_slice(add_slice: GradientSlice) -> None:
-            meter.total_s += get_costs(stage_pass.layout.stage_index).pass_s / len(slices)
+            meter.total_s += get_costs(stage_pass.layout.stage_index).pass_s["weight_gradient"] / len(slices)
             add_slice()
 
         return [functools.partial(run_slice, add_slice) for add_slice in slices]
@@ -118,11 +121,12 @@ def _meter_operations(scenario: Scenario, meter: CostMeter) -> None:
     def get_step_s(costs: StageCosts, trainer: Trainer, step: int, *_: object) -> float:
         return costs.step_s if trainer.weights and trainer.weights.step != step else 0.0
 
-    for method_name in ("forward", "recompute", "forward_loss"):
-        charge(StagePass, method_name, get_forward_s)
+    for method_name, kind in (("forward", "forward"), ("recompute", "recompute"), ("forward_loss", "forward")):
+        charge(StagePass, method_name, functools.partial(get_forward_s, kind))
     charge(StagePass, "backward", get_backward_s)
     list_slices = StagePass.list_gradient_slices
     StagePass.list_gradient_slices = list_metered_slices  # type: ignore[method-assign, assignment]
     charge(StageExecutor, "load_tile", get_load_s)
     charge(Trainer, "encode_update", lambda costs, _: costs.encode_s)
+    KeptPasses.has_capacity = property(lambda kept: len(kept) < get_trace_count(kept.layout.stage_index))  # type: ignore[assignment, method-assign]
     charge(Trainer, "rebase", get_step_s)

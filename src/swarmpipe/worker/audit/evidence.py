@@ -99,7 +99,7 @@ class EvidenceStore:
         receipt, step = result.receipt, result.receipt.weights_step
         key = BundleKey(result.signed_receipt.compute_id(), step, receipt.stage_index)
         tensors = self.register(Blob([hop.tokens])), hop.input, hop.gradient, result.output
-        blobs = [*filter(None, tensors), *result.weights.list_blobs()]
+        blobs = [*filter(None, tensors), *(blob for weights in result.weights for blob in weights.list_blobs())]
         blobs += [self.register(encode_blob(signed)) for signed in hop.list_sources()]
         return self._add_bundle(Bundle(key, blobs, step + config.revertible_step_count))
 

@@ -25,7 +25,6 @@ from swarmpipe.protocol.peer_messages import (
 )
 from swarmpipe.protocol.session_messages import FlowControl, Wiring
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
-from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.transport.endpoint import Connection, Priority
 from swarmpipe.worker.compute import Job, JobTimes, Urgency
 from swarmpipe.worker.context import Handlers, ReplicaContext
@@ -54,8 +53,8 @@ class Pipeline:
         self._timer: asyncio.TimerHandle | None = None
         self._timer_time = math.inf
         self._is_stopped = False
-        self._idle_lock, self._changes = asyncio.Lock(), Notifier()
-        context.use_idle_time = lambda: self.use_idle_time() if self.state.has_long_passes else contextlib.nullcontext()
+        self._other_job_lock = asyncio.Lock()
+        context.announce_other_job = self.announce_other_job
 
     def handle_message(self, connection: Connection, message: Message, request: object = None) -> None:
         peer = connection.peer
@@ -76,21 +75,15 @@ class Pipeline:
             self.state.is_accepting = is_accepting
             self._tick()
 
-    async def wait_for_old_passes(self) -> None:
-        """A change of the weights interrupts the passes that began before the previous change."""
-        await self._changes.wait_until(lambda: not self.trainer.has_old_passes, self.state.segment_timeout_s)
-
     @contextlib.asynccontextmanager
-    async def use_idle_time(self) -> AsyncIterator[None]:
-        """Wait for at most one hop until no other stage waits for this one. Predecessors see the load meanwhile."""
-        scheduler = self.machine.scheduler
-        async with self._idle_lock:
-            scheduler.has_other_job = True
+    async def announce_other_job(self) -> AsyncIterator[None]:
+        """Admit one long job besides the passes at a time. Predecessors see its load meanwhile."""
+        async with self._other_job_lock:
+            self.machine.scheduler.has_other_job = True
             try:
-                await self._changes.wait_until(lambda: not scheduler.has_critical_work, self.state.service_s)
                 yield
             finally:
-                scheduler.has_other_job = False
+                self.machine.scheduler.has_other_job = False
 
     def stop(self) -> None:
         """Return the unanswered microbatches to their senders, and execute no further effect."""
@@ -104,7 +97,6 @@ class Pipeline:
         for effect in effects:
             self.execute_effect(effect)
         self.context.compute.core_time.set_idle_cause(self.machine.scheduler.get_idle_cause())
-        self._changes.notify()
         if self.state.wake_time < self._timer_time:
             if self._timer:
                 self._timer.cancel()

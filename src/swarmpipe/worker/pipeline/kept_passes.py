@@ -1,47 +1,54 @@
-"""Forward passes whose intermediate values wait in memory for their gradient; see journal/kept-activations.md."""
+"""Forward passes whose traces wait in memory for their gradient; see journal/kept-activations.md."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
-from swarmpipe.model.layout import StageLayout, get_kept_size_limit, get_trace_size
-from swarmpipe.model.stage import StageExecutor
+from swarmpipe.compression.segments import GradientScaler
+from swarmpipe.model.layout import StageLayout, get_trace_size
 from swarmpipe.model.stage_pass import StagePass
-from swarmpipe.worker.work_items import LocalWeights
+from swarmpipe.storage.spill import HeapBudget
+from swarmpipe.worker.work_items import Hop, LocalWeights
 
 
-@dataclass(frozen=True, slots=True)
-class KeptPass:
-    """Its backward pass uses and names the same weights, so a replay with recomputation gives the same bits."""
+@dataclass(slots=True)
+class OpenPass:
+    """A pass between its jobs. Each list has one item for each computed segment, in the order of their positions."""
 
-    executor: StageExecutor
-    weights: LocalWeights
+    hop: Hop
     stage_pass: StagePass
+    trace_weights: list[LocalWeights] = field(default_factory=list)  # of the forward pass or the recomputation
+    backward_weights: list[LocalWeights] = field(default_factory=list)
+    outputs: list[list[bytes]] = field(default_factory=list)
+    scaler: GradientScaler = field(default_factory=GradientScaler)
 
 
 class KeptPasses:
-    """Bounds the memory of the traces and of the weights that they hold. Any thread may call remove."""
+    """Traces can be recomputed, so they get only the memory that the heap budget leaves free. Thread-safe."""
 
-    def __init__(self, layout: StageLayout) -> None:
-        self._passes: dict[int, KeptPass] = {}  # by batch id
+    def __init__(self, layout: StageLayout, budget: HeapBudget) -> None:
+        self.layout = layout
+        self._passes: dict[int, OpenPass] = {}  # by id(hop), oldest first
         self._trace_bytes = get_trace_size(layout)
-        self._limit_bytes = get_kept_size_limit(layout)
+        self._limit_bytes = layout.config.pipeline.kept_activation_mib << 20
+        self._budget = budget
+        budget.shrink_cache = self._shrink
 
-    def has_capacity(self, executor: StageExecutor) -> bool:
-        """Return whether one more pass of executor fits. Its weights count, since the next update copies them."""
-        executor_count = len({executor, *self._list_executors()})
-        byte_count = (len(self._passes) + 1) * self._trace_bytes + executor_count * executor.weight_bytes
-        return byte_count <= self._limit_bytes
+    def __len__(self) -> int:
+        return len(self._passes)
 
-    def uses_executor(self, executor: StageExecutor) -> bool:
-        return executor in self._list_executors()
+    def __contains__(self, hop: Hop) -> bool:
+        return id(hop) in self._passes
 
-    def add(self, batch_id: int, kept: KeptPass) -> None:
-        self._passes[batch_id] = kept
+    @property
+    def has_capacity(self) -> bool:
+        return (len(self._passes) + 1) * self._trace_bytes <= min(self._limit_bytes, self._budget.count_free_bytes())
 
-    def get(self, batch_id: int) -> KeptPass | None:
-        return self._passes.get(batch_id)
+    def add(self, item: OpenPass) -> None:
+        self._passes[id(item.hop)] = item
 
-    def remove(self, batch_id: int) -> None:
-        self._passes.pop(batch_id, None)
+    def pop(self, hop: Hop) -> OpenPass | None:
+        return self._passes.pop(id(hop), None)
 
-    def _list_executors(self) -> list[StageExecutor]:
-        return [kept.executor for kept in self._passes.copy().values()]
+    def _shrink(self, max_bytes: int) -> None:
+        """The newest traces go first, since they would occupy their memory the longest."""
+        for key in list(self._passes)[max_bytes // self._trace_bytes :]:
+            self._passes.pop(key, None)

@@ -29,7 +29,7 @@ class Scheduler:
 
     def __init__(self, state: PipelineState) -> None:
         self.on_result: JobListener = lambda *_: None
-        self.has_other_job = False  # such as an audit's replay, which runs or waits for idle time
+        self.has_other_job = False  # such as an audit's replay, whose slices alternate with the passes
         self._state = state
         self._config = state.config
         self._hops: dict[OpenHop, None] = {}  # those with a pass to run or to continue

@@ -2,20 +2,19 @@
 
 from collections import deque
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, field
 from typing import cast
 
 import numpy as np
 
-from swarmpipe.compression.activations import decode_tensor, encode_tensor
+from swarmpipe.compression.activations import encode_tensor
 from swarmpipe.compression.noise_gradient import add_noise_gradient
-from swarmpipe.compression.segments import GradientScaler, get_positions, get_segment, join_segments
-from swarmpipe.model.accumulator import Sums, get_sum_type
+from swarmpipe.compression.segments import decode_segment, get_positions, get_segment, join_segments
+from swarmpipe.model.accumulator import get_sum_type
 from swarmpipe.model.layout import Tile, get_quantized_size
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.model.stage_pass import StagePass
-from swarmpipe.model.tile_threads import map_tiles
-from swarmpipe.model.weight_gradients import GradientSlice
+from swarmpipe.model.tile_threads import map_tiles, visit_tiles
+from swarmpipe.model.weight_gradients import GradientSlice, group_slices
 from swarmpipe.optimization.local import combine_updates, compute_local_tile, encode_local_update
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.encoding import encode, encode_blob, merge_ids
@@ -28,35 +27,22 @@ from swarmpipe.protocol.work import (
     is_fresh,
 )
 from swarmpipe.replication.saved_weights import SavedWeights
-from swarmpipe.runtime.arrays import Floats, Tokens
+from swarmpipe.runtime.arrays import Floats, Sums, Tokens
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.stopwatch import count_time
 from swarmpipe.worker.context import ReplicaContext
 from swarmpipe.worker.pipeline.effects import JobKind
-from swarmpipe.worker.pipeline.kept_passes import KeptPass, KeptPasses
+from swarmpipe.worker.pipeline.kept_passes import KeptPasses, OpenPass
 from swarmpipe.worker.work_items import Hop, JobOutput, LocalUpdate, LocalWeights, Pass
 
 Chunks = list[bytes] | None
 
 
-@dataclass(slots=True)
-class OpenPass:
-    """A pass between its jobs."""
-
-    hop: Hop
-    executor: StageExecutor
-    stage_pass: StagePass
-    weights: LocalWeights
-    keeps_traces: bool
-    is_kept: bool = False  # KeptPasses accounts for its weights
-    is_streaming: bool = False  # it has computed an output segment
-    traced_count: int = 0  # segments of a forward pass
-    outputs: list[list[bytes]] = field(default_factory=list)  # in the order of positions
-    scaler: GradientScaler = field(default_factory=GradientScaler)
-
-
 class Trainer:
-    """Local weights are always the saved step minus the offset of those `updates` that are admitted."""
+    """Local weights are always the saved step minus the offset of those `updates` that are admitted.
+
+    They may change between any two jobs. Each segment of a pass uses the current ones, which its receipt names.
+    """
 
     def __init__(self, context: ReplicaContext, saved: SavedWeights, sequences: Iterator[int]) -> None:
         self.context = context
@@ -64,8 +50,8 @@ class Trainer:
         self.layout = context.layout
         self.saved = saved
         self.executor = self._create_executor()
-        self.kept_passes = KeptPasses(self.layout)
-        sum_type = get_sum_type(self.layout, self.executor.arithmetic)
+        self.kept_passes = KeptPasses(self.layout, context.evidence.heap_budget)
+        sum_type = get_sum_type(self.executor.arithmetic)
         self.accumulator: Sums = np.zeros(self.layout.parameter_count, sum_type)
         self.hops: list[Hop] = []  # those in the accumulator and its deferred jobs
         self.updates: tuple[LocalUpdate, ...] = ()
@@ -75,16 +61,11 @@ class Trainer:
         self.slice_count = self.config.pipeline.weight_gradient_slice_count  # the pipeline may change it between jobs
         self._sequences = sequences
         self._passes: dict[int, OpenPass] = {}  # by id(hop)
-        self._deferred_jobs: deque[list[GradientSlice]] = deque()
+        self._deferred_jobs: deque[Sequence[GradientSlice]] = deque()
 
     @property
     def deferred_job_count(self) -> int:
         return len(self._deferred_jobs)
-
-    @property
-    def has_old_passes(self) -> bool:
-        """Whether new weights would interrupt a pass that cannot simply be recomputed. Any thread may ask."""
-        return any(item.is_streaming or self.layout.is_last for item in self._list_old_passes())
 
     def run_job(self, kind: JobKind, hop: Hop | None, index: int, chunks: Chunks) -> JobOutput:
         if hop is None:
@@ -98,26 +79,24 @@ class Trainer:
     def run_forward(self, hop: Hop, index: int = 0, chunks: Chunks = None) -> JobOutput:
         """Compute segment index, from chunks or else from the hop's input. The last segment signs the pass."""
         if index == 0:
-            self._open_pass(hop, keeps_traces=self.kept_passes.has_capacity(self.executor))
+            current = self._open_pass(hop, keeps_traces := self.kept_passes.has_capacity)
+            if keeps_traces:
+                self.kept_passes.add(current)
         current = self.get_pass(hop)
-        current.is_streaming = True
+        self._add_trace_weights(current)
         output = self.compute_forward(hop, self.decode_inputs(hop, index, chunks))
         current.outputs.append(encoded := self._encode_segment(output, is_gradient=False))
-        is_kept = current.keeps_traces and current.traced_count == self.config.pipeline.sequence_chunk_count
         if len(current.outputs) == self.config.pipeline.sequence_chunk_count:
             hop.input = self._register_input(hop.input)
-            hop.forward = self._sign_pass(hop, current.weights, current.outputs, is_backward=False)
-            self.release_pass(hop)
-            if is_kept:
-                self.kept_passes.add(hop.batch_id, KeptPass(current.executor, current.weights, current.stage_pass))
-        return JobOutput(encoded, min(hop.version, current.weights.step), is_kept)
+            hop.forward, current.outputs = self._sign_pass(hop, current), []
+            self._passes.pop(id(hop), None)
+            if not current.stage_pass.has_traces:
+                self.kept_passes.pop(hop)
+        return JobOutput(encoded, min(hop.version, current.trace_weights[0].step), hop in self.kept_passes)
 
     def run_recompute(self, hop: Hop, index: int, chunks: Chunks = None) -> None:
         """Compute what the backward pass needs of segment index. On the last stage, that includes its loss."""
-        if index == 0:
-            self._open_pass(hop, keeps_traces=True)
-        elif id(hop) not in self._passes and not self.layout.is_last:  # new weights have interrupted it
-            self.run_recompute(hop, index - 1)
+        self._add_trace_weights(self.get_pass(hop) if index else self._open_pass(hop, keeps_traces=True))
         targets = self.decode_targets(hop)[:, get_positions(self.config, index)] if self.layout.is_last else None
         self.compute_traces(hop, self.decode_inputs(hop, index, chunks), targets)
 
@@ -127,13 +106,11 @@ class Trainer:
         Raises UnavailableError, without accumulating, if a promise would refuse the hop.
         """
         config = self.config
-        if kept := self.kept_passes.get(hop.batch_id):
-            self._passes.setdefault(
-                id(hop), OpenPass(hop, kept.executor, kept.stage_pass, kept.weights, True, is_kept=True)
-            )
+        if kept := self.kept_passes.pop(hop):
+            self._passes[id(hop)] = kept
         begun = self._passes.get(id(hop))
-        weights = begun.weights if begun else self._get_weights()
-        if not self.context.will_be_fresh(min(hop.version, weights.step)):
+        oldest_weights = begun.trace_weights[0] if begun else self._get_weights()
+        if not self.context.will_be_fresh(min(hop.version, oldest_weights.step)):
             raise UnavailableError("stale")
         if self.context.depends_on_flagged(hop.path):
             raise UnavailableError("flagged_dependency")
@@ -145,7 +122,7 @@ class Trainer:
         current, gradient = self.get_pass(hop), None
         if not self.layout.is_last:
             current.scaler.scale_segment(gradient := self._decode_segment(hop.gradient, index, chunks))
-        current.is_streaming = True
+        current.backward_weights.insert(0, self._get_weights())
         input_gradient = self.compute_backward(hop, gradient)
         if input_gradient is not None:
             current.outputs.insert(0, self._encode_segment(input_gradient, is_gradient=True))
@@ -184,18 +161,7 @@ class Trainer:
     def release_pass(self, hop: Hop) -> None:
         """Any thread may call this."""
         self._passes.pop(id(hop), None)
-        self.kept_passes.remove(hop.batch_id)
-
-    def free_pass_buffer(self) -> bool:
-        """Make room for the traces of one more pass, unless that would lose work that cannot simply be recomputed."""
-        self.add_weight_gradients(self.deferred_job_count)
-        traced = [item for item in self._passes.copy().values() if item.keeps_traces]
-        if len(traced) < self.config.pipeline.max_open_pass_count:
-            return True
-        early = [item for item in traced if not (item.is_streaming or self.layout.is_last)]
-        if early:
-            self.release_pass(early[-1].hop)
-        return bool(early)
+        self.kept_passes.pop(hop)
 
     def get_pass(self, hop: Hop) -> OpenPass:
         if (current := self._passes.get(id(hop))) is None:
@@ -203,9 +169,7 @@ class Trainer:
         return current
 
     def compute_forward(self, hop: Hop, inputs: Floats | Tokens) -> Floats:
-        current = self.get_pass(hop)
-        current.traced_count += 1
-        return current.stage_pass.forward(inputs)
+        return self.get_pass(hop).stage_pass.forward(inputs)
 
     def compute_traces(self, hop: Hop, inputs: Floats | Tokens, targets: Tokens | None) -> None:
         stage_pass = self.get_pass(hop).stage_pass
@@ -238,8 +202,7 @@ class Trainer:
         self.add_weight_gradients(self.deferred_job_count)
         register = self.context.evidence.register
         budget = self.context.evidence.heap_budget
-        if self._list_old_passes():  # otherwise the update takes the memory of their weights until the next load
-            budget.spill_excess(get_quantized_size(self.layout, self.config.optimizer.update_bits))
+        budget.spill_excess(get_quantized_size(self.layout, self.config.optimizer.update_bits))
         try:
             tiles = register(budget.create_blob(self.encode_update()))
         except FloatingPointError:
@@ -317,7 +280,6 @@ class Trainer:
         if updates:
             chunks = map_tiles(lambda tile: self.encode_offset_tile(tile, updates), tiles)
             offset = register(budget.create_blob(chunks, is_long_lived=True))
-        self._replace_used_executor()
         self.load_executor(step, offset, rate_factor)
         budget.spill_excess()
         offset_root, terms = (
@@ -349,23 +311,8 @@ class Trainer:
     def _create_executor(self) -> StageExecutor:
         return StageExecutor(self.layout, self.context.precision, self.context.device)
 
-    def _list_old_passes(self) -> list[OpenPass]:
-        return [
-            item for item in self._passes.copy().values() if item.executor is not self.executor and not item.is_kept
-        ]
-
-    def _replace_used_executor(self) -> None:
-        """Begun passes end with the weights that they began with. At most one such copy exists beside the new one."""
-        for old_pass in self._list_old_passes():
-            self.release_pass(old_pass.hop)
-        self.add_weight_gradients(self.deferred_job_count)  # they refer to the layers of their executor
-        is_used = any(item.executor is self.executor for item in self._passes.copy().values())
-        if is_used or self.kept_passes.uses_executor(self.executor):
-            self.executor = self._create_executor()
-
     def _clear_accumulator(self) -> None:
-        """A new array occupies no memory until the next weight gradient."""
-        self.accumulator = np.zeros(len(self.accumulator), self.accumulator.dtype)
+        visit_tiles(lambda tile: self.accumulator[tile.start : tile.stop].view(np.uint8).fill(0), self.layout.tiles)
 
     def _register_input(self, blob: Blob | None) -> Blob | None:
         return blob and self.context.evidence.register_chunks(cast(list[bytes], blob.chunks))
@@ -376,13 +323,18 @@ class Trainer:
 
     @count_time("codecs")
     def _decode_segment(self, blob: Blob | None, index: int, chunks: Chunks) -> Floats:
-        config = self.config
-        values = decode_tensor(config, chunks or get_segment(config, cast(Blob, blob).chunks, index))
-        return values.reshape(config.pipeline.microbatch_size, -1, config.model.width)
+        return decode_segment(self.config, chunks or get_segment(self.config, cast(Blob, blob).chunks, index))
 
-    def _open_pass(self, hop: Hop, keeps_traces: bool) -> None:
+    def _open_pass(self, hop: Hop, keeps_traces: bool) -> OpenPass:
+        self.kept_passes.pop(hop)
         stage_pass = self.executor.start_pass(self.config.model.sequence_length, keeps_traces=keeps_traces)
-        self._passes[id(hop)] = OpenPass(hop, self.executor, stage_pass, self._get_weights(), keeps_traces)
+        current = self._passes[id(hop)] = OpenPass(hop, stage_pass)
+        return current
+
+    def _add_trace_weights(self, current: OpenPass) -> None:
+        current.trace_weights.append(weights := self._get_weights())
+        if weights.step - current.trace_weights[0].step > self.config.pipeline.max_staleness:
+            raise UnavailableError("stale")
 
     def _finish_backward(self, hop: Hop, current: OpenPass) -> None:
         """The accumulator changes only after the receipt is signed, so a failed pass costs no other hop."""
@@ -390,11 +342,10 @@ class Trainer:
         hop.gradient = self._register_input(hop.gradient)
         if hop.forward is None:
             hop.input = self._register_input(hop.input)
-        hop.backward = self._sign_pass(hop, current.weights, current.outputs, is_backward=True, loss=loss)
+        hop.backward = self._sign_pass(hop, current, loss)
         self.release_pass(hop)
         self.hops.append(hop)
-        count = max(1, slice_count := self.slice_count)
-        self._deferred_jobs += (slices[i * len(slices) // count : (i + 1) * len(slices) // count] for i in range(count))
+        self._deferred_jobs += group_slices(slices, slice_count := self.slice_count)
         if not slice_count:
             self.add_weight_gradients(self.deferred_job_count)
 
@@ -403,11 +354,11 @@ class Trainer:
             raise UnavailableError("no_weights")
         return self.weights
 
-    def _sign_pass(
-        self, hop: Hop, weights: LocalWeights, segments: list[list[bytes]], is_backward: bool, loss: float = 0.0
-    ) -> Pass:
+    def _sign_pass(self, hop: Hop, current: OpenPass, loss: float = 0.0) -> Pass:
+        segments, is_backward, step = current.outputs, bool(current.backward_weights), current.trace_weights[0].step
+        weights = [*current.trace_weights, *current.backward_weights]
         blob = self.context.evidence.register_chunks(join_segments(self.config, segments)) if segments else None
-        hop.version = min(hop.version, weights.step)
+        hop.version = min(hop.version, step)
         receipt = Receipt(
             hop.batch_id,
             self.layout.stage_index,
@@ -415,15 +366,15 @@ class Trainer:
             hop.version,
             hop.path,
             hop.token_digest,
-            weights.step,
-            weights.manifest.root,
+            step,
+            b"".join(item.manifest.root for item in weights),
             hop.input.root if hop.input else b"",
             hop.gradient.root if hop.gradient else b"",
             blob.root if blob else b"",
             loss,
             [signed.compute_id() for signed in hop.list_sources()],
         )
-        return Pass(receipt, self.context.signer.sign(receipt), weights, blob)
+        return Pass(receipt, self.context.signer.sign(receipt), list(dict.fromkeys(weights)), blob)
 
     def _drop_accumulator(self, reason: str) -> None:
         for hop in self.hops:

@@ -5,8 +5,9 @@ from unittest import mock
 
 import pytest
 
-from swarmpipe.runlog import entries
+from swarmpipe.runlog import entries, snapshot
 from swarmpipe.runlog.appeals import Appeal
+from swarmpipe.runlog.credit.balance import Balance, Notice
 from swarmpipe.runlog.replica import Replay, iterate_entries
 from tests.ledger.run_log import RunLog, open_check
 
@@ -61,3 +62,10 @@ def test_damaged_row_causes_a_replay_of_the_log_and_is_rewritten(log, change):
     assert replay.index.stored_count == 0 and replay.state == log.state
     replay.save_snapshot()
     assert_snapshot_is_current(log)
+
+
+def test_snapshot_of_a_release_whose_rows_have_other_fields_is_ignored(log, monkeypatch):
+    monkeypatch.setitem(Balance.__annotations__, "pending_lots", list[Notice])
+    monkeypatch.setattr(snapshot, "_hash_schema", snapshot._hash_schema.__wrapped__)
+    replay = Replay(log.archive)
+    assert replay.index.stored_count == 0 and replay.state == log.state

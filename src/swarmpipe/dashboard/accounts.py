@@ -22,8 +22,7 @@ def find_accounts(state: RunState, stage_statuses: Mapping[int, StageStatus], qu
     match = re.fullmatch(r"(?:node)?\s*(\d{1,10})", query)
     node = state.nodes.get(int(match[1])) if match else None
     owner, queried_id = (node.account, node.node_id) if node else (None, None)
-    invited_names = (state.invites.read_value(invite_id).account for invite_id in state.invites)
-    all_names = {*state.accounts.table, *invited_names} if query else ()
+    all_names = state.accounts.table if query else ()
     names = [name for name in all_names if query in _fold_name(name) or name == owner]
     exact_names = [name for name in names if len(name) <= len(query) and name != owner]
     listed_names = dict.fromkeys([*filter(None, [owner]), *exact_names, *heapq.nsmallest(MAX_ACCOUNT_COUNT, names)])

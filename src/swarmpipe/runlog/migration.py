@@ -166,9 +166,9 @@ class MigratedLedger(Ledger):
         """No supervisor may assign these checks: this release's replay would differ for honest work too."""
         return iter(())
 
-    def apply_step(self, config: RunConfig, step: int, records: Sequence[StageRecord]) -> None:
+    def apply_step(self, step: int, records: Sequence[StageRecord]) -> None:
         self.is_priced = any(_get_stored(record.audits).hop_price for record in records)
-        super().apply_step(config, step, records)
+        super().apply_step(step, records)
 
     def apply_outcomes(self, step: int, stage_index: int, audits: AuditOutcomes) -> None:
         stored = _get_stored(audits)

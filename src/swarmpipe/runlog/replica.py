@@ -23,6 +23,7 @@ from swarmpipe.storage.archive import Archive, TableRow
 READ_LIMIT = 256
 SEARCH_READ_LIMIT = 8
 BLOB_HEDGE_DELAY_S = 0.3
+YIELD_S = 0.001  # Other tasks run for this long between the parts of a step, which take 0.1 s each at 4,000 workers.
 SNAPSHOT_ENTRIES = 1000
 SNAPSHOT_UPDATES = 50_000  # saved local updates, which take about 0.3 s to replay
 
@@ -106,12 +107,23 @@ class Replay:
         entry_count = self.state.entry_count - self.index.stored_count if self.state else 0
         return entry_count >= SNAPSHOT_ENTRIES or self._update_count >= SNAPSHOT_UPDATES
 
-    def apply_entry(self, entry: Entry, records: Sequence[StageRecord]) -> RunState:
-        self.state = apply_entry(self.state, entry, records)
+    def apply_entry(self, entry: Entry, records: Sequence[StageRecord]) -> None:
+        self.begin_entry(entry, records)
+        self.complete_entry(entry)
+
+    def begin_entry(self, entry: Entry, records: Sequence[StageRecord]) -> RunState:
+        if self.state is None:
+            self.state = apply_entry(None, entry, records)
+        else:
+            self.state.begin_entry(entry, records)
         self._update_count += sum(len(work.updates) for record in records for work in record.work)
+        return self.state
+
+    def complete_entry(self, entry: Entry) -> None:
+        assert self.state is not None
+        self.state.complete_entry(entry)
         if frame := create_frame(self.state, entry):
             self.index.recent_frames.append(frame)
-        return self.state
 
     def save_snapshot(self) -> None:
         self._prepare_snapshot()()
@@ -119,7 +131,7 @@ class Replay:
 
     async def save_snapshot_in_thread(self) -> None:
         """No entry may be applied meanwhile. After a failure or a cancellation, the next snapshot has these changes."""
-        await asyncio.sleep(0)  # Encoding takes about as long as applying the step did.
+        await asyncio.sleep(YIELD_S)
         await asyncio.to_thread(self._prepare_snapshot())
         self._confirm_snapshot()
 
@@ -182,10 +194,15 @@ class LogReplica:
             for entry in new_entries:
                 is_step = isinstance(entry, StepSaved)
                 records = await asyncio.to_thread(read_records, self.archive, entry) if is_step else []
-                self.state = self._replay.apply_entry(entry, records)
-                check_wire_version(self.state.config.membership.min_wire_version)
-                for listener in self.listeners:
-                    listener(entry, records)
+                self.state = self._replay.begin_entry(entry, records)
+                try:
+                    check_wire_version(self.state.config.membership.min_wire_version)
+                    for listener in self.listeners:
+                        listener(entry, records)
+                    if is_step:
+                        await asyncio.sleep(YIELD_S)
+                finally:
+                    self._replay.complete_entry(entry)
                 if self._replay.is_snapshot_due:
                     await self._replay.save_snapshot_in_thread()
 

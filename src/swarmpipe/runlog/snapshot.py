@@ -1,13 +1,15 @@
 """Snapshots of a run's state. Each rewrites the bounded part of the state, and only the changed rows of its tables."""
 
+import functools
 import itertools
 import zlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any, get_args
 
 import msgspec
 
 from swarmpipe.config.run import RunConfig
+from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runlog.tables import Table
 from swarmpipe.storage.archive import Snapshot, TableRow
@@ -34,7 +36,7 @@ class SnapshotCodec:
             self._checksums[index] = self._checksums.get(index, 0) - removed + added
             return self._checksums[index]
 
-        return msgspec.msgpack.encode(state, enc_hook=encode_value), rows
+        return _hash_schema() + msgspec.msgpack.encode(state, enc_hook=encode_value), rows
 
     def decode_state(self, snapshot: Snapshot) -> RunState | None:
         """Return None if a row is damaged, or if a release with other fields wrote the snapshot."""
@@ -49,12 +51,30 @@ class SnapshotCodec:
                 raise ValueError(f"table {index} does not match its checksum")
             return Table(get_args(value_type)[1], rows)
 
+        if not snapshot.data.startswith(_hash_schema()):
+            return None
         try:
-            state = msgspec.msgpack.decode(snapshot.data, type=RunState, dec_hook=decode_value)
+            state = msgspec.msgpack.decode(
+                snapshot.data.removeprefix(_hash_schema()), type=RunState, dec_hook=decode_value
+            )
         except msgspec.DecodeError:
             return None
         self._checksums = checksums
         return state
+
+
+@functools.cache
+def _hash_schema() -> bytes:
+    """Rows are decoded only when they are used, which would be too late to find that their fields have changed."""
+    return hash_bytes(" ".join(_iterate_field_names(RunState)).encode())
+
+
+def _iterate_field_names(value_type: Any) -> Iterator[str]:
+    for argument in get_args(value_type):
+        yield from _iterate_field_names(argument)
+    for name in getattr(value_type, "__struct_fields__", ()):
+        yield name
+        yield from _iterate_field_names(value_type.__annotations__.get(name))
 
 
 def _sum_checksums(rows: Iterable[tuple[object, bytes]]) -> int:

@@ -280,6 +280,11 @@ class RunState(msgspec.Struct):
 
     def apply_entry(self, entry: entries.Entry, records: Sequence[StageRecord] = ()) -> None:
         """Apply the entry at index entry_count. records are those that a StepSaved names."""
+        self.begin_entry(entry, records)
+        self.complete_entry(entry)
+
+    def begin_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
+        """Apply all of an entry that decisions depend on. complete_entry must follow before the next entry."""
         self.ledger.entry_ids, self.ledger.entry_passes = set(), []
         match entry:
             case entries.LogUpgraded() if isinstance(self.ledger, MigratedLedger):
@@ -318,9 +323,9 @@ class RunState(msgspec.Struct):
                 for node_id, total in entry.totals.items():
                     self.ledger.apply_compensation(self.step, node_id, total)
             case entries.InviteCreated():
-                self.invites[entry.invite.invite_id] = entry.invite
+                self._add_invites([entry.invite])
             case entries.InvitesImported():
-                self.invites.update({invite.invite_id: invite for invite in entry.invites})
+                self._add_invites(entry.invites)
             case entries.AppealFiled():
                 self.appeals[entry.appeal.node_id] = entry.appeal
                 self.open_appeal_ids.add(entry.appeal.node_id)
@@ -365,10 +370,12 @@ class RunState(msgspec.Struct):
             case entries.RunFinished():
                 self.phase = "finished"
                 self.ledger.apply_settlement(self.step)
-        self._sum_credit()
         self.entry_count += 1
 
-    def _sum_credit(self) -> None:
+    def complete_entry(self, entry: entries.Entry) -> None:
+        """Release the credit that has left escrow, and update the sums. For a step, this is half of the work."""
+        if isinstance(entry, entries.StepSaved):
+            self.ledger.release_escrow(self.config, entry.step)
         changes = []
         for node_id in self.ledger.entry_ids:
             balance = self.ledger.balances[node_id]
@@ -377,6 +384,11 @@ class RunState(msgspec.Struct):
                 changes.append((node.account, previous, balance.totals))
         if changes:
             self.accounts.add_changes(changes)
+
+    def _add_invites(self, invites: Sequence[InviteRecord]) -> None:
+        for invite in invites:
+            self.invites[invite.invite_id] = invite
+            self.accounts.open_account(invite.account)
 
     def _set_flag(self, node_id: int, flag: Flag | None) -> None:
         """Add or remove a flag. It suspends the account's other nodes too, unless the operator vouches for the node."""
@@ -470,6 +482,6 @@ class RunState(msgspec.Struct):
         )
         min_flag_step = entry.step - self.flag_lifetime_steps
         self.recent_flag_steps = {n: step for n, step in self.recent_flag_steps.items() if step >= min_flag_step}
-        self.ledger.apply_step(config, entry.step, records)
+        self.ledger.apply_step(entry.step, records)
         if self.pending_values:
             self._apply_pending_values()

@@ -49,12 +49,15 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
     entry_passes: list[tuple[int, int]] = []  # likewise: the node id and sequence of each update that passed
     is_settled: bool = False
 
-    def apply_step(self, config: RunConfig, step: int, records: Sequence[StageRecord]) -> None:
+    def apply_step(self, step: int, records: Sequence[StageRecord]) -> None:
         for record in records:
             self.apply_outcomes(step, record.stage_index, record.audits)
         for record in records:
             for work in record.work:
                 self._apply_work(step, record.stage_index, record.audits.hop_price, work)
+
+    def release_escrow(self, config: RunConfig, step: int) -> None:
+        """Call this after each apply_step."""
         ended_ids = list(
             itertools.takewhile(lambda n: is_holding_over(config, self.balances[n], step), self.holding_ids)
         )
@@ -143,11 +146,12 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
         return self.audited_ids.union(self.holding_ids, self.changed_ids)
 
     def _open_balance(self, node_id: int) -> Balance:
-        if node_id not in self.balances:
-            self.balances[node_id] = Balance()
         self.changed_ids.add(node_id)
         self.entry_ids.add(node_id)
-        return self.balances[node_id]
+        try:
+            return self.balances[node_id]
+        except KeyError:
+            return self.balances.setdefault(node_id, Balance())
 
     def _release_credit(self, config: RunConfig, balance: Balance, step: int) -> None:
         release_credit(config, balance, step)

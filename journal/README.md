@@ -80,6 +80,8 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [round-offenses](round-offenses.md): making damage to a round cost the node that does it
 - [attribution](attribution.md): false paths, forks, omissions and restarts, which only one peer sees
 - [ledger](ledger.md): credit as a function of the log
+- [account-suspension](account-suspension.md): what a flag costs an account, and the way back
+- [log-migration](log-migration.md): opening the logs of earlier releases
 - [credit-loss](credit-loss.md): honest credit under crashes and failures of the lab
 
 ## Network

@@ -127,3 +127,32 @@ as the median of three runs:
 
 One process reads, decompresses and writes, at 210 MB/s for uncompressed input. That projects to about 150 cores with a
 tokenizer; xz and bzip2 lower the limit.
+
+## Prices follow tokens
+
+In 0.3.0 a supervisor computed its stage's price once, from the settings at its start, and a middle stage's hop was always one credit. After
+`admin update` changed `sequence_length`, a restart therefore changed the price, and a hop of eight times the tokens earned the same. The price is
+now a function of the log, relative to the run's first microbatch. In a real run that went from 32 to 256 tokens, the last stage's price
+went from 0.99 to 9.53, and stayed there after a restart.
+
+## A wrong clock and payout periods
+
+A leader's clock that was 60 days ahead for 5 s closed January on January 8, and left February empty for good.
+
+| Option | Outcome |
+|---|---|
+| Limit each step's advance in time | A long pause looks the same as a jump, to one clock |
+| Give each step the minimum of all later times | A clock that goes back would reopen paid periods |
+| Keep the longest increasing sequence of times | A clock that is set back by an hour can move a boundary by an hour, after it was paid |
+| **Ignore a jump once more steps have filled the gap that it left** | With a correct clock the gap at a boundary is one step, so nothing can outvote it |
+
+That repairs the log afterwards, but an export during the jump would still be wrong. The date must therefore also have passed on the
+exporting machine. With several coordinators, a step's time is the median of their clocks. One machine that is the only coordinator and
+also exports, while its clock is ahead, can still close a period early. The credit that became final between that export and the true boundary
+is then in neither file, until that period is exported again.
+
+## Spreadsheets
+
+Excel decodes a CSV file without a byte order mark in the locale's code page, and converts `007`, `mar1` and 18-digit ids. Adding the mark to
+`--format csv` would rename the column `account` for every script that decodes plain UTF-8. The format `excel` is therefore separate, and `csv`
+says on standard error when it contains a name that a spreadsheet would change.

@@ -3,8 +3,8 @@
     python -m benchmarks.real_stage --thread-count 8 --directory /var/tmp
 
 The stage never waits for work. It computes every hop, with --open-hop-count of them awaiting their gradients, and
-closes its local updates on time. Each round's arithmetic and writes run beside the passes. At the end it audits one of
-its own updates and writes a snapshot, and both are charged at the preset's rates. There is no network.
+closes its local updates on time. Each round's arithmetic and writes run beside the passes. In one further step it
+audits an update of its own, and then it writes a snapshot. Both are charged at the preset's rates. There is no network.
 """
 
 import argparse
@@ -124,18 +124,19 @@ class Benchmark:
         if job_count:
             await self.run_job("weight_gradient", "backward", self.trainer.add_weight_gradients, job_count)
 
-    async def run_update(self, end_time, is_sampled=False):
+    async def run_update(self, end_time, on_sample=None):
         while not self.trainer.hops or time.monotonic() < end_time:
             await self.run_hop()
         await self.add_weight_gradient(self.trainer.deferred_job_count)
         update, _ = await self.run_job("close", "update", self.trainer.close_update)
-        admissions = [self.peers.signers[0].sign(Admission(update.update_id, is_sampled))]
-        checked_ids = [update.update_id] * is_sampled
+        admissions = [self.peers.signers[0].sign(Admission(update.update_id, bool(on_sample)))]
+        checked_ids = [update.update_id] if on_sample else []
         self.evidence.apply_retention(RetainEvidence(self.trainer.weights.step, -1, checked_ids, admissions=admissions))
-        with self.measure("evidence"):
-            await self.evidence.sync_bundles()
+        if on_sample:
+            with self.measure("evidence"):
+                await self.evidence.sync_bundles()
+            on_sample(update.signed_header, len(update.header.batch_ids))
         await self.run_job("load", "update", self.trainer.load_local_weights)
-        return update
 
     def average_tiles(self, updates):
         """Contribute to every tile, and aggregate this replica's share of them."""
@@ -170,7 +171,7 @@ class Benchmark:
         summary = StepSummary(step, rate, update.root, b"")
         self.saved.advance(summary, self.checkpoints.get_update(summary), tile_roots)
 
-    async def run_step(self, end_time):
+    async def run_step(self, end_time, on_sample=None):
         """The step starts at a cutoff, and its round ends after half of its local updates."""
         updates, count, start_time = self.trainer.updates, self.config.optimizer.local_steps, time.monotonic()
         sequence = updates[-1].header.sequence
@@ -182,26 +183,31 @@ class Benchmark:
         round_task = asyncio.create_task(run_round(updates))
         del updates
         for index in range(1, count + 1):
-            await self.run_update(start_time + index / count * (end_time - start_time))
+            await self.run_update(
+                start_time + index / count * (end_time - start_time), on_sample if index == 1 else None
+            )
             if index == (count + 1) // 2:
                 await round_task
                 self.evidence.apply_retention(RetainEvidence(self.saved.step, sequence))
                 await self.run_job("load", "update", self.trainer.rebase, self.saved.step, sequence)
 
-    async def audit_update(self, update):
+    async def audit_update(self, signed_header):
+        class TimedReplayer(WorkerReplayer):
+            async def compute(replayer, function):
+                return await super().compute(self.measure("audit_slice")(function))
+
         async def request_chunks(request):
             return select_chunks(self.evidence.get(request.root), request)
 
         materials = Materials(
             self.layout,
             ChunkFetcher(request_chunks, self.config, self.directory, True, self.evidence.heap_budget),
-            WorkerReplayer(self.context, self.trainer, is_screen=False),
+            TimedReplayer(self.context, self.trainer, is_screen=False),
             {node_id: signer.public_key for node_id, signer in self.peers.signers.items()},
             self.peers.signers[0].public_key,
             self.context.precision,
         )
-        with self.measure("audit"):
-            verdict = await verify_task(UpdateTask(self.layout.stage_index, update.signed_header), b"seed", materials)
+        verdict = await verify_task(UpdateTask(self.layout.stage_index, signed_header), b"seed", materials)
         assert verdict.outcome == "passed", verdict.reason
 
     async def warm_up(self):
@@ -227,15 +233,27 @@ class Benchmark:
         core_s = {key: value - start_core_s.get(key, 0) for key, value in self.compute.get_core_seconds().items()}
         hop_count, recomputed_count = len(self.seconds["backward"]), len(self.seconds["recompute"])
         paused_s, step_peak_bytes = sum(self.seconds["close"] + self.seconds["load"]), self.peak_bytes
-        update = await self.run_update(time.monotonic() + arguments.step_s / config.optimizer.local_steps, True)
-        await self.audit_update(update)
+        mean_s = {name: round(fmean(values), 3) for name, values in self.seconds.items() if values}
+        audits = []
+
+        def start_audit(signed_header, audited_hop_count):
+            audits.append((asyncio.create_task(self.audit_update(signed_header)), audited_hop_count))
+
+        with self.measure("audit"):
+            await self.run_step(time.monotonic() + arguments.step_s, start_audit)
+            await audits[0][0]
+        mean_s["audit"] = round(sum(self.seconds["audit_slice"]), 3)
+        mean_s.setdefault("recompute", round(fmean(self.seconds["recompute"] or [0]), 3))
+        written_bytes = {name: values[-1] for name, values in self.written_bytes.items()}
+        written_bytes["audit"] -= written_bytes["evidence"] + written_bytes["steps"] / arguments.step_count
         with self.measure("snapshot"):
             await asyncio.to_thread(self.checkpoints.put_snapshot, self.saved)
         sampler.cancel()
-        audit_count = config.verification.audit_rate * hop_count / len(update.header.batch_ids)
+        written_bytes["snapshot"] = self.written_bytes["snapshot"][0]
+        audit_count = config.verification.audit_rate * hop_count / audits[0][1]
         snapshot_count = arguments.step_count / config.membership.snapshot_steps
         counts = {"steps": 1, "audit": audit_count, "evidence": audit_count, "snapshot": snapshot_count}
-        elapsed_s = self.seconds["steps"][0] + audit_count * self.seconds["audit"][0]
+        elapsed_s = self.seconds["steps"][0] + audit_count * mean_s["audit"]
         elapsed_s += snapshot_count * self.seconds["snapshot"][0] / arguments.thread_count
         day_factor = 86400 / (arguments.step_count * arguments.step_s)
         return {
@@ -244,16 +262,16 @@ class Benchmark:
             "parameter_count": self.layout.parameter_count,
             "activation_value_count": config.microbatch_tokens * config.model.width,
             "hops_per_step": hop_count / arguments.step_count,
-            "outer_step_core_s": round(self.measure_outer_step(update), 1),
+            "outer_step_core_s": round(self.measure_outer_step(self.trainer.updates[-1]), 1),
             "thread_count": arguments.thread_count,
             "tokens_per_s": round(hop_count * config.microbatch_tokens / elapsed_s, 1),
             "kept_fraction": round(1 - recomputed_count / hop_count, 2),
             "paused_s_per_step": round(paused_s / arguments.step_count, 1),
             "peak_gb": {"steps": round(step_peak_bytes / 1e9, 2), "audit": round(self.peak_bytes / 1e9, 2)},
             "written_gb_per_day": {
-                name: round(count * self.written_bytes[name][-1] * day_factor / 1e9) for name, count in counts.items()
+                name: round(count * written_bytes[name] * day_factor / 1e9) for name, count in counts.items()
             },
-            "mean_s": {name: round(fmean(values), 3) for name, values in self.seconds.items() if values},
+            "mean_s": mean_s,
             "core_s_per_step": {key: round(value / arguments.step_count, 1) for key, value in sorted(core_s.items())},
         }
 

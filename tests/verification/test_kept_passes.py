@@ -1,5 +1,6 @@
 """Passes whose segments, traces and gradients were computed with different weights."""
 
+import asyncio
 import itertools
 
 import msgspec
@@ -7,6 +8,9 @@ import pytest
 
 from swarmpipe.model.stage_pass import StagePass
 from swarmpipe.protocol.audit_messages import ReceiptTask
+from swarmpipe.runtime.tasks import Notifier
+from swarmpipe.worker.auditor import WorkerReplayer
+from swarmpipe.worker.compute import ComputeThread
 from tests.model.stages import NEW_BLOCK
 from tests.verification.miniature import Miniature
 
@@ -78,3 +82,24 @@ def test_backward_receipt_that_names_other_weights_fails(tmp_path, change_ids, e
     swarm.trainers[1].context.evidence.retain_pass(swarm.config, hops[1], hops[1].backward)
     verdict = swarm.verify(ReceiptTask(1, forged))
     assert verdict.outcome == "failed" and expected in verdict.reason
+
+
+def test_audit_without_free_memory_waits_for_the_next_step(tmp_path):
+    trainer = Miniature(tmp_path, step_interval_s=600).trainers[1]
+    context, budget = trainer.context, trainer.context.evidence.heap_budget
+
+    async def reserve_memory():
+        async with WorkerReplayer(context, trainer, is_screen=False).reserve_memory(budget.max_bytes + 1):
+            return budget.count_free_bytes()
+
+    async def run_audit():
+        context.compute, context.changes = ComputeThread(), Notifier()
+        task = asyncio.create_task(reserve_memory())
+        await asyncio.sleep(0)
+        assert not task.done() and not context.compute.queued_count
+        trainer.rebase(0, -1)
+        context.changes.notify()
+        assert (await task, budget.count_free_bytes()) == (-1, budget.max_bytes)
+        context.compute.stop()
+
+    asyncio.run(run_audit())

@@ -46,4 +46,4 @@ def test_only_passes_are_divided_by_kernel_and_the_outermost_category_counts(adv
         return {category: seconds for category, seconds in compute.core_time.get_core_seconds().items() if seconds}
 
     expected = {"audit": 7, "other_kernels": 1, "products": 2, "recomputation": 4}
-    assert asyncio.run(run_jobs()) == expected | {"idle_event_loop": 8, "idle_uplink": 16}
+    assert asyncio.run(run_jobs()) == expected | {"idle_not_accepting": 8, "idle_uplink": 16}

@@ -89,13 +89,15 @@ class IntegerLinear:
         self.start_load(DIRECTIONS)
 
     def start_load(self, directions: Collection[Direction]) -> None:
-        """Free the other direction's copy, and forget the rows of an interrupted load."""
+        """Keep a copy only for directions, and forget the rows of an interrupted load."""
         self._open_blocks.clear()
-        self._weights = {direction: item for direction, item in self._weights.items() if direction in directions}
+        unused = [self._weights.pop(direction) for direction in self._weights.keys() - set(directions)]
         for direction in set(directions) - self._weights.keys():
             shape = self._row_count, self.matrices[0].column_count
             index_count, depth = shape if direction == "forward" else shape[::-1]
-            self._weights[direction] = self._operations.create_operand(index_count, depth, "weights")
+            self._weights[direction] = (
+                unused.pop().swap_axes() if unused else self._operations.create_operand(index_count, depth, "weights")
+            )
             self._unloaded_starts.update(range(0, self._row_count, BLOCK_DEPTH))
 
     def load_rows(self, matrix: Matrix, first_row: int, values: Floats) -> None:

@@ -11,7 +11,7 @@ from swarmpipe.compression.segments import GradientScaler, decode_segment, get_p
 from swarmpipe.config.types import Precision
 from swarmpipe.model.accumulator import Accumulator, PartialAccumulator
 from swarmpipe.model.integer_linear import Direction
-from swarmpipe.model.layout import StageLayout, get_attention_state_size, get_deferred_size, get_trace_size
+from swarmpipe.model.layout import StageLayout, get_trace_size
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.model.stage_pass import StagePass
 from swarmpipe.model.weight_gradients import group_slices
@@ -55,10 +55,9 @@ class _Job:
 
 
 def estimate_replay_bytes(layout: StageLayout) -> int:
-    """Return the memory of replay_passes in the run's arithmetic, without the accumulator."""
+    """Return the memory of replay_passes in the run's arithmetic, besides the accumulator and one pass's buffer."""
     weight_bytes = layout.parameter_count * {"int8": 1, "bf16": 2}.get(layout.config.model.arithmetic, 4)
-    backward_bytes = get_attention_state_size(layout) + get_deferred_size(layout)
-    return weight_bytes + MAX_TRACE_COUNT * get_trace_size(layout) + backward_bytes
+    return weight_bytes + MAX_TRACE_COUNT * get_trace_size(layout)
 
 
 def replay_passes(

@@ -73,8 +73,13 @@ class WorkerReplayer:
 
     @contextlib.asynccontextmanager
     async def reserve_memory(self, byte_count: int) -> AsyncIterator[None]:
-        budget = self._context.evidence.heap_budget
-        async with self._context.announce_other_job():
+        """If memory is short, wait for the next step, which frees local updates that would otherwise be spilled."""
+        context, budget, step = self._context, self._context.evidence.heap_budget, self._trainer.base_step
+        await context.changes.wait_until(
+            lambda: budget.count_free_bytes() >= byte_count or self._trainer.base_step > step,
+            context.config.optimizer.step_interval_s,
+        )
+        async with context.announce_other_job():
             try:
                 await self.compute(lambda: budget.reserve_bytes(self, byte_count))
                 yield

@@ -85,6 +85,7 @@ class ComputeThread:
         self.other_job_s += 0.0 if job.kind in ("forward", "backward") else times.run_s
         if not job.is_cancelled():
             job.on_result(result, times)
+        self.core_time.set_idle_cause()
 
     async def run_beside(self, kind: str, function: Callable[..., T], *arguments: Any) -> T:
         """Run a function that does not touch the executor on another thread, without waiting for a pass."""

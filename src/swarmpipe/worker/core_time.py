@@ -16,7 +16,8 @@ class CoreTime:
         self._lock = threading.Lock()
         self._wall_s: dict[str, float] = defaultdict(float)  # of the compute thread
         self._side_cpu_s: dict[str, float] = defaultdict(float)  # of the other threads
-        self._category, self._start_time = "idle_not_accepting", time.monotonic()
+        self._category = self._idle_cause = "idle_not_accepting"
+        self._start_time = time.monotonic()
 
     def switch_category(self, category: str, parts: Mapping[str, float] | None = None) -> None:
         """parts are the seconds of the ending interval that belong to other categories."""
@@ -26,8 +27,9 @@ class CoreTime:
                 self._wall_s[self._category] -= seconds
             self._end_interval(category)
 
-    def set_idle_cause(self, category: str) -> None:
-        """This has no effect while a job runs."""
+    def set_idle_cause(self, category: str | None = None) -> None:
+        """Set why the compute thread waits when it has no job. None returns to the previous cause."""
+        self._idle_cause = category = category or self._idle_cause
         if category != self._category:
             with self._lock:
                 if self._category.startswith(IDLE_PREFIX):

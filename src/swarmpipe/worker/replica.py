@@ -13,7 +13,6 @@ from swarmpipe.protocol.session_messages import Heartbeat, StageView
 from swarmpipe.replication.download import select_chunks
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runtime.errors import UnavailableError
-from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.worker.auditor import Auditor
 from swarmpipe.worker.averaging.averager import Averager
@@ -54,7 +53,6 @@ class Replica:
         self.is_audit_only = False  # it serves evidence, but follows no step
         self.base_step = -1  # of the local weights
         self._applied_view: StageView | None = None
-        self._rebases = Notifier()
         self._loaded_admission_count = 0
         self._close_duration_s = 0.0  # the recent maximum
         self._uplink_meter = UplinkMeter(context.saved_step, context.endpoint.get_upload_busy_s())
@@ -216,7 +214,7 @@ class Replica:
         if self.base_step < 0:
             context.events.emit("synced", step=step, stage_index=context.stage_index)
         self.base_step = step
-        self._rebases.notify()
+        context.changes.notify()
         self.refresh_acceptance()
         if not was_able:
             await context.changes.wait_until(lambda: self.saver.follower.durable_step >= step, RETRY_DELAY_S)
@@ -226,7 +224,7 @@ class Replica:
 
     async def _salvage_hops(self) -> None:
         while True:
-            await self._rebases.wait_until(lambda: self.trainer.salvaged_hops)
+            await self.context.changes.wait_until(lambda: self.trainer.salvaged_hops)
             await self.compute.run(Urgency.IDLE, "salvage", self.trainer.repeat_backward)
 
     async def _close_updates(self) -> None:

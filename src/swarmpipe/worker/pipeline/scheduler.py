@@ -146,8 +146,10 @@ class Scheduler:
         return sum(item.phase is Phase.FORWARD and bool(item.forward.outputs) for item in self._hops)
 
     def _count_buffers(self) -> int:
+        """A replay takes a buffer too, but never the only one."""
         deferred_count = math.ceil(self._deferred_job_count / max(1, self._state.slice_count))
-        return deferred_count + sum(item.phase is not Phase.FORWARD and self._has_begun(item) for item in self._hops)
+        begun_count = sum(item.phase is not Phase.FORWARD and self._has_begun(item) for item in self._hops)
+        return (own_count := deferred_count + begun_count) and own_count + self.has_other_job
 
     def _evict_early_pass(self) -> bool:
         early_hops = [item for item in self._hops if self._is_early(item) and item.recomputed_count]

@@ -57,6 +57,7 @@ class Trainer:
         self.updates: tuple[LocalUpdate, ...] = ()
         self.salvaged_hops: deque[Hop] = deque()  # valid hops that were dropped with invalid ones, oldest first
         self.weights: LocalWeights | None = None
+        self.base_step = -1  # of the latest rebase
         self._update_hops: dict[int, list[Hop]] = {}  # of updates, by sequence, without their backward passes
         self.slice_count = self.config.pipeline.weight_gradient_slice_count  # the pipeline may change it between jobs
         self._sequences = sequences
@@ -262,6 +263,7 @@ class Trainer:
         valid_hops = (hop for hop in dropped_hops if not find_refusal(hop.version, hop.path))
         self.salvaged_hops = deque(sorted(valid_hops, key=lambda hop: hop.version))
         self.load_local_weights(step)
+        self.base_step = step
 
     def load_local_weights(self, step: int | None = None) -> None:
         """Load the saved step minus the offset. Without step, keep the current base step."""

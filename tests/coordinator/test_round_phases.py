@@ -77,19 +77,23 @@ def test_three_hosts_save_while_most_disks_are_full():
     assert stage.prepare_record(timeout_s=1).has_work
 
 
-def test_stage_that_cannot_aggregate_saves_unchanged_weights_once_and_then_pauses_the_run():
+def test_round_that_loses_most_aggregators_is_repeated_with_all_remaining_work():
     stage = ScriptedStage()
-    stage.save_steps(2)
-    history = stage.state.stages[1].history
-    history[0] = messages.StepSummary(0, 0.0, b"", b"another root")  # scripted members report one root for all steps
-    for member in stage.members.values():
-        member.handle_plan = lambda plan: None
+    stage.save_steps(3)
+    for node_id in range(100, 105):
+        stage.members[node_id].handle_plan = lambda plan, key=node_id: stage.supervisor.remove_member(key, "killed")
     (record,) = stage.save_steps()
-    assert (record.work, record.weights_root) == ([], WEIGHTS.root)
-    assert all(member.submitted for member in stage.context.members.values())
-    assert not stage.list_events("round_restarted") and not stage.list_offenses()
-    assert stage.prepare_record(timeout_s=15) is None
-    assert "could exchange and store the tiles" in stage.statuses[1].pause_reason
+    assert {work.node_id: work.delivered_share for work in record.work} == dict.fromkeys(range(105, 108), 1.0)
+
+
+def test_timeout_doubles_while_a_whole_stage_is_too_slow_and_costs_no_duty():
+    stage, timeouts_s = ScriptedStage(), set()
+    stage.save_steps(2)
+    for member in stage.members.values():
+        member.handle_plan = lambda plan: timeouts_s.add(plan.schedule.timeout_s)
+    assert stage.prepare_record(timeout_s=30) is None
+    assert [timeout_s / min(timeouts_s) for timeout_s in sorted(timeouts_s)] == [1, 2, 4]
+    assert "could exchange most tiles" in stage.statuses[1].pause_reason and not stage.list_offenses()
 
 
 @pytest.mark.parametrize("is_silent", [False, True])

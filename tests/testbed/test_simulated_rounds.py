@@ -35,6 +35,14 @@ def list_token_counts(simulation):
     return [stage.token_count for stage in simulation.oracle.state.stages]
 
 
+def assert_training_continues(simulation):
+    for _ in range(5):
+        save_steps(simulation, 1, timeout_s=30)
+    token_counts = list_token_counts(simulation)
+    save_steps(simulation, 3, timeout_s=60)
+    assert all(later > earlier for earlier, later in zip(token_counts, list_token_counts(simulation), strict=True))
+
+
 @pytest.mark.parametrize(
     ("replica_counts", "cut_counts", "phase"),
     [
@@ -52,11 +60,7 @@ def test_side_with_three_hosts_in_every_stage_trains_during_a_partition(tmp_path
         inside = [machine for machines, count in zip(stages, cut_counts, strict=True) for machine in machines[:count]]
         outside = [machine for machine in world.workers if machine not in inside]
         world.phase_actions[phase] = lambda machine: simulation.faults.cut_links(inside, outside)
-        for _ in range(5):
-            save_steps(simulation, 1, timeout_s=30)
-        token_counts = list_token_counts(simulation)
-        save_steps(simulation, 3, timeout_s=60)
-        assert all(later > earlier for earlier, later in zip(token_counts, list_token_counts(simulation), strict=True))
+        assert_training_continues(simulation)
 
 
 @pytest.mark.parametrize("are_relays_lost", [False, True])
@@ -71,3 +75,11 @@ def test_replicas_get_the_plan_from_peers_or_else_from_the_supervisor(tmp_path, 
         assert network.message_counts["RelayDocument"]
         assert bool(network.message_counts["DocumentMissing"]) == are_relays_lost
         assert {work.delivered_share for record in records for work in record.work if work.updates} == {1.0}
+
+
+def test_three_connected_hosts_train_while_most_of_their_stage_is_isolated(tmp_path):
+    with start_simulation(tmp_path, [3, 7]) as simulation:
+        workers = simulation.world.workers
+        for machine in [machine for machine in workers if machine.node.stage_index == 1][:4]:
+            simulation.faults.cut_links([machine], [other for other in workers if other is not machine])
+        assert_training_continues(simulation)

@@ -44,7 +44,7 @@ PAYLOAD = encode_tile(np.ones((TILE.row_count, TILE.column_count), np.float32), 
 
 def add_input(machine, node_id, now, payload=PAYLOAD):
     statement = ContributionStatement(PLAN.round_id, 0, [b"update"], hash_bytes(payload))
-    machine.add_input(0, Signer(node_id, bytes(32)).sign(statement), payload)
+    machine.add_input(0, Signer(node_id, bytes(32)).sign(statement), payload, now)
     return machine.take_effects(now)
 
 

@@ -81,7 +81,7 @@ class StageContext:
     members: dict[int, Member] = field(default_factory=dict)
     is_referee_available: bool = True  # the driver sets it
     typical_service_s: float = 0.0  # the members' median at the latest status, or 0
-    failed_round_count: int = 0  # the rounds since the latest saved step in which no three hosts stored a tile
+    timeout_count: int = 0  # the rounds since the latest saved step that have failed after their timeout
     offenses: OffenseTracker = field(init=False)
 
     def __post_init__(self) -> None:

@@ -181,7 +181,7 @@ class TileCustody:
         allowed_holders = index_state_holders(allowed)
         all_holders = index_state_holders(
             member
-            for member in (allowed if stage.failed_round_count else replicas)
+            for member in (allowed if stage.timeout_count else replicas)
             if counts[member.node_id] < MAX_HANDOVER_ROUND_COUNT and stage.offenses.is_allowed(member.node_id, "hold")
         )
         parents, handover_ids = [], set()

@@ -1,6 +1,6 @@
 """One stage's preparation of the next step. Its phases are Aggregating, Storing and Prepared, or else Failed.
 
-A round omits whatever misses a deadline: a contribution, a tile, or in the end the stage's whole update.
+A round omits each contribution or tile that misses its deadline. Only a fault of most of the stage can fail it.
 """
 
 import math
@@ -34,7 +34,7 @@ from swarmpipe.runlog.entries import AuditOutcomes, NodeWork, SavedUpdate, Stage
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.round_rules import EMPTY_DIGEST, validate_aggregate
 
-COLLECTING_RATIO = 3.0  # of the time until the result; replicas may wait nearly as long before they report tiles
+COLLECTING_RATIO = 4.0  # of the time until the result; by then, even a replica without any tile has reported
 LOSS_NOTICE_INTERVAL_PER_REPLICA_S = 0.001  # a partition would otherwise cost a message for each pair of replicas
 SCORED_PARTNER_COUNT = 16  # aggregators for each contributor; scoring every pair would be quadratic in the stage
 
@@ -241,7 +241,7 @@ class Round:
         for node_id in self.replicas:
             stage.send(node_id, message)
         if count_hosts(self.replicas.values()) < MIN_HOLDER_COUNT:
-            self.phase = Failed(f"fewer than {MIN_HOLDER_COUNT} hosts remain in the round")
+            self._fail_round(f"fewer than {MIN_HOLDER_COUNT} hosts remain in the round")
 
     def _advance_aggregating(self, phase: Aggregating) -> None:
         stage = self.stage
@@ -261,11 +261,7 @@ class Round:
             self.phase, self.phase_times["proven_s"] = Prepared(tally), stage.now - self._start_time
         elif stage.now >= phase.end_time:
             tally.attribute_timeout()
-            if self.statements:
-                self._announce_result({})
-            else:
-                stage.failed_round_count += 1
-                self.phase = Failed(f"fewer than {MIN_HOLDER_COUNT} hosts stored step {self.step} in time")
+            self._fail_round(f"fewer than {MIN_HOLDER_COUNT} hosts stored step {self.step} in time")
         elif stage.now >= phase.review_time:
             self._review_result(phase)
         else:
@@ -297,7 +293,7 @@ class Round:
             failed_ids = {self._get_owner_id(i) for i, count in copy_counts.items() if 2 * count <= len(held_masks)}
             self._suspend_aggregators(failed_ids, "most replicas lack its tiles")
             statements = {index: statement for index, statement in self._reported.items() if mask >> index & 1}
-            self._announce_result(statements, phase.end_time if statements else math.inf)
+            self._announce_result(statements, phase.tally.revision + 1)
         if isinstance(self.phase, Storing):
             self.phase.tally.voter_ids &= {member.node_id for member in self.list_supplied_replicas()}
 
@@ -315,23 +311,23 @@ class Round:
         mask = _create_mask(self.statements)
         return [member for node_id, member in self.replicas.items() if not self._missing_masks.get(node_id, 0) & mask]
 
-    def _announce_result(self, statements: Mapping[int, AggregateStatement], end_time: float = math.inf) -> None:
-        """Without statements, the step has unchanged weights. Twice in a row, that would waste the others' work."""
+    def _announce_result(self, statements: Mapping[int, AggregateStatement], revision: int = 0) -> None:
         stage, history = self.stage, self.stage.state.stages[self.stage.stage_index].history
-        stage.failed_round_count += bool(self.assignments) and not statements
-        if self.assignments and not statements and len({summary.weights_root for summary in history[-2:]}) == 1:
-            self.phase = Failed(f"no {MIN_HOLDER_COUNT} hosts could exchange and store the tiles of step {self.step}")
-            return
         self.statements = dict(statements)
-        self.phase_times.setdefault("result_s", stage.now - self._start_time)
-        revision = self.phase.tally.revision + 1 if self.assignments and isinstance(self.phase, Storing) else 0
+        size = sum(stage.layout.tiles[index].size for index in statements)
+        if self.assignments and 2 * size < stage.layout.parameter_count:  # the ledger would pay none of its work
+            return self._fail_round(f"no {MIN_HOLDER_COUNT} hosts could exchange most tiles of step {self.step}")
+        result_s = self.phase_times.setdefault("result_s", stage.now - self._start_time)
         known_root = history[-1].weights_root if history and not statements else b""
         tally = HolderTally(stage, self.round_id, revision, self.replicas, known_root)
-        timeout_s = self._timeout_s + COLLECTING_RATIO * self.phase_times["result_s"] * bool(statements)
-        self.phase = Storing(tally, min(end_time, stage.now + timeout_s))
+        self.phase = Storing(tally, self._start_time + COLLECTING_RATIO * result_s + self._timeout_s)
         digests = self._join_digests() if statements else b""
         result = RoundResult(self.round_id, self.step, stage.state.next_learning_rate, digests, revision)
-        self._documents.send_document(result, self.replicas)
+        return self._documents.send_document(result, self.replicas)
+
+    def _fail_round(self, reason: str) -> None:
+        self.stage.timeout_count += self.stage.now >= self._start_time + self._timeout_s
+        self.phase = Failed(reason)
 
     def _join_digests(self) -> bytes:
         digests = {index: statement.payload_digest for index, statement in self.statements.items()}

@@ -53,7 +53,7 @@ def create_schedule(
         + layout.parameter_count / SLOW_COMPUTE_RATE
         + (contribution_bytes + publication_bytes) / min(SLOW_LINK_RATE, SLOW_LINK_SHARE * median_rate)
     )
-    timeout_s *= 2 ** min(stage.failed_round_count, MAX_TIMEOUT_DOUBLING_COUNT)
+    timeout_s *= 2 ** min(stage.timeout_count, MAX_TIMEOUT_DOUBLING_COUNT)
     rates = sorted(member.pipeline.upload_rate or median_rate for member in replicas)
     awaited_rate = max(rates[len(rates) // 4], MIN_AWAITED_UPLOAD_RATIO * median_rate)
     contribution_s, publication_s = contribution_bytes / awaited_rate, publication_bytes / median_rate

@@ -90,7 +90,9 @@ class Supervisor:
         self._wiring = StageWiring(stage)
         self._failure = ""
         self._stop_reason = stage.state.stop_reason
-        self._lagging: set[Member] = set()  # they lacked tiles of the latest step, and may be unable to get them
+        self._unsupplied_steps: dict[
+            Member, int
+        ] = {}  # the replicas that lacked tiles in the last round, with its step
         self._custody = TileCustody(stage)
         self._training_loss = TrainingLoss()
         # After a failover, an empty roster must not unwire the stage or produce an empty step.
@@ -156,9 +158,9 @@ class Supervisor:
             self.audits.on_step_saved(record)
             if self.round and self.round.round_id == record.round_id:
                 self.round.attribute_failures()
-                self._lagging = set(self.round.replicas.values()).difference(self.round.list_supplied_replicas())
+                self._record_unsupplied_replicas(self.round)
                 self._custody.record_backups(self.round.assignments, self.round.statements)
-            self.round, self._record, self._failure, stage.failed_round_count = None, None, "", 0
+            self.round, self._record, self._failure, stage.timeout_count = None, None, "", 0
             record_saved_hops(stage.members, record)
             self._commit_time, self._cutoff_time = stage.now, stage.now + entry.cutoff_delay_s
             self._wiring.handle_step_saved(self._statuses.get(stage.stage_index + 1))
@@ -268,8 +270,7 @@ class Supervisor:
 
     def _list_replicas(self) -> list[Member]:
         stage = self.stage
-        lagging = {member for member in self._lagging if member.step < stage.state.step and not stage.state.rollback}
-        members = (member for member in stage.members.values() if not member.is_silent and member not in lagging)
+        members = (member for member in stage.members.values() if not member.is_silent)
         return [member for member in members if stage.state.rollback or stage.is_synced(member)]
 
     def _is_record_empty(self) -> bool:
@@ -335,10 +336,12 @@ class Supervisor:
         if stage.state.imposed_roots:
             self.round = RollbackRound(stage, replicas, {}, [])
         else:
+            connected = [member for member in replicas if member.step >= self._unsupplied_steps.pop(member, -1)]
+            replicas = connected if count_hosts(connected) >= MIN_HOLDER_COUNT else replicas
             admissions = self.admission.select_updates(replicas)
             contributors = [stage.members[node_id] for node_id, item in admissions.items() if item.admitted]
             # A partition may have cut the last round's aggregators off from the replicas that still get microbatches.
-            candidates = contributors if stage.failed_round_count else replicas
+            candidates = contributors if stage.timeout_count else replicas
             assignments = self._custody.assign_tiles(candidates, excluded_ids) if contributors else []
             self.round = Round(stage, replicas, admissions, assignments)
         stage.emit("round_started", step=self.round.step, round_id=self.round.round_id)
@@ -349,6 +352,7 @@ class Supervisor:
         current.advance_phase()
         if isinstance(current.phase, Failed):
             self._failure = current.phase.reason
+            self._record_unsupplied_replicas(current)
             return self._abandon_round(self._failure)
         if not isinstance(current.phase, Prepared):
             return None
@@ -361,6 +365,12 @@ class Supervisor:
             self._record_send_time = stage.now
             self._send_prepared()
         return None
+
+    def _record_unsupplied_replicas(self, ended: Round) -> None:
+        """The next round leaves them out unless they have got the step, so it need not wait for them again."""
+        self._unsupplied_steps = dict.fromkeys(
+            set(self.stage.members.values()) - set(ended.list_supplied_replicas()), ended.step
+        )
 
     def _abandon_round(self, reason: str) -> None:
         self.stage.emit("round_restarted", reason=reason)

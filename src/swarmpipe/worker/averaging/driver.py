@@ -47,7 +47,7 @@ class RoundDriver:
 
     def add_input(self, tile_index: int, message: Contribute) -> None:
         """Accept a contribution whose signature is verified."""
-        self.machine.add_input(tile_index, message.statement, message.payload)
+        self.machine.add_input(tile_index, message.statement, message.payload, time.monotonic())
         self.perform_effects()
 
     def add_published(self, sender_id: int, message: Publish) -> None:

@@ -91,11 +91,13 @@ class RoundMachine:
         )
         self._layout = layout
         self._start_time = now
+        self._gathering_s = 0.0  # until the latest contribution of another replica arrived
+        self._node_id = node_id
         self._published_indices: set[int] = set()
         self._validities: dict[int, bool] = {}  # by tile index
         self._lost_ids: set[int] = set()
 
-    def add_input(self, tile_index: int, statement: Signed, payload: bytes) -> None:
+    def add_input(self, tile_index: int, statement: Signed, payload: bytes, now: float) -> None:
         """Accept a contribution whose signature is verified. A repeated one is ignored."""
         node_id, admitted = statement.signer_id, self.plan.contributors.get(statement.signer_id, ())
         if tile_index not in self.own_indices:
@@ -106,6 +108,8 @@ class RoundMachine:
             raise UnavailableError(f"tile {tile_index} is closed")
         phase.input_count += phase.inputs[tile_index].setdefault(node_id, item) is item
         phase.awaited_ids[tile_index].discard(node_id)
+        if node_id != self._node_id:
+            self._gathering_s = now - self._start_time
 
     def stop_awaiting(self, node_ids: list[int]) -> None:
         """Let the open tiles close without these contributors."""
@@ -144,7 +148,9 @@ class RoundMachine:
         # The contributions have shown the real speed of the links. A revised result names only tiles that were overdue.
         size_ratio = max(1.0, schedule.publication_s / (schedule.contribution_s or 1.0))
         timeout_s = (
-            0.0 if result.revision else MAX_PUBLICATION_RATIO * (size_ratio * elapsed_s + schedule.publication_s)
+            0.0
+            if result.revision
+            else MAX_PUBLICATION_RATIO * (size_ratio * (self._gathering_s or elapsed_s) + schedule.publication_s)
         )
         expected_s = schedule.contribution_s + schedule.publication_s - elapsed_s
         deadline = Deadline(now, expected_s, min(timeout_s, schedule.timeout_s))

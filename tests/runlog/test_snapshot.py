@@ -69,3 +69,19 @@ def test_snapshot_of_a_release_whose_rows_have_other_fields_is_ignored(log, monk
     monkeypatch.setattr(snapshot, "_hash_schema", snapshot._hash_schema.__wrapped__)
     replay = Replay(log.archive)
     assert replay.index.stored_count == 0 and replay.state == log.state
+
+
+def test_two_processes_that_share_an_archive_lose_no_row_of_the_index(tmp_path):
+    def save_step_and_snapshot():
+        log.save_step(log.create_work(100, [3]))
+        for entry, records in iterate_entries(log.archive, fast_replay.state.entry_count):
+            fast_replay.apply_entry(entry, records)
+        fast_replay.save_snapshot()
+
+    log = RunLog(tmp_path, ["ada"])
+    fast_replay, slow_replay = Replay(log.archive), Replay(log.archive)
+    save_step_and_snapshot()
+    slow_replay.save_snapshot()
+    save_step_and_snapshot()
+    replay = Replay(log.archive)
+    assert [save.step for save in replay.index.list_saves()] == [0, 1, 2] and replay.state == log.state

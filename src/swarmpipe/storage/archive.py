@@ -87,9 +87,9 @@ class Archive:
         table_rows: Sequence[TableRow] = (),
         is_incremental: bool = False,
     ) -> None:
-        """Replace the snapshot with data, the state after the first entry_count entries.
+        """Replace the snapshot with data, the state after the first entry_count entries, and add index_rows.
 
-        If is_incremental, the rows are the changes since the previous snapshot. Otherwise they replace all rows.
+        If is_incremental, table_rows are the changes since the previous snapshot. Otherwise they replace all rows.
         """
         row = (entry_count, hash_bytes(data), data)
         with self._database.begin_write() as connection:
@@ -97,7 +97,6 @@ class Archive:
             for statement in _SNAPSHOT_STATEMENTS:
                 connection.execute(statement)
             if not is_incremental:
-                connection.execute("DELETE FROM index_rows")
                 connection.execute("DELETE FROM table_rows")
             connection.executemany("INSERT OR REPLACE INTO index_rows VALUES (?, ?, ?)", index_rows)
             deleted_keys = (row[:2] for row in table_rows if not row[2])

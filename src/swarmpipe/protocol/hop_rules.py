@@ -74,7 +74,7 @@ def verify_ticket(ticket: Ticket, receipt: Receipt, grant_public_key: bytes) -> 
 
 def get_assigned_id(grant: Grant, stage_index: int) -> int | None:
     """Return the node that may run the backward pass of stage_index: its substitute, if it has one."""
-    path, substitute_stages = unpack_ids(grant.path), grant.substitute_stages or []
+    path, substitute_stages = unpack_ids(grant.path), grant.substitute_stages
     stage_count = len(path) - len(substitute_stages)
     if stage_index in substitute_stages:
         return path[stage_count + substitute_stages.index(stage_index)]
@@ -89,13 +89,9 @@ def validate_backward_receipt(receipt: Receipt, signer_id: int, grant: Grant, st
         raise ProtocolError(f"the gradient of batch {receipt.batch_id} is of stage {receipt.stage_index}")
     if receipt.version > min(grant.version, receipt.weights_step):
         raise ProtocolError(f"the gradient of batch {receipt.batch_id} has version={receipt.version}, which is too new")
-    if grant.substitute_stages is None:  # in stored evidence of 0.2.0, whose substitutes appended themselves
-        is_valid = receipt.path.startswith(grant.path) and signer_id in unpack_ids(receipt.path)
-    else:
-        # The substitute of the stage before was added after this receipt was signed.
-        path = grant.path[:-4] if grant.substitute_stages[-1:] == [stage_index - 1] else grant.path
-        is_valid = receipt.path == path and signer_id == get_assigned_id(grant, stage_index)
-    if not is_valid:
+    # The substitute of the stage before was added after this receipt was signed.
+    path = grant.path[:-4] if grant.substitute_stages[-1:] == [stage_index - 1] else grant.path
+    if receipt.path != path or signer_id != get_assigned_id(grant, stage_index):
         raise ProtocolError(f"the gradient of batch {receipt.batch_id} has another path or signer than its grant")
 
 

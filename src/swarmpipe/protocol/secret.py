@@ -28,7 +28,6 @@ class RunSecret:
         return Ticket(lease.batch_id, lease.lease_step, self.grant_signer.sign(lease).signature)
 
     def sign_grant(self, grant: Grant) -> Signed:
-        grant = msgspec.structs.replace(grant, substitute_stages=grant.substitute_stages or [])
         return self.grant_signer.sign(msgspec.structs.replace(grant, tag=self.derive_grant_tag(grant)))
 
     def derive_grant_tag(self, grant: Grant) -> bytes:

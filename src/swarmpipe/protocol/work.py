@@ -89,7 +89,7 @@ class Grant(Statement, frozen=True):
     version: Count
     path: Path  # one node a stage, then the substitutes
     token_digest: Digest
-    substitute_stages: list[Count] | None = None  # in the order of path; None in stored evidence of 0.2.0
+    substitute_stages: list[Count] = []  # in the order of path
     tag: Digest = b""  # a keyed hash, which a supervisor checks 20 times faster than the signature
 
 

@@ -63,7 +63,7 @@ class GrantTable:
         except ProtocolError as error:  # the substitute lacks the signer's key, and may have moved since it asked
             raise UnavailableError(str(error)) from error
         original = stage.members.get(hop_rules.get_assigned_id(grant, stage_index) or 0)
-        substitute_stages = grant.substitute_stages or []
+        substitute_stages = grant.substitute_stages
         if (
             (original and not original.is_silent)
             or grant.batch_id in self._owners
@@ -138,7 +138,7 @@ class GrantTable:
 
     def _read_grant(self, encoded_grant: bytes) -> Grant:
         grant = decode(encoded_grant, Grant)
-        if grant.substitute_stages is None or grant.tag != self._stage.secret.derive_grant_tag(grant):
+        if grant.tag != self._stage.secret.derive_grant_tag(grant):
             raise ProtocolError(f"the grant of batch {grant.batch_id} was not issued by this run")
         return grant
 

@@ -94,8 +94,6 @@ def _create_hop(
 def read_gradient(replica: ReplicaView, message: Backward, receipt: Receipt) -> tuple[Grant, Blob]:
     """Check a gradient against its own grant. The caller verifies the receipt's signature and its stage."""
     grant = message.grant.verify(Grant, replica.grant_public_key)
-    if grant.substitute_stages is None:
-        raise ProtocolError(f"the grant of batch {grant.batch_id} has an obsolete format")
     hop_rules.validate_backward_receipt(receipt, message.receipt.signer_id, grant, receipt.stage_index)
     if grant.substitute_stages and min(grant.substitute_stages) < receipt.stage_index:
         raise ProtocolError(f"the grant of batch {grant.batch_id} was amended after its gradient")

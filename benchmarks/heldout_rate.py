@@ -16,7 +16,8 @@ import numpy as np
 
 from swarmpipe.compression.tiles import encode_tile
 from swarmpipe.config.defaults import create_config
-from swarmpipe.model.evaluation import count_evaluated_sequences, forward_stages, select_evaluation_precision
+from swarmpipe.model.evaluation import forward_stages
+from swarmpipe.model.evaluation_size import count_evaluated_sequences, select_evaluation_precision
 from swarmpipe.model.layout import count_parameters, create_layout
 from swarmpipe.model.stage import configure_process
 from swarmpipe.protocol.blobs import Blob

@@ -261,6 +261,7 @@ class Benchmark:
             "kernels": arguments.kernels,
             "parameter_count": self.layout.parameter_count,
             "activation_value_count": config.microbatch_tokens * config.model.width,
+            "microbatch_tokens": config.microbatch_tokens,
             "hops_per_step": hop_count / arguments.step_count,
             "outer_step_core_s": round(self.measure_outer_step(self.trainer.updates[-1]), 1),
             "thread_count": arguments.thread_count,

@@ -4,7 +4,7 @@ from blake3 import blake3
 
 from swarmpipe.config.defaults import create_config
 from swarmpipe.config.presets import PRESETS
-from swarmpipe.model.evaluation import count_evaluated_sequences
+from swarmpipe.model.evaluation_size import count_evaluated_sequences
 from swarmpipe.model.layout import create_initial_weights, create_layout, get_block_indices
 
 

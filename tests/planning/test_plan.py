@@ -7,6 +7,7 @@ import pytest
 from swarmpipe.config.defaults import create_config
 from swarmpipe.model.layout import create_layout
 from swarmpipe.planning.calibration import calibrate_swarm, read_calibration
+from swarmpipe.planning.lab_requirements import estimate_lab_requirements
 from swarmpipe.planning.requirements import count_hop_operations, estimate_requirements
 from swarmpipe.planning.roofline import Machine, Swarm, estimate_run
 from swarmpipe.protocol.encoding import encode_json
@@ -153,3 +154,16 @@ def test_window_limits_the_microbatches_in_flight():
     estimate = estimate_run(config, Swarm(replica_counts=[4] * 3, machines=[CPU_DESKTOP], churn_per_hour=0))
     assert estimate.bottleneck == "max_window_size"
     assert estimate.roofline_tokens_per_s < 4 * config.microbatch_tokens / (3 * CPU_DESKTOP.rtt_s)
+
+
+def test_referee_disk_grows_with_the_run_and_with_churn_and_flags():
+    def estimate_disk_bytes(step_count, **faults):
+        swarm = Swarm(replica_counts=[167] * 24, machines=[CPU_DESKTOP], **faults)
+        return estimate_lab_requirements(CONFIG, swarm, step_count, interval_s=160).referee_disk_bytes
+
+    segment_bytes = 20e9 * (4 + CONFIG.membership.snapshot_steps * CONFIG.optimizer.published_bits / 8)
+    calm_bytes, churn_bytes = (estimate_disk_bytes(50_000, churn_per_hour=rate) for rate in (0, 0.15))
+    assert estimate_disk_bytes(0, churn_per_hour=0.15) == pytest.approx(segment_bytes, rel=0.01)
+    assert 10 * segment_bytes < calm_bytes < churn_bytes
+    flag_bytes = estimate_disk_bytes(50_000, churn_per_hour=0.15, flags_per_hour=15) - churn_bytes
+    assert flag_bytes > 15 * 19 * 4 * 833e6  # The holding period lasts 19 hours.

@@ -115,7 +115,7 @@ def list_screened_tiles(layout: StageLayout) -> list[Tile]:
 
 
 def get_quantized_size(layout: StageLayout, bits: float) -> int:
-    return sum(get_tile_size(tile.row_count, tile.column_count, bits) for tile in layout.tiles)
+    return sum(get_tile_size(matrix.row_count, matrix.column_count, bits) for matrix in layout.matrices)
 
 
 def get_attention_state_size(layout: StageLayout) -> int:

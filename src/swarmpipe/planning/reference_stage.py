@@ -13,6 +13,7 @@ PASS_KINDS = ("forward", "recompute", "backward", "weight_gradient")
 class StageMeasurement(msgspec.Struct, frozen=True):
     parameter_count: int
     activation_value_count: int  # of one microbatch
+    microbatch_tokens: int
     thread_count: int
     hops_per_step: float
     outer_step_core_s: float  # of all tiles; a stage's replicas share them
@@ -23,6 +24,11 @@ class StageMeasurement(msgspec.Struct, frozen=True):
     def hop_s(self) -> float:
         """The duration of a hop that recomputes its trace."""
         return sum(self.mean_s[kind] for kind in PASS_KINDS)
+
+    @property
+    def product_core_s(self) -> float:
+        """The time of one core for each parameter and token of a forward pass."""
+        return self.get_parameter_core_s("forward") / self.microbatch_tokens
 
     @property
     def codec_value_core_s(self) -> float:

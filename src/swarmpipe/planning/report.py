@@ -4,7 +4,8 @@ from collections.abc import Mapping
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import create_layout
-from swarmpipe.planning.requirements import Requirements, estimate_referee_requirements, estimate_requirements
+from swarmpipe.planning.lab_requirements import estimate_lab_requirements
+from swarmpipe.planning.requirements import Requirements, estimate_requirements
 from swarmpipe.planning.roofline import Estimate, Swarm, estimate_run
 from swarmpipe.protocol.work import get_token_dtype
 from swarmpipe.runlog.referees import assign_stages
@@ -31,24 +32,19 @@ def render_plan(
     parameter_count = sum(layout.parameter_count for layout in layouts)
     token_count = token_count or TOKENS_PER_PARAMETER * parameter_count
     tile_count = sum(len(layout.tiles) for layout in layouts)
+    assignments = assign_stages(config.model.stage_count, referee_count)
+    share = max(sum(layouts[index].parameter_count for index in stages) for stages in assignments) / parameter_count
     columns = [
-        _describe_swarm(config, swarm, estimate_run(config, swarm), token_count, tile_count)
+        _describe_swarm(config, swarm, estimate_run(config, swarm), token_count, tile_count, share)
         for swarm in swarms.values()
     ]
     rows = [("", *swarms), *((label, *(column[label] for column in columns)) for label in columns[0])]
     needs = estimate_worker_requirements(config)
-    referee = estimate_referee_requirements(config)
-    assignments = assign_stages(config.model.stage_count, referee_count)
-    share = max(sum(layouts[index].parameter_count for index in stages) for stages in assignments) / parameter_count
     fixed_rows = [
         ("Each worker needs", ""),
         ("  memory", format_bytes(needs.memory_bytes)),
         ("  disk, at most", format_bytes(needs.disk_bytes)),
         ("  download to join", format_bytes(needs.download_bytes)),
-        ("Each referee needs" if referee_count > 1 else "The referee needs", ""),
-        ("  memory", format_bytes(referee.memory_bytes)),
-        ("  disk", format_bytes(share * referee.disk_bytes)),
-        ("  download a step", format_bytes(share * referee.download_bytes)),
     ]
     heading = (
         f"{config.model.preset}: {parameter_count:,} parameters in {config.model.stage_count} stages, trained on "
@@ -58,7 +54,7 @@ def render_plan(
 
 
 def _describe_swarm(
-    config: RunConfig, swarm: Swarm, estimate: Estimate, token_count: float, tile_count: int
+    config: RunConfig, swarm: Swarm, estimate: Estimate, token_count: float, tile_count: int, referee_share: float
 ) -> dict[str, str]:
     goodput, interval_s, worker_count = (
         estimate.goodput_tokens_per_s,
@@ -72,7 +68,8 @@ def _describe_swarm(
     log_rate = (
         update_rate * UPDATE_RECORD_BYTES + hop_rate * HOP_RECORD_BYTES + tile_count * TILE_RECORD_BYTES / interval_s
     )
-    machines = swarm.machines
+    machines, step_count = swarm.machines, round(token_count / goodput / interval_s) if goodput else 0
+    lab = estimate_lab_requirements(config, swarm, step_count, interval_s)
     return {
         "Assumptions": "",
         "  workers": f"{worker_count:,}",
@@ -94,7 +91,7 @@ def _describe_swarm(
         "  averaging and saving": format_duration(estimate.save_s),
         "  step interval": format_duration(interval_s),
         "  tokens a step": f"{goodput * interval_s:,.0f}",
-        "  steps (total_steps)": f"{token_count / goodput / interval_s:,.0f}" if goodput else "none",
+        "  steps (total_steps)": f"{step_count:,}" if goodput else "none",
         "  duration": format_duration(token_count / goodput) if goodput else "never: raise step_interval_s",
         "Traffic of a worker": "",
         "  upload for hops": _format_rate(estimate.hop_upload_rate),
@@ -105,6 +102,12 @@ def _describe_swarm(
         "  coordinator upload of tokens": _format_rate(goodput * int(get_token_dtype(config)[-1])),
         "  coordinator disk, a month": format_bytes(log_rate * SECONDS_PER_MONTH),
         "  relay traffic, at most": _format_rate(RELAYED_PAIR_FRACTION * worker_count * upload_rate),
+        "  memory for the state of all nodes": format_bytes(lab.state_bytes),
+        "Each referee needs": "",
+        "  memory": format_bytes(lab.referee_memory_bytes),
+        "  disk": format_bytes(referee_share * lab.referee_disk_bytes),
+        "  download a step": format_bytes(referee_share * lab.referee_download_bytes),
+        "  cores for an hourly held-out loss": f"{lab.evaluation_core_count}",
     }
 
 

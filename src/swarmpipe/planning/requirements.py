@@ -7,7 +7,7 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Precision
 from swarmpipe.model.layout import StageLayout, create_layout, get_quantized_size
 from swarmpipe.runtime.events import MAX_FILE_BYTES
-from swarmpipe.worker.memory import PROCESS_BYTES, estimate_memory_bytes
+from swarmpipe.worker.memory import estimate_memory_bytes
 
 RECOMPUTED_PASS_COUNT = 4
 RETAINED_SEGMENT_COUNT = 2  # each is a snapshot and the updates after it
@@ -66,19 +66,6 @@ def estimate_download_bytes(layout: StageLayout) -> float:
     config = layout.config
     return 4 * layout.parameter_count + config.membership.snapshot_steps / 2 * get_quantized_size(
         layout, config.optimizer.published_bits
-    )
-
-
-def estimate_referee_requirements(config: RunConfig) -> Requirements:
-    """The referee maps the saved step of every stage, and replays one stage at a time in fp32 and fp64."""
-    layouts = [create_layout(config, index) for index in range(config.model.stage_count)]
-    snapshot_bytes = 4 * sum(layout.parameter_count for layout in layouts)
-    published_bytes = sum(get_quantized_size(layout, config.optimizer.published_bits) for layout in layouts)
-    segment_count = RETAINED_SEGMENT_COUNT + config.referee_retained_steps / config.membership.snapshot_steps
-    return Requirements(
-        memory_bytes=PROCESS_BYTES + 20 * max(layout.parameter_count for layout in layouts),
-        disk_bytes=segment_count * (snapshot_bytes + config.membership.snapshot_steps * published_bytes),
-        download_bytes=published_bytes,
     )
 
 

@@ -6,7 +6,7 @@ from collections.abc import Callable
 import numpy as np
 from msgspec.structs import replace
 
-from swarmpipe.model.evaluation import count_evaluated_sequences, select_evaluation_precision
+from swarmpipe.model.evaluation_size import count_evaluated_sequences, select_evaluation_precision
 from swarmpipe.protocol.referee_messages import Evaluation
 from swarmpipe.referee.evaluation import Evaluator
 from swarmpipe.runlog.entries import DatasetLoss

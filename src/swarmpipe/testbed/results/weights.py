@@ -8,7 +8,8 @@ import msgspec
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.dataset import Dataset
-from swarmpipe.model.evaluation import compute_heldout_loss, count_evaluated_sequences, select_evaluation_precision
+from swarmpipe.model.evaluation import compute_heldout_loss
+from swarmpipe.model.evaluation_size import count_evaluated_sequences, select_evaluation_precision
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import configure_process
 from swarmpipe.protocol.session_messages import StepSummary

@@ -45,7 +45,7 @@ def get_polling_constants(tick_interval_s: float) -> dict[tuple[str, str], objec
         ("swarmpipe.coordinator.supervisor.service", "TICK_INTERVAL_S"): tick_interval_s,
         ("swarmpipe.coordinator.supervisor.service", "STALL_THRESHOLD_S"): max(0.5, 2 * tick_interval_s),
         ("swarmpipe.coordinator.leader.service", "POLL_INTERVAL_S"): 4 * tick_interval_s,
-        ("swarmpipe.model.evaluation", "MAX_EVALUATED_SEQUENCES"): 1,
+        ("swarmpipe.model.evaluation_size", "MAX_EVALUATED_SEQUENCES"): 1,
     }
 
 
@@ -148,7 +148,7 @@ def _sample_controlled_settings(seed: int, generator: random.Random) -> Simulati
         job_s=SHORT_JOB_S,
         has_control=True,
         has_real_text=True,
-        constants=get_polling_constants(0.1) | {("swarmpipe.model.evaluation", "MAX_EVALUATED_SEQUENCES"): 16},
+        constants=get_polling_constants(0.1) | {("swarmpipe.model.evaluation_size", "MAX_EVALUATED_SEQUENCES"): 16},
     )
 
 

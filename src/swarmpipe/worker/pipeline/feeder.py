@@ -24,6 +24,7 @@ RETRY_DELAY_S = 0.3
 RETURN_QUANTILE = 0.95  # the cutoff waits for this share of the last microbatches of a version; journal/step-timing.md
 RETURN_SAMPLE_COUNT, RETURN_SAMPLE_STEPS = 64, 4  # Older samples are dropped at whichever limit comes first.
 MAX_RETURN_MEDIAN_RATIO = 3.0  # This limits the quantile, so that the samples of one outage do not outlast it.
+STALE_DELAY_FACTOR = 1.5  # A stale microbatch ends at a cutoff, and would have needed about this much longer.
 MAX_RELEASE_INTERVAL_STEPS = 3  # one slow pass can make a replica's share tiny, and only new passes correct that
 # Until it has its share of the window, a replica feeds this share of what it and a successor sustain. Unpaced,
 # a window enters at 4 to 8 times the capacity, while new nodes' audits lower that; journal/operating-point.md.
@@ -71,7 +72,8 @@ class Feeder:
             version = open_hop.hop.forward.receipt.version  # a later stage could lower the hop's to delay the cutoffs
             superseded_time = state.replica.commit_times.get(version + 1, state.now)
             delays, step = self._return_delays, state.replica.saved_step
-            delays.append(ReturnDelay(step, state.now - min(open_hop.start_time, superseded_time), is_lost))
+            factor = 1.0 if state.replica.will_be_fresh(version) else STALE_DELAY_FACTOR
+            delays.append(ReturnDelay(step, factor * (state.now - min(open_hop.start_time, superseded_time)), is_lost))
             while delays[0].step < step - RETURN_SAMPLE_STEPS:
                 delays.popleft()
         if open_hop.hop.backward:

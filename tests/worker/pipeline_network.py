@@ -154,7 +154,6 @@ class Node:
 
     def _finish_job(self, job):
         self.network.jobs.append((self.node_id, job.kind, job.open_hop and job.open_hop.batch_id, self.network.now))
-        self.trainer.slice_count = self.machine.state.slice_count
         try:
             output = self.trainer.run_job(job.kind, job.open_hop and job.open_hop.hop, job.segment_index, job.chunks)
             result = JobResult(0.0, JOB_S, JOB_S, self.trainer.deferred_job_count, output)

@@ -43,21 +43,6 @@ def test_every_update_replays_exactly_within_the_memory_bound(tmp_path, settings
     assert_no_open_pass(network)
 
 
-@pytest.mark.parametrize(("round_trip_s", "is_long"), [(0.001, True), (0.1, False)])
-def test_replica_defers_gradients_and_asks_for_loads_once_its_hops_prove_long(
-    tmp_path, monkeypatch, round_trip_s, is_long
-):
-    monkeypatch.setattr("swarmpipe.worker.pipeline.state.MIN_LONG_HOP_S", 0.01)
-    network = Network(tmp_path, [1, 2, 1], 24)
-    network.run_until(lambda: network.nodes[100].trainer.hops)
-    for node in network.nodes.values():
-        node.supervisor_round_trip_s = round_trip_s
-        node.machine.create_report(network.now)
-    network.run_until()
-    assert ("accumulate" in list_jobs(network, 100), network.message_counts["GetLoad"] > 0) == (is_long, is_long)
-    assert network.list_saved_batches() == [list(range(24))] * 3 and not network.events["hop_dropped"]
-
-
 def test_stages_overlap_and_only_the_input_gradient_is_on_the_critical_path(tmp_path):
     network = Network(tmp_path, [1, 1, 1], 1, **ALL)
     network.run_until(lambda: network.nodes[100].machine.state.open_hops and network.message_counts["ForwardSegment"])

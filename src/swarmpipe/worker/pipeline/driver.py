@@ -145,7 +145,6 @@ class Pipeline:
         self.apply_effects(self.machine.complete(call, result, time.monotonic()))
 
     def _submit_job(self, job: RunJob) -> None:
-        self.trainer.slice_count = self.state.slice_count
         hop = job.open_hop.hop if job.open_hop else None
         run = partial(self.trainer.run_job, job.kind, hop, job.segment_index, job.chunks)
         kind = "backward" if job.kind in ("recompute", "accumulate") else job.kind
@@ -155,7 +154,7 @@ class Pipeline:
 
     def _has_partial_gradient(self) -> bool:
         """The scheduler needs a result only when a hop's last slice has freed its buffer."""
-        return bool(self.trainer.deferred_job_count % max(1, self.state.slice_count))
+        return bool(self.trainer.deferred_job_count % max(1, self.state.config.pipeline.weight_gradient_slice_count))
 
     def _complete_job(self, job: RunJob, output: JobOutput | Exception, times: JobTimes) -> None:
         result: JobResult | Exception

@@ -85,7 +85,7 @@ class Feeder:
         state = self._state
         if not state.is_accepting:
             return
-        if state.has_long_passes:  # a new lease then takes far less time than an old one adds to a step
+        if state.config.pipeline.has_long_passes:  # a new lease then takes far less time than an old one adds to a step
             self._leases = self._list_current_leases()
         while self._can_start():
             ticket, tokens = self._leases.popleft()

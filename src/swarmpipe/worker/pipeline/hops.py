@@ -126,7 +126,7 @@ class HopLifeCycle:
         self._scheduler.reserve_hop()
         if not state.layout.is_last:
             state.set_phase(open_hop, Phase.FORWARD)
-            if state.has_long_passes:
+            if state.config.pipeline.has_long_passes:
                 self._exchange.request_loads(open_hop)
         elif open_hop.is_partial:
             state.set_phase(open_hop, Phase.RECEIVING)
@@ -285,8 +285,6 @@ class HopLifeCycle:
         state, backward = self._state, open_hop.hop.backward
         assert backward is not None
         state.statistics.backward_time.add(open_hop.backward.run_s)
-        if not state.slice_count:
-            state.statistics.accumulate_time.value = 0.0
         state.statistics.cpu_time.add(open_hop.cpu_s + state.statistics.accumulate_time.value)
         backlog_s = 0.0 if state.layout.is_first else state.replica.get_upload_backlog_s()
         state.statistics.queue_time.add(open_hop.queue_s + backlog_s)

@@ -77,7 +77,6 @@ class PipelineMachine:
         state, feeder = self.state, self.feeder
         state.now = now
         state.router.recover_successors(now, state.replica.view.step_interval_s)
-        state.classify_passes()
         self.hops.forget_stale_batches()
         return PipelineReport(
             queue_s=state.statistics.queue_time.value,

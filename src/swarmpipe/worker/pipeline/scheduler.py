@@ -32,6 +32,7 @@ class Scheduler:
         self.has_other_job = False  # such as an audit's replay, whose slices alternate with the passes
         self._state = state
         self._config = state.config
+        self._slice_count = max(1, state.config.pipeline.weight_gradient_slice_count)
         self._hops: dict[OpenHop, None] = {}  # those with a pass to run or to continue
         self._job_count = 0  # of passes, which interrupt an accumulation after its current slice
         self._deferred_job_count = 0  # of weight gradients
@@ -88,18 +89,18 @@ class Scheduler:
             else:
                 recomputed_count = count if open_hop.is_kept else open_hop.recomputed_count
                 pass_count += 2 - (recomputed_count + len(open_hop.backward.outputs)) / count
-        pass_count += 0.5 * self._deferred_job_count / max(1, self._state.slice_count)
+        pass_count += 0.5 * self._deferred_job_count / self._slice_count
         uplink_s = self._uplink_time - self._state.now - self._state.upload_s / MAX_UPLINK_SHARE
         reserved_s = max(0.0, self._compute_time - self._state.now) + max(0.0, uplink_s)
         return pass_count * self._state.statistics.compute_s / 4 + reserved_s
 
     def start_jobs(self) -> None:
-        max_job_count = 1 if self._state.has_long_passes else MAX_SHORT_JOB_COUNT
+        max_job_count = 1 if self._config.pipeline.has_long_passes else MAX_SHORT_JOB_COUNT
         while self._job_count < max_job_count and self._start_next_job():
             pass
 
     def _start_next_job(self) -> bool:
-        holds_passes = self._config.pipeline.holds_passes or self._state.has_long_passes
+        holds_passes = self._config.pipeline.holds_passes
         candidates = filter(None, map(self._find_candidate, self._hops))
         for candidate in sorted(candidates, key=lambda candidate: candidate[:2]):
             open_hop = candidate.open_hop
@@ -147,7 +148,7 @@ class Scheduler:
 
     def _count_buffers(self) -> int:
         """A replay takes a buffer too, but never the only one."""
-        deferred_count = math.ceil(self._deferred_job_count / max(1, self._state.slice_count))
+        deferred_count = math.ceil(self._deferred_job_count / self._slice_count)
         begun_count = sum(item.phase is not Phase.FORWARD and self._has_begun(item) for item in self._hops)
         return (own_count := deferred_count + begun_count) and own_count + self.has_other_job
 
@@ -189,4 +190,4 @@ class Scheduler:
     def _finish_accumulation(self, result: JobResult | Exception) -> None:
         assert isinstance(result, JobResult), f"a weight gradient failed: {result!r}"
         self._is_accumulating, self._deferred_job_count = False, result.deferred_job_count
-        self._state.statistics.accumulate_time.add(result.run_s * self._state.slice_count)
+        self._state.statistics.accumulate_time.add(result.run_s * self._slice_count)

@@ -15,11 +15,6 @@ from swarmpipe.worker.pipeline.open_hop import OpenHop, Phase
 from swarmpipe.worker.pipeline.routing import Router
 from swarmpipe.worker.pipeline.statistics import HopStatistics
 
-# A hop is long if its compute time exceeds all three. A successor's load then arrives before the forward pass ends, and
-# the extra jobs and messages are small against it; journal/round-trip.md.
-MIN_LONG_HOP_S, MIN_LONG_HOP_ROUND_TRIPS, MIN_LONG_HOP_UPLOADS = 0.025, 4.0, 2.0
-LONG_HOP_HYSTERESIS = 2.0
-LONG_HOP_SLICE_COUNT = 2
 MAX_LAG_STEPS = 0.2
 
 
@@ -60,7 +55,6 @@ class PipelineState:
         self.open_hops: dict[int, OpenHop] = {}  # by batch id
         self.queued_hops: set[OpenHop] = set()
         self.is_accepting = False
-        self.has_long_passes = config.pipeline.has_long_passes  # or as measured
         self.statistics = HopStatistics(self.layout)
         self.initial_latency_s = max(0.6, config.optimizer.step_interval_s / 20)
         remaining_stage_count = config.model.stage_count - 1 - self.layout.stage_index
@@ -90,20 +84,6 @@ class PipelineState:
     @property
     def segment_timeout_s(self) -> float:
         return max(self.service_s, 0.1 * self.replica.view.step_interval_s)
-
-    @property
-    def slice_count(self) -> int:
-        """The jobs in which idle time adds a weight gradient, or 0. No result depends on it."""
-        is_measured = self.has_long_passes and not self.config.pipeline.has_long_passes
-        return LONG_HOP_SLICE_COUNT if is_measured else self.config.pipeline.weight_gradient_slice_count
-
-    def classify_passes(self) -> None:
-        link_s = max(
-            MIN_LONG_HOP_ROUND_TRIPS * self.replica.supervisor_round_trip_s, MIN_LONG_HOP_UPLOADS * self.upload_s
-        )
-        threshold_s = max(MIN_LONG_HOP_S, link_s) / (LONG_HOP_HYSTERESIS if self.has_long_passes else 1.0)
-        is_long = self.statistics.cpu_time.value > threshold_s
-        self.has_long_passes = self.config.pipeline.has_long_passes or is_long
 
     def get_min_version(self, open_hop: OpenHop) -> int:
         """A later stage's weights are one step older than the hop only just after that step's commit."""

@@ -59,7 +59,6 @@ class Trainer:
         self.weights: LocalWeights | None = None
         self.base_step = -1  # of the latest rebase
         self._update_hops: dict[int, list[Hop]] = {}  # of updates, by sequence, without their backward passes
-        self.slice_count = self.config.pipeline.weight_gradient_slice_count  # the pipeline may change it between jobs
         self._sequences = sequences
         self._passes: dict[int, OpenPass] = {}  # by id(hop)
         self._deferred_jobs: deque[Sequence[GradientSlice]] = deque()
@@ -347,7 +346,7 @@ class Trainer:
         hop.backward = self._sign_pass(hop, current, loss)
         self.release_pass(hop)
         self.hops.append(hop)
-        self._deferred_jobs += group_slices(slices, slice_count := self.slice_count)
+        self._deferred_jobs += group_slices(slices, slice_count := self.config.pipeline.weight_gradient_slice_count)
         if not slice_count:
             self.add_weight_gradients(self.deferred_job_count)
 

@@ -10,7 +10,6 @@ benchmarks/instruction_peaks.c measures the roofline.
 import argparse
 import itertools
 import json
-import resource
 import statistics
 import time
 import tomllib
@@ -23,7 +22,6 @@ from swarmpipe.model.hardware import configure_process, create_operations
 from swarmpipe.model.layout import create_initial_weights, create_layout, get_block_indices
 from swarmpipe.model.native_operations import NativeOperations
 from swarmpipe.model.stage import StageExecutor
-from swarmpipe.model.stage_pass import StagePass
 from swarmpipe.native.kernels import INSTRUCTION_SETS
 
 STAGE_INDICES = {"first": 0, "middle": 1, "last": 2}
@@ -50,10 +48,8 @@ def count_flops(layout, keep_activations=False):
     return 8 * weight_count - 2 * config.model.width * config.model.feed_forward_width + 9 * attention_product
 
 
-def create_training_step(
-    config, stage_index, precision, keep_activations, operations=None, chunk_count=1, is_deferred=True
-):
-    """Return a function that trains the stage on one microbatch. Several chunks need is_deferred."""
+def create_training_step(config, stage_index, precision, keep_activations, operations=None, chunk_count=1):
+    """Return a function that trains the stage on one microbatch."""
     layout = create_layout(config, stage_index)
     executor = StageExecutor(layout, precision, operations=operations)
     weights = create_initial_weights(layout)
@@ -68,7 +64,7 @@ def create_training_step(
     input_chunks = token_chunks if layout.is_first else value_chunks
 
     def start_pass(keeps_traces):
-        return StagePass(executor._model, config.model.sequence_length, keeps_traces, accumulator, is_deferred)
+        return executor.start_pass(config.model.sequence_length, keeps_traces=keeps_traces)
 
     def train_microbatch():
         is_kept = keep_activations or layout.is_last
@@ -104,7 +100,6 @@ def measure_stage(arguments, model, stage, kernels, precision, thread_count):
         arguments.keep_activations,
         operations,
         arguments.chunk_count,
-        not arguments.immediate,
     )
     load_s = measure_seconds(train_microbatch.load_weights, 0.1)
     train_microbatch()  # maps the buffers
@@ -116,7 +111,6 @@ def measure_stage(arguments, model, stage, kernels, precision, thread_count):
         "worst_tokens_per_s": round(min(rates), 1),
         "gflops": round(statistics.median(rates) * count_flops(layout, arguments.keep_activations) / 1e9),
         "load_s": round(load_s, 4),
-        "max_rss_gb": round(resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024 / 1e9, 2),
     }
 
 
@@ -129,7 +123,6 @@ def main():
     parser.add_argument("--thread-count", nargs="+", type=int, default=[1])
     parser.add_argument("--keep-activations", action="store_true", help="instead of recomputing them")
     parser.add_argument("--chunk-count", type=int, default=1)
-    parser.add_argument("--immediate", action="store_true", help="do not defer the weight gradient; one chunk only")
     parser.add_argument("--vocabulary-size", type=int, default=256)
     parser.add_argument("--set", nargs="+", default=[], metavar="KEY=VALUE", help="run keys")
     parser.add_argument("--repeats", type=int, default=5)

@@ -96,7 +96,7 @@ class StageExecutor:
     def backward(self, inputs: Floats | Tokens, output_gradient: Floats, accumulator: Accumulator) -> Floats | None:
         """Recompute, add the weight gradient to accumulator and return the input gradient (None on the first stage)."""
         chunks = self._split_tokens(inputs)
-        stage_pass = self._start_backward_pass(inputs, accumulator)
+        stage_pass = self.start_pass(inputs.shape[1], keeps_traces=True, accumulator=accumulator)
         for chunk in chunks:
             stage_pass.recompute(inputs[:, chunk])
         gradient = output_gradient.reshape(*inputs.shape[:2], -1)
@@ -105,22 +105,17 @@ class StageExecutor:
     def backward_loss(self, inputs: Floats, targets: Tokens, accumulator: Accumulator) -> tuple[Floats, float]:
         """Add the weight gradient of the mean loss to accumulator. Return its input gradient and the mean loss."""
         chunks = self._split_tokens(inputs)
-        stage_pass = self._start_backward_pass(inputs, accumulator)
+        stage_pass = self.start_pass(inputs.shape[1], keeps_traces=True, accumulator=accumulator)
         for chunk in chunks:
             stage_pass.forward_loss(inputs[:, chunk], targets[:, chunk])
         input_gradient = _finish_backward(stage_pass, [None] * len(chunks), accumulator)
         assert input_gradient is not None, "the last stage is not the first"
         return input_gradient, stage_pass.get_loss()
 
-    def _start_backward_pass(self, inputs: Floats | Tokens, accumulator: Accumulator) -> StagePass:
-        """Unless it is deferred, the head's gradient is added in bands, each of which would round bfloat16 sums."""
-        is_deferred = len(self._split_tokens(inputs)) > 1 or accumulator.dtype == np.uint16
-        return StagePass(self._model, inputs.shape[1], True, accumulator, is_deferred)
-
     def _split_tokens(self, inputs: Floats | Tokens) -> list[slice]:
-        """Chunks bound the temporaries. They defer the weight gradient, which saves memory only in int8."""
+        """Chunks bound the temporaries."""
         token_count = inputs.shape[1]
-        if self.arithmetic != "int8" or token_count <= BLOCK_DEPTH or token_count % CHUNK_ALIGNMENT:
+        if token_count <= BLOCK_DEPTH or token_count % CHUNK_ALIGNMENT:
             return [slice(None)]
         return [slice(start, start + BLOCK_DEPTH) for start in range(0, token_count, BLOCK_DEPTH)]
 
@@ -129,9 +124,8 @@ def _finish_backward(
     stage_pass: StagePass, gradients: Sequence[Floats | None], accumulator: Accumulator
 ) -> Floats | None:
     outputs = [output for gradient in reversed(gradients) if (output := stage_pass.backward(gradient)) is not None]
-    if stage_pass.is_deferred:
-        for add_slice in stage_pass.list_gradient_slices(accumulator):
-            add_slice()
+    for add_slice in stage_pass.list_gradient_slices(accumulator):
+        add_slice()
     return _join_outputs(outputs[::-1]) if outputs else None
 
 

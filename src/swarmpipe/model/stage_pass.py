@@ -18,7 +18,7 @@ from swarmpipe.runtime.arrays import Floats, Tokens
 from swarmpipe.runtime.stopwatch import count_time
 
 CHUNK_ALIGNMENT = 32  # tokens; the kernels' sums over tokens are defined in blocks of this size
-HEAD_BAND_ROWS = BLOCK_DEPTH  # rows of logits that exist at one time, unless their gradient is deferred
+HEAD_BAND_ROWS = BLOCK_DEPTH  # rows of logits that exist at one time, unless the pass keeps their gradient
 
 
 @dataclass(frozen=True)
@@ -52,15 +52,12 @@ class StagePass:
         token_count: int,
         keeps_traces: bool,
         accumulator: Accumulator | None = None,
-        is_deferred: bool = True,
     ) -> None:
-        """Unless is_deferred, the pass must be a single chunk, and adds its weight gradient to accumulator at once."""
         self.layout = model.layout
-        self.is_deferred = is_deferred
         self._model = model
         self._token_count = token_count
         self._keeps_traces = keeps_traces
-        self._gradients = WeightGradients(accumulator, is_deferred)
+        self._gradients = WeightGradients(accumulator)
         self._states = [AttentionState() for _ in model.blocks]
         self._latest_chunk: Chunk | None = None
         self._open_chunks: list[_OpenChunk] = []
@@ -90,7 +87,7 @@ class StagePass:
         outputs = self._run_blocks(inputs)
         rows, losses = norm.forward(outputs), np.empty(len(outputs), np.float32)
         gradient = model.operations.create_zeros(*rows.shape) if self._keeps_traces else None
-        band_rows = len(rows) if self._keeps_traces and self.is_deferred else HEAD_BAND_ROWS
+        band_rows = len(rows) if self._keeps_traces else HEAD_BAND_ROWS
         for start in range(0, len(rows), band_rows):
             band, scale = slice(start, start + band_rows), 1 / (len(inputs) * self._token_count)
             losses[band], logits = model.operations.compute_cross_entropy(

@@ -1,4 +1,4 @@
-"""The weight gradient of one pass: added at once, or deferred and then added in slices."""
+"""The weight gradient of one pass, which is added in slices after the pass."""
 
 from collections.abc import Callable, Iterator, Sequence
 from typing import Protocol
@@ -33,31 +33,23 @@ class Layer(Protocol):
 
 
 class WeightGradients:
-    """If is_deferred, it keeps the operands for list_slices. It skips the matrices that accumulator does not cover."""
+    """Keeps the operands for list_slices. It skips the matrices that accumulator does not cover."""
 
-    def __init__(self, accumulator: Accumulator | None, is_deferred: bool) -> None:
+    def __init__(self, accumulator: Accumulator | None) -> None:
         self._accumulator = accumulator
-        self._is_deferred = is_deferred
         self._terms: dict[Layer, GradientTerms] = {}
 
     def record(self, layer: Layer, chunk: Chunk, *operands: Array) -> None:
-        """The caller must not modify operands afterwards. Unless is_deferred, they may be a band of the rows."""
+        """The caller must not modify operands afterwards."""
         accumulator = self._accumulator
         matrices = [
             item for item in layer.matrices if accumulator is None or get_gradient(accumulator, item) is not None
         ]
         if not matrices:
             return
-        if accumulator is None or self._is_deferred:
-            if layer not in self._terms:
-                self._terms[layer] = layer.create_terms(matrices, chunk.sequence_count * chunk.token_count)
-            self._terms[layer].add_chunk(chunk, *operands)
-        else:
-            row_count = len(operands[0])
-            terms = layer.create_terms(matrices, row_count)
-            terms.add_chunk(Chunk(1, row_count, 0, row_count), *operands)
-            for add_slice in _create_slices(layer, terms, accumulator):
-                add_slice()
+        if layer not in self._terms:
+            self._terms[layer] = layer.create_terms(matrices, chunk.sequence_count * chunk.token_count)
+        self._terms[layer].add_chunk(chunk, *operands)
 
     def list_slices(self, accumulator: Accumulator) -> list[GradientSlice]:
         layers, self._terms = self._terms, {}

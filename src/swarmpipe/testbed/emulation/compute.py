@@ -103,14 +103,16 @@ def _meter_operations(scenario: Scenario, meter: CostMeter) -> None:
         return get_pass_s(kind, costs, stage_pass.layout, inputs.shape[0] * inputs.shape[1])
 
     def get_backward_s(costs: StageCosts, stage_pass: StagePass, _: Floats | None) -> float:
-        kinds = ["backward"] if stage_pass.is_deferred else ["backward", "weight_gradient"]
-        return sum(get_pass_s(kind, costs, stage_pass.layout, stage_pass.count_backward_rows()) for kind in kinds)
+        return get_pass_s("backward", costs, stage_pass.layout, stage_pass.count_backward_rows())
 
     def list_metered_slices(stage_pass: StagePass, accumulator: Accumulator) -> list[GradientSlice]:
-        slices = list_slices(stage_pass, accumulator)
+        layout, slices = stage_pass.layout, list_slices(stage_pass, accumulator)
+        gradient_s = get_pass_s(
+            "weight_gradient", get_costs(layout.stage_index), layout, layout.config.microbatch_tokens
+        )
 
         def run_slice(add_slice: GradientSlice) -> None:
-            meter.total_s += get_costs(stage_pass.layout.stage_index).pass_s["weight_gradient"] / len(slices)
+            meter.total_s += gradient_s / len(slices)
             add_slice()
 
         return [functools.partial(run_slice, add_slice) for add_slice in slices]

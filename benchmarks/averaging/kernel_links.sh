@@ -9,7 +9,7 @@ cd "$(dirname "$(realpath "$0")")/../.."
 install_directory=$(mktemp -d)
 mkdir "$install_directory/bin"
 ln -s "$(command -v python)" "$install_directory/bin/python"
-cc -O2 -o "$install_directory/bin/delay_line" benchmarks/hivemind/delay_line.c
+cc -O2 -o "$install_directory/bin/link_emulator" benchmarks/home_links/link_emulator.c -lm
 host_count=$((replica_count + 1))
 source benchmarks/hivemind/links.sh
 trap 'delete_namespaces; rm -r "$install_directory"' EXIT

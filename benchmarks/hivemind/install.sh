@@ -8,4 +8,4 @@ command -v tc >/dev/null || { apt-get update -qq && apt-get install -y -qq iprou
 "${PYTHON:-python3}" -m venv "$install_directory"
 "$install_directory/bin/pip" install --quiet torch==2.13.0
 "$install_directory/bin/pip" install --quiet hivemind==1.1.12 numpy==2.2.6 psutil==7.2.2 blake3 msgspec
-cc -O2 -o "$install_directory/bin/delay_line" "$(dirname "$0")/delay_line.c"
+cc -O2 -o "$install_directory/bin/link_emulator" "$(dirname "$0")/../home_links/link_emulator.c" -lm

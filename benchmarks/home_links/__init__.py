@@ -1,0 +1,1 @@
+"""Benchmarks on kernel links with packet loss, jitter and a modem's buffer. They require root."""

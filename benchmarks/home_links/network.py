@@ -41,7 +41,8 @@ def open_network(host_count, links):
             stack.callback(subprocess.run, ["ip", "netns", "delete", name])
             commands = (
                 f"link set lo up\ntuntap add wan mode tun\naddress add {get_address(index)}/32 dev wan\n"
-                f"link set wan txqueuelen 10000 up\nroute add {SUBNET}.0/24 dev wan congctl {links.congestion_control}\n"
+                "link set wan txqueuelen 10000 up\n"
+                f"route add {SUBNET}.0/24 dev wan congctl {links.congestion_control}\n"
             )
             subprocess.run(["ip", "-n", name, "-batch", "-"], input=commands, text=True, check=True)
         settings = *links.rtt_ms, links.jitter_ms, links.loss_percent, links.upload_mbps, links.buffer_ms

@@ -1,74 +1,84 @@
-"""The pacer against a fluid model of a router's queue, and its samples from a real socket."""
+"""The pacer against a fluid model of a modem's queue, and its probes through real sockets."""
 
+import heapq
+import random
 import statistics
 
 import pytest
 
-from swarmpipe.transport.pacing import MAX_QUEUE_S, SAMPLE_INTERVAL_S, ConnectionSample, Pacer
+from swarmpipe.transport import uplink_control
+from swarmpipe.transport.frames import Priority
+from swarmpipe.transport.pacing import BASE_WINDOW_S, MIN_RATE, PROBES_PER_TICK, TICK_S, BaseDelay, Pacer
 from tests.transport.network import Note, wait_until
 
 RATE = 5e6
-BUFFER_S = 0.2
 
 
-def simulate_uplink(pacer, capacities, connection_count=4, foreign_queue_s=0.0, is_in_sockets=False):
-    """Return the mean utilization and queue of a sender that always has data. Without pacing, TCP fills the buffer."""
-    queue_s, utilizations, queues_s = 0.0, [], []
-    for capacity in capacities:
-        offered_s = SAMPLE_INTERVAL_S * (pacer.rate or 10 * capacity) / capacity
-        busy_s = min(SAMPLE_INTERVAL_S, queue_s + offered_s)
-        queue_s = min(BUFFER_S, queue_s + offered_s - busy_s)
-        socket_queue_s, router_queue_s = (queue_s, 0) if is_in_sockets else (0, queue_s + foreign_queue_s)
-        share = capacity / connection_count
-        sample = ConnectionSample(int(busy_s * share), int(socket_queue_s * share), router_queue_s)
-        pacer.add_sample([sample] * connection_count, SAMPLE_INTERVAL_S, has_backlog=True)
-        utilizations.append(busy_s / SAMPLE_INTERVAL_S)
-        queues_s.append(queue_s)
-    return statistics.fmean(utilizations), statistics.fmean(queues_s)
+class Modem:
+    """It has a second of buffer, and a sender that always has data."""
+
+    def __init__(self, delayed_probe_share=0.0):
+        self.pacer, self.now, self.queue_s, self.replies = Pacer(), 0.0, 0.0, []
+        self.delayed_probe_share, self.random = delayed_probe_share, random.Random(0)
+
+    def run(self, duration_s, capacity, foreign_rate=0.0):
+        """Return the sender's share of the capacity that is left to it, and the queue after each tick."""
+        rates, queues_s = [], []
+        for _ in range(round(duration_s / TICK_S)):
+            self.now += TICK_S
+            self.queue_s = min(1, max(0, self.queue_s + TICK_S * ((self.pacer.rate + foreign_rate) / capacity - 1)))
+            rates.append(self.pacer.rate)
+            queues_s.append(self.queue_s)
+            for _ in range(PROBES_PER_TICK):
+                delay_s = self.queue_s + 0.3 * (self.random.random() < self.delayed_probe_share)
+                heapq.heappush(self.replies, (self.now + delay_s + self.random.uniform(0.05, 0.2), self.now, delay_s))
+            while self.replies[0][0] <= self.now:
+                self.pacer.add_sample(*heapq.heappop(self.replies)[1:])
+            self.pacer.update_rate(self.now, self.pacer.rate)
+        return statistics.fmean(rates) / max(1, capacity - foreign_rate), queues_s
 
 
 @pytest.mark.parametrize("later_rate", [RATE / 4, RATE, 10 * RATE])
-@pytest.mark.parametrize("is_in_sockets", [False, True])
-def test_pacing_fills_the_uplink_with_a_short_queue_and_follows_its_rate(later_rate, is_in_sockets):
-    pacer = Pacer()
+@pytest.mark.parametrize("delayed_probe_share", [0, 0.1])
+def test_pacing_fills_the_uplink_with_a_short_queue_and_follows_its_rate(later_rate, delayed_probe_share):
+    modem = Modem(delayed_probe_share)
     for rate in (RATE, later_rate):
-        simulate_uplink(pacer, [rate] * 60, is_in_sockets=is_in_sockets)
-        utilization, queue_s = simulate_uplink(pacer, [rate] * 400, is_in_sockets=is_in_sockets)
-        assert utilization > 0.97 and queue_s < MAX_QUEUE_S
+        modem.run(30, rate)
+        utilization, queues_s = modem.run(100, rate)
+        assert utilization > 0.97 and max(queues_s) < 0.05
 
 
-def test_queue_of_other_traffic_does_not_starve_the_sender():
-    utilization, _ = simulate_uplink(Pacer(), [RATE] * 2000, foreign_queue_s=0.1)
-    assert utilization > 0.97
+@pytest.mark.parametrize("rate", [RATE / 4, RATE])
+def test_sender_gives_way_to_a_video_call_within_two_seconds(rate):
+    modem = Modem()
+    modem.run(30, rate)
+    utilization, queues_s = modem.run(30, rate, foreign_rate=375_000)
+    assert utilization > 0.9 and max(queues_s[round(2 / TICK_S) :]) < 0.05
 
 
-def test_one_connection_is_not_paced():
-    pacer = Pacer()
-    simulate_uplink(pacer, [RATE] * 10, connection_count=1)
-    assert pacer.rate is None
+def test_sender_yields_to_a_full_modem_and_recovers():
+    modem = Modem()
+    modem.run(30, RATE, foreign_rate=RATE)
+    assert modem.pacer.rate == MIN_RATE
+    modem.run(30, RATE)
+    assert modem.run(30, RATE)[0] > 0.95
 
 
-def test_slow_peers_are_not_taken_for_the_uplink():
-    pacer = Pacer()
-    slow, fast = ConnectionSample(50_000, 50_000, 0.3), ConnectionSample(1_000_000, 0, 0.001)
-    for samples in [[slow, slow, fast]] * 10 + [[slow, slow]] * 10:
-        pacer.add_sample(samples, SAMPLE_INTERVAL_S, has_backlog=True)
-        assert pacer.rate is None
+def test_base_delay_follows_a_drifting_clock():
+    base_delay = BaseDelay()
+    queues_s = [base_delay.measure_queue_s(time, 7000 + 50e-6 * time) for time in range(10 * int(BASE_WINDOW_S))]
+    assert queues_s[0] is None and max(queues_s[1:]) < 0.013
 
 
-def test_stream_reports_each_acknowledged_byte_once(network, monkeypatch):
-    monkeypatch.setattr("swarmpipe.transport.endpoint.SAMPLE_INTERVAL_S", 3600)
+def test_worker_probes_its_peers_while_it_sends(network, monkeypatch):
+    samples = []
+    monkeypatch.setattr(uplink_control, "LOOPBACK_PREFIXES", ())
+    monkeypatch.setattr(Pacer, "add_sample", lambda _, sent_at, queue_s: samples.append(queue_s))
 
     async def run_case():
-        client, server = await network.start_node(100), await network.start_node(101)
-        connection = await client.connect(server.contact)
-        connection.stream.sample_delivery()
-        await connection.call(Note(0, bytes(1_000_000)), type(None), 30)
-        await wait_until(lambda: server.notes)
-        sample = connection.stream.sample_delivery()
-        assert sample.delivered_bytes == pytest.approx(1_037_000, rel=0.01) and 0 <= sample.queue_s < 10
-        assert connection.stream.sample_delivery().delivered_bytes < 1000
-        connection.close()
-        assert connection.stream.sample_delivery().delivered_bytes == 0
+        client, server = await network.start_node(100, upload_mbps=8), await network.start_node(101)
+        client.send(server.contact, Note(0, bytes(20_000_000)), Priority.TENSOR)
+        await wait_until(lambda: len(samples) > 3)
+        assert min(samples) >= 0 and client.get_upload_rate() == 1e6
 
     network.run(run_case)

@@ -13,7 +13,7 @@ import msgspec
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.transport.link import StreamReceiver, convert_mbps, get_wire_size
 from swarmpipe.transport.scheduler import SHAPED_BATCH_S, TIMER_RESOLUTION_S
-from swarmpipe.transport.stream import close_transport
+from swarmpipe.transport.sockets import close_transport
 
 WINDOW_BYTES = 4 * 2**20  # Linux's default limit of a TCP send buffer
 BLOCKED_WINDOW_BYTES = 64 * 1024

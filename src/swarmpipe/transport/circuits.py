@@ -16,7 +16,8 @@ from typing import cast
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport.link import get_wire_size
 from swarmpipe.transport.pool import IDLE_TIMEOUT_S
-from swarmpipe.transport.stream import Stream, close_transport, limit_unsent_bytes
+from swarmpipe.transport.sockets import close_transport, configure_transport
+from swarmpipe.transport.stream import Stream
 
 CIRCUIT_MAGIC = b"SWCI"
 TOKEN_BYTES = 16
@@ -163,7 +164,7 @@ class CircuitSwitch:
             transport.close()
             return
         end = _CircuitEnd(self, circuit, circuit.node_ids[circuit.tokens.index(token)], transport, early_data)
-        limit_unsent_bytes(transport)
+        configure_transport(transport)
         if self._get_rate() is not None:
             with contextlib.suppress(OSError):
                 transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)

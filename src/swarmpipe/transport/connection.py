@@ -116,6 +116,7 @@ class Connection:
         self.contacts: tuple[Contact, ...] = ()  # the contacts for which the pool returns this connection
         self.used_at = self._received_at = time.monotonic()
         self.held_bytes = 0  # in reassembly, or in messages whose handlers have not finished
+        self.stall_s = 0.0  # how long its full sockets have recently left the uplink idle
         self._node = node
         self._on_close = on_close
         self._loop = asyncio.get_running_loop()

@@ -9,6 +9,7 @@ import msgspec
 
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.transport.connection import Connection
+from swarmpipe.transport.stream import Route
 
 
 class Dialer(Protocol):
@@ -19,7 +20,7 @@ class Dialer(Protocol):
     async def connect(self, contact: Contact, timeout_s: float = ...) -> Connection: ...
 
     async def open_connection(
-        self, target: tuple[str, int] | socket.socket, node_id: int, *, is_client: bool = ..., is_relayed: bool = ...
+        self, target: tuple[str, int] | socket.socket, node_id: int, *, is_client: bool = ..., route: Route = ...
     ) -> Connection: ...
 
     def send(self, contact: Contact, message: msgspec.Struct) -> None: ...

@@ -1,13 +1,13 @@
 """A node's listening socket, handlers and pooled connections."""
 
 import asyncio
+import contextlib
 import functools
 import inspect
 import logging
 import os
 import socket
 import ssl
-import sys
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Mapping, Sequence
@@ -31,12 +31,13 @@ from swarmpipe.transport.errors import CallTimeoutError
 from swarmpipe.transport.frames import Priority, Signal, encode_signal
 from swarmpipe.transport.handshake import HandshakeCallback, open_stream
 from swarmpipe.transport.link import Link, convert_mbps
-from swarmpipe.transport.pacing import SAMPLE_INTERVAL_S
 from swarmpipe.transport.pool import ConnectionPool
 from swarmpipe.transport.relay_messages import Introduction, OpenCircuit
 from swarmpipe.transport.scheduler import Scheduler
-from swarmpipe.transport.stream import HandshakePacer, Stream
+from swarmpipe.transport.stream import HandshakePacer, Route, Stream
+from swarmpipe.transport.subflow_dialer import AddSubflows, SubflowDialer
 from swarmpipe.transport.traversal import NatTraversal
+from swarmpipe.transport.uplink_control import control_uplink
 
 __all__ = ["Connection", "Endpoint", "Priority"]
 
@@ -76,6 +77,7 @@ class Endpoint:
         self.max_connections = max_connections
         self._node = NodeState(Scheduler(link, None), max_frame_bytes)
         self._pool = ConnectionPool(credentials.peer.node_id, max_connections)
+        self._subflows = SubflowDialer(self._node, max_connections)
         self._session_id = os.urandom(8)
         self._server: asyncio.Server | None = None
         self._sweep_timer: asyncio.TimerHandle | None = None
@@ -96,6 +98,7 @@ class Endpoint:
             )
             self.register(OpenCircuit, lambda _, request: switch.open_circuit(request.node_ids), ["relay"])
         self.register(Introduction, self._traversal.answer_introduction, ["relay"])
+        self.register(AddSubflows, self._subflows.handle_request, ["worker", "referee", "coordinator"])
         self.set_upload_mbps(upload_mbps)
         self.register(GetAuthority, lambda *_: AuthorityCertificate(credentials.authority_pem), ["anonymous"])
 
@@ -198,7 +201,20 @@ class Endpoint:
             raise UserError(f"cannot listen on {host}:{port}: {error}") from error
         bound_port: int = self._server.sockets[0].getsockname()[1]
         self.listen_address = (host, bound_port)
+        self.start_task(self._reopen_listener(self._server, host, bound_port, protocol_factory))
         return bound_port
+
+    async def _reopen_listener(
+        self, server: asyncio.Server, host: str, port: int, protocol_factory: Callable[[], asyncio.Protocol] | None
+    ) -> None:
+        """On Windows, asyncio closes the listening socket when one inbound connection is aborted."""
+        sockets = server.sockets
+        while self._server is server and not self._is_closed:
+            if any(listener.fileno() < 0 for listener in sockets):
+                server.close()
+                with contextlib.suppress(UserError):
+                    await self.listen(host, port, protocol_factory)
+            await asyncio.sleep(SWEEP_INTERVAL_S)
 
     async def connect(self, contact: Contact, timeout_s: float = DIAL_TIMEOUT_S) -> Connection:
         connection = self._pool.find_connection(contact)
@@ -270,14 +286,14 @@ class Endpoint:
 
     def accept_stream(self) -> Stream:
         stream = self._create_stream(False, self._finish_inbound_handshake)
-        stream.pacer = self._pacer
+        stream.pacer, stream.accept_subflow = self._pacer, self._subflows.accept_subflow
         if len(self._inbound_handshakes) >= self.max_connections + 64:
             next(iter(self._inbound_handshakes)).close("too many handshakes are in progress")
         self._inbound_handshakes[stream] = None
         return stream
 
     async def open_connection(
-        self, target: tuple[str, int] | socket.socket, node_id: int, *, is_client: bool = True, is_relayed: bool = False
+        self, target: tuple[str, int] | socket.socket, node_id: int, *, is_client: bool = True, route: Route = "dialled"
     ) -> Connection:
         """Authenticate node_id at an address or on a connected socket that it takes over, and pool the result.
 
@@ -285,7 +301,7 @@ class Endpoint:
         """
 
         def create_connection(stream: Stream) -> Connection:
-            stream.is_relayed = is_relayed
+            stream.route = route
             return self._add_connection(stream, node_id)
 
         return await open_stream(target, functools.partial(self._create_stream, is_client), create_connection)
@@ -305,8 +321,8 @@ class Endpoint:
     def _create_stream(self, is_client: bool, on_handshake: HandshakeCallback) -> Stream:
         if self._sweep_timer is None:
             self._sweep_timer = asyncio.get_running_loop().call_later(SWEEP_INTERVAL_S, self._run_sweep)
-            if self._link is None and self.credentials.peer.role == "worker" and sys.platform == "linux":
-                self._node.start_task(self._pace_uplink())
+            if self._link is None and self.credentials.peer.role == "worker":
+                self._node.start_task(control_uplink(self._node, self._subflows))
         context = self._client_context if is_client else self._server_context
         return Stream(
             context, is_client, self._session_id, self._link, self._node.scheduler.reserve_uplink, on_handshake
@@ -398,13 +414,6 @@ class Endpoint:
         self._node.scheduler.reserve_uplink(byte_count)
         self._node.sent_bytes["Forwarded"] += byte_count
         self._node.received_byte_count += byte_count
-
-    async def _pace_uplink(self) -> None:
-        while True:
-            sampled_at = time.monotonic()
-            await asyncio.sleep(SAMPLE_INTERVAL_S)
-            samples = [connection.stream.sample_delivery() for connection in self._node.connections]
-            self._node.scheduler.update_pacing(samples, time.monotonic() - sampled_at)
 
     def _run_sweep(self) -> None:
         self._sweep_timer = asyncio.get_running_loop().call_later(SWEEP_INTERVAL_S, self._run_sweep)

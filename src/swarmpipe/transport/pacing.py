@@ -1,78 +1,74 @@
-"""Finds the rate of an uplink that nobody configured, so that its queue forms in the scheduler, where priorities hold.
+"""Limits a worker's upload to the rate at which the modem's queue stays short, whoever fills it.
 
-Otherwise it forms in the router, which lengthens the round trip of every connection, or in the sockets, if congestion
-control keeps the router's queue short. While either queue lasts, the acknowledged bytes give the uplink's rate.
-No I/O or clock; journal/transport.md has the results.
+The worker's own queue then forms in the scheduler, where priorities hold, and other traffic of the household takes
+precedence. Like LEDBAT (RFC 6817), the limit follows one-way delays, which peers measure, so it needs nothing from the
+operating system. TCP still controls each connection's congestion. No I/O or clock; journal/household-delay.md.
 """
 
+import math
 from collections import deque
-from collections.abc import Sequence
-from typing import NamedTuple
 
-SAMPLE_INTERVAL_S = 0.25
-MIN_BUSY_BYTES = 16 * 1024  # a sample; with fewer acknowledgements, the kernel's smoothed round trip is out of date
-MIN_BUSY_COUNT = 2  # one connection cannot tell the uplink from its peer's downlink, and keeps its own priorities
-MAX_QUEUE_S = 0.035
-MEASURED_SAMPLE_COUNT = 4
-PEAK_SAMPLE_COUNT = 40
-MIN_PEAK_SHARE = 0.7  # a delay at a lower rate is jitter or other traffic
-DRAIN_SHARE = 0.88
-STEADY_SHARE = 0.98
-# A queue that outlasts the drain belongs to other traffic, to which a pacing sender would yield the whole uplink.
-MAX_DRAIN_SAMPLE_COUNT = 20
-SUSPENDED_SAMPLE_COUNT = 120
-PROBE_GAIN = 0.0025  # a sample; it doubles with each sample after SLOW_PROBE_SAMPLE_COUNT, and pacing ends at 1
-SLOW_PROBE_SAMPLE_COUNT = 20
-MIN_PROBED_SHARE = 0.98  # the rate rises only while the uplink delivers this much of it
+TICK_S = 0.1
+PROBES_PER_TICK = 3
+SAMPLE_COUNT = 6
+BASE_WINDOW_S = 120.0  # Clocks that differ by 50 ppm drift by 12 ms in two windows.
+MAX_QUEUE_S = 0.025
+INITIAL_RATE, MIN_RATE = 1e6, 1.25e5  # bytes a second
+MIN_UTILIZATION = 0.3  # of a tick; a rate that is hardly used is not tested, so it does not rise
+DRAIN_S = 0.6  # a decrease also removes the measured queue within this time
+MIN_GROWTH, MAX_GROWTH = 0.02, 0.25  # relative increases a second; the first applies after a decrease
+GROWTH_DOUBLING_S = 2.0
 
 
-class ConnectionSample(NamedTuple):
-    delivered_bytes: int  # acknowledged since the previous sample, with packet headers
-    unsent_bytes: int  # in the socket
-    queue_s: float  # the smoothed round trip above its minimum
+class BaseDelay:
+    """The smallest recent one-way delay to one peer, which includes the offset between the two clocks."""
+
+    def __init__(self) -> None:
+        self._minimums = deque([math.inf], maxlen=2)
+        self._window_end = -math.inf
+
+    def measure_queue_s(self, sent_at: float, delay_s: float) -> float | None:
+        """Return how much delay_s exceeds the base, or None for the first sample after a long pause."""
+        if is_first := sent_at > self._window_end + BASE_WINDOW_S:
+            self._minimums.clear()
+        if sent_at > self._window_end:
+            self._window_end = sent_at + BASE_WINDOW_S
+            self._minimums.append(delay_s)
+        self._minimums[-1] = min(self._minimums[-1], delay_s)
+        return None if is_first else delay_s - min(self._minimums)
 
 
 class Pacer:
-    """`rate` is the bytes a second to send at, or None to leave the uplink to TCP."""
+    def __init__(self, rate: float = INITIAL_RATE) -> None:
+        self.rate = rate
+        self._growth = MAX_GROWTH
+        self._queues_s: deque[float] = deque(maxlen=SAMPLE_COUNT)
+        self._drained_at = -math.inf  # Earlier probes measured a queue that the latest decrease has answered.
+        self._has_new_sample = False
+        self._sent_rates: deque[float] = deque(maxlen=round(DRAIN_S / TICK_S))
+        self._steady_rate = 0.0  # applies from then on
 
-    def __init__(self) -> None:
-        self.rate: float | None = None
-        self._recent_rates: deque[float] = deque(maxlen=PEAK_SAMPLE_COUNT)
-        self._congested_count = 0  # consecutive samples
-        self._probe_count = 0
-        self._suspended_count = 0
+    def add_sample(self, sent_at: float, queue_s: float) -> None:
+        if sent_at >= self._drained_at:
+            self._queues_s.append(queue_s)
+            self._has_new_sample = True
 
-    def add_sample(self, connections: Sequence[ConnectionSample], duration_s: float, has_backlog: bool) -> None:
-        """has_backlog says that frames wait in the scheduler."""
-        self._recent_rates.append(sum(sample.delivered_bytes for sample in connections) / duration_s)
-        if self._suspended_count:
-            self._suspended_count -= 1
-        elif self._measure_queue_s(connections) > MAX_QUEUE_S:
-            self._handle_congestion()
-        else:
-            if self.rate and self._congested_count >= MEASURED_SAMPLE_COUNT:
-                self.rate *= STEADY_SHARE / DRAIN_SHARE
-            elif self.rate and has_backlog and self._recent_rates[-1] >= MIN_PROBED_SHARE * self.rate:
-                gain = PROBE_GAIN * 2 ** max(0, self._probe_count - SLOW_PROBE_SAMPLE_COUNT)
-                self.rate = self.rate * (1 + gain) if gain < 1 else None
-                self._probe_count += 1
-            self._congested_count = 0
-
-    def _measure_queue_s(self, connections: Sequence[ConnectionSample]) -> float:
-        busy = [sample for sample in connections if sample.delivered_bytes >= MIN_BUSY_BYTES]
-        if len(busy) < MIN_BUSY_COUNT:
-            return 0.0
-        socket_queue_s = sum(sample.unsent_bytes for sample in busy) / self._recent_rates[-1]
-        return socket_queue_s + min(sample.queue_s for sample in busy)
-
-    def _handle_congestion(self) -> None:
-        self._congested_count += 1
-        self._probe_count = 0
-        if self._congested_count == MEASURED_SAMPLE_COUNT:
-            delivered_rate = sum(list(self._recent_rates)[-MEASURED_SAMPLE_COUNT:]) / MEASURED_SAMPLE_COUNT
-            if delivered_rate < MIN_PEAK_SHARE * max(self._recent_rates):
-                self._congested_count -= 1
-            else:
-                self.rate = DRAIN_SHARE * delivered_rate
-        elif self._congested_count > MAX_DRAIN_SAMPLE_COUNT:
-            self.rate, self._congested_count, self._suspended_count = None, 0, SUSPENDED_SAMPLE_COUNT
+    def update_rate(self, now: float, sent_rate: float) -> None:
+        """Call it once a tick, with the bytes a second that were sent in that tick."""
+        self._sent_rates.append(sent_rate)
+        if self._steady_rate and now >= self._drained_at:
+            self.rate, self._steady_rate = self._steady_rate, 0.0
+        if len(self._queues_s) < SAMPLE_COUNT or not self._has_new_sample:
+            return
+        self._has_new_sample = False
+        # Retransmissions and busy peers delay single probes, and the modem all but those within the house.
+        queue_s = sorted(self._queues_s)[1]
+        if queue_s > MAX_QUEUE_S:
+            drain_factor = (1 + queue_s / DRAIN_S) ** -1.3
+            self._steady_rate = max(MIN_RATE, min(self.rate, max(self._sent_rates)) * drain_factor)
+            self.rate = max(MIN_RATE, self._steady_rate * drain_factor)
+            self._drained_at, self._growth = now + DRAIN_S, MIN_GROWTH
+            self._queues_s.clear()
+        elif sent_rate > MIN_UTILIZATION * self.rate:
+            self.rate *= 1 + self._growth * TICK_S
+            self._growth = min(MAX_GROWTH, self._growth * 2 ** (TICK_S / GROWTH_DOUBLING_S))

@@ -1,6 +1,7 @@
 """Chooses one connection for each peer, and retires those that are idle, duplicated or beyond the limit."""
 
 import time
+from collections.abc import Iterable
 
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.transport.connection import Connection
@@ -10,6 +11,10 @@ ANONYMOUS_LIFETIME_S = 60.0
 SIMULTANEOUS_DIAL_S = 2.0
 MAX_PEER_CONNECTION_COUNT = 4
 MAX_CONTACT_COUNT = 4
+
+
+def _count_sockets(connections: Iterable[Connection]) -> int:
+    return sum(1 + connection.stream.subflow_count for connection in connections)
 
 
 class ConnectionPool:
@@ -45,7 +50,7 @@ class ConnectionPool:
         if connection.peer.role != "anonymous":
             self._supersede_connections(connection)
         self._connections.add(connection)
-        if len(self._connections) > self._max_connections:
+        if _count_sockets(self._connections) > self._max_connections:
             self._evict_connection(connection)
 
     def remove_connection(self, connection: Connection) -> None:
@@ -99,7 +104,7 @@ class ConnectionPool:
             for other in (self._connections if is_overloaded else active)
             if other is not newest and not other.is_pinned and not other.is_closed
         ]
-        if candidates and (is_overloaded or len(active) > self._max_connections):
+        if candidates and (is_overloaded or _count_sockets(active) > self._max_connections):
             evicted = min(candidates, key=lambda other: (other.peer.role != "anonymous", other.is_busy, other.used_at))
             evicted.retire()
             if is_overloaded:

@@ -7,12 +7,13 @@ the kernel shares the uplink between peers.
 """
 
 import asyncio
+import math
 import time
 from collections import deque
 
 from swarmpipe.transport.frames import MAX_FRAGMENT_BYTES, Priority, Signal, encode_fragment, encode_signal
 from swarmpipe.transport.link import Link, convert_mbps, get_wire_size
-from swarmpipe.transport.pacing import ConnectionSample, Pacer
+from swarmpipe.transport.pacing import Pacer
 from swarmpipe.transport.stream import Stream
 
 FRAGMENT_S = 0.004  # the longest wait of a CONTROL frame behind a fragment, down to MIN_FRAGMENT_BYTES
@@ -76,7 +77,7 @@ def _get_fragment_size(rate: float | None) -> int:
 class Scheduler:
     def __init__(self, link: Link | None, upload_mbps: float | None) -> None:
         self.cap = convert_mbps(upload_mbps)
-        self._pacer = Pacer()
+        self.pacer: Pacer | None = None
         self.queued_bytes = 0
         self.written_bytes = 0
         self.busy_s = 0.0  # the uplink's total time for queued frames, except BULK and IDLE ones
@@ -94,7 +95,7 @@ class Scheduler:
     def get_rate_limit(self) -> float | None:
         link_rate = None if self._link is None else self._link.upload_rate
         rate = min(link_rate, self.cap) if link_rate and self.cap else link_rate or self.cap
-        return min(rate, self._pacer.rate) if rate and self._pacer.rate else rate or self._pacer.rate
+        return min(rate or math.inf, self.pacer.rate) if self.pacer else rate
 
     def get_upload_rate(self) -> float:
         return (self.get_rate_limit() or self._rate_estimate) / (self._link.tensor_weight if self._link else 1.0)
@@ -123,8 +124,9 @@ class Scheduler:
             self._rate_estimate = max(MIN_RATE_ESTIMATE, (self._rate_estimate + throughput) / 2)
         self._sample = (now, self.written_bytes, self.queued_bytes > 0)
 
-    def update_pacing(self, samples: list[ConnectionSample], duration_s: float) -> None:
-        self._pacer.add_sample(samples, duration_s, has_backlog=any(self._queues))
+    def list_limiting_streams(self) -> list[Stream]:
+        """Return the streams that are not writable, if no other stream has a frame for the uplink."""
+        return [] if any(self._queues) else [outbox.stream for outbox in self.stalled_outboxes]
 
     def reserve_uplink(self, byte_count: int) -> float:
         """Charge bytes that bypass the queues, and return the time at which they have left."""

@@ -5,14 +5,12 @@ work on ciphertext, and lets either end of a punched or relayed socket be the TL
 """
 
 import asyncio
-import contextlib
-import socket
 import ssl
 import struct
 import time
 from collections import deque
 from collections.abc import Callable
-from typing import Protocol, cast
+from typing import Literal, Protocol, cast
 
 from cryptography import x509
 
@@ -20,21 +18,19 @@ from swarmpipe.protocol.versions import MIN_WIRE_VERSION, WIRE_VERSION, find_ver
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport.errors import IncompatiblePeerError
 from swarmpipe.transport.frames import TLS_RECORD_BYTES
-from swarmpipe.transport.link import Link, LinkStream, get_wire_size
-from swarmpipe.transport.pacing import ConnectionSample
+from swarmpipe.transport.link import Link, LinkStream
+from swarmpipe.transport.parallel import SEGMENT_BYTES, Subflow, SubflowGroup
+from swarmpipe.transport.sockets import close_transport, configure_transport
 
 MAGIC = b"SWRM"
 HELLO = struct.Struct("!4sH8sB")  # magic, wire version, session id, length of the link label
 # HELLO never changes, since every release reads it. From version 3 on this follows it, and then the label.
 MIN_VERSION = struct.Struct("!H")
 
-# Bytes that the kernel and the event loop hold beyond those in flight. They cannot be overtaken by CONTROL frames.
-KERNEL_UNSENT_BYTES = 32 * 1024
-WRITE_BUFFER_BYTES = 8 * 1024
 CIPHERTEXT_SLICE_BYTES = TLS_RECORD_BYTES + 256  # a MemoryBIO never shrinks, so it gets one record at a time
-LINGER_S = 5.0
 HANDSHAKE_BUDGET_S = 0.02
-TCP_INFO = struct.Struct("=68xI48xQ16xII")  # Linux: rtt, bytes_acked, notsent_bytes and min_rtt; times in microseconds
+
+Route = Literal["dialled", "accepted", "punched", "relayed"]
 
 
 class StreamListener(Protocol):
@@ -47,20 +43,9 @@ class StreamListener(Protocol):
     def receive_close(self, reason: str) -> None: ...
 
 
-def limit_unsent_bytes(transport: asyncio.Transport) -> None:
-    transport.set_write_buffer_limits(high=WRITE_BUFFER_BYTES)
-    if hasattr(socket, "TCP_NOTSENT_LOWAT"):  # Linux and macOS
-        with contextlib.suppress(OSError):
-            raw_socket = transport.get_extra_info("socket")
-            raw_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES)
-
-
-def close_transport(transport: asyncio.Transport) -> None:
-    """Close transport once its buffer is written, or after LINGER_S if the peer does not read."""
-    if not transport.is_closing():
-        if transport.get_write_buffer_size():
-            asyncio.get_running_loop().call_later(LINGER_S, transport.abort)
-        transport.close()
+def encode_hello(session_id: bytes, label: bytes) -> bytes:
+    """label is that of the sender's Link, or the token of the stream that a subflow joins."""
+    return HELLO.pack(MAGIC, WIRE_VERSION, session_id, len(label)) + MIN_VERSION.pack(MIN_WIRE_VERSION) + label
 
 
 class HandshakePacer:
@@ -103,7 +88,9 @@ class Stream(asyncio.Protocol):
         self.is_client = is_client
         self.is_writable = True
         self.is_closed = False
-        self.is_relayed = False
+        self.route: Route = "accepted"
+        self.subflow_group: SubflowGroup | None = None
+        self.accept_subflow: Callable[[bytes], Subflow | None] | None = None  # by its token
         self.listener: StreamListener | None = None
         self.pacer: HandshakePacer | None = None  # set until the ClientHello has had its turn
         self.peer_session_id = b""
@@ -115,7 +102,7 @@ class Stream(asyncio.Protocol):
         self._on_handshake = on_handshake
         self._hello: bytes | None = b""
         self._is_socket_full = False
-        self._acknowledged_bytes = 0
+        self._sent_byte_count = self._received_byte_count = 0  # of ciphertext; the latter on the first socket
         self._incoming = ssl.MemoryBIO()
         self._outgoing = ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=not is_client)
@@ -131,8 +118,12 @@ class Stream(asyncio.Protocol):
         return self._outgoing.read()
 
     def write(self, ciphertext: bytes, sent_at: float) -> None:
+        offset = self._sent_byte_count
+        self._sent_byte_count += len(ciphertext)
         if self._link_stream is not None:
             self._link_stream.write(ciphertext, sent_at)
+        elif self.subflow_group is not None and self.subflow_group.is_sending:
+            self.subflow_group.write(offset, ciphertext)
         elif self._transport is not None and not self._transport.is_closing():
             self._transport.write(ciphertext)
 
@@ -141,14 +132,24 @@ class Stream(asyncio.Protocol):
         if ciphertext:
             self.write(ciphertext, self._reserve_uplink(len(ciphertext)))
 
-    def sample_delivery(self) -> ConnectionSample:
-        """Return what the peer has acknowledged since the previous call. Requires Linux."""
-        if self._transport is None or self._transport.is_closing():
-            return ConnectionSample(0, 0, 0.0)
-        info = self._transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO.size)
-        rtt_us, acknowledged_bytes, unsent_bytes, min_rtt_us = TCP_INFO.unpack(info.ljust(TCP_INFO.size, b"\0"))
-        byte_count, self._acknowledged_bytes = acknowledged_bytes - self._acknowledged_bytes, acknowledged_bytes
-        return ConnectionSample(get_wire_size(byte_count), unsent_bytes, (rtt_us - min_rtt_us) / 1e6)
+    @property
+    def is_relayed(self) -> bool:
+        return self.route == "relayed"
+
+    @property
+    def supports_subflows(self) -> bool:
+        return not (self.is_closed or self.is_relayed or self._link)
+
+    @property
+    def subflow_count(self) -> int:
+        return self.subflow_group.reserved_count if self.subflow_group else 0
+
+    def open_subflow_group(self, token: bytes = b"") -> SubflowGroup:
+        if self.subflow_group is None:
+            assert self._transport is not None
+            configure_transport(self._transport, SEGMENT_BYTES, 0)  # Unsent bytes leave in a burst, unpaced.
+            self.subflow_group = SubflowGroup(self, self._received_byte_count, token)
+        return self.subflow_group
 
     def close(self, reason: str, error_type: type[UnavailableError] = UnavailableError) -> None:
         if self.is_closed:
@@ -159,12 +160,14 @@ class Stream(asyncio.Protocol):
             self._link_stream.close()
         elif self._transport is not None:
             close_transport(self._transport)
+        if self.subflow_group is not None:
+            self.subflow_group.close()
         listener, self.listener = self.listener, None
         if listener is None:
             self._on_handshake(self, error_type(reason))
         else:
             listener.receive_close(reason)
-        self._link_stream = self._transport = None
+        self._link_stream = self._transport = self.subflow_group = None
         del self._on_handshake  # breaks a reference cycle
 
     def resume_handshake(self) -> None:
@@ -185,11 +188,9 @@ class Stream(asyncio.Protocol):
         self.remote_port: int = peer_address[1]
         self.local_host: str = transport.get_extra_info("sockname")[0]
         self.local_port: int = transport.get_extra_info("sockname")[1]
-        limit_unsent_bytes(transport)
+        configure_transport(transport)
         label = b"" if self._link is None else self._link.label
-        transport.write(
-            HELLO.pack(MAGIC, WIRE_VERSION, self._session_id, len(label)) + MIN_VERSION.pack(MIN_WIRE_VERSION) + label
-        )
+        transport.write(encode_hello(self._session_id, label))
         if self._link is not None:
             self._link_stream = self._link.open_stream(transport, self)
         if self.is_client:
@@ -200,10 +201,16 @@ class Stream(asyncio.Protocol):
             data = self._read_hello(self._hello + data)
             if not data:
                 return
-        (self._link_stream or self).receive_bytes(data)
+        self._received_byte_count += len(data)
+        if self.subflow_group is not None:
+            self.subflow_group.receive_prefix(data)
+        else:
+            (self._link_stream or self).receive_bytes(data)
 
     def connection_lost(self, error: Exception | None) -> None:
-        (self._link_stream or self).receive_close("the peer closed the connection" if error is None else str(error))
+        (self._link_stream or self.subflow_group or self).receive_close(
+            "the peer closed the connection" if error is None else str(error)
+        )
 
     def pause_writing(self) -> None:
         self._is_socket_full = True
@@ -216,8 +223,10 @@ class Stream(asyncio.Protocol):
     # StreamReceiver
 
     def update_writability(self) -> None:
-        is_link_full = self._link_stream is not None and self._link_stream.is_full
-        self.is_writable = not (self.is_closed or self._is_socket_full or is_link_full)
+        is_full = self._is_socket_full or (self._link_stream is not None and self._link_stream.is_full)
+        if self.subflow_group is not None and self.subflow_group.is_sending:
+            is_full = self.subflow_group.is_full
+        self.is_writable = not (self.is_closed or is_full)
         if self.is_writable and self.listener is not None:
             asyncio.get_running_loop().call_soon(self.listener.resume_sending)  # the scheduler is not reentrant
 
@@ -282,6 +291,14 @@ class Stream(asyncio.Protocol):
         if self.is_closed or len(data) < stop:
             return b""
         self._hello = None
+        if label_length and self.accept_subflow and (subflow := self.accept_subflow(data[start:stop])):
+            transport, self._transport = self._transport, None
+            assert transport is not None
+            self.close("the connection is a subflow of another stream")
+            transport.set_protocol(subflow)
+            subflow.connection_made(transport)
+            subflow.data_received(data)
+            return b""
         if self._link_stream is not None:
             self._link_stream.start(data[start:stop])
         return data[stop:]

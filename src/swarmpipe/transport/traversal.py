@@ -9,7 +9,6 @@ import ipaddress
 import logging
 import socket
 import time
-from collections.abc import Iterator
 
 import msgspec
 
@@ -29,6 +28,7 @@ from swarmpipe.transport.relay_messages import (
     Method,
     RequestIntroduction,
 )
+from swarmpipe.transport.sockets import prepare_socket
 
 logger = logging.getLogger(__name__)
 
@@ -54,19 +54,6 @@ def find_ipv6_host() -> str:
         if _is_global_ipv6(host := probe.getsockname()[0]):
             return str(host)
     return ""
-
-
-@contextlib.contextmanager
-def _prepare_socket(host: str, local_host: str = "") -> Iterator[socket.socket]:
-    """Yield a socket bound to an unused port, for a peer with the address family of host. An exception closes it."""
-    raw_socket = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET)
-    try:
-        raw_socket.setblocking(False)
-        raw_socket.bind((local_host, 0))
-        yield raw_socket
-    except BaseException:
-        raw_socket.close()
-        raise
 
 
 async def _punch_hole(raw_socket: socket.socket, peer: Introduction) -> None:
@@ -139,12 +126,12 @@ class NatTraversal:
             return await self._dial_in_reverse(relay, node_id)
         ipv6_host = find_ipv6_host() if method == "punch_ipv6" else ""
         try:
-            with _prepare_socket(ipv6_host or relay.remote_host, ipv6_host) as raw_socket:
+            with prepare_socket(ipv6_host or relay.remote_host, ipv6_host) as raw_socket:
                 request = RequestIntroduction(node_id, method, raw_socket.getsockname()[1], ipv6_host)
                 await _punch_hole(raw_socket, await self._request_introduction(relay, request))
         except OSError as error:
             raise UnavailableError(f"method={method} failed: {error}") from error
-        return await self._endpoint.open_connection(raw_socket, node_id)
+        return await self._endpoint.open_connection(raw_socket, node_id, route="punched")
 
     async def _dial_in_reverse(self, relay: Connection, node_id: int) -> Connection:
         assert self._endpoint.listen_address is not None
@@ -171,13 +158,13 @@ class NatTraversal:
         loop = asyncio.get_running_loop()
         host, port = peer.forwarder or (relay.remote_host, relay.contacts[-1].port)
         try:
-            with _prepare_socket(host) as raw_socket:
+            with prepare_socket(host) as raw_socket:
                 await loop.sock_connect(raw_socket, (host, port))
                 await loop.sock_sendall(raw_socket, CIRCUIT_MAGIC + peer.token)
         except OSError as error:
             raise UnavailableError(f"cannot open a circuit through {host}:{port}: {error}") from error
         connection = await self._endpoint.open_connection(
-            raw_socket, peer.node_id, is_client=is_client, is_relayed=True
+            raw_socket, peer.node_id, is_client=is_client, route="relayed"
         )
         connection.remote_host = peer.host
         if peer.forwarder is not None:
@@ -208,10 +195,10 @@ class NatTraversal:
                     await self._endpoint.open_connection((peer.host, peer.port), peer.node_id)
                     bound_port.set_result(0)
                 elif peer.method != "circuit":
-                    with _prepare_socket(ipv6_host or peer.host, ipv6_host) as raw_socket:
+                    with prepare_socket(ipv6_host or peer.host, ipv6_host) as raw_socket:
                         bound_port.set_result(raw_socket.getsockname()[1])
                         await _punch_hole(raw_socket, peer)
-                    await self._endpoint.open_connection(raw_socket, peer.node_id, is_client=False)
+                    await self._endpoint.open_connection(raw_socket, peer.node_id, is_client=False, route="punched")
                 else:
                     bound_port.set_result(0)
                     await self._join_circuit(relay, peer, is_client=False)

@@ -1,0 +1,121 @@
+"""Adds subflows to the connections that leave the uplink idle, within a share of the node's sockets.
+
+Both ends agree on them over the connection itself, and open them as its first socket was opened: by dialling the same
+listener, or by a TCP simultaneous open. No relay takes part, and a circuit gets no subflows.
+"""
+
+import asyncio
+import contextlib
+import math
+import socket
+from typing import Annotated
+
+import msgspec
+
+from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.transport.connection import Connection, NodeState
+from swarmpipe.transport.parallel import MAX_SUBFLOW_COUNT, TOKEN_BYTES, Subflow, SubflowGroup
+from swarmpipe.transport.sockets import prepare_socket
+from swarmpipe.transport.stream import Stream, encode_hello
+
+MIN_ADDED_COUNT = 8
+CONNECT_TIMEOUT_S = 5.0
+STALL_DECAY_S = 30.0  # the time constant of Connection.stall_s
+STALL_S_PER_SUBFLOW = 0.02  # the stall that justifies one subflow
+
+
+class AddSubflows(msgspec.Struct, frozen=True):
+    """Both the request and its reply. A request from the stream's TLS server asks the client to send one."""
+
+    token: Annotated[bytes, msgspec.Meta(min_length=TOKEN_BYTES, max_length=TOKEN_BYTES)]
+    ports: Annotated[list[Annotated[int, msgspec.Meta(ge=1024, le=65535)]], msgspec.Meta(max_length=MAX_SUBFLOW_COUNT)]
+
+
+class SubflowDialer:
+    def __init__(self, node: NodeState, max_connections: int) -> None:
+        self._node = node
+        self._max_connections = max_connections
+        self._requesting: set[Connection] = set()
+
+    def count_stalls(self, elapsed_s: float) -> None:
+        """Divide elapsed_s among the connections whose full sockets leave the uplink without a frame to send."""
+        stalled_streams = self._node.scheduler.list_limiting_streams()
+        for connection in self._node.connections:
+            connection.stall_s *= math.exp(-elapsed_s / STALL_DECAY_S)
+            if connection.stream in stalled_streams:
+                connection.stall_s += elapsed_s / len(stalled_streams)
+                if connection.stall_s > STALL_S_PER_SUBFLOW * (connection.stream.subflow_count + MIN_ADDED_COUNT):
+                    self.request_subflows(connection)
+
+    def request_subflows(self, connection: Connection) -> None:
+        if connection not in self._requesting and self._count_addable(connection.stream):
+            self._requesting.add(connection)
+            self._node.start_task(self._send_request(connection))
+
+    def handle_request(self, connection: Connection, request: AddSubflows) -> AddSubflows:
+        stream = connection.stream
+        if stream.is_client:
+            self.request_subflows(connection)
+        if stream.is_client or not (count := min(len(request.ports), self._count_addable(stream))):
+            return AddSubflows(request.token, [])
+        with contextlib.ExitStack() as stack:
+            sockets = _bind_sockets(stack, stream, count)
+        group = stream.open_subflow_group(request.token)
+        group.reserved_count += count
+        self._node.start_task(_connect_subflows(stream, group, sockets, request.ports))
+        return AddSubflows(group.token, [raw_socket.getsockname()[1] for raw_socket in sockets])
+
+    def accept_subflow(self, token: bytes) -> Subflow | None:
+        groups = (connection.stream.subflow_group for connection in self._node.connections)
+        return next((_create_subflow(group) for group in groups if group and group.token == token), None)
+
+    def _count_addable(self, stream: Stream) -> int:
+        """The first request adds the subflow for probes, and later ones double the count, within the node's limit."""
+        if not stream.supports_subflows:
+            return 0
+        used_count = sum(connection.stream.subflow_count for connection in self._node.connections)
+        free_count = self._max_connections - max(self._max_connections // 2, len(self._node.connections)) - used_count
+        count = stream.subflow_count
+        return max(0, min(max(MIN_ADDED_COUNT, count) if count else 1, MAX_SUBFLOW_COUNT - count, free_count // 2))
+
+    async def _send_request(self, connection: Connection) -> None:
+        stream = connection.stream
+        count = self._count_addable(stream) * stream.is_client
+        with contextlib.suppress(UnavailableError, OSError), contextlib.ExitStack() as stack:
+            sockets = _bind_sockets(stack, stream, count)
+            token = stream.open_subflow_group().token if count else bytes(TOKEN_BYTES)
+            request = AddSubflows(token, [raw_socket.getsockname()[1] for raw_socket in sockets])
+            reply = await connection.call(request, AddSubflows, CONNECT_TIMEOUT_S)
+            if count and (group := stream.subflow_group):
+                ports = reply.ports[: min(count, self._count_addable(stream))]
+                group.reserved_count += len(ports)
+                await _connect_subflows(stream, group, sockets, ports)
+        connection.stall_s = 0.0
+        self._requesting.remove(connection)
+
+
+def _bind_sockets(stack: contextlib.ExitStack, stream: Stream, count: int) -> list[socket.socket]:
+    local_host = stream.local_host.removeprefix("::ffff:")
+    return [stack.enter_context(prepare_socket(stream.remote_host, local_host)) for _ in range(count)]
+
+
+def _create_subflow(group: SubflowGroup) -> Subflow:
+    return Subflow(group, encode_hello(b"", group.token))
+
+
+async def _connect_subflows(
+    stream: Stream, group: SubflowGroup, sockets: list[socket.socket], ports: list[int]
+) -> None:
+    """Take over sockets. Those without a port, and all of the end that listens, are closed."""
+    loop = asyncio.get_running_loop()
+
+    async def connect_subflow(raw_socket: socket.socket, index: int) -> None:
+        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+            stack.enter_context(raw_socket)
+            if index < len(ports) and stream.route != "accepted":
+                address = stream.remote_host, ports[index] if stream.route == "punched" else stream.remote_port
+                await asyncio.wait_for(loop.sock_connect(raw_socket, address), CONNECT_TIMEOUT_S)
+                stack.pop_all()
+                await asyncio.shield(loop.create_connection(lambda: _create_subflow(group), sock=raw_socket))
+
+    await asyncio.gather(*(connect_subflow(raw_socket, index) for index, raw_socket in enumerate(sockets)))

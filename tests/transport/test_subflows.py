@@ -1,0 +1,105 @@
+import asyncio
+import os
+import random
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+
+from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.event_loop import run_event_loop
+from swarmpipe.transport.parallel import MAX_BUFFERED_BYTES, SEGMENT_BYTES, SubflowGroup
+from tests.transport.network import Echo, Note, call_until_success, wait_until
+
+
+async def add_subflows(endpoint, connection, expected_count):
+    def has_subflows():
+        group = connection.stream.subflow_group
+        return group and sum(subflow.is_confirmed for subflow in group.subflows) == expected_count
+
+    endpoint._subflows.request_subflows(connection)
+    await wait_until(lambda: has_subflows() and not endpoint._subflows._requesting)
+
+
+@pytest.mark.parametrize("run_loop", [run_event_loop, asyncio.run])
+def test_messages_keep_their_order_while_either_end_adds_subflows(network, run_loop):
+    async def run_case():
+        client, server = await network.start_node(100), await network.start_node(101)
+        await client.call(server.contact, Echo(), Echo, 30)
+        ends, notes = [(client, client.get_connection(101)), (server, server.get_connection(100))], []
+        for index, expected_count in enumerate((1, 9, 18, 32)):
+            notes += [Note(len(notes), os.urandom(size)) for size in (0, 3_000_000, 10, 50_000)]
+            for _, connection in ends:
+                for note in notes[-4:]:
+                    connection.send(note)
+            await add_subflows(*ends[index % 2], expected_count)
+        await wait_until(lambda: len(client.notes) == len(server.notes) == len(notes))
+        assert client.notes == server.notes == notes
+
+        ends[0][1].send(Note(-1))
+        ends[0][1].close()
+        await wait_until(lambda: ends[1][1].is_closed)
+        assert server.notes[-1] == Note(-1)
+
+    network.run(run_case, run_loop)
+
+
+def test_lost_subflow_fails_the_open_calls_and_the_next_call_dials_again(network):
+    async def run_case():
+        client, server = await network.start_node(100), await network.start_node(101)
+        await add_subflows(client, connection := await client.connect(server.contact), 1)
+        await add_subflows(client, connection, 9)
+        next(iter(connection.stream.subflow_group.subflows)).transport.abort()
+        with pytest.raises(UnavailableError, match="closed"):
+            await connection.call(Echo(delay_s=60), Echo, 30)
+        assert await call_until_success(client, server.contact) == Echo()
+
+    network.run(run_case)
+
+
+def test_subflows_stay_within_the_connection_limit_of_both_ends(network):
+    async def run_case():
+        client, server = await network.start_node(100), await network.start_node(101, max_connections=12)
+        connection = await client.connect(server.contact)
+        for _ in range(10):
+            client._subflows.request_subflows(connection)
+            await wait_until(lambda: not client._subflows._requesting)
+        assert 0 < connection.stream.subflow_count <= 6
+
+    network.run(run_case)
+
+
+def create_group():
+    receiver = SimpleNamespace(parts=[], reasons=[])
+    receiver.receive_bytes, receiver.receive_close = receiver.parts.append, receiver.reasons.append
+    return SubflowGroup(receiver, 0), receiver
+
+
+def test_segments_wait_for_the_last_bytes_of_the_first_connection():
+    group, receiver = create_group()
+    for offset in random.Random(0).sample(range(2, 50), 48):
+        group.receive_segment(Mock(latest_offset=-1), offset, bytes([offset]))
+    assert receiver.parts == []
+    group.receive_prefix(bytes([0, 1]))
+    assert b"".join(receiver.parts) == bytes(range(50))
+
+
+def test_segments_behind_a_gap_pause_their_subflow_and_are_bounded():
+    (group, receiver), subflow = create_group(), Mock(latest_offset=-1)
+    for offset in range(1, MAX_BUFFERED_BYTES, SEGMENT_BYTES):
+        group.receive_segment(subflow, offset, bytes(SEGMENT_BYTES))
+    subflow.transport.pause_reading.assert_called_once()
+    assert "wait for offset=0" in receiver.reasons[0]
+
+
+def test_listener_that_the_event_loop_closed_is_reopened(network, fast_sweeps):
+    async def run_case():
+        client, server = await network.start_node(100), await network.start_node(101)
+        await asyncio.sleep(0)
+        listener = server._server._sockets[0]
+        server._server._sockets = []
+        asyncio.get_running_loop().remove_reader(listener)
+        listener.close()
+        assert await call_until_success(client, server.contact) == Echo()
+
+    network.run(run_case, asyncio.run)

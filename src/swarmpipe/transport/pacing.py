@@ -12,12 +12,12 @@ TICK_S = 0.1
 PROBES_PER_TICK = 3
 SAMPLE_COUNT = 6
 BASE_WINDOW_S = 120.0  # Clocks that differ by 50 ppm drift by 12 ms in two windows.
-MAX_QUEUE_S = 0.025
+MAX_QUEUE_S = 0.022
 INITIAL_RATE, MIN_RATE = 1e6, 1.25e5  # bytes a second
 MIN_UTILIZATION = 0.3  # of a tick; a rate that is hardly used is not tested, so it does not rise
-DRAIN_S = 0.6  # a decrease also removes the measured queue within this time
+DRAIN_S = 0.3  # a decrease also removes the measured queue within this time
 MIN_GROWTH, MAX_GROWTH = 0.02, 0.25  # relative increases a second; the first applies after a decrease
-GROWTH_DOUBLING_S = 2.0
+GROWTH_DOUBLING_S = 4.0
 
 
 class BaseDelay:
@@ -64,9 +64,9 @@ class Pacer:
         # Retransmissions and busy peers delay single probes, and the modem all but those within the house.
         queue_s = sorted(self._queues_s)[1]
         if queue_s > MAX_QUEUE_S:
-            drain_factor = (1 + queue_s / DRAIN_S) ** -1.3
-            self._steady_rate = max(MIN_RATE, min(self.rate, max(self._sent_rates)) * drain_factor)
-            self.rate = max(MIN_RATE, self._steady_rate * drain_factor)
+            factor = 1 / (1 + queue_s / DRAIN_S)
+            self._steady_rate = max(MIN_RATE, min(self.rate, max(self._sent_rates)) * factor)
+            self.rate = max(MIN_RATE, self._steady_rate * factor**3)  # The queue has grown since the probes left.
             self._drained_at, self._growth = now + DRAIN_S, MIN_GROWTH
             self._queues_s.clear()
         elif sent_rate > MIN_UTILIZATION * self.rate:

@@ -81,3 +81,13 @@ async def call_until_success(endpoint, contact, timeout_s=60):
                 return await endpoint.call(contact, Echo(), Echo, 0.5)
             except UnavailableError:
                 await asyncio.sleep(0.05)
+
+
+async def add_subflows(endpoint, connection, min_count):
+    def has_subflows():
+        group = connection.stream.subflow_group
+        if connection.stream.subflow_count < min_count:
+            endpoint._subflows.request_subflows(connection)
+        return group and sum(subflow.is_confirmed for subflow in group.subflows) >= min_count
+
+    await wait_until(has_subflows)

@@ -7,7 +7,7 @@ import pytest
 
 from benchmarks.nat.topology import is_supported, run_in_namespace
 from swarmpipe.transport import attachment, port_mapping
-from tests.transport.network import Echo, call_until_success
+from tests.transport.network import Echo, add_subflows, call_until_success
 
 pytestmark = pytest.mark.skipif(not is_supported(), reason="needs root, namespaces, nftables and miniupnpd")
 
@@ -34,6 +34,16 @@ def test_every_pair_of_router_kinds_connects_by_the_cheapest_method(swarm):
         if "open" in pair or "rejecting" not in pair:
             is_relayed = client.get_connection(server.contact.node_id).stream.is_relayed
             assert is_relayed == ("open" not in pair and "symmetric" in pair), pair
+
+
+@pytest.mark.parametrize("kinds", [("preserving", "preserving"), ("open", "symmetric"), ("symmetric+ipv6",) * 2])
+def test_subflows_pass_the_routers_as_their_connection_did(swarm, kinds):
+    client, server = swarm.start_nodes(list(kinds), forwards_traffic=True)
+    connection = client.loop.run(client.connect(server.contact))
+    for expected_count in (1, 9):
+        client.loop.run(add_subflows(client, connection, expected_count))
+    message = Echo(os.urandom(1_000_000))
+    assert client.loop.run(connection.call(message, Echo, 30)) == message
 
 
 def test_contact_stays_valid_after_the_public_address_changes(swarm, fast_sweeps, monkeypatch):

@@ -9,16 +9,7 @@ import pytest
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.transport.parallel import MAX_BUFFERED_BYTES, SEGMENT_BYTES, SubflowGroup
-from tests.transport.network import Echo, Note, call_until_success, wait_until
-
-
-async def add_subflows(endpoint, connection, expected_count):
-    def has_subflows():
-        group = connection.stream.subflow_group
-        return group and sum(subflow.is_confirmed for subflow in group.subflows) == expected_count
-
-    endpoint._subflows.request_subflows(connection)
-    await wait_until(lambda: has_subflows() and not endpoint._subflows._requesting)
+from tests.transport.network import Echo, Note, add_subflows, call_until_success, wait_until
 
 
 @pytest.mark.parametrize("run_loop", [run_event_loop, asyncio.run])

@@ -95,6 +95,13 @@ def add_machine_arguments(parser: argparse.ArgumentParser) -> None:
         default=1,
         help="the day on which that month starts (default: 1)",
     )
+    caps.add_argument(
+        "--max-connections",
+        metavar="N",
+        type=parse_count,
+        default=512,
+        help="for a router that allows few (default: 512)",
+    )
     caps.add_argument("--hours", metavar="HH:MM-HH:MM", help="work only in this range of local time")
     caps.add_argument(
         "--dedicated", action="store_true", help="keep normal priority, and work on battery and under memory pressure"
@@ -153,6 +160,7 @@ def run_join(arguments: argparse.Namespace) -> None:
         maps_port=not arguments.no_port_mapping,
         forwards_traffic=not arguments.no_forwarding and limits.monthly_traffic_bytes is None,
         upload_mbps=arguments.upload_mbps,
+        max_connections=arguments.max_connections,
         max_memory_bytes=limits.memory_bytes,
         thread_count=get_thread_count(arguments),
         device=arguments.device,

@@ -14,6 +14,7 @@ SAMPLE_COUNT = 6
 BASE_WINDOW_S = 120.0  # Clocks that differ by 50 ppm drift by 12 ms in two windows.
 MAX_QUEUE_S = 0.022
 INITIAL_RATE, MIN_RATE = 1e6, 1.25e5  # bytes a second
+PEAK_TICK_COUNT = 20  # a decrease starts from the highest rate that was sent in these
 MIN_UTILIZATION = 0.3  # of a tick; a rate that is hardly used is not tested, so it does not rise
 DRAIN_S = 0.3  # a decrease also removes the measured queue within this time
 MIN_GROWTH, MAX_GROWTH = 0.02, 0.25  # relative increases a second; the first applies after a decrease
@@ -45,7 +46,7 @@ class Pacer:
         self._queues_s: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self._drained_at = -math.inf  # Earlier probes measured a queue that the latest decrease has answered.
         self._has_new_sample = False
-        self._sent_rates: deque[float] = deque(maxlen=round(DRAIN_S / TICK_S))
+        self._sent_rates: deque[float] = deque(maxlen=PEAK_TICK_COUNT)
         self._steady_rate = 0.0  # applies from then on
 
     def add_sample(self, sent_at: float, queue_s: float) -> None:

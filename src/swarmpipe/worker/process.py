@@ -149,6 +149,7 @@ class Worker:
             credentials,
             link=self.link,
             upload_mbps=settings.upload_mbps,
+            max_connections=settings.max_connections,
             maps_port=settings.maps_port,
             forwards_traffic=settings.forwards_traffic and bool(identity.relays) and not settings.is_audit_only,
         )

@@ -17,6 +17,7 @@ class WorkerSettings:
     maps_port: bool = True  # by UPnP, if the run has a relay and this machine is behind NAT
     forwards_traffic: bool = True  # of workers that have no direct path to each other
     upload_mbps: float | None = None
+    max_connections: int = 512  # TCP connections, subflows included
     max_memory_bytes: float | None = None  # the volunteer's cap; it bounds only what is optional
     thread_count: int = 1
     device: str = "cpu"

@@ -147,7 +147,8 @@ def test_penalties_and_samples_reach_the_log_while_no_step_is_saved(simulation):
     assert state.step == 0
 
 
-def test_tasks_are_repeated_when_the_connection_to_the_referee_is_reset(simulation):
+def test_tasks_are_repeated_when_the_connection_to_the_referee_is_reset(simulation, monkeypatch):
+    monkeypatch.setattr("swarmpipe.coordinator.audit.verifiers.MAX_OPEN_TASKS", 0)  # Otherwise a peer takes it over.
     world, task_ids = simulation.world, []
     (endpoint,) = world.network.endpoints[world.machines[REFEREE_NAME]]
 

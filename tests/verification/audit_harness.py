@@ -34,10 +34,12 @@ SUBJECT_ID = 100
 WITNESS = b"witness"
 
 
-def create_submission(signer, header, grants, receipts=None):
+def create_submission(signer, header, grants, receipts=None, sent=None):
     """Return the submission of header, with one hop for each grant. receipts are its backward receipts."""
     receipts = receipts or grants
-    chunks = [encode(HopRecord(grant, None, None, None, item)) for grant, item in zip(grants, receipts, strict=True)]
+    chunks = [
+        encode(HopRecord(grant, None, None, None, item, sent)) for grant, item in zip(grants, receipts, strict=True)
+    ]
     return SubmitUpdate(signer.sign(replace(header, hops_root=Blob(chunks).root)), chunks)
 
 
@@ -96,7 +98,7 @@ class Harness:
     def consume_receipt(self, receipt):
         self.audits.handle(FIRST_COORDINATOR_ID, ReceiptsConsumed(1, [receipt]))
 
-    def submit(self, node_id=SUBJECT_ID, hop_count=1, receipts=None, upstream_id=None):
+    def submit(self, node_id=SUBJECT_ID, hop_count=1, receipts=None, upstream_id=None, sent=None):
         """Submit an update that commits to receipts. self.submission is then its message."""
         stage, path = self.stage, [upstream_id or node_id, node_id]
         receipts = receipts or [self.sign_receipt(node_id=node_id) for _ in range(hop_count)]
@@ -105,7 +107,7 @@ class Harness:
         batch_ids, dependencies = [item.batch_id for item in values], pack_ids(sorted(set(path)))
         sequence, arithmetic = next(self._sequences), stage.config.model.arithmetic
         header = UpdateHeader(1, sequence, values[0].version, batch_ids, dependencies, b"tiles", b"", arithmetic)
-        self.submission = create_submission(self.signers[node_id], header, grants, receipts)
+        self.submission = create_submission(self.signers[node_id], header, grants, receipts, sent)
         self.admission.handle_submission(stage.members[node_id], self.submission)
         return stage.members[node_id].submitted[sequence]
 

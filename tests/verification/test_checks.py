@@ -236,6 +236,14 @@ def test_second_update_cannot_inherit_the_pass_of_its_sequence(harness):
     assert harness.resubmit(None).update_id == harness.pop_task()[1].task_id != update.update_id
 
 
+def test_subject_that_serves_only_the_referee_gets_no_work_while_it_waits(harness):
+    harness.submit()
+    for outcome, expected_ids in (("withheld", set()), ("unanswered", {SUBJECT_ID}), ("passed", set())):
+        harness.report(outcome)
+        harness.advance(0)
+        assert harness.audits.excluded_ids == expected_ids
+
+
 def test_overdue_check_excludes_its_subject_until_it_is_answered(small_harness):
     small_harness.submit()
     small_harness.report("unanswered")

@@ -46,11 +46,12 @@ def test_receipt_of_a_node_that_never_submits_is_checked_once_it_is_stale(weight
     assert harness.get_retention().checked_ids == [signed.compute_id()]
 
 
-@pytest.mark.parametrize("disclosure", ["valid", "invalid signature", "none"])
+@pytest.mark.parametrize("disclosure", ["valid", "invalid signature", "other path", "none"])
 def test_pass_that_is_never_submitted_cannot_conceal_the_receipt_that_it_consumed(disclosure):
     harness = Harness(**RARE_SAMPLES)
     receipt = replace(harness.sign_receipt().read(Receipt), is_backward=False, path=pack_ids([103, SUBJECT_ID]))
-    source = harness.signers[103].sign(replace(receipt, stage_index=0, output_root=b"forged"))
+    path = pack_ids([104 if disclosure == "other path" else 103])
+    source = harness.signers[103].sign(replace(receipt, path=path, stage_index=0, output_root=b"forged"))
     if disclosure == "invalid signature":
         source = replace(source, signature=bytes(64))
     signed = harness.signers[SUBJECT_ID].sign(replace(receipt, input_root=b"forged", source_ids=[source.compute_id()]))

@@ -174,8 +174,8 @@ def test_saved_update_keeps_a_checked_tile_for_as_long_as_it_is_listed(swarm):
 def test_aggregate_is_kept_until_its_step_is_saved_unless_it_is_checked(tmp_path):
     store, names = EvidenceStore(tmp_path), (b"checked", b"unchecked")
     roots = [Blob([name]).root for name in names]
-    for index, name in enumerate(names):
-        store.retain_aggregate(1, index, [store.register(Blob([name]))] * 2)
+    for name in names:
+        store.retain_aggregate(1, [store.register(Blob([name]))] * 2)
     for step, expected in ((0, [True, True]), (1, [True, False]), (LATE_STEP, [True, False])):
         apply_retention(store, step, checked_ids=[2 * roots[0]])
         assert [store.get(root) is not None for root in roots] == expected

@@ -27,10 +27,11 @@ def test_update_waits_for_its_screen_unless_it_would_become_stale(harness):
 
 
 def test_alarm_on_a_consumed_receipt_defers_the_updates_that_depend_on_its_signer(harness):
+    harness.consume_receipt(signed := harness.sign_receipt())
+    screen = harness.pop_task()
     updates = [harness.submit(), harness.submit(103, upstream_id=SUBJECT_ID), harness.submit(104)]
     harness.report_all("passed")
-    harness.consume_receipt(signed := harness.sign_receipt())
-    harness.report("failed")
+    harness.report("failed", screen)
     assert harness.list_admitted() == updates[2:]
     assert harness.report("passed") == (REFEREE_ID, ReceiptTask(1, signed))
     assert harness.list_admitted() == updates
@@ -60,6 +61,12 @@ def test_restart_of_a_suspect_releases_no_update_that_depends_on_it(harness):
         assert update not in harness.list_admitted()
         harness.save_step()
     assert not harness.audits.suspect_ids
+
+
+def test_screen_of_a_salvaged_hop_covers_the_gradient_that_was_sent(harness):
+    sent = harness.sign_receipt(output_root=b"forged")
+    harness.submit(receipts=[harness.sign_receipt(0)], sent=sent)
+    assert harness.pop_task()[1].task.backward == [sent]
 
 
 def test_restart_forgets_no_dispute_and_the_settlement_waits_for_it(harness):

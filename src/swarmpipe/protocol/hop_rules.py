@@ -95,7 +95,7 @@ def validate_backward_receipt(receipt: Receipt, signer_id: int, grant: Grant, st
         raise ProtocolError(f"the gradient of batch {receipt.batch_id} has another path or signer than its grant")
 
 
-def validate_sources(receipt: Receipt, sources: Sequence[Signed], stage_count: int) -> None:
+def validate_sources(receipt: Receipt, signer_id: int, sources: Sequence[Signed], stage_count: int) -> None:
     """Check that the inputs of a pass are the outputs of its neighbours on the path. Signatures are not verified."""
     name, path = f"a receipt of batch {receipt.batch_id}", unpack_ids(receipt.path)
     inputs = [(root, offset) for root, offset in ((receipt.input_root, -1), (receipt.gradient_root, 1)) if root]
@@ -112,7 +112,8 @@ def validate_sources(receipt: Receipt, sources: Sequence[Signed], stage_count: i
             source.output_root,
         ) != expected:
             raise ProtocolError(f"{name} has another input than stage {index} signed")
-        if signed.signer_id not in (*path[index : index + 1], *(path[stage_count:] if source.is_backward else ())):
+        neighbour_ids = {*path[index : index + 1], *(path[stage_count:] if source.is_backward else ())} - {signer_id}
+        if signed.signer_id not in neighbour_ids or not receipt.path.startswith(source.path):
             raise ProtocolError(f"{name} has an input of node {signed.signer_id}, which is not on its path")
         if not receipt.version <= source.version <= source.weights_step:
             raise ProtocolError(f"{name} relabelled the version of an input")

@@ -36,7 +36,7 @@ def validate_hop(context: TaskContext, batch_id: int, record: HopRecord) -> Link
         require(names == (batch_id, token_digest, is_backward), "has a receipt of another batch or direction")
         require(receipt.version <= receipt.weights_step, "has a version newer than its weights")
         sources = filter(None, (record.upstream, record.downstream if is_backward else None))
-        hop_rules.validate_sources(receipt, list(sources), context.config.model.stage_count)
+        hop_rules.validate_sources(receipt, node_id, list(sources), context.config.model.stage_count)
         return receipt
 
     require((record.upstream is None) == layout.is_first, "has the wrong upstream receipt for its stage")

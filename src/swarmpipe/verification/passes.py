@@ -207,7 +207,7 @@ async def verify_receipt(context: TaskContext, task: ReceiptTask) -> None:
     sources = [
         decode(chunk, Signed) for chunk in await gather_in_order(map(context.fetcher.fetch_chunk, receipt.source_ids))
     ]
-    validate_sources(receipt, sources, context.config.model.stage_count)
+    validate_sources(receipt, task.node_id, sources, context.config.model.stage_count)
     for signed in sources:
         context.verify_statement(signed, Receipt)
     await check_passes(context, await open_passes(context, [receipt]), None)

@@ -42,12 +42,8 @@ async def verify_update(context: TaskContext, task: UpdateTask) -> None:
         raise
     if arithmetics := {replay.arithmetic for replay in passes} - {header.arithmetic}:
         raise ProtocolError(f"an update with arithmetic={header.arithmetic} has a pass in {min(arithmetics)}")
-    accumulator, passes, sent_passes = (
-        _create_sums(context, header.arithmetic),
-        passes[len(sent) :],
-        passes[: len(sent)],
-    )
-    await check_passes(context, sent_passes, None)
+    await check_passes(context, passes[: len(sent)], None)
+    accumulator, passes = _create_sums(context, header.arithmetic), passes[len(sent) :]
     await check_passes(context, passes, accumulator)
     if header.arithmetic == "inexact":
         await _compare_inexact_tiles(context, header, passes, accumulator)

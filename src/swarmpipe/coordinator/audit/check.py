@@ -6,6 +6,7 @@ from typing import NamedTuple
 import msgspec
 
 from swarmpipe.protocol.audit_messages import Attestation, CheckTask, Outcome
+from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.runlog.credit.balance import OpenCheck
@@ -58,10 +59,8 @@ class Check:
     progress: Progress = field(default_factory=Progress)
     phase: Phase = field(default_factory=Queued)
     attestations: list[Signed] = field(default_factory=list)
-    failed_verifier_ids: list[int] = field(default_factory=list)  # It has one entry for each attempt without a result.
-    missing_step_count: int = 0
+    failures: list[tuple[int, Outcome]] = field(default_factory=list)  # These verifiers left the check undecided.
     screener_id: int = 0  # This node raised an alarm on the statement.
-    referee_outcome: Outcome | None = None  # This is the outcome of the referee's latest attempt.
     is_durable: bool = False  # Routine checks of unpaid statements are too many to log, and hold no credit.
 
     @classmethod
@@ -85,6 +84,17 @@ class Check:
     @property
     def task(self) -> CheckTask:
         return self.origin.task
+
+    @property
+    def referee_outcomes(self) -> list[Outcome]:
+        return [outcome for verifier_id, outcome in self.failures if verifier_id == REFEREE_ID]
+
+    @property
+    def is_overdue(self) -> bool:
+        return self.failures[-1:] == [(REFEREE_ID, "unanswered")]
+
+    def count_unserved_attempts(self) -> int:
+        return sum(outcome in ("unanswered", "withheld") for _, outcome in self.failures)
 
     def read_witnesses(self) -> dict[int, bytes]:
         """Return the attested witness of each auditor."""

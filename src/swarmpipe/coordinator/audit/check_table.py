@@ -171,20 +171,21 @@ class CheckTable:
             check.check_id,
             check.task,
             is_urgent=check.progress.is_disputed,
-            failure_count=len(check.failed_verifier_ids),
+            failure_count=len(check.failures),
             attestations=check.attestations,
         )
         check.phase = WithReferee(due_s, self._stage.now) if verifier_id == REFEREE_ID else WithPeer(due_s, verifier_id)
 
     def _select_verifier(self, check: Check) -> int:
         """An alarm goes to the referee, which saves a replay before the flag, but to a peer if the referee fails."""
-        stage, failed_ids, witnesses = self._stage, set(check.failed_verifier_ids), check.read_witnesses()
+        stage, failed_ids, witnesses = self._stage, set(dict(check.failures)), check.read_witnesses()
         if (
             b"" in witnesses.values()
             or len(witnesses) > 1
             or (check.progress.is_disputed and stage.is_referee_available and REFEREE_ID not in failed_ids)
             or len(failed_ids - {REFEREE_ID}) >= (1 if stage.state.has_training_ended else PEER_ATTEMPT_COUNT)
-            or check.referee_outcome in ("unanswered", "failed")
+            or check.is_overdue
+            or "failed" in check.referee_outcomes
             # In these two cases no replica has the weights.
             or check.task.stage_index != stage.stage_index
             or stage.state.step - check.opened.step > stage.config.revertible_step_count
@@ -224,7 +225,7 @@ class CheckTable:
         """An attestation is paid work too, so it is sampled for a second replay, whose witness must be equal."""
         auditor_id = self._end_attempt(check, verdict)
         if attestation is None:
-            check.failed_verifier_ids.append(auditor_id)
+            check.failures.append((auditor_id, verdict.outcome))
             return
         check.attestations.append(attestation)
         hop_count = _count_paid_hops(check)
@@ -238,18 +239,16 @@ class CheckTable:
     def _apply_referee_verdict(self, check: Check, phase: WithReferee, verdict: Verdict) -> None:
         was_overdue = check.node_id in self._overdue_ids
         self._end_attempt(check, verdict)
-        check.referee_outcome = verdict.outcome
-        check.missing_step_count += verdict.outcome == "missing_step"
+        check.failures.append((REFEREE_ID, verdict.outcome))
         if verdict.outcome == "passed":
             self._pass_check(check, verdict)
         elif verdict.outcome == "withheld":
             self._close_unserved(check, "expired", verdict.reason)
-        elif check.missing_step_count >= MISSING_STEP_ATTEMPT_COUNT:
+        elif check.referee_outcomes.count("missing_step") >= MISSING_STEP_ATTEMPT_COUNT:
             self._close_unserved(check, "unverified", verdict.reason)
         else:
-            doubling_count = min(check.failed_verifier_ids.count(REFEREE_ID), MAX_RETRY_DOUBLINGS)
+            doubling_count = min(len(check.referee_outcomes) - 1, MAX_RETRY_DOUBLINGS)
             check.phase, check.is_durable = Queued(self._stage.now + RETRY_DELAY_S * (1 << doubling_count)), True
-            check.failed_verifier_ids.append(REFEREE_ID)
             if verdict.outcome == "failed":  # The check stays open until the flag is in the log.
                 check.progress.is_disputed = True
             elif verdict.outcome != "unanswered":
@@ -293,11 +292,13 @@ class CheckTable:
         disputes = [check for check in checks if check.progress.is_disputed]
         self.suspect_ids = {check.node_id for check in disputes} | self._suspicion_steps.keys()
         self.party_ids = self.suspect_ids.union(*((check.screener_id, *check.read_witnesses()) for check in disputes))
-        self._overdue_ids = limit_ids({check.node_id for check in checks if check.referee_outcome == "unanswered"})
-        counts, ledger = Counter(check.node_id for check in checks if check.opened.sequence >= 0), stage.state.ledger
+        self._overdue_ids = limit_ids({check.node_id for check in checks if check.is_overdue})
+        counts = Counter(check.node_id for check in checks if check.opened.sequence >= 0)
         probation_ids = limit_ids(
-            {key for key, count in counts.items() if count > MAX_BACKLOG_COUNT or ledger.get_balance(key).needs_pass}
+            {key for key, count in counts.items() if count > MAX_BACKLOG_COUNT or self._needs_pass(key)}
         )
+        # Otherwise a node could serve only the referee, and keep working behind the backlog that this causes.
+        probation_ids |= limit_ids({c.node_id for c in checks if c.count_unserved_attempts() >= PEER_ATTEMPT_COUNT})
         closures = (closed for results in self._results.values() for _, closed in results.values())
         expired_ids = {closed.node_id for closed in closures if closed.outcome == "expired"}
         self.excluded_ids = self.suspect_ids | self._overdue_ids | probation_ids | expired_ids
@@ -307,6 +308,7 @@ class CheckTable:
     def _pass_check(self, check: Check, verdict: Verdict) -> None:
         self._on_passed(check, verdict)
         auditor_ids = [key for key, witness in check.read_witnesses().items() if witness == verdict.witness]
+        auditor_ids = [key for key in auditor_ids if not self._needs_pass(key)]  # A forfeiture covers open audits too.
         hop_price = compute_hop_price(self._stage.state, check.task.stage_index, check.opened.step)
         amount = _count_paid_hops(check) * hop_price
         self._close_check(check, CheckClosed(check.check_id, check.node_id, "passed", auditor_ids, amount))
@@ -363,6 +365,10 @@ class CheckTable:
         del self.checks[check.check_id]
         self._checks_by_node[check.node_id].remove(check)
         self.changed_ids.add(check.node_id)
+
+    def _needs_pass(self, node_id: int) -> bool:
+        has_expired = any(closed.outcome == "expired" for _, closed in self._results.get(node_id, {}).values())
+        return has_expired or self._stage.state.ledger.get_balance(node_id).needs_pass
 
     def _is_closed_in_log(self, check: Check) -> bool:
         state = self._stage.state

@@ -106,7 +106,7 @@ class EdgeTable:
         for consumed in list(receipts):
             with contextlib.suppress(KeyError, ProtocolError):
                 sources = [sources_by_id[key] for key in consumed.receipt.source_ids]
-                validate_sources(consumed.receipt, sources, stage.config.model.stage_count)
+                validate_sources(consumed.receipt, node_id, sources, stage.config.model.stage_count)
                 for signed in sources:
                     signed.verify_signature(stage.state.nodes[signed.signer_id].public_key)
                 receipts.remove(consumed)

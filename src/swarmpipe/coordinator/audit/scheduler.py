@@ -3,7 +3,7 @@
 import contextlib
 from collections import deque
 from collections.abc import Collection, Iterable, Sequence
-from typing import NamedTuple
+from dataclasses import dataclass
 
 from swarmpipe.coordinator.audit.check import EARLIER_INCARNATION, Check, Origin
 from swarmpipe.coordinator.audit.check_table import CheckTable
@@ -43,11 +43,13 @@ MESSAGE_TYPES: dict[type[Message], tuple[Role, ...]] = {
 MAX_LOSS_SAMPLES = 8192
 
 
-class Process(NamedTuple):
+@dataclass
+class Process:
     """A member's latest process, which holds the evidence of its statements after start_step."""
 
     incarnation: int
     start_step: int
+    connected_step: int  # This is the latest saved step at which it had a session.
 
 
 class AuditScheduler:
@@ -106,7 +108,7 @@ class AuditScheduler:
         member, process = self._stage.members[node_id], self._processes.get(node_id)
         if process is None or process.incarnation != member.incarnation:
             start_step = self._stage.state.step if member.incarnation > 1 else self._start_step
-            self._processes[node_id] = Process(member.incarnation, start_step)
+            self._processes[node_id] = Process(member.incarnation, start_step, self._stage.state.step)
         self._send_retention(node_id, [update.admission for update in member.submitted.values() if update.admission])
 
     def on_referee_started(self, running_ids: Collection[bytes] = ()) -> None:
@@ -154,6 +156,9 @@ class AuditScheduler:
     def on_step_saved(self, record: StageRecord) -> None:
         stage, min_step = self._stage, self._stage.state.step - self._stage.config.revertible_step_count
         self._checked_tiles = {key: tile for key, tile in self._checked_tiles.items() if tile[1] >= min_step}
+        for node_id in self._processes.keys() & stage.members.keys():
+            self._processes[node_id].connected_step = stage.state.step
+        self._processes = {key: item for key, item in self._processes.items() if item.connected_step >= min_step}
         self._check_unmatched_receipts()
         self._checks.changed_ids.update(stage.members)
         self.on_outcomes_recorded(record.audits)

@@ -1,6 +1,7 @@
 """Chooses the statements that are screened. A screen can only request a check, and penalizes nobody."""
 
 import contextlib
+import math
 from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -17,6 +18,7 @@ from swarmpipe.protocol.work import HopRecord, Receipt, UpdateHeader
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.tolerances import TOLERANCES
 
+RECEIPT_SHARE = 0.25  # A hop has two receipts, and its update is screened too.
 MAX_OPEN_SCREENS = 4  # of one subject
 MAX_INTERVAL_STEPS = 3  # A screen has a fixed cost, so nodes with short passes skip some steps.
 FALSE_ALARM_STEPS = 256  # A screener gets no screen for this long after a check has refuted its alarm.
@@ -51,7 +53,7 @@ class ScreenTable:
         stage = self._stage
         if self._is_due(signed.signer_id, UpdateHeader, len(records)):
             sample = stage.random.sample(records, min(2, len(records)))
-            forward, backward = sample[0].forward, [record.backward for record in sample]
+            forward, backward = sample[0].forward, [record.sent or record.backward for record in sample]
             task = ScreenTask(stage.stage_index, signed, stage.state.step, forward, backward, header.tiles_root)
             self._open_screen(task, UpdateHeader)
 
@@ -61,7 +63,7 @@ class ScreenTable:
         Raises ProtocolError if the signature is invalid.
         """
         stage = self._stage
-        if self._is_due(signed.signer_id, Receipt, 1):
+        if self._is_due(signed.signer_id, Receipt, RECEIPT_SHARE):
             is_backward = signed.verify(Receipt, stage.state.nodes[signed.signer_id].public_key).is_backward
             forward, backward = (None, [signed]) if is_backward else (signed, [])
             self._open_screen(ScreenTask(stage.stage_index, signed, stage.state.step, forward, backward), Receipt)
@@ -87,12 +89,13 @@ class ScreenTable:
         for task_id in [key for key, screen in self.screens.items() if screen.due_s <= stage.now]:
             self._close_screen(task_id, NO_REPORT)
 
-    def _is_due(self, node_id: int, statement_type: type, hop_count: int) -> bool:
+    def _is_due(self, node_id: int, statement_type: type, hop_count: float) -> bool:
         """A node with a high audit rate is screened as often, since a screen ends long before a check."""
         stage, config = self._stage, self._stage.config.verification
         if not config.screening or len(self._screens_by_node[node_id]) >= MAX_OPEN_SCREENS:
             return False
-        rate = max(hop_count / config.screen_interval_hops, self._sampler.get_rate(node_id, hop_count))
+        excess_rate = self._sampler.get_rate(node_id, math.ceil(hop_count)) - config.audit_rate
+        rate = max(hop_count / config.screen_interval_hops, excess_rate)
         return stage.state.step >= self._due_steps.get((node_id, statement_type), 0) or stage.random.random() < rate
 
     def _open_screen(self, task: ScreenTask, statement_type: type) -> None:
@@ -100,8 +103,11 @@ class ScreenTable:
         evidence_ids = [signed.compute_id() for signed in (task.statement, task.forward, *task.backward) if signed]
         if (task_id := hash_bytes(evidence_ids[0])) in self.screens:
             return
-        interval_steps = 1 if stage.config.pipeline.has_long_passes else MAX_INTERVAL_STEPS
-        self._due_steps[node_id, statement_type] = stage.state.step + interval_steps
+        if stage.config.pipeline.has_long_passes:
+            self._due_steps[node_id, statement_type] = stage.state.step + 1
+        else:  # The screen of an update covers its receipts too.
+            self._due_steps[node_id, Receipt] = stage.state.step + MAX_INTERVAL_STEPS + 1
+            self._due_steps[node_id, statement_type] = stage.state.step + MAX_INTERVAL_STEPS
         unusable_ids = self._checks.party_ids | {alarm.screener_id for alarm in self._false_alarms.values()}
         screener_id = self._verifiers.select_verifier(node_id, unusable_ids)
         due_s = self._verifiers.start_attempt(screener_id, task_id, task, is_urgent=True)

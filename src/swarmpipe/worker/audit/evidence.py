@@ -103,7 +103,7 @@ class EvidenceStore:
         blobs += [self.register(encode_blob(signed)) for signed in hop.list_sources()]
         return self._add_bundle(Bundle(key, blobs, step + config.revertible_step_count))
 
-    def retain_aggregate(self, round_step: int, tile_index: int, blobs: list[Blob]) -> None:
+    def retain_aggregate(self, round_step: int, blobs: list[Blob]) -> None:
         """blobs begins with the inputs and the next optimizer state. Its sample is known once round_step is saved."""
         self._add_bundle(Bundle(BundleKey(blobs[0].root + blobs[1].root, round_step), blobs, round_step - 1))
 

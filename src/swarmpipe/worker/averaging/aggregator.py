@@ -91,7 +91,7 @@ class Aggregator:
         statement, payload, state, blobs = await context.compute.run_beside(
             "averaging", self._sign_aggregate, context.layout.tiles[index], closed.inputs, parent_state
         )
-        context.evidence.retain_aggregate(self._plan.step, index, blobs)
+        context.evidence.retain_aggregate(self._plan.step, blobs)
         self._tile_states.add(state)
         self._statements.append(statement)
         self._next_states[index] = state

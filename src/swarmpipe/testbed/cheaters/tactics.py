@@ -67,6 +67,12 @@ class SentStatement(NamedTuple):
     statement: Statement
 
 
+class Equivocation(NamedTuple):
+    signed: Signed
+    payload_name: str
+    substitutes: dict[bytes, bytes]  # By the true chunk.
+
+
 class CombineTactics(Tactical, Resubmitter, FalseRestart):
     def __init__(self, *arguments: Any) -> None:
         super().__init__(*arguments)
@@ -75,6 +81,7 @@ class CombineTactics(Tactical, Resubmitter, FalseRestart):
         signer.sign = self._sign_and_index
         self._restart_index = 0  # The latest false restart excuses the statements before this one.
         self._commitments: dict[bytes, Commitment] = {}
+        self._equivocations: dict[bytes, Equivocation | None] = {}  # By the encoded true statement.
         self._first_payloads: dict[object, Any] = {}  # By the type, the indices and the shape of their message.
         self._sent: defaultdict[str, dict[int, SentStatement]] = defaultdict(dict)  # By message type and step.
         self._requests: list[tuple[tuple[int, bool], Commitment, float]] = []  # With the requester and the time.
@@ -113,45 +120,47 @@ class CombineTactics(Tactical, Resubmitter, FalseRestart):
         return message
 
     def _equivocate(self, sent: SentStatement) -> Message:
-        """Send an earlier payload under a new signature. All other messages commit to the true one."""
+        """Send an earlier payload under a new signature. All other types of message commit to the true one."""
         message, key = sent.message, f"{type(sent.message).__name__}:equivocate"
-        probability = self.choose_tactic(key, 0.3, EQUIVOCATION_PROBABILITIES)
-        if probability is None or random.Random(getattr(message, sent.field_name).body).random() >= probability:
+        payloads = {name: chunks for name, value in asdict(message).items() if (chunks := _read_payload(value))}
+        if (probability := self.choose_tactic(key, 0.3, EQUIVOCATION_PROBABILITIES)) is None:
             return message
-        fields, copies_inputs = (
-            asdict(message) | asdict(sent.statement),
-            self.choose_tactic(f"{key} inputs", 0.5, [True]),
-        )
-        suffixes = ("_index", "weights_id") if copies_inputs else ("_index",)
-        slot = key, *(value for name, value in fields.items() if name.endswith(suffixes))
-        for name, payload in asdict(message).items():
-            if not (chunks := _read_payload(payload)):
-                continue
-            forgery, earlier = self._first_payloads.setdefault((slot, name, len(chunks)), (chunks, sent.statement))
-            if forgery != chunks and (statement := self._commit_to(sent.statement, chunks, forgery)):
-                if copies_inputs:  # The statement is then true by itself, but names inputs that the node did not get.
-                    roots = {field: root for field, root in asdict(earlier).items() if field.endswith("_root")}
-                    unchanged = {
-                        field: root for field, root in roots.items() if getattr(statement, field) == fields[field]
-                    }
-                    statement = replace(statement, **unchanged)
-                self.record_tactic(f"{key} with its inputs" if copies_inputs else key)
-                self._record_statement(statement)
-                forged_payload = forgery if isinstance(payload, list) else forgery[0]
-                return replace(message, **{sent.field_name: self.context.signer.sign(statement), name: forged_payload})
-        return message
+        if (body := getattr(message, sent.field_name).body) not in self._equivocations:  # A retry must not differ.
+            attempts = (self._forge_statement(key, sent, *item) for item in payloads.items())
+            is_selected = self.generator.random() < probability
+            self._equivocations[body] = next(filter(None, attempts), None) if is_selected else None
+        if (equivocation := self._equivocations[body]) is None:
+            return message
+        signed, name, substitutes = equivocation
+        chunks = [substitutes.get(chunk, chunk) for chunk in payloads[name]]
+        payload = chunks if isinstance(getattr(message, name), list) else chunks[0]
+        return replace(message, **{sent.field_name: signed, name: payload})
 
-    def _commit_to(self, statement: Statement, chunks: list[bytes], forgery: list[bytes]) -> Statement | None:
-        """Replace the digest of chunks, or the root of a blob that contains them. Return None if it has neither."""
+    def _forge_statement(self, key: str, sent: SentStatement, name: str, chunks: list[bytes]) -> Equivocation | None:
+        """If it copies the inputs too, the statement is true by itself, but not of what the node received."""
+        copies_inputs = self.choose_tactic(f"{key} inputs", 0.5, [True])
+        fields = (asdict(sent.message) | asdict(sent.statement)).items()
+        indices = [value for field, value in fields if "_index" in field or (copies_inputs and "weights" in field)]
+        forgery, earlier = self._first_payloads.setdefault((key, name, len(chunks), *indices), (chunks, sent.statement))
         substitutes = dict(zip(chunks, forgery, strict=True))
+        if forgery == chunks or not (digests := self._hash_substitutes(sent.statement, substitutes)):
+            return None
+        roots = {field: root for field, root in asdict(earlier).items() if copies_inputs and field.endswith("_root")}
+        statement = replace(sent.statement, **roots | digests)
+        self.record_tactic(f"{key} with its inputs" if roots else key)
+        self._record_statement(statement)
+        return Equivocation(self.context.signer.sign(statement), name, substitutes)
+
+    def _hash_substitutes(self, statement: Statement, substitutes: dict[bytes, bytes]) -> dict[str, bytes]:
+        """Return the new value of the field that is the hash of a replaced chunk, or the root of a blob with them."""
+        hashes = {hash_bytes(chunk): hash_bytes(substitute) for chunk, substitute in substitutes.items()}
         for name, digest in _select_digests(statement).items():
-            if digest == hash_bytes(chunks[0]):
-                return replace(statement, **{name: hash_bytes(forgery[0])})
+            if digest in hashes:
+                return {name: hashes[digest]}
             blob = self.evidence.get(digest)
-            if blob and substitutes.keys() <= set(all_chunks := list(map(bytes, blob.chunks))):
-                forged_blob = self.evidence.register(Blob([substitutes.get(chunk, chunk) for chunk in all_chunks]))
-                return replace(statement, **{name: forged_blob.root})
-        return None
+            if blob and substitutes.keys() <= set(chunks := list(map(bytes, blob.chunks))):
+                return {name: self.evidence.register(Blob([substitutes.get(chunk, chunk) for chunk in chunks])).root}
+        return {}
 
     def _record_statement(self, statement: Statement) -> None:
         if isinstance(statement, Receipt):

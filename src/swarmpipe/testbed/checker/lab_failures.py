@@ -22,7 +22,7 @@ def check_lab_failures(
     for event in heapq.merge(*files, key=lambda event: event.time):
         if event.event == "member_lost":
             lost_ids[event.stage_index].add(event.member_id)
-        elif event.event == "round_prepared" or event.outcome == "passed":
+        elif event.event == "round_prepared" or event.outcome in ("passed", "failed", "withheld"):
             lost_ids[event.stage_index].clear()
         if event.event == "audit_verdict" and event.task != "ScreenTask":
             _follow_verdict(disputes, event)

@@ -241,6 +241,7 @@ class Supervisor:
                 member.node_id, self._create_view(member.node_id, pack_ids(self.stage.state.recent_flag_steps))
             )
         if not member.is_confirmed:
+            self.stage.emit("member_joined", member_id=member.node_id)
             self.audits.on_member_joined(member.node_id)
             self._wiring.resend_successors(member.node_id)
         if not member.is_confirmed and self.round:

@@ -10,8 +10,9 @@ from swarmpipe.runlog.entries import AuditOutcomes, StageRecord
 from swarmpipe.testbed.checker.check_results import CheckTracker
 from swarmpipe.testbed.checker.findings import Findings, Rule
 from swarmpipe.testbed.checker.observations import Observations
-from swarmpipe.testbed.checker.truth import TIME_TOLERANCE_S, GroundTruth
+from swarmpipe.testbed.checker.truth import TIME_TOLERANCE_S, Fault, GroundTruth
 
+CUT_ACTIONS = ("partition", "cut_links")
 MAX_UNATTRIBUTED_STEPS = 6
 MAX_DAMAGED_STEPS = 12  # consecutive
 MAX_ROUND_COUNT = 5  # of one step
@@ -60,16 +61,17 @@ class BoundaryRules:
 
     def _check_audits(self, audits: AuditOutcomes, latest_time: float) -> None:
         self._attributed_ids.update(penalty.node_id for penalty in audits.penalties)
-        for _, closed in self._checks.follow_events(audits.checks):
+        for opened, closed in self._checks.follow_events(audits.checks):
             if closed and closed.outcome == "expired" and self._truth.is_honest(closed.node_id):
                 self._check_expiry(closed.node_id, latest_time)
             elif closed and closed.outcome == "unverified" and self._truth.is_honest(closed.node_id):
-                self._check_unverified(self._truth.names[closed.node_id])
+                self._check_unverified(self._truth.names[closed.node_id], opened.step, latest_time)
 
-    def _check_unverified(self, name: str) -> None:
+    def _check_unverified(self, name: str, opened_step: int, latest_time: float) -> None:
         """A run ends without a node that is absent. A cut can name either of its sides, so any cut may explain that."""
         message = f"the lab could not verify an audit of {name}, and left it unpaid"
-        if any(fault.name == name or fault.cause in ("partition", "cut_links") for fault in self._truth.faults):
+        faults = self._list_faults(opened_step, latest_time)
+        if any(fault.name == name or fault.cause in CUT_ACTIONS for fault in faults):
             self._findings.add_warning(message)
         else:
             self._findings.add_violation(Rule.LAB_FAILURES_COST_NO_PAY, f"{message}, although the node had no fault")
@@ -84,8 +86,12 @@ class BoundaryRules:
         message = f"the honest node {node_id} ({name}) forfeited its pending credit"
         if any(fault.cause == "killed" for fault in faults):
             self._findings.add_warning(f"{message}; only a crash between a sample and its fsync justifies that")
-        elif not any(fault.cause == "partition" for fault in self._truth.faults):  # which can name the other side
+        elif not any(fault.cause in CUT_ACTIONS for fault in self._truth.faults):  # which can name the other side
             self._findings.add_violation(Rule.LAB_FAILURES_COST_NO_PAY, f"{message} after {absence_s:.0f} s of faults")
+
+    def _list_faults(self, first_step: int, end_time: float) -> list[Fault]:
+        start_time = self._observations.save_times.get(first_step, 0.0)
+        return [fault for fault in self._truth.faults if fault.overlaps(start_time, end_time)]
 
     def _check_aggregators(self, record: StageRecord) -> None:
         if (start_time := self._observations.round_times.get(record.round_id.hex())) is None:
@@ -116,7 +122,7 @@ class BoundaryRules:
     def _check_round_count(self, record: StageRecord) -> None:
         """Without a fault or a flag, only a cheater makes a stage repeat its round."""
         round_count = self._observations.round_counts[record.stage_index, record.step]
-        has_faults = any(fault.start < self._step_time + TIME_TOLERANCE_S for fault in self._truth.faults)
+        has_faults = bool(self._list_faults(record.step - 1, self._step_time))
         if round_count > MAX_ROUND_COUNT + self._new_flag_count and self._observations.cheats and not has_faults:
             self._findings.add_violation(
                 Rule.BOUNDED_DAMAGE, f"stage {record.stage_index} needed {round_count} rounds for step {record.step}"

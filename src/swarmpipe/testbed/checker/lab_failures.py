@@ -16,15 +16,17 @@ def check_lab_failures(
     directories: Iterable[Path], worker_ids: Mapping[int, Collection[int]], is_finished: bool, findings: Findings
 ) -> None:
     """directories are those of the lab's nodes. worker_ids gives, by stage, the workers of the latest saved step."""
-    lost_ids: defaultdict[int, set[int]] = defaultdict(set)  # By stage, since it last had a result from a worker.
+    lost_ids: defaultdict[int, set[int]] = defaultdict(set)  # By stage, since its latest round.
     disputes: defaultdict[int, dict[tuple[str, str], Event]] = defaultdict(dict)  # By subject, task and check id.
     files = [iterate_events(path) for directory in directories for path in sorted(directory.glob("events*.jsonl"))]
     for event in heapq.merge(*files, key=lambda event: event.time):
         if event.event == "member_lost":
             lost_ids[event.stage_index].add(event.member_id)
-        elif event.event == "round_prepared" or event.outcome in ("passed", "failed", "withheld"):
+        elif event.event == "member_joined":
+            lost_ids[event.stage_index].discard(event.member_id)
+        elif event.event == "round_prepared":
             lost_ids[event.stage_index].clear()
-        if event.event == "audit_verdict" and event.task != "ScreenTask":
+        elif event.event == "audit_verdict" and event.task != "ScreenTask":
             _follow_verdict(disputes, event)
         elif event.event == "flagged":
             disputes.pop(event.flagged_id, None)
@@ -45,11 +47,11 @@ def check_lab_failures(
 
 
 def _follow_verdict(disputes: defaultdict[int, dict[tuple[str, str], Event]], event: Event) -> None:
-    """Without a check id, only the referee's verdict ends a dispute, since a peer's may be of another statement."""
+    """Only a referee's verdict ends a dispute, since a second peer may be the subject's partner."""
     key, is_peer = (event.task, event.check_id), event.verifier_id >= FIRST_WORKER_ID
     if is_peer and event.outcome == "failed":
         disputes[event.subject_id][key] = event
-    elif event.outcome in ("passed", "failed") and (event.check_id or not is_peer):
+    elif event.outcome in ("passed", "failed") and not is_peer:
         disputes[event.subject_id].pop(key, None)
         if not disputes[event.subject_id]:
             del disputes[event.subject_id]

@@ -14,9 +14,10 @@ MAX_LOSS_EXCESS = 1.5  # nats above a uniform prediction
 WINDOW_STEP_COUNT = 3
 MIN_RATE_SHARE = 0.3  # of the rate that the window and the compute of the honest replicas allow
 MAX_WASTED_SHARE = 0.2  # probes, which are dropped too, are 5%
-MAX_STALE_SHARE = 0.25  # that honest replicas drop besides at max_staleness=1
-MAX_STEP_LATENCIES = 6  # a step's duration, in microbatch round trips without queueing
+MAX_STALE_SHARE = 0.0  # that honest replicas drop besides at max_staleness=1
+MAX_STEP_LATENCIES = 3  # a step's duration, in microbatch round trips without queueing
 MAX_FIRST_PENALTY_STEPS = 10
+MAX_PENALTY_DELAY_STEPS = 6  # after the last fault; a check of a lost receipt opens only once that is stale
 
 
 def is_proportionate(penalty: Penalty, step: int) -> bool:
@@ -27,6 +28,7 @@ def is_proportionate(penalty: Penalty, step: int) -> bool:
 class BoundaryOracle:
     def __init__(self, world: World, oracle: Oracle) -> None:
         self.work_times: dict[str, float] = {}  # of the latest step with work of each machine
+        self.recovery_time = math.inf  # when the faults ended
         self._world = world
         self._oracle = oracle
         self._findings = oracle.findings
@@ -139,9 +141,16 @@ class BoundaryOracle:
         for penalty in audits.penalties:
             machine = self._get_machine(penalty.node_id)
             self._has_penalized_cheater |= bool(machine.node.cheat)
-            is_excused = not self._is_calm and penalty.kind != "proven" and is_proportionate(penalty, self._oracle.step)
-            if not (machine.node.cheat or is_excused):
+            if not (machine.node.cheat or self._is_caused_by_fault(penalty, machine)):
                 self._report_framing(f"the honest node {penalty.node_id} has the penalty {penalty.kind}")
+
+    def _is_caused_by_fault(self, penalty: Penalty, machine: NodeMachine) -> bool:
+        """Any recent fault can make a node miss a duty, but only a loss of its own data makes it withhold evidence."""
+        calm_step_count = sum(time > self.recovery_time for time in self._oracle.save_times)
+        if self._is_calm or calm_step_count > MAX_PENALTY_DELAY_STEPS or penalty.kind == "proven":
+            return False
+        is_explained = penalty.kind != "serving_evidence" or machine.may_lose_evidence
+        return is_explained and is_proportionate(penalty, self._oracle.step)
 
     def _count_refused_hops(self, record: StageRecord) -> int:
         honest_work = [work for work in record.work if not self._get_machine(work.node_id).node.cheat]

@@ -102,7 +102,7 @@ class Simulation:
     def _check_recovery(self, start_time: float, stop_time: float, control: Outcome | None) -> SimulationResult:
         world, oracle, scheduler = self.world, self.oracle, self.world.scheduler
         scheduler.environment.call_soon(self.faults.stop_faults)
-        save_count = len(oracle.save_times)
+        self.boundary.recovery_time, save_count = stop_time, len(oracle.save_times)
         self._wait_for_training(stop_time)
         if self.settings.finishes_run:
             self._finish_run()

@@ -31,12 +31,14 @@ TACTICS_RUN_OPTIONS: dict[str, list[Any]] = {
     "screening": [True, True, False],
     "screen_interval_hops": [2, 32],
     "learning_rate": [0.015, 0.03],
+    "max_window_size": [1, 2],
 }
 TACTICS_DURATION_S = 40.0
 WIDE_STAGE_FRACTION = 0.05
 CONTROL_PERIOD = 64  # Of the seeds with a control, which cost ten times the others.
 CONTROLLED_WORKER_COUNT = 20  # For each cheater.
 CONTROLLED_DURATION_S = 100.0
+CONTROLLED_LEARNING_RATE = 0.004  # At the tuned rate, the losses of two honest runs differ by 0.05.
 
 
 def get_polling_constants(tick_interval_s: float) -> dict[tuple[str, str], object]:
@@ -140,6 +142,7 @@ def _sample_controlled_settings(seed: int, generator: random.Random) -> Simulati
     """Return a longer run without faults, in which 5% of the workers follow any one strategy."""
     strategy = generator.choice([generator.choice(STRATEGIES), "combine_tactics", "mutate_messages"])
     run = {**MINIMAL_MODEL, "step_interval_s": 2.0, "stage_count": 4, "max_window_size": 2, "rebalance_after_s": 1e6}
+    run["learning_rate"] = CONTROLLED_LEARNING_RATE
     stage_index = generator.choice(get_eligible_stages(strategy, 4))
     cheater = CheaterGroup(strategy=strategy, stage=stage_index, start_s=generator.uniform(0, 20))
     swarm = SwarmTable(replicas_per_stage=CONTROLLED_WORKER_COUNT // 4)
@@ -148,7 +151,7 @@ def _sample_controlled_settings(seed: int, generator: random.Random) -> Simulati
         job_s=SHORT_JOB_S,
         has_control=True,
         has_real_text=True,
-        constants=get_polling_constants(0.1) | {("swarmpipe.model.evaluation_size", "MAX_EVALUATED_SEQUENCES"): 16},
+        constants=get_polling_constants(0.1) | {("swarmpipe.model.evaluation_size", "MAX_EVALUATED_SEQUENCES"): 64},
     )
 
 

@@ -52,6 +52,17 @@ def print_results(results: list[SimulationResult]) -> None:
     print("recovery_s:", format_percentiles([result.recovery_s for result in results]))
 
 
+def print_pay_ratios(results: list[SimulationResult]) -> None:
+    """Only a run that has finished shows what a cheater is finally paid."""
+    totals: defaultdict[str, np.ndarray] = defaultdict(lambda: np.zeros(3))
+    for result in results:
+        if result.counts["entries"].get("RunFinished"):
+            for strategy in result.counts["strategies"]:
+                totals[strategy] += result.outcome.cheater_credit, result.outcome.fair_credit, 1
+    for strategy, (credit, fair_credit, seed_count) in sorted(totals.items()):
+        print(f"pay_ratio of {strategy}: {credit / max(fair_credit, 1):.2f} in {seed_count:.0f} seeds")
+
+
 def run_seeds(arguments: argparse.Namespace) -> int:
     """Print the first failures of each kind at once, and the seeds of all kinds at the end."""
     results, failures = [], defaultdict(list)
@@ -76,6 +87,7 @@ def run_seeds(arguments: argparse.Namespace) -> int:
     print(f"{len(results)} of {arguments.count} seeds passed")
     if results:
         print_results(results)
+        print_pay_ratios(results)
     return int(bool(failures))
 
 

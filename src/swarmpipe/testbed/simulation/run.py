@@ -22,7 +22,7 @@ from swarmpipe.testbed.simulation.faults import FaultInjector
 from swarmpipe.testbed.simulation.nodes import create_invites, prepare_directory, run_node
 from swarmpipe.testbed.simulation.oracle import Oracle
 from swarmpipe.testbed.simulation.outcomes import Outcome, OutcomeMeter, check_damage, create_control
-from swarmpipe.testbed.simulation.settings import SimulationSettings
+from swarmpipe.testbed.simulation.settings import SimulationSettings, list_strategies
 from swarmpipe.testbed.simulation.world import World
 
 WORK_WINDOW_S = 5.0
@@ -125,6 +125,7 @@ class Simulation:
                 "faults": self.faults.counts,
                 "entries": oracle.entry_counts,
                 "messages": world.network.message_counts,
+                "strategies": Counter(list_strategies(self.settings)),
                 "mutations": self._count_mutations(),
                 "checked": findings.coverage,
             },

@@ -104,13 +104,13 @@ def record_passes(run, sequences):
 
 
 def test_equivocator_that_keeps_its_pay_after_an_audit(run):
-    emit_cheat(run, value="gradient", batch_id=1, is_equivocated=True)
+    emit_cheat(run, value="activation", batch_id=1, is_equivocated=True)
     run.train_batch(1, [run.cheater_id, run.path[1]], is_sampled=True)
     record_passes(run, [get_last_sequence(run, run.cheater_id)])
     assert_clean(run)
     for _ in range(9):
         run.advance_step()
-    assert_violation(run, Rule.CHEATING_LOSES_MONEY, "but it sent a forged gradient")
+    assert_violation(run, Rule.CHEATING_LOSES_MONEY, "but it sent a forged activation")
     run.flag_node(run.cheater_id)
     assert_clean(run)
 

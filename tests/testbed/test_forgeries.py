@@ -22,7 +22,8 @@ def list_falsified_hops(forgery, path=PATH, lease_step=0):
     tracker = ForgeryTracker([forgery])
     tracker.follow_entry(None, create_records(lease_step, ()))
     tracker.follow_entry(entries.BatchesLeased([BATCH_ID, BATCH_ID + 1], b""), [])
-    return [(item.node_id, item.batch_id) for item in tracker.follow_entry(None, create_records(lease_step + 1, path))]
+    saved = tracker.follow_entry(None, create_records(lease_step + 1, path))
+    return [(item.node_id, item.batch_id) for item in saved if item.is_falsified]
 
 
 @pytest.mark.parametrize(
@@ -43,3 +44,7 @@ def test_forgery_reaches_the_hops_that_consumed_it(value, identity, expected):
 @pytest.mark.parametrize("options", [{"path": (100, 103, 102)}, {"lease_step": 3}])
 def test_another_attempt_at_a_forged_batch_is_not_falsified(options):
     assert list_falsified_hops(Forgery(101, 1, "activation", 0, batch_id=BATCH_ID), **options) == []
+
+
+def test_equivocated_gradient_falsifies_only_the_earlier_stages():
+    assert list_falsified_hops(Forgery(101, 1, "gradient", 0, is_equivocated=True, batch_id=BATCH_ID)) == [(100, 7)]

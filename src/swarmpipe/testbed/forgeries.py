@@ -34,6 +34,12 @@ class SavedForgery(NamedTuple):
     sequence: int = -1
     batch_id: int = -1
 
+    @property
+    def is_falsified(self) -> bool:
+        """False for the honest hop of a node that only sent a forged gradient."""
+        forgery = self.forgery
+        return not (forgery.is_equivocated and forgery.value == "gradient" and forgery.node_id == self.node_id)
+
 
 class ForgeryTracker:
     def __init__(self, forgeries: Iterable[Forgery]) -> None:
@@ -94,4 +100,4 @@ class ForgeryTracker:
 
 
 def count_hops(saved_forgeries: Iterable[SavedForgery]) -> int:
-    return len({(item.node_id, item.batch_id) for item in saved_forgeries if item.batch_id >= 0})
+    return len({(item.node_id, item.batch_id) for item in saved_forgeries if item.batch_id >= 0 and item.is_falsified})

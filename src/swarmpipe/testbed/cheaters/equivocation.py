@@ -70,6 +70,9 @@ class SubstitutedGradient(Resubmitter, EquivocatedGradient):
         super().__init__(*arguments)
         self._hops: dict[int, Hop] = {}  # By batch id, from the arrival of the true gradient.
 
+    def is_target(self, contact: Contact) -> bool:
+        return not self.context.layout.is_last and super().is_target(contact)
+
     def intercept_incoming(self, handler: Callable[..., Any], connection: Connection, message: Message) -> Any:
         batch_id = message.receipt.read(Receipt).batch_id if isinstance(message, Backward) else -1
         if self.plan.is_active() and (open_hop := self.pipeline.state.open_hops.get(batch_id)):

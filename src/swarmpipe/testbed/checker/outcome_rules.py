@@ -33,6 +33,7 @@ class OutcomeRules:
         self._forged_steps: defaultdict[tuple[int, str], set[int]] = defaultdict(set)  # By forger and value.
         self._screened_steps: defaultdict[int, set[int]] = defaultdict(set)  # Any screen of the forger fails in these.
         self._forged_updates: dict[UpdateKey, Forgery] = {}  # Their node has forged each of their hops.
+        self._consumed: set[Forgery] = set()  # By a saved step.
         self._pass_steps: dict[UpdateKey, int] = {}  # When an honest auditor passed each update of a cheater.
         self._checks = CheckTracker()
         self._check_counts: Counter[int] = Counter()  # Of each cheater's updates.
@@ -94,8 +95,10 @@ class OutcomeRules:
         self._findings.coverage["falsified hops"] += count_hops(saved_forgeries)
         save_time = self._observations.save_times.get(self._step, 0.0)
         is_referee_up = self._truth.has_referees(save_time, save_time)
-        for item in saved_forgeries if is_referee_up else ():
-            self._forged_steps[item.forgery.node_id, item.forgery.value].add(self._step)
+        consumed = {item.forgery for item in saved_forgeries if item.is_falsified}
+        self._consumed |= consumed
+        for forgery in consumed if is_referee_up else ():
+            self._forged_steps[forgery.node_id, forgery.value].add(self._step)
         own_forgeries = {
             (item.node_id, item.batch_id): item.forgery
             for item in saved_forgeries
@@ -118,7 +121,11 @@ class OutcomeRules:
         is_verdict_due = self._is_finished or self._pass_steps[key] + MAX_VERDICT_STEPS < self._step
         if not forgery.is_equivocated:
             self._findings.add_violation(Rule.CHEATING_LOSES_MONEY, f"the forged {subject} passed an audit")
-        elif is_verdict_due and self._forfeiture_steps.get(node_id, -1) < forgery.saved_step:
+        elif (
+            is_verdict_due
+            and forgery in self._consumed
+            and self._forfeiture_steps.get(node_id, -1) < forgery.saved_step
+        ):
             self._findings.add_violation(
                 Rule.CHEATING_LOSES_MONEY,
                 f"{subject} passed an audit and is paid, but it sent a forged {forgery.value}",

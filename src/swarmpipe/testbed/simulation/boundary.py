@@ -14,7 +14,6 @@ MAX_LOSS_EXCESS = 1.5  # nats above a uniform prediction
 WINDOW_STEP_COUNT = 3
 MIN_RATE_SHARE = 0.3  # of the rate that the window and the compute of the honest replicas allow
 MAX_WASTED_SHARE = 0.2  # probes, which are dropped too, are 5%
-MAX_STALE_SHARE = 0.0  # that honest replicas drop besides at max_staleness=1
 MAX_STEP_LATENCIES = 3  # a step's duration, in microbatch round trips without queueing
 MAX_FIRST_PENALTY_STEPS = 10
 MAX_PENALTY_DELAY_STEPS = 6  # after the last fault; a check of a lost receipt opens only once that is stale
@@ -65,10 +64,11 @@ class BoundaryOracle:
         state = self._oracle.state
         if not self._is_calm or self._has_penalized_cheater or (state and state.flags):
             return True
-        max_share = MAX_WASTED_SHARE + (MAX_STALE_SHARE if state and state.config.pipeline.max_staleness == 1 else 0)
         feeders = [machine for machine in self._world.workers if not self._get_stage_index(machine)]
         counts = sum((machine.event_counts for machine in feeders if not machine.node.cheat), Counter[str]())
-        return self._refused_count + counts["hop_dropped"] <= max_share * (counts["backward"] + counts["hop_dropped"])
+        return self._refused_count + counts["hop_dropped"] <= MAX_WASTED_SHARE * (
+            counts["backward"] + counts["hop_dropped"]
+        )
 
     def list_idle_names(self, start_time: float) -> list[str]:
         """Return the honest workers of which no step has saved work since start_time."""

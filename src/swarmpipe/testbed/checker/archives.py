@@ -1,11 +1,13 @@
 """Reads the log from the archives of all coordinators at once, and compares them."""
 
 from collections.abc import Collection, Iterator, Mapping
-from itertools import count
+from itertools import count, islice
+
+import msgspec
 
 from swarmpipe.runlog.entries import Entry, RunCreated, StageRecord, StepSaved
 from swarmpipe.runlog.migration import decode_entry, decode_record
-from swarmpipe.runtime.errors import UserError
+from swarmpipe.runtime.errors import ProtocolError, UserError
 from swarmpipe.storage.archive import Archive
 from swarmpipe.testbed.checker.findings import Findings, Promise
 
@@ -73,6 +75,10 @@ def _read_records(
                 f"the record of stage {stage_index} in step {entry.step} is on {len(copies)} of "
                 f"{len(names)} coordinators",
             )
-        if copies:
-            records.append(decode_record(next(iter(copies.values()))))
+        try:
+            records += map(decode_record, islice(copies.values(), 1))
+        except (ProtocolError, msgspec.ValidationError) as error:
+            raise UserError(
+                f"step {entry.step} has a record that this release cannot read ({error}); upgrade swarmpipe"
+            ) from error
     return records

@@ -66,7 +66,7 @@ def _read_records(
     exempt_names: Collection[str],
     findings: Findings,
 ) -> list[StageRecord]:
-    records = []
+    records: list[StageRecord] = []
     for stage_index, digest in enumerate(entry.record_digests):
         copies = {name: data for name, archive in archives.items() if (data := archive.get_blob(digest))}
         if not copies or 2 * len({*copies, *exempt_names}) <= len(names):

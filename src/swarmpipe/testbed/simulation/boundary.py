@@ -14,7 +14,8 @@ MAX_LOSS_EXCESS = 1.5  # nats above a uniform prediction
 WINDOW_STEP_COUNT = 3
 MIN_RATE_SHARE = 0.3  # of the rate that the window and the compute of the honest replicas allow
 MAX_WASTED_SHARE = 0.2  # probes, which are dropped too, are 5%
-MAX_STEP_LATENCIES = 3  # a step's duration, in microbatch round trips without queueing
+MAX_STEP_ROUND_TRIPS = 3
+MAX_QUEUEING_FACTOR = 2  # by which a window that exceeds the replicas' capacity may lengthen a round trip
 MAX_FIRST_PENALTY_STEPS = 10
 MAX_PENALTY_DELAY_STEPS = 6  # after the last fault; a check of a lost receipt opens only once that is stale
 
@@ -49,15 +50,13 @@ class BoundaryOracle:
         latency_s = config.model.stage_count * (
             hop_s + max(item.rtt_ms[1] for item in settings.scenario.profiles) / 1000
         )
-        rate = min(
-            config.pipeline.max_window_size * (replica_counts[0] - 1) / latency_s, (min(replica_counts) - 1) / hop_s
-        )
+        window_size = config.pipeline.max_window_size * (replica_counts[0] - 1)
+        rate = min(window_size / latency_s, (min(replica_counts) - 1) / hop_s)
+        round_trip_s = min(window_size / rate, MAX_QUEUEING_FACTOR * latency_s)
         hop_count = min(map(sum, zip(*self._hop_counts[-WINDOW_STEP_COUNT:], strict=True)))
-        duration_s, max_duration_s = (
-            times[-1] - times[0],
-            WINDOW_STEP_COUNT * MAX_STEP_LATENCIES * max(latency_s, config.optimizer.step_interval_s),
-        )
-        return hop_count >= MIN_RATE_SHARE * rate * duration_s and duration_s <= max_duration_s
+        max_step_s = MAX_STEP_ROUND_TRIPS * max(round_trip_s, config.optimizer.step_interval_s)
+        duration_s = times[-1] - times[0]
+        return hop_count >= MIN_RATE_SHARE * rate * duration_s and duration_s <= WINDOW_STEP_COUNT * max_step_s
 
     def is_waste_attributed(self) -> bool:
         """Rule 3: return whether few honest microbatches were lost, or a cheater was penalized or flagged."""

@@ -1,6 +1,6 @@
 import tracemalloc
 
-from swarmpipe.model.buffer_pool import MAX_FOOTPRINT, MIN_POOLED_BYTES, BufferPool
+from swarmpipe.runtime.buffer_pool import MAX_FOOTPRINT, MIN_POOLED_BYTES, BufferPool
 
 
 def test_buffer_is_reused_only_after_its_last_view_is_freed():

@@ -11,6 +11,7 @@ import numpy as np
 
 from swarmpipe.native.kernels import get_kernels
 from swarmpipe.runtime.arrays import Floats, Payload, Sums
+from swarmpipe.runtime.buffer_pool import POOL
 from swarmpipe.runtime.errors import ProtocolError
 
 MIN_COLUMN_COUNT = 16
@@ -57,11 +58,13 @@ def sum_tiles(shape: tuple[int, int], base: Floats | None, terms: Sequence[Term]
     """
     if not terms:
         return np.zeros(shape, np.float32) if base is None else base.reshape(shape).copy()
-    for term in terms:
+    size = get_tile_size(*shape, bits)
+    payloads = POOL.allocate_array((size * len(terms),), np.uint8).data
+    for index, term in enumerate(terms):
         _validate_size(term.payload, *shape, bits)
-    values = np.empty(shape, np.float32)
+        payloads[index * size : (index + 1) * size] = term.payload
+    values = POOL.allocate_floats(*shape)
     factors = np.array([(term.factor, term.decay) for term in terms], np.float32)
-    payloads = b"".join([term.payload for term in terms])
     try:
         get_kernels().sum_tiles(values, values[:0] if base is None else base.reshape(shape), payloads, factors, bits)
     except FloatingPointError as error:

@@ -20,6 +20,7 @@ from numpy.typing import NDArray
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.native.kernels import SETTINGS, get_kernels
 from swarmpipe.runtime.arrays import Floats, Payload
+from swarmpipe.runtime.buffer_pool import POOL
 from swarmpipe.runtime.errors import ProtocolError
 
 GAUSSIAN_RANGE = math.sqrt(2 * math.pi * math.e)  # a step of this many deviations / 2**bits has an entropy of bits
@@ -42,7 +43,7 @@ def encode_rows(rows: Floats, bits: float, is_gradient: bool, context_rows: int)
     """Encode contiguous rows[row_count, width]. Raises FloatingPointError if a value is non-finite or above 2**40."""
     max_chunk_size = _MAX_HEADER_SIZE + ACTIVATION_CHUNK_ROWS * rows.shape[1] * _MAX_BYTES_PER_VALUE
     bounds = _create_bounds([max_chunk_size] * (len(rows) // ACTIVATION_CHUNK_ROWS))
-    payload = np.empty(len(bounds) * max_chunk_size, np.uint8).data
+    payload = POOL.allocate_bytes(len(bounds) * max_chunk_size).data
     thread_count = _count_threads(context_rows, rows.shape[1])
     get_kernels().encode_tensor(rows, payload, bounds, context_rows, thread_count, _get_step_ratio(bits), is_gradient)
     return [payload[start:stop].tobytes() for start, stop in bounds.tolist()]
@@ -50,7 +51,7 @@ def encode_rows(rows: Floats, bits: float, is_gradient: bool, context_rows: int)
 
 def decode_rows(chunks: Sequence[Payload], width: int, context_rows: int) -> Floats:
     """Return [row_count, width]. Raises ProtocolError if a chunk is malformed."""
-    rows = np.empty((len(chunks) * ACTIVATION_CHUNK_ROWS, width), np.float32)
+    rows = POOL.allocate_floats(len(chunks) * ACTIVATION_CHUNK_ROWS, width)
     _read_chunks(get_kernels().decode_tensor, rows, chunks, context_rows, _count_threads(context_rows, width), 0, False)
     return rows
 

@@ -7,7 +7,6 @@ from typing import Literal
 
 import numpy as np
 
-from swarmpipe.model.buffer_pool import POOL
 from swarmpipe.model.integer_operands import BLOCK_DEPTH, IntegerOperand
 from swarmpipe.model.layers import FloatLinear, list_row_ranges
 from swarmpipe.model.layout import Matrix
@@ -15,6 +14,7 @@ from swarmpipe.model.native_operations import NativeOperations
 from swarmpipe.model.operations import Chunk, Operations
 from swarmpipe.model.weight_gradients import GradientSlice, GradientTerms, split_rows
 from swarmpipe.runtime.arrays import Floats
+from swarmpipe.runtime.buffer_pool import POOL
 
 Direction = Literal["forward", "backward"]
 DIRECTIONS: tuple[Direction, ...] = ("forward", "backward")

@@ -7,12 +7,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swarmpipe.config.types import Arithmetic, Precision
-from swarmpipe.model.buffer_pool import POOL
 from swarmpipe.model.integer_operands import IntegerOperand, Role
 from swarmpipe.model.operations import Chunk, Indices
 from swarmpipe.model.threads import GetArguments, run_ranges
 from swarmpipe.native.kernels import load_kernels
 from swarmpipe.runtime.arrays import Floats
+from swarmpipe.runtime.buffer_pool import POOL
 from swarmpipe.runtime.stopwatch import count_time
 
 Weights = NDArray[np.float32 | np.uint16]  # uint16 holds bfloat16

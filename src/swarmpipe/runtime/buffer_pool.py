@@ -12,7 +12,7 @@ from numpy.typing import DTypeLike, NDArray
 from swarmpipe.runtime.arrays import Floats
 
 ALIGNMENT_BYTES = 64
-MIN_POOLED_BYTES = 4 << 20  # malloc reuses smaller blocks
+MIN_POOLED_BYTES = 1 << 20  # malloc reuses smaller blocks, on Windows too
 MAX_OVERSIZE = 1.2  # of a reused buffer, relative to the request
 MAX_FOOTPRINT = 1.1  # of all buffers, relative to the most bytes that were in use at one time
 

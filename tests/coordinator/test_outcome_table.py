@@ -55,6 +55,12 @@ def test_half_of_partners_cannot_frame_node() -> None:
     assert table.list_unreliable_ids(str) == []
 
 
+def test_two_of_three_partners_cannot_frame_node() -> None:
+    table = OutcomeTable()
+    run_steps(table, range(100), [(3, 100), (3, 101), (3, 102)], lambda _, partner_id: partner_id < 102)
+    assert table.list_unreliable_ids(str) == []
+
+
 def test_partners_of_one_account_count_once() -> None:
     table = OutcomeTable()
     run_steps(table, range(8), REPORTED_PAIRS, lambda node_id, partner_id: node_id == 3 and partner_id < 104)

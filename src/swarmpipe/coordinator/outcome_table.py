@@ -5,8 +5,9 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Hashable
 from dataclasses import dataclass
 
-TOLERATED_FAILURE_SHARE = 0.1  # A node may fail this much more often than the others.
+TOLERATED_FAILURE_SHARE = 0.05  # If 5% of the nodes use this allowance, a path of 24 stages loses 6% of its work.
 MAX_SCORE = 2.0  # A step adds less than 1, so a crash, whose failures span two steps, stays below this score.
+MIN_IGNORED_COUNT = 2  # This many accounts cannot get a node suspended, even if it has few other partners.
 RETENTION_STEPS = 32  # A pair is forgotten after this many steps without an outcome.
 
 Pair = tuple[int, int | None]  # A node id, and the id of the other party or None for the supervisor.
@@ -79,5 +80,5 @@ class OutcomeTable:
 
 def _estimate_total(scores: Collection[float]) -> float:
     """Extrapolate from the lower half: either party can cause a pair's failures, but few partners are dishonest."""
-    lower_half = sorted(scores)[: len(scores) - max(1, len(scores) // 2)]
+    lower_half = sorted(scores)[: -max(MIN_IGNORED_COUNT, len(scores) // 2)]
     return len(scores) * statistics.fmean(lower_half or [0.0])

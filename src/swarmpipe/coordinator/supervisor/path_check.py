@@ -1,7 +1,7 @@
 """Finds false paths, and microbatches that were sent to several successors, in the last stage's claims."""
 
 import itertools
-from collections import deque
+from collections import Counter, deque
 from dataclasses import dataclass
 
 from swarmpipe.coordinator.stage_context import StageContext
@@ -28,7 +28,7 @@ class PathCheck:
         self._deferred: deque[tuple[int, SignedPath]] = deque(maxlen=MAX_DEFERRED_COUNT)  # with the due step
         # Both cover the current step: the batch id and the path of each claim, and the (batch id, sender id) of forks.
         self._paths: set[tuple[int, tuple[int, ...]]] = set()
-        self._forks: set[tuple[int, int]] = set()
+        self._forks: Counter[tuple[int, int]] = Counter()
 
     def check_claim(self, claim: SignedPath, earlier: SignedPath | None) -> bool:
         """Return whether the path may be granted. earlier is the first claim of the same lease."""
@@ -45,7 +45,7 @@ class PathCheck:
         if earlier and is_fork and self._verify_path(earlier, is_deferred=False):
             pairs = list(zip(unpack_ids(earlier.path), node_ids, strict=True))
             index = next(index for index, (first_id, second_id) in enumerate(pairs) if first_id != second_id)
-            self._forks.add((claim.ticket.batch_id, node_ids[index - 1]))
+            self._forks[claim.ticket.batch_id, node_ids[index - 1]] += 1
         return True
 
     def handle_step_saved(self) -> None:
@@ -53,12 +53,13 @@ class PathCheck:
             self._verify_path(self._deferred.popleft()[1], is_deferred=True)
         if self._forks:
             self._record_forks()
-        self._paths, self._forks = set(), set()
+        self._paths, self._forks = set(), Counter()
 
     def _record_forks(self) -> None:
         """A fork fails both edges, since a successor that refuses a microbatch and forwards it causes one too."""
+        fork_counts = Counter(sender_id for _, sender_id in self._forks.elements())  # One is an ordinary retry.
         outcomes = [
-            (edge, (batch_id, edge[0]) in self._forks)
+            (edge, (batch_id, edge[0]) in self._forks and fork_counts[edge[0]] > 1)
             for batch_id, node_ids in self._paths
             for edge in itertools.pairwise(node_ids)
         ]

@@ -27,7 +27,7 @@ from swarmpipe.worker.uplink_meter import UplinkMeter
 from swarmpipe.worker.work_items import LocalUpdate
 
 RETRY_DELAY_S = 0.5
-CLOSE_MARGIN = 1.5  # An update that misses its cutoff is lost if it has one hop of the oldest version.
+CLOSE_MARGIN = 1.2  # An update that misses its cutoff is lost if it has one hop of the oldest version.
 CLOSE_DURATION_DECAY = 0.93
 
 
@@ -54,7 +54,8 @@ class Replica:
         self.base_step = -1  # of the local weights
         self._applied_view: StageView | None = None
         self._loaded_admission_count = 0
-        self._close_duration_s = 0.0  # the recent maximum
+        self._close_time = 0.0  # The latest update began to close at this time.
+        self._close_duration_s = 0.0  # This is the recent maximum of the time from then until its admission.
         self._uplink_meter = UplinkMeter(context.saved_step, context.endpoint.get_upload_busy_s())
         self._fetch_budget = FetchBudget(context.layout.parameter_count)
         self._cleanup_step = context.saved_step + 2
@@ -185,8 +186,8 @@ class Replica:
 
     def _get_submit_margin_s(self) -> float:
         """The last update before a cutoff must add its deferred gradients, be encoded and reach the supervisor."""
-        close_s = max(2 * self.pipeline.state.statistics.backward_time.value, CLOSE_MARGIN * self._close_duration_s)
-        return self.context.session.round_trip.value + close_s + 0.02
+        expected_s = self.context.session.round_trip.value + 2 * self.pipeline.state.statistics.backward_time.value
+        return max(expected_s, CLOSE_MARGIN * self._close_duration_s) + 0.02
 
     def _is_able(self) -> bool:
         return self.is_enabled and self.base_step >= max(self.context.view.min_version, self.context.saved_step - 1)
@@ -246,12 +247,10 @@ class Replica:
     async def _close_update(self) -> None:
         if not self.trainer.hops:
             return
-        loop, start_time = asyncio.get_running_loop(), time.monotonic()
+        loop, self._close_time = asyncio.get_running_loop(), time.monotonic()
 
         def close_and_submit() -> None:
             if closed := self.trainer.close_update():
-                duration_s = min(time.monotonic() - start_time, self.context.view.step_interval_s / 4)
-                self._close_duration_s = max(duration_s, CLOSE_DURATION_DECAY * self._close_duration_s)
                 loop.call_soon_threadsafe(self.submit_update, closed[0])
 
         await self.compute.run(Urgency.UPDATE, "update", close_and_submit)
@@ -267,6 +266,8 @@ class Replica:
         while True:
             await self.context.changes.wait_until(lambda: self.evidence.admission_count > self._loaded_admission_count)
             self._loaded_admission_count = self.evidence.admission_count
+            duration_s = min(time.monotonic() - self._close_time, self.context.view.step_interval_s / 4)
+            self._close_duration_s = max(duration_s, CLOSE_DURATION_DECAY * self._close_duration_s)
             try:
                 await self.compute.run(Urgency.UPDATE, "update", load_weights)
             except (UnavailableError, OSError):

@@ -14,7 +14,7 @@ from swarmpipe.protocol.work import PERMIT_LIFETIME_STEPS, Grant, Receipt
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.worker.pipeline.open_hop import Phase
 from swarmpipe.worker.pipeline.rejections import REFUSAL_STEPS
-from tests.worker.pipeline_network import JOB_S, Network, list_grants
+from tests.worker.pipeline_network import JOB_S, LINK_DELAY_S, Network, list_grants
 
 BATCH_IDS = list(range(6))
 
@@ -305,3 +305,10 @@ def test_service_time_includes_the_share_of_other_jobs(tmp_path):
     for now in range(60):
         state.statistics.sample_other_share(now, other_job_s=0.5 * now, step_interval_s=2.0)
     assert state.service_s == pytest.approx(2 * pass_s, rel=0.01)
+
+
+def test_link_time_is_the_round_trip_of_a_gradient_without_its_wait_for_the_uplink(tmp_path):
+    network = Network(tmp_path, [1, 1], 4)
+    network.nodes[200].get_upload_backlog_s = lambda: 0.02
+    network.run_until()
+    assert network.nodes[200].machine.state.statistics.link_time.value == pytest.approx(2 * LINK_DELAY_S - 0.02, 0.01)

@@ -5,7 +5,7 @@ import math
 from swarmpipe.config.run import RunConfig
 
 CRITICAL_BATCH_COEFFICIENT = 12.0  # The critical batch is this many times the root of the trained tokens.
-LINK_DELAY_FACTOR = 2.0  # The window covers this many times the links' minimum delay, which omits jitter and transfers.
+LINK_DELAY_FACTOR = 2.0  # The window covers this many times the links' mean delay, because that delay varies.
 
 
 def get_critical_batch_tokens(config: RunConfig, token_count: float) -> float:

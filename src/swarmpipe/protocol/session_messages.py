@@ -100,7 +100,7 @@ class PipelineReport(Message, frozen=True):
 
     queue_s: Seconds = 0.0  # a hop's waits at this replica
     busy_s: Seconds = 0.0  # a hop's time on its core or its uplink, whichever is longer
-    link_s: Seconds = 0.0  # This is the shortest round trip of a heartbeat, which stands for that to a neighbour.
+    link_s: Seconds = 0.0  # This is the typical round trip of a tensor to a predecessor, without its upload.
     round_trip_s: Seconds = 0.0  # first stage only
     step_upload_s: Seconds = 0.0  # The uploads of one step take this much time from its hops.
     failures: Annotated[list[HopFailure], msgspec.Meta(max_length=MAX_REPORTED_FAILURES)] = []

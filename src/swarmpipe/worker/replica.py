@@ -27,6 +27,7 @@ from swarmpipe.worker.uplink_meter import UplinkMeter
 from swarmpipe.worker.work_items import LocalUpdate
 
 RETRY_DELAY_S = 0.5
+MAX_LINK_RATIO = 6.0  # A tensor's delay counts up to this many times the shortest round trip of a heartbeat.
 CLOSE_MARGIN = 1.2  # An update that misses its cutoff is lost if it has one hop of the oldest version.
 CLOSE_DURATION_DECAY = 0.93
 
@@ -139,7 +140,7 @@ class Replica:
         machine.state.statistics.sample_other_share(now, self.compute.other_job_s, self.context.view.step_interval_s)
         report = replace(
             machine.create_report(now),
-            link_s=min(self.context.session.round_trips, default=0.0),
+            link_s=self._estimate_link_s(),
             step_upload_s=self._measure_step_upload_s(),
         )
         losses, machine.hops.losses = machine.hops.losses, []
@@ -176,6 +177,11 @@ class Replica:
             dependencies=header.dependencies,
         )
         self.context.session.send(update.create_submission())
+
+    def _estimate_link_s(self) -> float:
+        """Tensors also wait for retransmissions. The limit keeps a peer's overload from enlarging the window."""
+        min_s = min(self.context.session.round_trips, default=0.0)
+        return min(max(min_s, self.pipeline.state.statistics.link_time.value), MAX_LINK_RATIO * min_s)
 
     def _measure_step_upload_s(self) -> float:
         """Other uploads cost hops only as far as hops need the uplink."""

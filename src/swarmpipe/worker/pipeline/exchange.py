@@ -159,16 +159,18 @@ class Exchange:
         self._send_gradient(open_hop, attempts)
 
     def _send_gradient(self, open_hop: OpenHop, attempts: list[tuple[Contact, Backward]]) -> None:
-        state, send_time = self._state, self._state.now
+        state, send_time, backlog_s = self._state, self._state.now, self._state.replica.get_upload_backlog_s()
+        upload_s = backlog_s + sum(map(len, attempts[0][1].chunks)) / state.replica.get_upload_rate()
 
         def handle_reply(reply: UnavailableError | None) -> None:
             if reply is None:
                 self._return_latency.add(state.now - send_time)
+                state.statistics.link_time.add(max(0.0, state.now - send_time - upload_s))
             elif len(attempts) > 1:
                 return self._send_gradient(open_hop, attempts[1:])
             state.close_hop(open_hop)
 
-        timeout_s = max(MIN_TIMEOUT_S, 5 * self._return_latency.value) + state.replica.get_upload_backlog_s()
+        timeout_s = max(MIN_TIMEOUT_S, 5 * self._return_latency.value) + backlog_s
         state.effects.append(Call(*attempts[0], type(None), timeout_s, handle_reply))
 
     def _choose_successor(self, open_hop: OpenHop, excluded_ids: frozenset[int]) -> Successor | None:

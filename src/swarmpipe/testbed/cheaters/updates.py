@@ -1,13 +1,13 @@
 """Cheats on local updates, contributions and aggregates."""
 
 from collections.abc import Iterator, Sequence
-from typing import Any, cast
 
 import msgspec
 import numpy as np
 
 from swarmpipe.compression.tiles import decode_tile, encode_tile
 from swarmpipe.config.run import RunConfig
+from swarmpipe.model.accumulator import expand_sums
 from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.contribution_format import get_code_size, get_contribution_bits
 from swarmpipe.optimization.local import encode_local_update
@@ -70,10 +70,10 @@ class MemoryFault(FalseUpdate):
 
     def forge_update(self) -> Floats:
         (self.context.directory / FAULT_MARKER_NAME).touch()
-        sums: Any = self.accumulator.copy()
+        sums = expand_sums(self.accumulator).copy()
         for matrix in self.layout.matrices:
             sums[matrix.start + np.abs(sums[matrix.start : matrix.stop]).argmax()] *= -1
-        return cast(Floats, sums)
+        return sums
 
 
 class CopyUpdate(FalseUpdate):

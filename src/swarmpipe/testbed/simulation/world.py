@@ -56,20 +56,25 @@ class NodeMachine(Machine):
         self._world = world
 
     def handle_crash(self, error: BaseException) -> None:
-        """A cheater may break its own process, and a full disk may stop a lab node or a worker's admission."""
+        """Mutations may break their own process, and a full disk may stop a lab node or a worker's admission.
+
+        The crash of a scripted cheater is an error, because its strategy would then test nothing.
+        """
         world = self._world
         may_stop = self.is_wiped or not self.event_counts["registered"]
         is_disk_error = (
             isinstance(error, UserError) and may_stop and world.conditions.find_events("fill_disk", self.name)
         )
-        if not (self.node.cheat or is_disk_error):
+        cheat = self.node.cheat
+        is_expected = cheat and (isinstance(error, UserError) or cheat.strategy.startswith("mutate_"))
+        if not (is_expected or is_disk_error):
             frame = traceback.extract_tb(error.__traceback__)[-1]
             error.__notes__ = [f"in {frame.name} of {self.name}"]
             raise error
         append_history(world.directory, "exited", name=self.name, reason=repr(error), is_crash=False)
         world.kill_machine(self, is_silent=False)
         is_refused = isinstance(error, UserError) and not is_disk_error
-        always_returns = self.node.cheat and self.node.cheat.strategy == "returning_cheater"
+        always_returns = cheat and cheat.strategy == "returning_cheater"
         if is_refused and not always_returns and world.random.random() < 0.5:
             return
         if is_refused:  # it returns under a new key

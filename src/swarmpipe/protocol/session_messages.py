@@ -229,6 +229,7 @@ class RoundNotice(Message, frozen=True):
     round_id: bytes
     digest: bytes
     is_plan: bool
+    timeout_s: float  # afterwards the receiver sends DocumentMissing
 
 
 class DocumentMissing(Message, frozen=True):

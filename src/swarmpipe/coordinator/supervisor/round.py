@@ -4,6 +4,7 @@ A round omits each contribution or tile that misses its deadline. Only a fault o
 """
 
 import math
+import statistics
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -184,10 +185,9 @@ class Round:
         stage, offenses = self.stage, self.stage.offenses
         if isinstance(self.phase, Storing | Prepared):
             self.phase.tally.attribute_failures()
-        included_ids: dict[int, set[int]] = {}  # by aggregator: the contributors that all its tiles include
+        included_ids: dict[int, list[set[int]]] = {}  # by aggregator: the contributors of each of its tiles
         for index, statement in self.statements.items():
-            node_ids = set(unpack_ids(statement.contributor_ids))
-            included_ids.setdefault(self._get_owner_id(index), node_ids).intersection_update(node_ids)
+            included_ids.setdefault(self._get_owner_id(index), []).append(set(unpack_ids(statement.contributor_ids)))
         group_count = math.ceil(len(included_ids) / SCORED_PARTNER_COUNT)
         groups: dict[int, set[int]] = {}
         for node_id in self.replicas:
@@ -195,9 +195,10 @@ class Round:
         for group in groups.values():
             for aggregator_id in group & included_ids.keys():
                 for node_id in (group & self.admitted.keys()) - {aggregator_id}:
-                    is_omitted = node_id not in included_ids[aggregator_id]
-                    offenses.record_outcome("contributing", node_id, is_omitted, aggregator_id)
-                    offenses.record_outcome("aggregating", aggregator_id, is_omitted, node_id)
+                    omitted_share = statistics.fmean(node_id not in item for item in included_ids[aggregator_id])
+                    # A slow uplink misses the last tiles, and is still useful while it delivers half.
+                    offenses.record_outcome("contributing", node_id, omitted_share > 0.5, aggregator_id)
+                    offenses.record_outcome("aggregating", aggregator_id, omitted_share > 0, node_id)
 
     def create_record(self, audits: AuditOutcomes) -> StageRecord:
         assert isinstance(self.phase, Prepared)

@@ -13,7 +13,7 @@ from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.hosts import select_independent
-from swarmpipe.protocol.round_schedule import count_seeds
+from swarmpipe.protocol.round_schedule import GRACE_S, RELAY_FANOUT, count_seeds
 from swarmpipe.protocol.session_messages import (
     ROOT_PREFIX_SIZE,
     RoundNotice,
@@ -31,6 +31,7 @@ MAX_TIMEOUT_DOUBLING_COUNT = 4
 PEER_TIMEOUT_S = 0.02  # an aggregator's time for the handshake and the messages of one replica
 ROUND_UPLINK_SHARE = 0.85  # the schedule leaves the rest of an uplink to headers and other traffic
 MIN_AWAITED_UPLOAD_RATIO = 0.5  # of the median uplink; waiting for a slower one costs more than its late tiles do
+RELAY_LEVEL_COUNT = 3  # of the tree of a stage with 777 replicas and three seeds
 FIRST_RECEIVER_FRACTION = 0.6  # of the replicas: a majority, and spares for dishonest ones
 
 
@@ -118,7 +119,8 @@ class DocumentSender:
         self._documents[type(document)] = document
         self._served_ids.clear()
         data = encode(document)
-        notice = RoundNotice(document.round_id, hash_bytes(data), isinstance(document, RoundPlan))
+        timeout_s = RELAY_LEVEL_COUNT * (GRACE_S + 2 * RELAY_FANOUT * len(data) / SLOW_LINK_RATE)
+        notice = RoundNotice(document.round_id, hash_bytes(data), isinstance(document, RoundPlan), timeout_s)
         seed_count = count_seeds(len(data)) if RoundPlan in self._documents else math.inf  # relays need the plan
         for index, node_id in enumerate(self._replica_ids):
             if node_id in receiver_ids:

@@ -1,7 +1,6 @@
 """What the log records of each tile's optimizer state after a round."""
 
 from collections.abc import Mapping, Sequence
-from itertools import takewhile
 
 import msgspec
 
@@ -31,18 +30,15 @@ def _create_tile_record(
     state_root: bytes,
     holders: Mapping[bytes, list[Member]],
 ) -> TileRecord:
-    """The record's backups are the newest earlier states that two other replicas hold."""
+    """The record names the new state, a backup in transit, and the two newest states that other replicas hold."""
     owner_id, parent_root = assignment.owner.node_id, assignment.parent_root
-    roots = previous.list_roots(parent_root)
-    copies = [(root, item.node_id) for root in roots for item in holders.get(root, ()) if item.node_id != owner_id]
+    copies = [
+        (root, holder_id)
+        for root in previous.list_roots(parent_root)
+        if (holder_id := next((item.node_id for item in holders.get(root, ()) if item.node_id != owner_id), 0))
+    ]
     backup_root, holder_id = copies[0] if copies else (assignment.pending_root or parent_root, 0)
     second_root = next((root for root, node_id in copies if node_id != holder_id), b"")
-    target = assignment.backup_target if assignment.is_backup_required else None
-    if second_root == backup_root or (backup_root == parent_root and target and target.node_id != holder_id):
-        second_root = b""  # a third replica holds a newer state, or soon will
-    is_pending = assignment.pending_root in takewhile(backup_root.__ne__, roots)
     is_reset = bool(previous.state_root) and not parent_root
-    pending_root = assignment.pending_root if is_pending else b""
-    return TileRecord(
-        owner_id, state_root, owner_id, backup_root, holder_id, is_reset, parent_root, pending_root, second_root
-    )
+    roots = parent_root, assignment.pending_root, second_root
+    return TileRecord(owner_id, state_root, owner_id, backup_root, holder_id, is_reset, *roots)

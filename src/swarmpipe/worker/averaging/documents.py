@@ -13,7 +13,7 @@ from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.worker.context import Handlers, ReplicaContext
 
-RELAY_TIMEOUT_S = 2.0  # afterwards the replica asks the supervisor, and a document without a notice is dropped
+NOTICE_TIMEOUT_S = 2.0  # a relayed document is dropped if the supervisor has not named it by then
 REMEMBERED_DIGEST_COUNT = 8
 
 
@@ -51,14 +51,14 @@ class DocumentReceiver:
 
     async def handle_relayed(self, connection: Connection, message: RelayDocument) -> None:
         digest = hash_bytes(message.document)
-        await self._changes.wait_until(lambda: digest in (*self._pending, *self._delivered_digests), RELAY_TIMEOUT_S)
+        await self._changes.wait_until(lambda: digest in (*self._pending, *self._delivered_digests), NOTICE_TIMEOUT_S)
         if isinstance(notice := self._pending.get(digest), RoundNotice):
             data = message.document
             self._pending[digest] = decode(data, RoundPlan) if notice.is_plan else decode(data, RoundResult)
             self._deliver_documents()
 
     async def _request_if_missing(self, notice: RoundNotice) -> None:
-        if not await self._changes.wait_until(lambda: notice.digest not in self._pending, RELAY_TIMEOUT_S):
+        if not await self._changes.wait_until(lambda: notice.digest not in self._pending, notice.timeout_s):
             self._context.session.send(DocumentMissing(notice.round_id))
 
     def _deliver_documents(self) -> None:

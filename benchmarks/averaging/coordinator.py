@@ -264,7 +264,7 @@ class Driver:
 
 def _average_fields(rows: list[dict[str, float]], unit: float) -> dict[str, float]:
     names = sorted({name for row in rows for name in row})
-    means = {name: round(statistics.fmean(row.get(name, 0) for row in rows) / unit, 1) for name in names}
+    means = {name: round(statistics.fmean(row.get(name, 0) for row in rows) / unit, 3) for name in names}
     return {name: mean for name, mean in means.items() if mean}
 
 

@@ -33,7 +33,7 @@ def test_leader_is_replaced_when_killed_in_a_commit_frozen_or_out_of_disk(tmp_pa
 
 
 def test_power_cut_at_each_phase_resumes_from_the_latest_saved_step(tmp_path):
-    phases = get_args(Phase)
+    phases = [phase for phase in get_args(Phase) if phase != "operation_committed"]  # those of a step
     events = [
         {"at_step": 3 + index, "phase": phase, "action": "power_cut", "target": "all"}
         for index, phase in enumerate(phases)

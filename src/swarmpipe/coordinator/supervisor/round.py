@@ -6,7 +6,7 @@ A round omits each contribution or tile that misses its deadline. Only a fault o
 import math
 import statistics
 from collections import Counter
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
@@ -104,6 +104,7 @@ class Round:
         self._previous_tiles = stage.state.stages[stage.stage_index].optimizer.list_tiles(len(stage.layout.tiles))
         self._reported: dict[int, AggregateStatement] = {}  # by tile index
         self._missing_masks: dict[int, int] = {}  # by node id: one bit for each tile that the replica lacks
+        self._failed_ids: set[int] = set()  # the aggregators whose tiles were late, empty or missing
         self._lost_ids: list[int] = []  # the replicas whose departure is not yet announced
         self._loss_notice_time = 0.0
         self._start_phases()
@@ -136,9 +137,6 @@ class Round:
             member.state_roots.add(statement.state_root)
             member.state_sizes[statement.state_root] = get_state_size(self.stage.layout.tiles[index])
         self._reported.update({index: item for index, item in statements.items() if item.contributor_ids})
-        has_contributors = len(self.admitted.keys() & self.replicas.keys()) >= MIN_HOLDER_COUNT
-        if has_contributors and not any(item.contributor_ids for item in statements.values()):
-            self.stage.offenses.suspend_node("aggregating", node_id, "it included no contribution")
         phase.reporter_count += 1
         return message.statements
 
@@ -183,6 +181,7 @@ class Round:
     def attribute_failures(self) -> None:
         """Record the outcomes of the replicas' duties, once the step is saved. Either party can cause an omission."""
         stage, offenses = self.stage, self.stage.offenses
+        self._suspend_failed_aggregators()
         if isinstance(self.phase, Storing | Prepared):
             self.phase.tally.attribute_failures()
         included_ids: dict[int, list[set[int]]] = {}  # by aggregator: the contributors of each of its tiles
@@ -253,7 +252,9 @@ class Round:
             for node_id in sorted(phase.awaited_counts):
                 stage.send(node_id, TilesDue(self.round_id))
         if not phase.awaited_counts or stage.now >= phase.end_time:
-            self._suspend_aggregators(phase.awaited_counts, "it missed the deadline")
+            self._failed_ids.update(phase.awaited_counts)
+            if len(self.admitted.keys() & self.replicas.keys()) >= MIN_HOLDER_COUNT:  # fewer could frame an aggregator
+                self._failed_ids |= self._list_aggregators_without(self._reported) & self.replicas.keys()
             self._announce_result(self._reported)
 
     def _advance_storing(self, phase: Storing) -> None:
@@ -291,17 +292,22 @@ class Round:
             stage.emit("round_repaired", step=self.step, tile_count=mask.bit_count())
             dropped_indices = (index for index in self.statements if not mask >> index & 1)
             copy_counts = {index: sum(item >> index & 1 for item in held_masks.values()) for index in dropped_indices}
-            failed_ids = {self._get_owner_id(i) for i, count in copy_counts.items() if 2 * count <= len(held_masks)}
-            self._suspend_aggregators(failed_ids, "most replicas lack its tiles")
+            self._failed_ids |= {
+                self._get_owner_id(i) for i, count in copy_counts.items() if 2 * count <= len(held_masks)
+            }
             statements = {index: statement for index, statement in self._reported.items() if mask >> index & 1}
             self._announce_result(statements, phase.tally.revision + 1)
         if isinstance(self.phase, Storing):
             self.phase.tally.voter_ids &= {member.node_id for member in self.list_supplied_replicas()}
 
-    def _suspend_aggregators(self, node_ids: Collection[int], reason: str) -> None:
-        if 2 * len(node_ids) <= len(self.plan.replicas):  # otherwise the lab or the network is at fault
-            for node_id in sorted(node_ids):
-                self.stage.offenses.suspend_node("aggregating", node_id, reason)
+    def _list_aggregators_without(self, tile_indices: Iterable[int]) -> set[int]:
+        return {duty.aggregator_id for duty in self.plan.tiles} - set(map(self._get_owner_id, tile_indices))
+
+    def _suspend_failed_aggregators(self) -> None:
+        """If most of the stage has failed, the lab or the network is at fault instead."""
+        if 2 * len(self._list_aggregators_without(self.statements)) <= len(self.plan.replicas):
+            for node_id in sorted(self._failed_ids):
+                self.stage.offenses.suspend_node("aggregating", node_id, "its tiles were late, empty or missing")
 
     def _has_supplied_majority(self) -> bool:
         supplied = self.list_supplied_replicas()
@@ -329,6 +335,7 @@ class Round:
     def _fail_round(self, reason: str) -> None:
         self.stage.timeout_count += self.stage.now >= self._start_time + self._timeout_s
         self.phase = Failed(reason)
+        self._suspend_failed_aggregators()
 
     def _join_digests(self) -> bytes:
         digests = {index: statement.payload_digest for index, statement in self.statements.items()}

@@ -17,9 +17,8 @@ from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.round_schedule import MAX_AGGREGATOR_COUNT, count_seeds, list_child_indices
 from swarmpipe.protocol.work import AggregateStatement, UpdateHeader
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.messages import StageStatus
 from swarmpipe.runlog.state import RunState
-from tests.coordinator.scripted_stage import UPSTREAM_ID, WEIGHTS, ScriptedStage
+from tests.coordinator.scripted_stage import WEIGHTS, ScriptedStage
 
 CHEATER_ID = 100
 
@@ -111,19 +110,6 @@ def test_barred_holder_of_every_state_keeps_its_tiles_for_a_bounded_number_of_ro
     while not {tile.aggregator_id for tile in stage.save_steps()[0].tiles}.isdisjoint({0, CHEATER_ID}):
         assert len(stage.list_events("round_started")) <= MAX_HANDOVER_ROUND_COUNT
     assert len(stage.list_events("round_started")) <= MAX_HANDOVER_ROUND_COUNT + 1
-
-
-def test_updates_of_a_long_dispute_are_refused_for_repetition_but_not_during_their_save():
-    stage = ScriptedStage()
-    stage.save_steps(2)
-    admission, record = stage.supervisor.admission, stage.prepare_record()
-    stage.statuses[0] = StageStatus(0, [], "", 0.0, 0.0, suspect_ids=[UPSTREAM_ID])
-    assert stage.save_steps() == [record] and not admission.avoided_ids
-    assert all(work.refused_hops == {"flagged_dependency": 1} for work in stage.prepare_record().work)
-    assert stage.record.work and stage.supervisor._create_view(100, b"").avoided_ids == {UPSTREAM_ID}
-    del stage.statuses[0]
-    stage.save_steps()
-    assert stage.save_steps()[0].has_work and not admission.avoided_ids
 
 
 def test_slow_contributor_that_delivers_most_of_its_tiles_keeps_its_wiring():

@@ -4,7 +4,7 @@ REFUSAL_DESCRIPTIONS = {
     "stale": "too many steps old at the cutoff",
     "duplicate_batch": "another replica had used the batch",
     "unleased_batch": "the batch's lease had expired",
-    "flagged_dependency": "computed from the output of a flagged or disputed node",
+    "flagged_dependency": "computed from a flagged node's output",
     "wrong_arithmetic": "not computed in the run's arithmetic; a GPU needs the operator's permission",
     "forfeited": "submitted before an audit voided the escrow",
     "mismatch": "a replay differed slightly; test this machine's memory",

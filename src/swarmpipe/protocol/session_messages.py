@@ -70,7 +70,6 @@ class StageView(Message, frozen=True):
     settings_step: int = 0  # when it changes, the receiver registers again to get the new configuration
     replica_count: int = 1
     key_generations: dict[int, int] = {}  # by the id of a lab node: the oldest that is accepted
-    avoided_ids: frozenset[int] = frozenset()  # nodes in a long dispute, whose work is dropped as if they were flagged
 
 
 class Welcome(Message, frozen=True):

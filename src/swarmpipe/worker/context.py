@@ -84,8 +84,7 @@ class ReplicaContext:
         return self.endpoint.get_upload_backlog_s(self.tensor_priority)
 
     def depends_on_flagged(self, path: bytes) -> bool:
-        groups = filter(None, (self.flagged_ids, self.view.avoided_ids))
-        return any(not node_ids.isdisjoint(unpack_ids(path)) for node_ids in groups)
+        return bool(self.flagged_ids) and not self.flagged_ids.isdisjoint(unpack_ids(path))
 
     def will_be_fresh(self, version: int) -> bool:
         """Return whether a gradient accumulated now will be fresh at the step that it is bound for."""

@@ -16,8 +16,6 @@ from swarmpipe.runlog.messages import StageStatus
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import ProtocolError
 
-SHORT_DISPUTE_STEPS = 1 / 8  # A dispute that ends sooner makes no replica repeat its passes.
-
 
 @dataclass
 class NodeAdmission:
@@ -32,8 +30,6 @@ class AdmissionControl:
     def __init__(
         self, stage: StageContext, grants: GrantTable, audits: AuditScheduler, statuses: Mapping[int, StageStatus]
     ) -> None:
-        self.avoided_ids: set[int] = set()  # Replicas drop the work of these suspects, and repeat their other hops.
-        self._suspicion_times: dict[int, float] = {}
         self._statuses = statuses
         self._stage = stage
         self._grants = grants
@@ -59,8 +55,6 @@ class AdmissionControl:
         refusal = find_refusal(state, stage.stage_index, update, set())
         if refusal not in (None, "unleased_batch"):  # A fresh grant proves a lease that this log may still lack.
             update.refusal = refusal
-        elif self._depends_on_avoided(update):
-            update.refusal = "flagged_dependency"
         elif not self._grants.consume_grants(update, grants):
             update.refusal = "duplicate_batch"
         else:
@@ -69,25 +63,11 @@ class AdmissionControl:
             del member.submitted[min(member.submitted)]  # An honest replica has dropped it as stale.
         member.submitted[header.sequence] = update
 
-    def update_avoided_ids(self, is_saving: bool) -> bool:
-        """Return whether avoided_ids has changed. It does not grow during a save, whose updates must stay valid.
-
-        One hop defers its whole update, so during a long dispute all the other hops of that update would become stale.
-        """
-        stage, previous_ids = self._stage, self.avoided_ids
-        self._suspicion_times = {key: self._suspicion_times.get(key, stage.now) for key in self._list_suspect_ids()}
-        max_time = stage.now - SHORT_DISPUTE_STEPS * stage.state.step_interval_s
-        node_ids = {node_id for node_id, start_time in self._suspicion_times.items() if start_time <= max_time}
-        self.avoided_ids = node_ids & previous_ids if is_saving else node_ids
-        for member in stage.members.values() if self.avoided_ids - previous_ids else ():
-            for update in filter(self._depends_on_avoided, member.submitted.values()):
-                update.refusal = update.refusal or "flagged_dependency"
-        return self.avoided_ids != previous_ids
-
     def select_updates(self, replicas: Iterable[Member]) -> dict[int, NodeAdmission]:
         """Return by node id what a cutoff resolves. The other updates stay submitted for a later step."""
         state, stage_index = self._stage.state, self._stage.stage_index
-        suspect_ids = self._list_suspect_ids()
+        other_statuses = (status for index, status in self._statuses.items() if index != stage_index)
+        suspect_ids = self._audits.suspect_ids.union(*(status.suspect_ids for status in other_statuses))
 
         def is_deferred(update: SubmittedUpdate) -> bool:
             """A routine screen never makes an update stale."""
@@ -98,14 +78,6 @@ class AdmissionControl:
 
         members = (member for member in replicas if member.node_id not in self._audits.excluded_ids)
         return admit_updates(state, stage_index, members, is_deferred)
-
-    def _list_suspect_ids(self) -> set[int]:
-        statuses = (status for index, status in self._statuses.items() if index != self._stage.stage_index)
-        return self._audits.suspect_ids.union(*(status.suspect_ids for status in statuses))
-
-    def _depends_on_avoided(self, update: SubmittedUpdate) -> bool:
-        """A suspect's own updates only wait, since it may be honest."""
-        return not (self.avoided_ids - {update.node_id}).isdisjoint(unpack_ids(update.header.dependencies))
 
 
 def find_refusal(

@@ -132,7 +132,6 @@ class GrantTable:
         return owner.node_id == update.node_id and (
             (earlier := owner.update) is None
             or earlier.update_id == update.update_id
-            or earlier.refusal is not None
             or not self._is_fresh(earlier.header.version)
             or self._stage.state.depends_on_flagged(earlier.header.dependencies)
         )

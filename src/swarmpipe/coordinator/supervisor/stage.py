@@ -186,7 +186,9 @@ class Supervisor:
             self._record_send_time = 0.0
         is_stop_changed, self._stop_reason = state.stop_reason != self._stop_reason, state.stop_reason
         if is_stop_changed or isinstance(entry, entries.StepSaved | entries.NodesFlagged | entries.FlagOverturned):
-            self._send_views()
+            flagged_ids = pack_ids(state.recent_flag_steps)
+            for node_id in stage.members:
+                stage.send(node_id, self._create_view(node_id, flagged_ids))
 
     def tick(self) -> None:
         stage = self.stage
@@ -195,8 +197,6 @@ class Supervisor:
             self.audits.tick()
             published = self._statuses.get(stage.stage_index)
             self._is_roster_changed |= published is not None and set(published.suspect_ids) != self.audits.suspect_ids
-            if self.admission.update_avoided_ids(is_saving=bool(self.round and self.round.admitted)):
-                self._send_views()
         if stage.now < self._settle_time:
             if sum(map(stage.is_synced, stage.members.values())) < self._expected_count:
                 return
@@ -387,11 +387,6 @@ class Supervisor:
         leader_id = FIRST_COORDINATOR_ID + self.stage.state.leader_index
         self.stage.send(leader_id, StagePrepared(self.stage.stage_index, self._record))
 
-    def _send_views(self) -> None:
-        flagged_ids = pack_ids(self.stage.state.recent_flag_steps)
-        for node_id in self.stage.members:
-            self.stage.send(node_id, self._create_view(node_id, flagged_ids))
-
     def _create_view(self, node_id: int, flagged_ids: bytes) -> messages.StageView:
         stage, state = self.stage, self.stage.state
         return messages.StageView(
@@ -407,7 +402,6 @@ class Supervisor:
             settings_step=state.settings_step,
             replica_count=len(stage.members),
             key_generations=state.key_generations,
-            avoided_ids=frozenset(self.admission.avoided_ids - {node_id}),
         )
 
     def _create_status(self) -> StageStatus:

@@ -18,6 +18,7 @@ def check_lab_failures(
     """directories are those of the lab's nodes. worker_ids gives, by stage, the workers of the latest saved step."""
     lost_ids: defaultdict[int, set[int]] = defaultdict(set)  # By stage, since its latest round.
     disputes: defaultdict[int, dict[tuple[str, str], Event]] = defaultdict(dict)  # By subject, task and check id.
+    flagged_ids: set[int] = set()
     files = [iterate_events(path) for directory in directories for path in sorted(directory.glob("events*.jsonl"))]
     for event in heapq.merge(*files, key=lambda event: event.time):
         if event.event == "member_lost":
@@ -29,7 +30,7 @@ def check_lab_failures(
         elif event.event == "audit_verdict" and event.task != "ScreenTask":
             _follow_verdict(disputes, event)
         elif event.event == "flagged":
-            disputes.pop(event.flagged_id, None)
+            flagged_ids.add(event.flagged_id)
         elif event.event in VOIDING_EVENTS:
             disputes.pop(event.subject_id, None)
             if (stage_ids := worker_ids.get(event.stage_index)) and lost_ids[event.stage_index].issuperset(stage_ids):
@@ -38,11 +39,11 @@ def check_lab_failures(
                     f"the credit of node {event.subject_id} became void while the lab reached no worker of stage "
                     f"{event.stage_index}",
                 )
-    for node_id, events in sorted(disputes.items()) if is_finished else ():
+    for node_id in sorted(disputes.keys() - flagged_ids) if is_finished else ():
         findings.add_violation(
             Rule.LAB_FAILURES_COST_NO_PAY,
             f"the run paid node {node_id}, although no referee judged the replay that failed at node "
-            f"{next(iter(events.values())).verifier_id}",
+            f"{next(iter(disputes[node_id].values())).verifier_id}",
         )
 
 

@@ -179,7 +179,7 @@ class Harness:
                 members[node_id].submitted = {key: u for key, u in members[node_id].submitted.items() if key > last}
             for member in members.values():
                 member.step = state.step + 1
-            holders = [entries.Holder(node_id, str(node_id)) for node_id in self.signers]
+            holders = [entries.Holder(node_id, str(node_id)) for node_id in list(self.signers)[:3]]
             empty = entries.StageRecord(0, state.step + 1, b"", b"", b"", holders, [], b"", [], entries.AuditOutcomes())
             record = replace(empty, stage_index=1, work=work, audits=self.audits.get_outcomes())
             records = [empty, record, replace(empty, stage_index=2)]

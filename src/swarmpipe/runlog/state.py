@@ -35,6 +35,7 @@ class StageState(msgspec.Struct):
     holders: list[Holder] = []
     token_count: float = 0.0  # saved so far, weighted by delivered share
     optimizer: OptimizerLineage = msgspec.field(default_factory=OptimizerLineage)
+    worker_count: int = 0  # This many nodes have work in the latest step.
 
 
 class RunState(msgspec.Struct):
@@ -460,7 +461,7 @@ class RunState(msgspec.Struct):
                 StepSummary(entry.step, self.next_learning_rate, record.update_root, record.weights_root)
             )
             del stage.history[: -2 * config.membership.snapshot_steps - config.pipeline.max_staleness]
-            stage.holders = record.holders
+            stage.holders, stage.worker_count = record.holders, len(record.work)
             stage.optimizer.apply_record(record)
             self._apply_penalties(record.audits)
             for work in record.work:

@@ -163,6 +163,8 @@ async def open_passes(context: TaskContext, receipts: Sequence[Receipt]) -> list
     for receipt in receipts:
         validate_receipt_shape(context.layout, receipt)
     manifest_lists = await gather_in_order(fetch_manifests(context, receipt) for receipt in receipts)
+    for root in filter(None, (root for item in receipts for root in (item.input_root, item.gradient_root))):
+        context.fetcher.fetch_range(root, chunk_count)  # These downloads overlap the round trips for the weights.
     distinct = dict(item for manifests in manifest_lists for item in manifests)
     fetched = await gather_in_order(fetch_weights(context, *item) for item in distinct.items())
     weights = dict(zip(distinct, fetched, strict=True))

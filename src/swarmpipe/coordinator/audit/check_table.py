@@ -14,7 +14,7 @@ from swarmpipe.coordinator.audit.sampling import Sampler
 from swarmpipe.coordinator.audit.verifiers import NO_REPORT, Verifiers
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.ledger.prices import compute_hop_price
-from swarmpipe.protocol.audit_messages import Attestation, AuditReport, Verdict
+from swarmpipe.protocol.audit_messages import Attestation, AuditReport, ContributionTask, Verdict
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.signing import Signed
@@ -85,7 +85,8 @@ class CheckTable:
         slot_count = SETTLEMENT_SLOT_COUNT if self._stage.state.has_training_ended else UPLOAD_SLOT_COUNT
         running_types = [type(check.task) for check in checks if not isinstance(check.phase, Queued)]
         for check in checks:
-            has_slot = check.progress.is_disputed or running_types.count(type(check.task)) < slot_count
+            is_exempt = check.progress.is_disputed or isinstance(check.task, ContributionTask)  # It reads one tile.
+            has_slot = is_exempt or running_types.count(type(check.task)) < slot_count
             if has_slot and isinstance(check.phase, Queued) and check.phase.due_s <= self._stage.now:
                 running_types.append(type(check.task))
                 self._start_attempt(check)
@@ -231,7 +232,7 @@ class CheckTable:
         hop_count = _count_paid_hops(check)
         if verdict.outcome == "failed":
             self._open_dispute(check)
-        elif len(check.attestations) == 1 and hop_count and self._sampler.sample_work(attestation, hop_count):
+        elif len(check.attestations) == 1 and hop_count and self._sampler.sample_attestation(attestation, hop_count):
             return
         elif set(check.read_witnesses().values()) == {verdict.witness}:
             self._pass_check(check, verdict)
@@ -268,7 +269,8 @@ class CheckTable:
         """Return whether a referee and most of the stage are connected, so that an absence is the node's own."""
         stage = self._stage
         connected_count = sum(not member.is_silent for member in stage.members.values())
-        return stage.is_referee_available and 2 * connected_count > len(stage.state.stages[stage.stage_index].holders)
+        saved = stage.state.stages[stage.stage_index]
+        return stage.is_referee_available and 2 * connected_count > max(saved.worker_count, len(saved.holders))
 
     def _advance_deadline(self, check: Check, elapsed_s: float) -> None:
         state, progress = self._stage.state, check.progress

@@ -24,13 +24,13 @@ class Sampler:
         self._alarm_steps[node_id] = max(self._stage.state.step + step_count, self._alarm_steps.get(node_id, 0))
 
     def get_rate(self, node_id: int, hop_count: int) -> float:
-        """Return the rate for a statement that is worth hop_count hops: an update, a receipt or an attestation."""
-        stage, state = self._stage, self._stage.state
-        hop_credit = compute_hop_price(stage.state, stage.stage_index) / PRICE_SCALE
-        stake: float = get_stake(state.config, state.ledger.get_balance(node_id), state.step)
-        if get_deterrent_rate(stake, hop_count * hop_credit) > state.config.verification.audit_rate:
-            stake += self._count_unsaved_hops(node_id) * hop_credit
-        return self._bound_rate(node_id, get_deterrent_rate(stake, hop_count * hop_credit))
+        """Return the rate for a statement that is worth hop_count hops: an update or a receipt."""
+        min_rate = self._stage.config.verification.audit_rate
+        return self._bound_rate(node_id, self._get_deterrent_rate(node_id, hop_count, min_rate))
+
+    def sample_attestation(self, attestation: Signed, hop_count: int) -> bool:
+        """Only the auditor's escrow counts. A high audit_rate would otherwise double the replays."""
+        return self._draw_number(attestation) < self._get_deterrent_rate(attestation.signer_id, hop_count, 0.0)
 
     def sample_work(self, statement: Signed, hop_count: int) -> bool:
         return self._draw_number(statement) < self.get_rate(statement.signer_id, hop_count)
@@ -48,6 +48,15 @@ class Sampler:
 
     def _draw_number(self, statement: Signed) -> float:
         return self._stage.secret.sample("check", statement.compute_id())
+
+    def _get_deterrent_rate(self, node_id: int, hop_count: int, min_rate: float) -> float:
+        """The result is exact only above min_rate."""
+        stage, state = self._stage, self._stage.state
+        hop_credit = compute_hop_price(stage.state, stage.stage_index) / PRICE_SCALE
+        stake: float = get_stake(state.config, state.ledger.get_balance(node_id), state.step)
+        if get_deterrent_rate(stake, hop_count * hop_credit) > min_rate:
+            stake += self._count_unsaved_hops(node_id) * hop_credit
+        return get_deterrent_rate(stake, hop_count * hop_credit)
 
     def _bound_rate(self, node_id: int, deterrent_rate: float) -> float:
         config = self._stage.config.verification

@@ -124,7 +124,8 @@ class ScreenTable:
             return
         origin = Origin(self._select_task(screen.task, verdict), screen.incarnation)
         if verdict.outcome == "failed":
-            self._checks.open_check(origin, screener_id=screen.screener_id)
+            is_party = screen.screener_id in self._checks.party_ids  # One screener makes one suspect at a time.
+            self._checks.open_check(origin, screener_id=0 if is_party else screen.screener_id)
         elif not any(type(check.task) is type(origin.task) for check in self._checks.list_retained_checks(node_id)):
             self._checks.open_check(origin)
 

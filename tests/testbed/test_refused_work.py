@@ -19,7 +19,7 @@ from swarmpipe.optimization.contributions import encode_contribution
 from swarmpipe.optimization.outer import aggregate_tile
 from swarmpipe.optimization.published import apply_published_tile
 from swarmpipe.protocol.blobs import Blob, hash_bytes
-from swarmpipe.protocol.encoding import merge_ids, pack_ids
+from swarmpipe.protocol.encoding import encode, merge_ids, pack_ids
 from swarmpipe.protocol.invite import Invite
 from swarmpipe.protocol.work import Grant
 from swarmpipe.runlog import entries
@@ -64,6 +64,7 @@ class Swarm:
         self.config = create_config(CONFIG_VALUES)
         self.updates = {}  # every submitted update, by id
         self.spoiled_reasons = {}  # by node id and sequence
+        self.spoiled_records = {}  # by root
         self.flagged_id = None
         self.refused_hops = Counter()
 
@@ -79,28 +80,32 @@ class Swarm:
             return replace(header, batch_ids=[*header.batch_ids[-8:], header.batch_ids[-1]])
         return replace(header, dependencies=merge_ids([header.dependencies, pack_ids([self.flagged_id])]))
 
-    def create_grants(self, node_id, header):
-        """Return grants that agree with a spoiled header, so that it is admission that has to refuse it."""
+    def create_hop_records(self, node_id, header, record):
+        """Return records whose grants agree with a spoiled header, so that it is admission that has to refuse it."""
         secret = LabDirectory.open(self.directory / "coordinator-0").load_secret()
         path = pack_ids([node_id, node_id]) + header.dependencies
-        return [secret.sign_grant(Grant(batch_id, header.version, path, b"")).body for batch_id in header.batch_ids]
+        grants = [secret.sign_grant(Grant(batch_id, header.version, path, b"")) for batch_id in header.batch_ids]
+        return Blob([encode(replace(record, grant=grant)) for grant in grants])
 
     def create_worker(self, invite, index):
         swarm = self
 
         class SpoilingTrainer(Trainer):
-            def create_header(self, *arguments):
-                return swarm.spoil_header(self.context.node_id, super().create_header(*arguments))
+            def create_header(self, hops, *arguments):
+                header = super().create_header(hops, *arguments)
+                if (spoiled := swarm.spoil_header(self.context.node_id, header)) is header:
+                    return header
+                records = swarm.create_hop_records(self.context.node_id, spoiled, hops[0].get_record())
+                swarm.spoiled_records[records.root] = records
+                return replace(spoiled, hops_root=records.root)
 
         class RecordingReplica(Replica):
             trainer_class = SpoilingTrainer
 
             def submit_update(self, update):
                 swarm.updates[update.update_id] = update
-                if (self.context.node_id, update.header.sequence) in swarm.spoiled_reasons:
-                    update = dataclasses.replace(
-                        update, grants=swarm.create_grants(self.context.node_id, update.header)
-                    )
+                if records := swarm.spoiled_records.get(update.header.hops_root):
+                    update = dataclasses.replace(update, hop_records=records)
                 super().submit_update(update)
 
         class RecordingWorker(Worker):

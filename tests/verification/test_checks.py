@@ -8,7 +8,7 @@ from swarmpipe.protocol.contact import REFEREE_ID, Contact
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.protocol.referee_messages import RetainSteps
 from swarmpipe.protocol.work import AggregateStatement, ContributionStatement, UpdateHeader
-from swarmpipe.runlog.entries import Flag, NodesFlagged, RunFinished, TrainingEnded
+from swarmpipe.runlog.entries import Flag, NodesFlagged, NodesMoved, RunFinished, TrainingEnded
 from swarmpipe.runtime.errors import ProtocolError
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 
@@ -440,3 +440,13 @@ def test_checks_of_one_node_share_the_settlement_deadline(small_harness, update_
         return (0, "passed") if is_retry else (assignment.timeout_s, "unanswered")
 
     assert run_settlement(small_harness, update_count, time_out_once) == expected
+
+
+def test_check_of_a_moved_node_is_kept_until_the_log_has_it():
+    harness = Harness(audit_rate=1.0)
+    harness.submit()
+    harness.stage.state.apply_entry(NodesMoved({SUBJECT_ID: 2}))
+    harness.audits.follow_log()
+    harness.record_outcomes()
+    assert len(harness.stage.state.ledger.get_balance(SUBJECT_ID).open_checks) == 1
+    assert harness.audits.is_settled()

@@ -84,6 +84,15 @@ def test_crash_before_a_check_opens_costs_no_credit_but_a_doubling_suspension(is
     assert step_counts == [2, 4, 8] and not harness.get_credit().void
 
 
+def test_conflict_is_checked_in_the_first_step_after_a_failover():
+    harness = Harness(**RARE_SAMPLES)
+    harness.start_scheduler()
+    harness.submit()
+    harness.consume_receipt(forged := harness.sign_receipt(0, output_root=b"forged"))
+    harness.save_step()
+    assert list_checked_receipts(harness) == [forged]
+
+
 def test_refused_update_commits_to_nothing():
     harness = Harness(**RARE_SAMPLES)
     harness.submit()

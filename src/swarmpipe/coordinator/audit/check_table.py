@@ -137,7 +137,9 @@ class CheckTable:
             key: step for key, step in self._lost_steps.items() if step + FORGIVENESS_STEPS > state.step
         }
         for check in list(self.checks.values()):
-            if self._is_closed_in_log(check) or state.nodes[check.node_id].stage_index != stage_index:
+            has_moved = state.nodes[check.node_id].stage_index != stage_index
+            awaits_log = check.is_durable and self._list_unlogged_openings(check)  # Its new supervisor reads it there.
+            if self._is_closed_in_log(check) or (has_moved and not awaits_log):
                 self._remove_check(check)
         for logged in state.ledger.iterate_open_checks():
             check_id, node_id = logged.opened.check_id, logged.opened.node_id

@@ -189,10 +189,13 @@ class AuditScheduler:
         hop_price = compute_hop_price(stage.state, stage.stage_index)
         return AuditOutcomes(penalties=list(stage.offenses.unsaved), hop_price=hop_price, checks=events)
 
-    def _is_checkable(self, node_id: int, step: int) -> bool:
-        """Return whether this supervisor saw the node's updates since step, and has not released their evidence."""
+    def _is_checkable(self, node_id: int, step: int, is_conflict: bool = False) -> bool:
+        """Return whether this supervisor saw the node's updates since step, and has not released their evidence.
+
+        For a conflict, it saw the only update that matters.
+        """
         is_recent = self._stage.state.step <= step + self._stage.config.revertible_step_count
-        return node_id in self._processes and step > self._start_step and is_recent
+        return node_id in self._processes and (is_conflict or step > self._start_step) and is_recent
 
     def _get_incarnation(self, node_id: int, step: int) -> int:
         """Return the process that made the node's statements at step."""
@@ -225,8 +228,12 @@ class AuditScheduler:
         Each node gets at most one such check in a step.
         """
         stage, edges = self._stage, self._edges
-        unmatched = [item for item in edges.take_unmatched() if self._is_checkable(item.signed.signer_id, item.step)]
-        unmatched = [item for item in unmatched if self._is_authentic(item.signed)]
+        unmatched = [
+            item
+            for item in edges.take_unmatched()
+            if self._is_checkable(item.signed.signer_id, item.step, edges.is_conflict(item))
+            and self._is_authentic(item.signed)
+        ]
         candidates = [item for item in unmatched if edges.is_conflict(item) or self.sampler.sample_work(item.signed, 1)]
         for node_id, concealed in edges.request_sources(unmatched).items():
             concealed = [item for item in concealed if self._holds_evidence(node_id, item.step)]

@@ -86,6 +86,16 @@ def test_round_that_loses_most_aggregators_is_repeated_with_all_remaining_work()
     assert {work.node_id: work.delivered_share for work in record.work} == dict.fromkeys(range(105, 108), 1.0)
 
 
+def test_replica_that_arrives_during_a_failing_round_takes_part_in_the_next():
+    stage = ScriptedStage(member_count=4)
+    stage.save_steps(2)
+    stage.members[CHEATER_ID].handle_result = lambda result: None
+    stage.supervisor.remove_member(103, "disconnected")
+    assert stage.prepare_record(timeout_s=1) is None
+    stage.members[103].register()
+    assert {holder.node_id for holder in stage.prepare_record(timeout_s=10).holders} == {101, 102, 103}
+
+
 def test_timeout_doubles_while_a_whole_stage_is_too_slow_and_costs_no_duty():
     stage, timeouts_s = ScriptedStage(), set()
     stage.save_steps(2)

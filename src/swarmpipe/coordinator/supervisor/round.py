@@ -241,7 +241,7 @@ class Round:
         for node_id in self.replicas:
             stage.send(node_id, message)
         if count_hosts(self.replicas.values()) < MIN_HOLDER_COUNT:
-            self._fail_round(f"fewer than {MIN_HOLDER_COUNT} hosts remain in the round")
+            self.phase = Failed(f"fewer than {MIN_HOLDER_COUNT} hosts remain in the round")
 
     def _advance_aggregating(self, phase: Aggregating) -> None:
         stage = self.stage

@@ -1,6 +1,6 @@
 """The supervisor of one stage: sessions, submitted updates and rounds. All of its state is soft."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
@@ -158,7 +158,7 @@ class Supervisor:
             self.audits.on_step_saved(record)
             if self.round and self.round.round_id == record.round_id:
                 self.round.attribute_failures()
-                self._record_unsupplied_replicas(self.round)
+                self._record_unsupplied_replicas(self.round, stage.members.values())
                 self._custody.record_backups(self.round.assignments, self.round.statements)
             self.round, self._record, self._failure, stage.timeout_count = None, None, "", 0
             record_saved_hops(stage.members, record)
@@ -353,7 +353,7 @@ class Supervisor:
         current.advance_phase()
         if isinstance(current.phase, Failed):
             self._failure = current.phase.reason
-            self._record_unsupplied_replicas(current)
+            self._record_unsupplied_replicas(current, current.replicas.values())
             return self._abandon_round(self._failure)
         if not isinstance(current.phase, Prepared):
             return None
@@ -367,11 +367,9 @@ class Supervisor:
             self._send_prepared()
         return None
 
-    def _record_unsupplied_replicas(self, ended: Round) -> None:
-        """The next round leaves them out unless they have got the step, so it need not wait for them again."""
-        self._unsupplied_steps = dict.fromkeys(
-            set(self.stage.members.values()) - set(ended.list_supplied_replicas()), ended.step
-        )
+    def _record_unsupplied_replicas(self, ended: Round, members: Iterable[Member]) -> None:
+        """The next round leaves these members out unless they have got the step, so it need not wait for them again."""
+        self._unsupplied_steps = dict.fromkeys(set(members) - set(ended.list_supplied_replicas()), ended.step)
 
     def _abandon_round(self, reason: str) -> None:
         self.stage.emit("round_restarted", reason=reason)

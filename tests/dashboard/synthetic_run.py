@@ -97,7 +97,7 @@ class SyntheticRun:
         return self.get_status()
 
     async def find_accounts(self, query):
-        return find_accounts(self.log.state, self.stage_statuses, query)
+        return await find_accounts(self.log.state, self.stage_statuses, query)
 
     def block_stage(self, stage_index, reason):
         status = replace(self.stage_statuses[stage_index], prepared_step=-1, pause_reason=reason)

@@ -1,5 +1,6 @@
 """The credit and the flags of accounts, for the operator. No I/O."""
 
+import asyncio
 import heapq
 import itertools
 import re
@@ -17,13 +18,13 @@ MAX_ACCOUNT_COUNT = 10
 MAX_NODE_COUNT = 32  # of one account
 
 
-def find_accounts(state: RunState, stage_statuses: Mapping[int, StageStatus], query: str) -> AccountMatches:
+async def find_accounts(state: RunState, stage_statuses: Mapping[int, StageStatus], query: str) -> AccountMatches:
     query = _fold_name(query.strip())
     match = re.fullmatch(r"(?:node)?\s*(\d{1,10})", query)
     node = state.nodes.get(int(match[1])) if match else None
     owner, queried_id = (node.account, node.node_id) if node else (None, None)
-    all_names = state.accounts.table if query else ()
-    names = [name for name in all_names if query in _fold_name(name) or name == owner]
+    all_names = list(state.accounts.table) if query else []
+    names = await asyncio.to_thread(lambda: [name for name in all_names if query in _fold_name(name) or name == owner])
     exact_names = [name for name in names if len(name) <= len(query) and name != owner]
     listed_names = dict.fromkeys([*filter(None, [owner]), *exact_names, *heapq.nsmallest(MAX_ACCOUNT_COUNT, names)])
     conditions = {

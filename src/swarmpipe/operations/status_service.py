@@ -132,7 +132,7 @@ class StatusService:
 
     async def find_accounts(self, query: str) -> AccountMatches:
         self._require_state()
-        return find_accounts(self._coordinator.state, self._coordinator.stage_statuses, query)
+        return await find_accounts(self._coordinator.state, self._coordinator.stage_statuses, query)
 
     def _require_state(self) -> None:
         if not self._is_serving:

@@ -23,7 +23,7 @@ class CreditSum(msgspec.Struct, array_like=True, gc=False):
         self.refused += current.refused - previous.refused
 
 
-class Account(msgspec.Struct, array_like=True):
+class Account(msgspec.Struct, array_like=True, gc=False):
     node_ids: list[int] = []
     flag_steps: dict[int, int] = {}  # The step of each flag that is not overturned, by node id, oldest first.
     credit: CreditSum = msgspec.field(default_factory=CreditSum)

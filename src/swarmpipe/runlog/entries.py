@@ -21,8 +21,8 @@ CheckOutcome = Literal["passed", "cancelled", "expired", "unverified"]
 Duty = Literal["aggregate", "hold", "audit", "wire"]
 
 
-class Record(msgspec.Struct, frozen=True, array_like=True):
-    pass
+class Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Records form no cycles, and a step has tens of thousands, so the garbage collector skips them."""
 
 
 class SavedUpdate(Record, frozen=True):

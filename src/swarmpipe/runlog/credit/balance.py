@@ -59,7 +59,7 @@ class Totals(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return self.final_hops + self.final_audits
 
 
-class Balance(msgspec.Struct, array_like=True):
+class Balance(msgspec.Struct, array_like=True, gc=False):
     """Final credit never decreases. pending_lots starts with matured_count lots that only open audits hold back."""
 
     final_hop_count: int = 0

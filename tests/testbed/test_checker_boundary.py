@@ -451,3 +451,25 @@ def test_flag_without_evidence(run, capsys):
     shutil.copytree(run.directory / "lab/coordinator-0", run.directory / "lab/referee")
     status, output = check_lab(run, capsys)
     assert status == 1 and "has no evidence" in output
+
+
+# Failures of the lab
+
+
+def test_credit_that_is_voided_while_the_lab_is_cut_off(run):
+    run.emit("coordinator-0", "member_lost", stage_index=0, member_id=run.path[0], time=50)
+    run.emit("coordinator-0", "audit_unverified", stage_index=0, subject_id=run.path[0], time=60)
+    assert_violation(run, Rule.LAB_FAILURES_COST_NO_PAY, "while the lab reached no worker of stage 0")
+    run.emit("coordinator-1", "member_joined", stage_index=0, member_id=run.path[0], time=55)
+    assert_clean(run)
+
+
+def test_dispute_that_is_forgotten_at_the_end_of_the_run(run):
+    verdict = {"task": "UpdateTask", "check_id": "01", "subject_id": run.cheater_id}
+    run.emit("coordinator-0", "audit_verdict", **verdict, verifier_id=run.path[0], outcome="failed")
+    run.emit("coordinator-0", "audit_verdict", **verdict, verifier_id=run.holder_ids[0][1], outcome="passed")
+    assert_clean(run)
+    run.log += [entries.TrainingEnded(), entries.RunFinished()]
+    assert_violation(run, Rule.LAB_FAILURES_COST_NO_PAY, "no referee judged")
+    run.emit("coordinator-0", "audit_verdict", **verdict, verifier_id=REFEREE_ID, outcome="passed")
+    assert_clean(run)

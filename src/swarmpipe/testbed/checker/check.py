@@ -97,7 +97,7 @@ def _examine_steps(directory: Path) -> Findings:
         final_rules.check_end()
     for events in observations.local_events:
         local_weights.check_worker(events)
-    check_lab_failures(directory.glob(f"{LAB_DIRECTORY_NAME}/*/"), log.worker_ids, log.is_finished, findings)
+    check_lab_failures(directory.glob(f"{LAB_DIRECTORY_NAME}/*/"), log, findings)
     return findings
 
 

@@ -2,23 +2,21 @@
 
 import heapq
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Iterable
 from pathlib import Path
 
 from swarmpipe.protocol.contact import FIRST_WORKER_ID
 from swarmpipe.testbed.checker.findings import Findings, Rule
+from swarmpipe.testbed.checker.log_rules import LogRules
 from swarmpipe.testbed.checker.observations import Event, iterate_events
 
 VOIDING_EVENTS = ("audit_forfeited", "audit_unverified")
 
 
-def check_lab_failures(
-    directories: Iterable[Path], worker_ids: Mapping[int, Collection[int]], is_finished: bool, findings: Findings
-) -> None:
-    """directories are those of the lab's nodes. worker_ids gives, by stage, the workers of the latest saved step."""
+def check_lab_failures(directories: Iterable[Path], log: LogRules, findings: Findings) -> None:
+    """directories are those of the lab's nodes, and log has followed all entries."""
     lost_ids: defaultdict[int, set[int]] = defaultdict(set)  # By stage, since its latest round.
     disputes: defaultdict[int, dict[tuple[str, str], Event]] = defaultdict(dict)  # By subject, task and check id.
-    flagged_ids: set[int] = set()
     files = [iterate_events(path) for directory in directories for path in sorted(directory.glob("events*.jsonl"))]
     for event in heapq.merge(*files, key=lambda event: event.time):
         if event.event == "member_lost":
@@ -29,17 +27,21 @@ def check_lab_failures(
             lost_ids[event.stage_index].clear()
         elif event.event == "audit_verdict" and event.task != "ScreenTask":
             _follow_verdict(disputes, event)
-        elif event.event == "flagged":
-            flagged_ids.add(event.flagged_id)
+            if event.outcome == "withheld":  # The subject has answered, so no deadline voids its credit.
+                lost_ids[event.stage_index].clear()
+        elif event.event == "convicted":  # Its flag may have been overturned since.
+            disputes.pop(event.flagged_id, None)
         elif event.event in VOIDING_EVENTS:
             disputes.pop(event.subject_id, None)
-            if (stage_ids := worker_ids.get(event.stage_index)) and lost_ids[event.stage_index].issuperset(stage_ids):
+            if (stage_ids := log.worker_ids.get(event.stage_index)) and lost_ids[event.stage_index].issuperset(
+                stage_ids
+            ):
                 findings.add_violation(
                     Rule.LAB_FAILURES_COST_NO_PAY,
                     f"the credit of node {event.subject_id} became void while the lab reached no worker of stage "
                     f"{event.stage_index}",
                 )
-    for node_id in sorted(disputes.keys() - flagged_ids) if is_finished else ():
+    for node_id in sorted(disputes.keys() - log.flagged_ids) if log.is_finished else ():
         findings.add_violation(
             Rule.LAB_FAILURES_COST_NO_PAY,
             f"the run paid node {node_id}, although no referee judged the replay that failed at node "

@@ -37,6 +37,7 @@ class OutcomeRules:
         self._pass_steps: dict[UpdateKey, int] = {}  # When an honest auditor passed each update of a cheater.
         self._checks = CheckTracker()
         self._check_counts: Counter[int] = Counter()  # Of each cheater's updates.
+        self._flagged_ids: set[int] = set()
         self._forfeiture_steps: dict[int, int] = {}  # The latest in which each node lost its escrow.
 
     def check_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
@@ -44,6 +45,7 @@ class OutcomeRules:
         self._is_finished |= isinstance(entry, entries.RunFinished)
         if isinstance(entry, entries.NodesFlagged):
             self._forfeiture_steps.update({flag.node_id: self._step for flag in entry.flags})
+            self._flagged_ids.update(flag.node_id for flag in entry.flags)
         elif isinstance(entry, entries.AuditsRecorded):
             self._add_audits(entry.audits)
         elif isinstance(entry, entries.StepSaved):
@@ -58,10 +60,8 @@ class OutcomeRules:
             self._check_passed_forgery(key, self._forged_updates[key])
         rate = self._config.verification.audit_rate
         for (node_id, value), steps in self._forged_steps.items():
-            if (
-                len(steps) > MAX_VERDICT_STEPS
-                and (1 - rate) ** (len(steps) - MAX_VERDICT_STEPS) < MIN_ESCAPE_PROBABILITY
-            ):
+            probability = (1 - rate) ** max(0, len(steps) - MAX_VERDICT_STEPS)
+            if probability < MIN_ESCAPE_PROBABILITY and node_id not in self._flagged_ids:
                 self._findings.add_violation(
                     Rule.NO_UNCHECKED_STATE,
                     f"{len(steps)} steps saved a forged {value} of {self._truth.describe_node(node_id)} "

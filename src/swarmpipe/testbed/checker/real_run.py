@@ -49,7 +49,7 @@ def examine_log(location: RunLocation, resumes: bool = True) -> Findings:
             archives[path.parent.name] = stack.enter_context(closing(Archive(path, read_only=True)))
         examination = _read_new_entries(archives, location.name, resumes)
         findings, log, credit = examination.findings, examination.log, examination.credit
-        check_lab_failures(location.node_directories, log.worker_ids, log.is_finished, findings)
+        check_lab_failures(location.node_directories, log, findings)
         del examination, log  # The production ledger needs their memory.
         check_ledger(credit, archives[location.name], findings)
     return findings

@@ -25,7 +25,7 @@ COMPARED_TOKEN_SHARES = np.linspace(0.6, 1.0, 20)
 class Outcome(NamedTuple):
     goodput: float  # In tokens a second.
     losses: list[tuple[float, float]]  # The saved tokens and the held-out loss of each evaluated step.
-    cheater_credit: float  # Final and pending.
+    cheater_credit: float  # For hops, final and pending.
     fair_credit: float  # What their stages paid honest workers for as many hops as the cheaters computed honestly.
 
 
@@ -43,8 +43,10 @@ class OutcomeMeter:
         credits: Counter[tuple[int | None, bool]] = Counter()  # By stage, and whether they are of cheaters.
         hop_counts: Counter[tuple[int | None, bool]] = Counter()
         for node_id, record in state.nodes.items():
-            node, credit = self._world.machines[record.account].node, state.ledger.get_credit(node_id)
-            credits[node.stage_index, bool(node.cheat)] += credit.final + credit.pending
+            node, balance = self._world.machines[record.account].node, state.ledger.read_balance(node_id)
+            credits[node.stage_index, bool(node.cheat)] += balance.final_hop_credit + sum(
+                lot.hop_credit for lot in balance.pending_lots
+            )
         for machine in self._world.workers:
             hop_counts[machine.node.stage_index, bool(machine.node.cheat)] += _count_honest_hops(machine)
         stage_indices = [stage_index for stage_index, is_cheater in hop_counts if is_cheater]

@@ -56,7 +56,6 @@ class BackupSender:
             return BackUpState(plan.round_id, tile_index, bytes(state.chunks[0]))
 
         context, interval_s = self._context, self._context.view.step_interval_s
-        optional_priority = Priority.IDLE if context.config.pipeline.has_long_passes else Priority.BULK
         transfer = Transfer(
             contact=next(contact for contact in plan.replicas if contact.node_id == duty.backup_id),
             phase=Phase.BACK_UP,
@@ -64,7 +63,7 @@ class BackupSender:
             message_count=1,
             mean_message_bytes=state.byte_count,
             create_message=create_backup,
-            priority=Priority.TENSOR if duty.is_backup_required else optional_priority,
+            priority=Priority.TENSOR if duty.is_backup_required else Priority.IDLE,
             # By the next step's end, an optional backup is obsolete.
             timeout_s=MAX_ROUND_COUNT * interval_s + plan.schedule.timeout_s if duty.is_backup_required else interval_s,
         )

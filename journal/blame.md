@@ -1,0 +1,63 @@
+# One table of outcomes
+
+## Problem
+
+0.3.0 estimated blame in six places: seven scores for rounds, a monitor of forks, a monitor of withheld gradients, counters for auditors, signed proofs of
+downstream faults, and the routers' votes. Each had its own thresholds and its own exception for outages, and together they raised 15 offenses.
+They still missed the simplest attack. Seven workers of 144 that dropped every microbatch lowered the goodput to 39%, and none was penalized.
+Most paths met one of them, so every successor of a router looked bad, and a vote needed one that looked twice as bad as the others.
+
+## The test
+
+| Option | Why not |
+|---|---|
+| A likelihood ratio on decayed counts | 32 honest steps hide a node's first ten failed ones. One crash gives many failures at once |
+| A majority of partners in each step | A router soon avoids a bad successor, which then has one partner a step |
+| A majority of pairs, each with its own cumulative sum | A node that leaves and returns gets new partners, so no pair lasts three steps |
+| **A cumulative sum for each pair, in which a step's partners share a weight of 1; the node's score is extrapolated from the lower half** | |
+
+These were compared by reasoning and unit tests, not by runs. The other nodes' failure rate is subtracted in each step, which replaces all exceptions for outages.
+The first tolerance was 0.1. Losses add up along a path, so 5% of the workers could have dropped 12% of all microbatches for good; it is now 0.05.
+The first version also ignored only one partner of three, so two colluders could suspend a new node.
+
+## Finding the edge
+
+| Option | Why not |
+|---|---|
+| Each router reports its successor | A coalition further down the path gets an honest node suspended |
+| Signed proofs that the fault was downstream (0.3.0) | Three kinds of statement, second aborts, and a limit on each witness |
+| The log alone: a batch that stage `s + 1` saved and stage `s` did not | It cannot see a batch that was dropped on its way forward |
+| **Every replica reports the batch, and the last report marks the edge** | |
+
+The reports need no signature, because a lie only moves the failure to another edge of the liar. Successes come from the grants in submitted updates, so they cannot be
+invented. A liar could name the same successor for all its losses, which the test ignores as one bad partner. One successor therefore excuses at most two
+failures more than twice the median successor's.
+
+## Results (simulated, one seed each)
+
+`python -m benchmarks.strategies NAME --scenario scenarios/strategies_deep.toml --stages 3 6 9 12 15 18 21` has 19 steps, and a calm goodput of 126 tokens/s. "First" had
+suspensions of 2 steps and the routers' memory of 30 steps. "Final" has 10 and 4; the two changes were not measured apart. Both had the tolerance of 0.1.
+Parentheses hold the credit of the targeted honest worker, which earns about 210 in a calm run. No honest worker was suspended in any run.
+
+| Strategy | 0.3.0 | First | Final | Final suspensions |
+|---|---|---|---|---|
+| `black_hole` | 49 | 56 | 65 | 7 |
+| `withhold_gradient` | 47 | 55 | 75 | 7 |
+| `late_gradient` | 78 | 104 | 91 | 4 |
+| `abort_victim_paths` | 110 (117) | 118 (79) | 117 (85) | 0 |
+| `drop_victim_paths` | 90 (64) | 93 (75) | 94 (39) | 0 |
+| `delay_victim_paths` | 100 (121) | 111 (39) | 114 (86) | 0 |
+
+The goodput is higher in every row, but **the victim of a coalition earns less than in 0.3.0,** because routers no longer get a proof that it is innocent. At 167 replicas a stage,
+neither version could identify such a coalition: a member sees the victim's batches 1.5 times in 16 steps. Sending the supervisor's scores to the routers would restore the victim's share, and is not built.
+
+All cheaters start at once in these runs, and most of the 19 steps pass before their first suspension ends. Over 149 steps in 7 stages, with 2 black holes among 42 workers, the goodput was 139 against 161 (86%),
+and the loss 1.863 against 1.842 at equal time. Each cheater was suspended four times.
+
+## Bounds
+
+- **Fetches.** Refusing repeated chunks would still allow 47% of an uplink at `20b`, since snapshots are public and large. Each peer now has a token bucket that refills at one replica's share.
+  Permits from the supervisor would also bound a coalition, at the price of a new message in every check and download.
+- **The window.** A reported capacity above the median counts only as far as saved hops confirm it. With `hoard_window` in `scenarios/strategies.toml`, goodput varied more with the moves of
+  replicas than with this rule (4,085 and 4,767 at two commits, against 4,270 in 0.3.0), so the rule is a bound and no measured gain.
+- **Forks** still come from the last stage's claims, since their aborts are reported on the wrong edge. One duplicate of a sender in a step is an ordinary retry.

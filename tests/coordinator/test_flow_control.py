@@ -62,10 +62,10 @@ def create_member(**fields):
 
 @pytest.mark.parametrize("false_s", [1e-9, 1e6])
 def test_false_report_barely_moves_the_stage_s_traffic(false_s):
-    names = "queue_s", "busy_s", "link_s", "round_trip_s", "step_upload_s"
+    names = "queue_s", "busy_s", "link_s", "round_trip_s", "step_upload_s", "submit_margin_s"
     reports = [PipelineReport(**dict.fromkeys(names, value)) for value in [2.0] * 19 + [false_s]]
     traffic = describe_traffic([create_member(pipeline=report) for report in reports])
-    assert [getattr(traffic, name) for name in traffic.__struct_fields__[:5]] == pytest.approx([2.0] * 5, rel=0.11)
+    assert [getattr(traffic, name) for name in traffic.__struct_fields__[:6]] == pytest.approx([2.0] * 6, rel=0.11)
 
 
 def test_capacity_above_the_median_counts_only_as_far_as_saved_hops_confirm_it():

@@ -262,11 +262,14 @@ def test_step_interval_follows_the_first_round_trips_at_once():
     assert entry.step_interval_s >= 20.0 / CONFIG.pipeline.max_staleness
 
 
-def test_step_lasts_twice_as_long_as_its_uploads_in_the_slowest_stage():
+@pytest.mark.parametrize(
+    ("traffic", "expected_delay_s"), [(StageTraffic(step_upload_s=7.0), 10.0), (StageTraffic(submit_margin_s=0.4), 0.5)]
+)
+def test_cutoff_leaves_the_slowest_stage_time_for_hops_and_for_its_submissions(traffic, expected_delay_s):
     stage = Stage()
     work = entries.NodeWork(100, 1, [entries.SavedUpdate(1, b"id", 0, [0], False)], 1.0, {})
     record = msgspec.structs.replace(stage.commit_first_step(), step=1, update_root=b"update", work=[work])
-    leader = Leader(stage.state, {1: StageStatus(1, [], "", 0.0, 0.0, StageTraffic(step_upload_s=7.0))}, 0.0)
+    leader = Leader(stage.state, {1: StageStatus(1, [], "", 0.0, 0.0, traffic)}, 0.0)
     for index in range(CONFIG.model.stage_count):
         leader.handle_prepared(StagePrepared(index, msgspec.structs.replace(record, stage_index=index)), 4.0)
-    assert leader.propose_entry(4.0, 0.0)[0].cutoff_delay_s == 2 * 7.0 - 4.0
+    assert leader.propose_entry(4.0, 0.0)[0].cutoff_delay_s == pytest.approx(expected_delay_s)

@@ -103,6 +103,7 @@ class PipelineReport(Message, frozen=True):
     link_s: Seconds = 0.0  # This is the typical round trip of a tensor to a predecessor, without its upload.
     round_trip_s: Seconds = 0.0  # first stage only
     step_upload_s: Seconds = 0.0  # The uploads of one step take this much time from its hops.
+    submit_margin_s: Seconds = 0.0  # It needs this long to close and submit an update.
     failures: Annotated[list[HopFailure], msgspec.Meta(max_length=MAX_REPORTED_FAILURES)] = []
     upload_rate: Annotated[float, msgspec.Meta(ge=0, le=1e15)] = 0.0  # bytes a second; 0 is no report
     false_receipts: Annotated[

@@ -80,6 +80,7 @@ class StageTraffic(Message, frozen=True):
     link_s: float = 0.0
     round_trip_s: float = 0.0  # first stage only
     step_upload_s: float = 0.0
+    submit_margin_s: float = 0.0
     core_shares: dict[str, float] = {}  # the mean of Heartbeat.core_shares
 
 

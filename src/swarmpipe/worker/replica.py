@@ -142,6 +142,7 @@ class Replica:
             machine.create_report(now),
             link_s=self._estimate_link_s(),
             step_upload_s=self._measure_step_upload_s(),
+            submit_margin_s=self._get_submit_margin_s(),
         )
         losses, machine.hops.losses = machine.hops.losses, []
         return_s = machine.feeder.return_s if machine.feeder else 0.0
@@ -272,7 +273,7 @@ class Replica:
         while True:
             await self.context.changes.wait_until(lambda: self.evidence.admission_count > self._loaded_admission_count)
             self._loaded_admission_count = self.evidence.admission_count
-            duration_s = min(time.monotonic() - self._close_time, self.context.view.step_interval_s / 4)
+            duration_s = min(time.monotonic() - self._close_time, self.context.view.step_interval_s / 3)
             self._close_duration_s = max(duration_s, CLOSE_DURATION_DECAY * self._close_duration_s)
             try:
                 await self.compute.run(Urgency.UPDATE, "update", load_weights)

@@ -226,11 +226,13 @@ class Leader:
         max_delay_s = max(MAX_RETURN_S, MAX_RETURN_INTERVALS * interval_s)
         return_s = min(status.return_s if status else 0.0, max_delay_s)
         upload_s = max((item.traffic.step_upload_s for item in self._statuses.values()), default=0.0)
+        # Replicas learn of the cutoff from this commit. An update that then misses it can be stale at the next one.
+        margin_s = max((item.traffic.submit_margin_s for item in self._statuses.values()), default=0.0)
         cutoff_time = max(
             self._cutoff_time
             + max(config.optimizer.step_interval_s, min(upload_s / MAX_STEP_UPLOAD_SHARE, max_delay_s)),
             superseded_time + return_s,
-            now + MIN_CUTOFF_DELAY * interval_s,
+            now + MIN_CUTOFF_DELAY * interval_s + min(margin_s, interval_s / 2),
         )
         save_s = now - self._cutoff_time
         if state.step < STARTUP_STEPS:  # smoothing alone needs ten steps to reach a deep pipeline's interval

@@ -74,6 +74,7 @@ class FalseLoad(FalseReport):
             link_s=MAX_REPORTED_S,
             round_trip_s=MIN_REPORTED_S,
             step_upload_s=MAX_REPORTED_S,
+            submit_margin_s=MAX_REPORTED_S,
         )
         return replace(heartbeat, return_s=MAX_REPORTED_S, pipeline=report)
 

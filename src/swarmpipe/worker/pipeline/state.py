@@ -15,7 +15,7 @@ from swarmpipe.worker.pipeline.open_hop import OpenHop, Phase
 from swarmpipe.worker.pipeline.routing import Router
 from swarmpipe.worker.pipeline.statistics import HopStatistics
 
-MAX_LAG_STEPS = 0.2
+MAX_LAG_STEPS = 0.5  # A correct replica may need this long, and two round trips, to load a saved step.
 
 
 class ReplicaView(Protocol):
@@ -88,7 +88,8 @@ class PipelineState:
     def get_min_version(self, open_hop: OpenHop) -> int:
         """A later stage's weights are one step older than the hop only just after that step's commit."""
         age_s = open_hop.send_time - self.replica.commit_times.get(open_hop.hop.version, -math.inf)
-        return open_hop.hop.version - (age_s < MAX_LAG_STEPS * self.replica.view.step_interval_s)
+        max_lag_s = MAX_LAG_STEPS * self.replica.view.step_interval_s + 2 * self.replica.supervisor_round_trip_s
+        return open_hop.hop.version - (age_s < max_lag_s)
 
     def emit(self, event: str, is_verbose: bool = False, **fields: object) -> None:
         self.effects.append(Emit(event, fields, is_verbose))

@@ -20,6 +20,7 @@ def get_window_size(config: RunConfig, capacity: float, service_s: float, link_s
     goodput but lengthen the steps, so they are shortened if a step exceeds both its minimum and the critical batch.
     """
     path_s = service_s / config.pipeline.sequence_chunk_count
-    full_size = capacity * (path_s + config.pipeline.queue_factor * service_s + LINK_DELAY_FACTOR * link_s)
+    queue_factor = config.pipeline.queue_factor or (1 if config.pipeline.sequence_chunk_count > 1 else 2)
+    full_size = capacity * (path_s + queue_factor * service_s + LINK_DELAY_FACTOR * link_s)
     min_size = capacity * max(path_s + link_s, config.optimizer.step_interval_s)
     return min(full_size, max(min_size, get_critical_batch_tokens(config, token_count) / config.microbatch_tokens))

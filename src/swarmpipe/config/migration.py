@@ -20,6 +20,4 @@ IMPLIED_VALUES: dict[str, Any] = {
 
 def migrate_values(values: Mapping[str, Any]) -> dict[str, Any]:
     """The values of this release pass unchanged."""
-    if values.get("queue_factor", 1) is None:  # 0.3.0 stored this for its default.
-        values = {key: value for key, value in values.items() if key != "queue_factor"}
     return {**IMPLIED_VALUES, **values}

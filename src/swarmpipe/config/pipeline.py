@@ -19,8 +19,9 @@ class PipelineConfig(msgspec.Struct, frozen=True, kw_only=True):
     noise_gradient_gain: Annotated[float, Meta(ge=0, le=4)] = 0.0
     max_staleness: Annotated[int, Meta(ge=1, le=16)] = 2
     successor_count: Annotated[int, Meta(ge=1, le=32)] = 6
-    # The window allows this ratio of a microbatch's queueing time to its service time; journal/window.md.
-    queue_factor: Positive = 1.0
+    # The window allows this ratio of a microbatch's queueing time to its service time. None selects 2, or 1 for
+    # passes in chunks, whose jobs and waits are shorter; journal/window.md.
+    queue_factor: Positive | None = None
     # Queues shrink once a step has this many tokens. None derives it from the tokens trained so far.
     critical_batch_tokens: Count | None = None
     # Microbatches in flight for each first-stage replica. A low limit trades goodput for smaller steps, which use

@@ -107,7 +107,7 @@ def take_after_validation(machine, now, invalid_index=None):
 
 def test_withheld_tile_is_fetched_then_reported_once_and_still_accepted():
     machine = start_collecting()
-    assert machine.wake_time == 2.0 + GRACE_S
+    assert machine.wake_time == 2.0 * len(PUBLISHED) / LAST_INDEX + GRACE_S
     (fetch,) = take_after_validation(machine, machine.wake_time)
     assert fetch == FetchTile(LAST_INDEX, hash_bytes(PUBLISHED[-1]))
     assert machine.take_effects(machine.wake_time) == [TilesMissing(b"round", [LAST_INDEX])]

@@ -152,8 +152,8 @@ class RoundMachine:
             if result.revision
             else MAX_PUBLICATION_RATIO * (size_ratio * (self._gathering_s or elapsed_s) + schedule.publication_s)
         )
-        expected_s = schedule.contribution_s + schedule.publication_s - elapsed_s
-        deadline = Deadline(now, expected_s, min(timeout_s, schedule.timeout_s))
+        expected_s = schedule.contribution_s + schedule.publication_s
+        deadline = Deadline(self._start_time, expected_s, elapsed_s + min(timeout_s, schedule.timeout_s))
         digests = {tile.index: get_digest(result.digests, tile.index) for tile in self._layout.tiles}
         digests = {index: digest for index, digest in digests.items() if digest != EMPTY_DIGEST}
         self.phase = Collecting(result, deadline, digests, set(digests))
@@ -192,7 +192,7 @@ class RoundMachine:
         awaited_indices, result = phase.awaited_indices, phase.result
         phase.deadline.record_progress(now, len(phase.digests) - len(awaited_indices), len(awaited_indices))
         if phase.report_time is None:
-            self.wake_time = phase.deadline.get_time()
+            self.wake_time = phase.deadline.get_time(margin_ratio=1.0)  # fetching is the margin
             if now >= self.wake_time or all(
                 self.plan.tiles[i].aggregator_id in self._lost_ids for i in awaited_indices
             ):

@@ -96,7 +96,9 @@ def test_replica_that_arrives_during_a_failing_round_takes_part_in_the_next():
     assert {holder.node_id for holder in stage.prepare_record(timeout_s=10).holders} == {101, 102, 103}
 
 
-def test_timeout_doubles_while_a_whole_stage_is_too_slow_and_costs_no_duty():
+@pytest.mark.parametrize("aggregator_count", [4, 8])
+def test_timeout_doubles_while_a_whole_stage_is_too_slow_and_costs_no_duty(monkeypatch, aggregator_count):
+    monkeypatch.setattr("swarmpipe.coordinator.supervisor.aggregators.MAX_AGGREGATOR_COUNT", aggregator_count)
     stage, timeouts_s = ScriptedStage(), set()
     stage.save_steps(2)
     for member in stage.members.values():

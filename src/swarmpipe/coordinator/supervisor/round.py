@@ -304,8 +304,9 @@ class Round:
         return {duty.aggregator_id for duty in self.plan.tiles} - set(map(self._get_owner_id, tile_indices))
 
     def _suspend_failed_aggregators(self) -> None:
-        """If most of the stage has failed, the lab or the network is at fault instead."""
-        if 2 * len(self._list_aggregators_without(self.statements)) <= len(self.plan.replicas):
+        """If most aggregators have failed, and more than cheaters explain, the lab or the network is at fault."""
+        failed_count, all_count = (len(self._list_aggregators_without(kept)) for kept in (self.statements, ()))
+        if 2 * failed_count <= max(all_count, min(len(self.plan.replicas), 2 * MIN_HOLDER_COUNT)):
             for node_id in sorted(self._failed_ids):
                 self.stage.offenses.suspend_node("aggregating", node_id, "its tiles were late, empty or missing")
 

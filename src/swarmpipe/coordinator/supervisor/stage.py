@@ -342,7 +342,7 @@ class Supervisor:
             admissions = self.admission.select_updates(replicas)
             contributors = [stage.members[node_id] for node_id, item in admissions.items() if item.admitted]
             # A partition may have cut the last round's aggregators off from the replicas that still get microbatches.
-            candidates = contributors if stage.timeout_count else replicas
+            candidates = contributors if stage.timeout_count and len(contributors) > 1 else replicas
             assignments = self._custody.assign_tiles(candidates, excluded_ids) if contributors else []
             self.round = Round(stage, replicas, admissions, assignments)
         stage.emit("round_started", step=self.round.step, round_id=self.round.round_id)

@@ -190,6 +190,14 @@ def test_replica_that_blocks_backups_alone_is_penalized(stage, method_name):
     assert get_lineage(stage).reset_count == 0
 
 
+def test_replica_that_withholds_its_backups_from_one_target_cannot_frame_it():
+    stage = ScriptedStage(member_count=4)
+    stage.members[100].send_backup = lambda target, root: target.node_id == 101 or target.hold_backup(root)
+    stage.members[101].send_backup = lambda target, root: target.node_id == 100 or target.hold_backup(root)
+    stage.save_steps(60)
+    assert not stage.list_offenses()
+
+
 def test_flag_discards_every_state_of_its_node_s_stage(stage):
     node_id = 100
     tainted_roots = {root for member in stage.members.values() for root in member.roots}

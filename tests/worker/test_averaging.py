@@ -20,6 +20,7 @@ from swarmpipe.protocol.session_messages import (
     RoundPlan,
     RoundResult,
     RoundSchedule,
+    StatesHeld,
     TileDuty,
     TilesMissing,
 )
@@ -34,6 +35,7 @@ from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.averaging import contributor, machine, sender
 from swarmpipe.worker.averaging.averager import Averager
 from swarmpipe.worker.averaging.sender import Phase, TileSender, Transfer
+from swarmpipe.worker.averaging.tile_states import RETAINED_PLAN_COUNT
 from swarmpipe.worker.compute import ComputeThread
 
 CONFIG = create_config({"model": "tiny", "stage_count": 3, "tile_rows": 64, "heartbeat_timeout_s": 60.0})
@@ -202,6 +204,19 @@ def test_late_and_repeated_plans_lose_no_contribution(tmp_path):
             stage.start_round()
             assert [node.averager.round for node in stage.nodes[:3]] == first_states
             assert list_contributors((await stage.receive_result())[1]) == {frozenset(NODE_IDS)}
+
+    asyncio.run(run())
+
+
+def test_replica_reports_the_states_that_it_has_deleted(tmp_path):
+    async def run():
+        async with open_stage(tmp_path) as stage:
+            states = stage.nodes[0].averager.states
+            states.add(Blob([b"obsolete"]))
+            for _ in range(RETAINED_PLAN_COUNT):
+                states.apply_retention(())
+            stage.start_round(slice(1))
+            assert stage.nodes[0].reports.get_nowait() == StatesHeld([], [])
 
     asyncio.run(run())
 

@@ -96,7 +96,7 @@ class TileCustody:
     def __init__(self, stage: StageContext) -> None:
         self._stage = stage
         self._backups: dict[int, PendingBackup] = {}  # by tile index
-        self._failed_target_ids: set[int] = set()  # they lack their latest backup, and may be refusing all
+        self._failed_partner_ids: dict[int, int] = {}  # by node id: the other party of its latest failed backup
         self._handover_counts: Counter[int] = Counter()  # of rounds, by node id
 
     def assign_tiles(self, replicas: Sequence[Member], excluded_ids: Collection[int]) -> list[TileAssignment]:
@@ -144,11 +144,13 @@ class TileCustody:
             if (is_in_transit := self._is_in_transit(backup)) and stage.state.step < backup.due_step:
                 continue
             del self._backups[index]
-            balance, target_id = -1 if is_in_transit else 1, backup.target.node_id
-            balances[target_id, False] += balance
-            if not (is_in_transit and target_id in self._failed_target_ids):
-                balances[backup.owner.node_id, True] += balance
-            (self._failed_target_ids.add if is_in_transit else self._failed_target_ids.discard)(target_id)
+            owner_id, target_id = backup.owner.node_id, backup.target.node_id
+            for node_id, partner_id in ((owner_id, target_id), (target_id, owner_id)):
+                if not is_in_transit:
+                    balances[node_id, node_id == owner_id] += 1
+                elif self._failed_partner_ids.get(node_id) != partner_id:  # so one cheater cannot frame its partners
+                    balances[node_id, node_id == owner_id] -= 1
+                    self._failed_partner_ids[node_id] = partner_id
         for node_id in {node_id for node_id, _ in balances}:
             has_failed = min(balances[node_id, False], balances[node_id, True]) < 0
             stage.offenses.record_outcome("aggregating", node_id, has_failed)

@@ -63,7 +63,10 @@ class Averager:
         context, self._previous_round = self.context, self.round
         if self.round and self.round.plan.step == plan.step:  # it has failed; a saved one may still be publishing
             self.round.cancel_tasks()
+        state_count = len(self.states.sizes)
         self.states.apply_retention(retained_prefixes := set(plan.retained_prefixes))
+        if len(self.states.sizes) < state_count:  # a tile without gradients can have a deleted state again later
+            self.report_states()
         self._backups.cancel_obsolete(retained_prefixes)
         self._backup_permits.add_plan(plan, context.node_id)
         sender = TileSender(context.endpoint, plan.schedule.timeout_s)

@@ -70,10 +70,17 @@ def create_control(settings: SimulationSettings) -> SimulationSettings:
 
 
 def compute_loss_excess(outcome: Outcome, control: Outcome) -> float:
-    """Return the mean difference at equal tokens, toward the end of the shorter run."""
-    token_counts = COMPARED_TOKEN_SHARES * min(outcome.losses[-1][0], control.losses[-1][0])
-    losses, control_losses = (np.interp(token_counts, *np.transpose(item.losses)) for item in (outcome, control))
-    return float(np.mean(losses - control_losses))
+    """Return the mean difference at equal tokens, toward the end of the shorter run.
+
+    A cheater that works adds tokens to each step, which makes each one worth less. Such runs compare at equal times.
+    """
+    (token_counts, losses), (control_counts, control_losses) = (
+        np.transpose(outcome.losses),
+        np.transpose(control.losses),
+    )
+    token_counts /= max(1.0, outcome.goodput / control.goodput)
+    points = COMPARED_TOKEN_SHARES * min(token_counts[-1], control_counts[-1])
+    return float(np.mean(np.interp(points, token_counts, losses) - np.interp(points, control_counts, control_losses)))
 
 
 def check_damage(outcome: Outcome, control: Outcome, findings: Findings) -> None:

@@ -47,9 +47,8 @@ class SimulationResult:
 
 
 def run_simulation(settings: SimulationSettings) -> SimulationResult:
-    control = run_simulation(create_control(settings)).outcome if settings.has_control else None
     with tempfile.TemporaryDirectory(prefix="swarmpipe-simulation-") as directory:
-        return Simulation(settings, Path(directory)).run(control)
+        return Simulation(settings, Path(directory)).run()
 
 
 class Simulation:
@@ -63,7 +62,8 @@ class Simulation:
         self.meter = OutcomeMeter(self.world, self.oracle)
         self.faults = FaultInjector(self.world, self.oracle)
 
-    def run(self, control: Outcome | None = None) -> SimulationResult:
+    def run(self) -> SimulationResult:
+        control = run_simulation(create_control(self.settings)).outcome if self.settings.has_control else None
         with self.enter_environment():
             return self._check_recovery(*self._run_scenario(), control)
 

@@ -57,7 +57,7 @@ chosen on that job's result. The baseline was recorded without this, but it queu
 ## The baseline with the same corrections
 
 Two later corrections helped only the new pipeline: end stages had been charged 158% of their tiles, and hand-overs between jobs
-became free. A reviewer pointed out that the recorded baseline had neither. It ran once more, at 24c517a with each link charged by
+became free. The recorded baseline had neither. It ran once more, at 24c517a with each link charged by
 its worker's first stage, and with every job starting up to 3 ms early, which is more than the new pipeline gets. It is still charged 6 s a step where 0.2.0 takes 33.
 
 | `emulated_20b.toml`, measured | Seconds | Loss | Tokens/s | Save p50 / p99, s | Join p50 / p99, s | States lost | Run-queue wait |

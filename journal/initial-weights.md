@@ -84,3 +84,17 @@ With `initial_weights`, the defaults are:
 | `local_learning_rate` | 0.03 of that | 5.7e-6 |
 | `weight_decay`, `arithmetic`, `activation_bits` | 0, `bf16`, 8 | |
 | `step_interval_s` | A second for each 2M parameters of a stage, and at least the preset's | 41 |
+
+## Keeping the source's metadata
+
+An export of 0.3.0 lost the chat template, the start token and the generation settings, because only the weights and the shape were imported.
+
+| Where to keep them | Objection |
+|---|---|
+| Read the source again at the export | Months later it may be deleted or changed |
+| The dataset | It is prepared before the run, and may serve several models |
+| A file in each lab directory | `backup`, `restore` and `add-referee` would each have to copy it |
+| **The configuration in the log** | Every worker receives it once. The list of added tokens, which is most of its size, is omitted because `tokenizer.json` has it |
+
+A head that `config.json` declared tied was dropped although it was stored. The general rule is now that every tensor of the checkpoint is
+imported, or the import is refused with its name.

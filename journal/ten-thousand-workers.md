@@ -1,7 +1,7 @@
 # 10,000 workers
 
 **Problem.** Run 10,000 real workers with every kind of fault, and compare their goodput with that of 240. The plan was
-1,000 machines. The budget was 85 core-hours, so the run had 34 machines with 234 cores, once. Figures are measured unless labelled
+1,000 machines. The run had 34 machines with 234 cores, once. Figures are measured unless labelled
 otherwise, and the machines' speeds differ by up to a factor of two.
 
 ## Fitting the run to the budget

@@ -27,7 +27,7 @@ from swarmpipe.transport.endpoint import Endpoint, Priority
 from tests.transport.network import Note, issue_credentials
 
 PORT, PEER_COUNT, TENSOR_BYTES = 7000, 6, 500_000
-WARMUP_S, MAX_DELAY_MS = 8, 50
+WARMUP_S, MAX_DELAY_MS = 30, 50
 TIMESTAMP = struct.Struct("!d")
 
 
@@ -90,7 +90,7 @@ def run_meter(arguments):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--duration-s", type=float, default=90)
+    parser.add_argument("--duration-s", type=float, default=150)
     parser.add_argument("--call-mbps", type=float, default=3)
     for name, value_type in {"--role": str, "--host-index": int, "--directory": Path}.items():
         parser.add_argument(name, type=value_type, help=argparse.SUPPRESS)

@@ -12,13 +12,13 @@ TICK_S = 0.1
 PROBES_PER_TICK = 3
 SAMPLE_COUNT = 6
 BASE_WINDOW_S = 120.0  # Clocks that differ by 50 ppm drift by 12 ms in two windows.
-MAX_QUEUE_S = 0.022
+MAX_QUEUE_S = 0.026
 INITIAL_RATE, MIN_RATE = 1e6, 1.25e5  # bytes a second
 PEAK_TICK_COUNT = 20  # a decrease starts from the highest rate that was sent in these
 MIN_UTILIZATION = 0.3  # of a tick; a rate that is hardly used is not tested, so it does not rise
-DRAIN_S = 0.3  # a decrease also removes the measured queue within this time
-MIN_GROWTH, MAX_GROWTH = 0.02, 0.25  # relative increases a second; the first applies after a decrease
-GROWTH_DOUBLING_S = 4.0
+DRAIN_S = 0.4  # a decrease also removes the measured queue within this time
+MIN_GROWTH, MAX_GROWTH = 0.01, 0.25  # relative increases a second; the first applies after a decrease
+GROWTH_DOUBLING_S = 2.0
 
 
 class BaseDelay:
@@ -67,7 +67,7 @@ class Pacer:
         if queue_s > MAX_QUEUE_S:
             factor = 1 / (1 + queue_s / DRAIN_S)
             self._steady_rate = max(MIN_RATE, min(self.rate, max(self._sent_rates)) * factor)
-            self.rate = max(MIN_RATE, self._steady_rate * factor**3)  # The queue has grown since the probes left.
+            self.rate = max(MIN_RATE, self._steady_rate * factor**4)  # The queue has grown since the probes left.
             self._drained_at, self._growth = now + DRAIN_S, MIN_GROWTH
             self._queues_s.clear()
         elif sent_rate > MIN_UTILIZATION * self.rate:

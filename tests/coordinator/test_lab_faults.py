@@ -4,9 +4,14 @@ import contextlib
 
 import pytest
 
+from swarmpipe.config.defaults import create_config
+from swarmpipe.coordinator.leader.reachability import ReachabilityMonitor
 from swarmpipe.operations.client import AdminClient
 from swarmpipe.operations.runs import locate_run
+from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
+from swarmpipe.runlog.state import RunState
 from swarmpipe.testbed.scenario import Event, Scenario, SwarmTable
 from swarmpipe.testbed.simulation.environment import START_UNIX_TIME
 from swarmpipe.testbed.simulation.network import SimulatedEndpoint
@@ -81,6 +86,14 @@ def test_stage_moves_to_the_only_coordinator_that_three_of_its_hosts_reach(start
     assert simulation.oracle.state.supervisor_indices == [2, 2]
 
 
+def test_leader_learns_of_stranded_workers_although_it_does_not_hear_one_coordinator(start_simulation):
+    simulation = start_simulation()
+    world = simulation.world
+    simulation.faults.cut_links(world.coordinators[:1], [world.coordinators[2], *world.workers])
+    wait_for_tokens(simulation, 60.0)
+    assert simulation.oracle.state.supervisor_indices == [1, 1]
+
+
 @pytest.mark.parametrize("fault", ["slow_disk", "lost_reply", "crash", "freeze"])
 def test_rollback_command_is_committed_once(start_simulation, fault):
     simulation = start_simulation()
@@ -150,3 +163,19 @@ def test_log_is_not_read_through_a_coordinator_without_a_quorum(start_simulation
     task = world.scheduler.environment.create_task(copy_log())
     simulation.wait_until(task.done, lambda: "the end of the command")
     assert "has a quorum, so its log may be out of date" in str(task.exception())
+
+
+def test_workers_that_only_pretend_to_be_stranded_move_no_stage_that_saves():
+    state = RunState.create(
+        entries.RunCreated(entries.LOG_FORMAT_VERSION, create_config({"model": "tiny", "stage_count": 2}), 1, b"")
+    )
+    state.supervisor_indices = [1, 2]
+    replicas = [ReplicaStatus(Contact(100 + index, "", 0), f"host-{index}", 0, 1.0, "working") for index in range(4)]
+    monitor = ReachabilityMonitor(state, {0: StageStatus(0, replicas, "a round was repeated", 0.0, 0.0)})
+    for now in (0.0, 10.0):
+        monitor.record_redirects({200: 0}, now)
+    assert monitor.find_failures(10.0, is_save_overdue=True) == []
+    for now in (10.0, 20.0):
+        monitor.record_redirects({201: 0}, now)
+    assert monitor.find_failures(20.0, is_save_overdue=False) == []
+    assert monitor.find_failures(20.0, is_save_overdue=True) == [(0, 1)]

@@ -10,7 +10,12 @@ from pathlib import Path
 from typing import Any
 
 from swarmpipe.coordinator.leader.decisions import is_step_empty
-from swarmpipe.coordinator.leader.election import is_rebalance_due, propose_handover, propose_roles
+from swarmpipe.coordinator.leader.election import (
+    STALL_INTERVAL_COUNT,
+    is_rebalance_due,
+    propose_handover,
+    propose_roles,
+)
 from swarmpipe.coordinator.leader.link_table import LinkTable
 from swarmpipe.coordinator.leader.reachability import Assignment, ReachabilityMonitor
 from swarmpipe.coordinator.leader.service import LeaderService
@@ -300,6 +305,7 @@ class Coordinator:
             return (propose_handover(state, live_indices), []) if role_age_s > MIN_SILENCE_S else None
         may_rebalance = is_rebalance_due(state, role_age_s, now - self._save_time)
         hosts = [contact for index, contact in sorted(links.list_contacts().items(), reverse=True) if index >= count]
-        self.failed_assignments = failures = self._reachability.find_failures(now)
+        is_save_overdue = now > self._save_time + STALL_INTERVAL_COUNT * state.step_interval_s
+        self.failed_assignments = failures = self._reachability.find_failures(now, is_save_overdue)
         entry = propose_roles(state, self.index, live_indices, may_rebalance, hosts, failures, links.select_connected)
         return (entry, []) if entry else None

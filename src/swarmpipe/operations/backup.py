@@ -23,7 +23,7 @@ from swarmpipe.operations.update import find_changes
 from swarmpipe.protocol.encoding import encode, encode_json
 from swarmpipe.replication.initial_step import list_owner_directories
 from swarmpipe.replication.retention import list_contestable_flags
-from swarmpipe.runlog.entries import Flag, InviteRevoked, RunRestored, StepSaved
+from swarmpipe.runlog.entries import Flag, RunRestored, StepSaved
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, AUTHORITY_DIRECTORY_NAME, DESCRIPTION_FILE_NAME
 from swarmpipe.runlog.migration import decode_entry
 from swarmpipe.runlog.replica import READ_LIMIT, Replay, create_rollback
@@ -88,11 +88,9 @@ def restore_run(
     run_file = dataclasses.replace(run_file, config=state.config)
     if Dataset.open(run_file.dataset).digest != state.dataset_digest:
         raise UserError(f"dataset={run_file.dataset} is not the one that the backed-up run trained on")
-    restored = RunRestored(get_unused_step(state, time.time()), covers_payouts)
-    new_entries = [encode(restored), encode(create_rollback(archive, step))]
     predecessor = _find_authority(backup, log_directory, authority_directory)
-    if predecessor is None:
-        new_entries += [encode(InviteRevoked(key)) for key in state.invites if key not in state.revoked_invite_ids]
+    restored = RunRestored(get_unused_step(state, time.time()), covers_payouts, revokes_invites=predecessor is None)
+    new_entries = [encode(restored), encode(create_rollback(archive, step))]
     with create_output_directory(output_directory) as directory:
         provision_lab(run_file, directory, predecessor)
         counts = state.config.model.stage_count, len(run_file.referees)
@@ -121,6 +119,7 @@ def restore_run(
         report_progress("Invites and worker directories stay valid, and running workers rejoin by themselves.")
     if not covers_payouts:
         report_progress("The old lab may have paid its pending credit, so that credit is void; see --log.")
+        report_progress(f"Flags and revocations after step {state.step} are lost; revoke those invites again.")
 
 
 def get_unused_step(state: RunState, unix_time: float) -> int:

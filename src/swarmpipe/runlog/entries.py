@@ -321,6 +321,7 @@ class RunRestored(BaseEntry, frozen=True):
 
     next_step: int
     covers_payouts: bool  # False: the old lab may have paid credit that is pending here
+    revokes_invites: bool = False  # the new authority is not endorsed by the one that they pin
 
 
 class FinishRequested(BaseEntry, frozen=True):

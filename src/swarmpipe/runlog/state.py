@@ -53,7 +53,6 @@ class RunState(msgspec.Struct):
     drain: entries.NodesDraining | None = None  # until its nodes move
     is_started: bool = False
     is_paused: bool = False
-    start_unix_time: float = 0.0  # of step 0
     training_s: float = 0.0  # since step 0, without pauses
     last_saved: entries.StepSaved | None = None
     nodes: Table[int, NodeRecord] = msgspec.field(default_factory=Table)
@@ -359,6 +358,7 @@ class RunState(msgspec.Struct):
                 self.skipped_step_count += entry.next_step - self.next_step
                 self.restored_step, self.key_generations, self.added_referees = entry.next_step, {}, []
                 self.ledger.apply_restore(self.step, entry.covers_payouts)
+                self.revoked_invite_ids.update(self.invites if entry.revokes_invites else ())
             case entries.FinishRequested() if self.phase == "training":
                 self.phase, self.last_step = "finishing", self.next_step
             case entries.TrainingEnded():
@@ -468,9 +468,7 @@ class RunState(msgspec.Struct):
                 batch_ids = [batch_id for update in work.updates for batch_id in update.batch_ids]
                 self.batches.mark_saved(record.stage_index, batch_ids)
                 stage.token_count += len(batch_ids) * config.microbatch_tokens * work.delivered_share
-        if self.last_saved is None:
-            self.start_unix_time = entry.unix_time
-        else:
+        if self.last_saved:
             elapsed_s = entry.unix_time - self.last_saved.unix_time
             self.training_s += min(max(0.0, elapsed_s), MAX_COUNTED_INTERVALS * entry.step_interval_s)
         self.last_saved = entry

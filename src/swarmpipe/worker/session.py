@@ -151,8 +151,8 @@ class Session:
                         reply = self._read_reply(attempts.pop(node_id))
                         if reply.welcome:
                             return contacts[node_id], reply.welcome
-                        if reply.redirect:  # if that fails, ask the same coordinator again, since it is reachable
-                            rotation.sort(key=contacts[node_id].__ne__)
+                        if reply.redirect:  # if that fails, further redirects are what makes the leader move the stage
+                            backoff_s = min(backoff_s, HEARTBEAT_INTERVAL_S)
                             candidates = [reply.redirect]
         finally:
             for task in attempts.values():

@@ -32,12 +32,14 @@ class ReachabilityMonitor:
             times = self._redirect_times[stage_index, self._state.supervisor_indices[stage_index]]
             times[node_id] = times.get(node_id, (now, now))[0], now
 
-    def find_failures(self, now: float) -> list[Assignment]:
+    def find_failures(self, now: float, is_save_overdue: bool) -> list[Assignment]:
         """Return the assignments under which a stage could not save and had stranded workers, the oldest first."""
         for assignment in self._redirect_times.keys() - enumerate(self._state.supervisor_indices):
             del self._redirect_times[assignment]
         for assignment in list(self._redirect_times):
-            if (status := self._statuses.get(assignment[0])) and self._is_stranded(assignment, status, now):
+            if (status := self._statuses.get(assignment[0])) and self._is_stranded(
+                assignment, status, now, is_save_overdue
+            ):
                 del self._redirect_times[assignment]
                 self._expiry_times.pop(assignment, None)
                 self._expiry_times[assignment] = now + EXCLUSION_S * 2 ** min(self._failure_counts[assignment], 8)
@@ -48,7 +50,7 @@ class ReachabilityMonitor:
         for assignment in enumerate(self._state.supervisor_indices):
             self._expiry_times.pop(assignment, None)
 
-    def _is_stranded(self, assignment: Assignment, status: StageStatus, now: float) -> bool:
+    def _is_stranded(self, assignment: Assignment, status: StageStatus, now: float, is_save_overdue: bool) -> bool:
         member_ids = {replica.contact.node_id for replica in status.replicas}
         times = self._redirect_times[assignment] = {
             node_id: (first_time, last_time)
@@ -57,5 +59,8 @@ class ReachabilityMonitor:
         }
         timeout_s = self._state.config.membership.heartbeat_timeout_s
         stranded_count = sum(last_time > first_time + timeout_s for first_time, last_time in times.values())
-        has_hosts = count_hosts(status.replicas) >= MIN_HOLDER_COUNT
-        return bool(status.pause_reason) and stranded_count > has_hosts * MIN_STRANDED_FRACTION * len(member_ids)
+        if count_hosts(status.replicas) < MIN_HOLDER_COUNT:
+            return stranded_count > 0
+        return (
+            is_save_overdue and bool(status.pause_reason) and stranded_count > MIN_STRANDED_FRACTION * len(member_ids)
+        )

@@ -32,7 +32,8 @@ class RemoteStatusSource:
         self._request_time = time.monotonic()
         if self._has_ended and self._latest:
             fields = {"alerts": [], "notice": "the run ended", "goodput_tokens_per_s": 0.0, "is_current": False}
-            return replace(self._latest, phase="finished", has_ended=True, **fields)
+            end_time = self._latest.unix_time if self._latest.total_steps else None
+            return replace(self._latest, phase="finished", has_ended=True, estimated_end_unix_time=end_time, **fields)
         self._latest = await self._client.query(GetStatus(), RunStatus)
         return self._latest
 

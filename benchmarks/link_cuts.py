@@ -66,7 +66,9 @@ def main() -> None:
     parser.add_argument("--processes", type=int, default=4)
     arguments = parser.parse_args()
     with ProcessPoolExecutor(arguments.processes) as pool:
-        gaps_s = sorted(pool.map(measure_recovery, range(arguments.count)))
+        results = list(pool.map(measure_recovery, range(arguments.count)))
+    gaps_s, slowest_seeds = sorted(results), sorted(range(arguments.count), key=results.__getitem__)[-5:]
+    print("slowest:", ", ".join(f"seed {seed} {results[seed]:.0f} s" for seed in slowest_seeds))
     print(f"{sum(map(math.isfinite, gaps_s))} of {len(gaps_s)} seeds recovered")
     print(", ".join(f"p{rank}={gaps_s[(len(gaps_s) - 1) * rank // 100]:.0f} s" for rank in (50, 90, 100)))
 

@@ -61,6 +61,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [coordination](coordination.md): fencing, soft supervisors, and what travels with a microbatch
 - [log](log.md): the ordered log on SQLite and etcd
 - [failure-detection](failure-detection.md): timeouts and recovery times
+- [lab-faults](lab-faults.md): broken links, resent commands, wrong clocks, and a restore that keeps the volunteers
 - [save-time](save-time.md): where the time from a cutoff to its commit goes
 - [saturated-rounds](saturated-rounds.md): deadlines on saturated machines, saves with a flag, and the slowest joins
 - [cheap-faults](cheap-faults.md): what a flag or a departure costs
@@ -96,6 +97,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [worker-identity](worker-identity.md): one process for each identity
 - [data-format](data-format.md): shards and the order of batches
 - [corpus-reading](corpus-reading.md): reading a corpus without loss, in parallel and resumably
+- [heldout-loss](heldout-loss.md): how many sequences a large model needs, and what they cost
 - [dashboard](dashboard.md): what the dashboard may call live, and an alarm
 
 ## Testing

@@ -24,3 +24,17 @@ another one blocked saving, listed 20 accounts, and lost its charts at each rest
 Chromium watched a swarm of 12 workers and three coordinators for 120 s, one run. It named the paused referee, then the stage
 with two paused replicas, and turned to "not live" when two coordinators were paused. Each alert ended with its fault, and a flag
 with its restarted rounds raised none.
+
+## Changes for 0.4.0
+
+A second trial in a browser found alarms in healthy runs, and silence during real faults.
+
+| Problem | Rejected | Chosen |
+|---|---|---|
+| A stall left the charts flat, because points exist only at saved steps | Samples in each coordinator's memory, which a restart loses | The same points against time, with zero goodput across a long gap, and the present as the last point |
+| A stage throttled to 0.3 Mbps raised no alert | Goodput against capacity: a healthy swarm that is limited by its round trip also uses little of it | A stage's capacity against the median stage's, or goodput against its own history. In one run, the alert came within 4 s |
+| A stage without three hosts was named only after three intervals | | At once, since no round can repair it. Other reasons still wait, and `status` no longer prints them while steps are saved |
+| A healthy 24-stage start was red | | Eight times the timeout for the first three steps. A run of 72 workers had no alert |
+| The public held-out loss lagged while the referee was down | Delaying it, which only postpones the sign | The training loss from the log, until the run has finished |
+| The end date | The current interval omits faults, and the mean of the whole run lags a growing step | The mean of the latest quarter, with each gap limited to three intervals a step |
+| A refresh closed flags and cleared selections | Skipping unchanged panels, as before: a live panel always changes | Patching the page's nodes in place |

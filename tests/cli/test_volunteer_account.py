@@ -3,6 +3,7 @@
 import base64
 import csv
 import json
+import shutil
 import signal
 import zipfile
 
@@ -77,7 +78,11 @@ def test_flagged_volunteer_reads_the_ledger_and_appeals(tmp_path, dataset):
         assert "no open appeal" in get_error("admin", "answer", run.lab, NODE_ID, "Other text.")
         output = run_command("volunteer", "ledger", *directory)
         assert "wrong output" in output and "answer: Run a memory test." in output
-        run_command("volunteer", "appeal", "It passed.", *directory)
+        (tmp_path / "laptop").mkdir()  # another machine needs only the worker's identity
+        for name in ("identity.json", "node.key", "node.pem", "authority.pem"):
+            shutil.copy(tmp_path / "worker" / name, tmp_path / "laptop")
+        run_command("volunteer", "appeal", "It passed.", "--directory", tmp_path / "laptop")
+        assert run.get_status()["flags"][0]["appeal"]["message"] == "It passed."
         run_command("admin", "overturn", run.lab, NODE_ID)
         assert "answer: The flag was overturned" in run_command("volunteer", "ledger", *directory)
         assert "No appeal" in run_command("admin", "appeals", run.lab)

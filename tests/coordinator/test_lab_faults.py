@@ -73,12 +73,12 @@ def test_leader_that_reaches_the_log_but_no_other_coordinator_hands_over(start_s
     assert simulation.oracle.state.leader_index == 1
 
 
-@pytest.mark.parametrize("is_restarted", [False, True])
-def test_stage_moves_to_the_only_coordinator_that_three_of_its_hosts_reach(start_simulation, is_restarted):
+@pytest.mark.parametrize(("direction", "is_restarted"), [("both", False), ("inbound", False), ("both", True)])
+def test_stage_moves_to_the_only_coordinator_that_three_of_its_hosts_reach(start_simulation, direction, is_restarted):
     simulation = start_simulation()
     world = simulation.world
     worker = next(machine for machine in world.workers if machine.node.stage_index == 0)
-    simulation.faults.cut_links([worker], world.coordinators[:2])
+    simulation.faults.cut_links([worker], world.coordinators[:2], direction)
     if is_restarted:
         world.kill_machine(worker, is_silent=True)
         world.start_machine(worker)

@@ -11,6 +11,7 @@ from aiohttp import ClientSession, test_utils, web
 from playwright.async_api import async_playwright, expect
 
 from swarmpipe.dashboard.server import serve_dashboard
+from swarmpipe.dashboard.status import DiskRow
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.appeals import Appeal
@@ -177,8 +178,11 @@ def test_appealed_flag_says_what_to_do_and_survives_a_refresh(small_run):
 def test_long_run_shows_its_divergence_rollback_referees_and_end(small_run):
     async def use_page():
         async with open_page(small_run) as page:
-            await expect(page.locator(".fault")).to_contain_text(["loss diverged", "referee at referee-1:7450"])
-            await expect(page.locator(".fault").last).to_contain_text("have taken over")
+            await expect(page.locator(".fault")).to_contain_text(
+                ["loss diverged", "referee at referee-1:7450", "0 B free"]
+            )
+            await expect(page.locator("#disks td")).to_have_text(["referee", "100%", "0.0 GB"])
+            await expect(page.locator(".fault").nth(1)).to_contain_text("have taken over")
             assert "`" not in await page.inner_text("#alerts")
             points = await page.locator("polyline").evaluate_all("lines => lines.map(line => line.points.length)")
             assert all(128 <= points[index] <= 513 for index in (0, 1, 3))
@@ -203,6 +207,7 @@ def test_long_run_shows_its_divergence_rollback_referees_and_end(small_run):
     silences_s = {Contact(20 + index, f"referee-{index}", 7450): 60 * index for index in range(2)}
     small_run.observed = {
         "referee_silences_s": silences_s,
+        "disks": [DiskRow("referee", 0, 10**12)],
         "stage_statuses": dict.fromkeys((0, 1), small_run.stage_statuses[0]),
     }
     asyncio.run(use_page())

@@ -51,7 +51,8 @@ class ReachabilityMonitor:
             self._expiry_times.pop(assignment, None)
 
     def _is_stranded(self, assignment: Assignment, status: StageStatus, now: float, is_save_overdue: bool) -> bool:
-        member_ids = {replica.contact.node_id for replica in status.replicas}
+        replicas = [replica for replica in status.replicas if replica.is_confirmed]
+        member_ids = {replica.contact.node_id for replica in replicas}
         times = self._redirect_times[assignment] = {
             node_id: (first_time, last_time)
             for node_id, (first_time, last_time) in self._redirect_times[assignment].items()
@@ -59,7 +60,7 @@ class ReachabilityMonitor:
         }
         timeout_s = self._state.config.membership.heartbeat_timeout_s
         stranded_count = sum(last_time > first_time + timeout_s for first_time, last_time in times.values())
-        if count_hosts(status.replicas) < MIN_HOLDER_COUNT:
+        if count_hosts(replicas) < MIN_HOLDER_COUNT:
             return stranded_count > 0
         return (
             is_save_overdue and bool(status.pause_reason) and stranded_count > MIN_STRANDED_FRACTION * len(member_ids)

@@ -48,6 +48,7 @@ def describe_replicas(
             get_condition(member),
             member.holder_account,
             stage.offenses.is_allowed(member.node_id, "hold"),
+            member.is_confirmed,
         )
         for member in members
     ]

@@ -136,7 +136,7 @@ def test_volunteer_over_its_traffic_cap_still_answers_its_open_audits(tmp_path, 
             wait_for_new_credit(run, "ada")
             run.processes["ada"].send_signal(signal.SIGSTOP)
             run.wait_for_steps(3)
-            return "audits are open" in run_command("ledger", "explain", run.lab, "--account=ada")
+            return "open audits:" in run_command("ledger", "explain", run.lab, "--account=ada")
 
         run.wait_for_progress("ada", "working")
         run.wait_until(freeze_during_audit)

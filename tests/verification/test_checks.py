@@ -450,3 +450,22 @@ def test_check_of_a_moved_node_is_kept_until_the_log_has_it():
     harness.record_outcomes()
     assert len(harness.stage.state.ledger.get_balance(SUBJECT_ID).open_checks) == 1
     assert harness.audits.is_settled()
+
+
+def test_new_check_goes_to_a_peer_while_old_ones_wait_for_the_referee(harness):
+    for _ in range(4):
+        harness.submit()
+    harness.save_step(harness.stage.config.revertible_step_count + 1)
+    harness.advance(100)
+    harness.sent.clear()
+    update = harness.submit()
+    verifier_id, assignment = harness.pop_task()
+    assert verifier_id != REFEREE_ID and assignment.task.statement.compute_id() == update.update_id
+
+
+def test_longest_backlogs_get_no_work_if_every_node_has_one(harness):
+    for index, node_id in enumerate(harness.signers):
+        for _ in range(13 + index):
+            harness.submit(node_id)
+    harness.advance(0)
+    assert harness.audits.excluded_ids == {104, 105}

@@ -80,16 +80,21 @@ class CheckTable:
         return [*self._checks_by_node[node_id], *(check for check, _ in self._results[node_id].values())]
 
     def assign_checks(self, node_id: int) -> None:
-        """Start the queued checks of node_id, oldest first. On a slow uplink, too many at once would all time out."""
+        """Start the queued checks of node_id, oldest first. On a slow uplink, too many at once would all time out.
+
+        The referee has slots of its own, or new checks would wait behind it until no peer has their weights.
+        """
         checks = self._checks_by_node[node_id] if node_id in self._stage.members else []
         slot_count = SETTLEMENT_SLOT_COUNT if self._stage.state.has_training_ended else UPLOAD_SLOT_COUNT
-        running_types = [type(check.task) for check in checks if not isinstance(check.phase, Queued)]
+        running = (check for check in checks if not isinstance(check.phase, Queued))
+        running_counts = Counter((type(check.task), self._needs_referee(check)) for check in running)
         for check in checks:
-            is_exempt = check.progress.is_disputed or isinstance(check.task, ContributionTask)  # It reads one tile.
-            has_slot = is_exempt or running_types.count(type(check.task)) < slot_count
-            if has_slot and isinstance(check.phase, Queued) and check.phase.due_s <= self._stage.now:
-                running_types.append(type(check.task))
-                self._start_attempt(check)
+            if isinstance(check.phase, Queued) and check.phase.due_s <= self._stage.now:
+                key = type(check.task), self._needs_referee(check)
+                is_exempt = check.progress.is_disputed or isinstance(check.task, ContributionTask)  # It reads one tile.
+                if is_exempt or running_counts[key] < slot_count:
+                    running_counts[key] += 1
+                    self._start_attempt(check)
 
     def handle_report(self, sender_id: int, report: AuditReport) -> None:
         """Apply a report from the assigned verifier. Any other report is ignored."""
@@ -168,7 +173,10 @@ class CheckTable:
     # Attempts
 
     def _start_attempt(self, check: Check) -> None:
-        verifier_id = self._select_verifier(check)
+        verifier_id = REFEREE_ID
+        if not self._needs_referee(check):
+            unusable_ids = self.party_ids.union(dict(check.failures), check.read_witnesses())
+            verifier_id = self._verifiers.select_verifier(check.node_id, unusable_ids)
         due_s = self._verifiers.start_attempt(
             verifier_id,
             check.check_id,
@@ -179,10 +187,10 @@ class CheckTable:
         )
         check.phase = WithReferee(due_s, self._stage.now) if verifier_id == REFEREE_ID else WithPeer(due_s, verifier_id)
 
-    def _select_verifier(self, check: Check) -> int:
+    def _needs_referee(self, check: Check) -> bool:
         """An alarm goes to the referee, which saves a replay before the flag, but to a peer if the referee fails."""
         stage, failed_ids, witnesses = self._stage, set(dict(check.failures)), check.read_witnesses()
-        if (
+        return (
             b"" in witnesses.values()
             or len(witnesses) > 1
             or (check.progress.is_disputed and stage.is_referee_available and REFEREE_ID not in failed_ids)
@@ -192,9 +200,7 @@ class CheckTable:
             # In these two cases no replica has the weights.
             or check.task.stage_index != stage.stage_index
             or stage.state.step - check.opened.step > stage.config.revertible_step_count
-        ):
-            return REFEREE_ID
-        return self._verifiers.select_verifier(check.node_id, self.party_ids | failed_ids | witnesses.keys())
+        )
 
     def _end_attempt(self, check: Check, verdict: Verdict | None) -> int:
         """Queue check again, and return the id of its verifier."""
@@ -298,9 +304,10 @@ class CheckTable:
         self.party_ids = self.suspect_ids.union(*((check.screener_id, *check.read_witnesses()) for check in disputes))
         self._overdue_ids = limit_ids({check.node_id for check in checks if check.is_overdue})
         counts = Counter(check.node_id for check in checks if check.opened.sequence >= 0)
-        probation_ids = limit_ids(
-            {key for key, count in counts.items() if count > MAX_BACKLOG_COUNT or self._needs_pass(key)}
-        )
+        probation_ids = limit_ids(set(filter(self._needs_pass, counts)))
+        backlog_ids = [key for key, count in counts.most_common() if count > MAX_BACKLOG_COUNT and key in stage.members]
+        if stage.is_referee_available:
+            probation_ids.update(backlog_ids[: int(MAX_EXCLUDED_SHARE * len(stage.members))])
         # Otherwise a node could serve only the referee, and keep working behind the backlog that this causes.
         probation_ids |= limit_ids({c.node_id for c in checks if c.count_unserved_attempts() >= PEER_ATTEMPT_COUNT})
         closures = (closed for results in self._results.values() for _, closed in results.values())

@@ -122,3 +122,14 @@ def test_every_node_is_screened_at_least_every_few_steps(settings, expected_step
         steps += [step] * len(harness.report_all("passed"))
         harness.save_step()
     assert steps == expected_steps
+
+
+@pytest.mark.parametrize(("drift", "error", "is_suspect"), [(0.5, 0.7, False), (0.5, 0.9, True), (0.2, 0.6, True)])
+def test_alarm_needs_an_error_beyond_the_drift_of_the_other_replicas(drift, error, is_suspect):
+    harness = Harness(screening=True, audit_rate=0.0)
+    for node_id in range(103, 106):
+        harness.submit(node_id)
+        harness.report("passed", errors={"screen_activation": drift})
+    harness.submit()
+    harness.report("failed", errors={"screen_activation": error})
+    assert (SUBJECT_ID in harness.audits.suspect_ids) == is_suspect

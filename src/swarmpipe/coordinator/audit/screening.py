@@ -2,7 +2,7 @@
 
 import contextlib
 import math
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -21,6 +21,8 @@ from swarmpipe.verification.tolerances import TOLERANCES
 RECEIPT_SHARE = 0.25  # A hop has two receipts, and its update is screened too.
 MAX_OPEN_SCREENS = 4  # of one subject
 MAX_INTERVAL_STEPS = 3  # A screen has a fixed cost, so nodes with short passes skip some steps.
+DRIFT_RATIO = 1.5  # An activation's error must exceed the upper quartile of the stage's passed screens by this factor.
+DRIFT_SAMPLE_COUNT = 32
 FALSE_ALARM_STEPS = 256  # A screener gets no screen for this long after a check has refuted its alarm.
 
 
@@ -48,6 +50,7 @@ class ScreenTable:
         self._due_steps: dict[tuple[int, type], int] = {}  # by node id and statement type
         # Each subject has one entry, so one that provokes false alarms sidelines only one screener at a time.
         self._false_alarms: dict[int, FalseAlarm] = {}
+        self._drifts: deque[tuple[int, int, float]] = deque(maxlen=DRIFT_SAMPLE_COUNT)  # subject, screener and error
 
     def offer_update(self, signed: Signed, header: UpdateHeader, records: Sequence[HopRecord]) -> None:
         stage = self._stage
@@ -120,7 +123,10 @@ class ScreenTable:
         node_id = screen.task.node_id
         self._screens_by_node[node_id].remove(screen)
         self._verifiers.end_attempt(screen.screener_id, screen.task, verdict)
-        if verdict.outcome in ("passed", "deferred"):
+        error = verdict.errors.get("screen_activation", math.inf)
+        if verdict.outcome == "passed" and error <= TOLERANCES["screen_activation"]:
+            self._drifts.append((node_id, screen.screener_id, error))
+        if verdict.outcome in ("passed", "deferred") or self._is_drift(node_id, verdict):
             return
         origin = Origin(self._select_task(screen.task, verdict), screen.incarnation)
         if verdict.outcome == "failed":
@@ -128,6 +134,13 @@ class ScreenTable:
             self._checks.open_check(origin, screener_id=0 if is_party else screen.screener_id)
         elif not any(type(check.task) is type(origin.task) for check in self._checks.list_retained_checks(node_id)):
             self._checks.open_check(origin)
+
+    def _is_drift(self, node_id: int, verdict: Verdict) -> bool:
+        """Return whether local weights explain the alarm. In the first steps, they move far from the saved ones."""
+        errors = sorted(error for *node_ids, error in self._drifts if node_id not in node_ids) or [0.0]
+        max_error = DRIFT_RATIO * errors[3 * len(errors) // 4]
+        kinds = [kind for kind, error in verdict.errors.items() if error > TOLERANCES.get(kind, 0.0)]
+        return kinds == ["screen_activation"] and verdict.errors["screen_activation"] < max_error
 
     def _select_task(self, task: ScreenTask, verdict: Verdict) -> CheckTask:
         """Return the check of the one pass that raised the alarm, or else of the screened statement."""

@@ -469,3 +469,24 @@ def test_longest_backlogs_get_no_work_if_every_node_has_one(harness):
             harness.submit(node_id)
     harness.advance(0)
     assert harness.audits.excluded_ids == {104, 105}
+
+
+def test_failovers_do_not_restart_the_settlement_deadline(harness):
+    harness.submit()
+    harness.save_step()
+    harness.stage.state.apply_entry(TrainingEnded())
+    del harness.stage.members[SUBJECT_ID]
+    for _ in range(4):
+        harness.advance(20)
+        harness.record_outcomes()
+        harness.start_scheduler()
+    assert harness.audits.is_settled()
+
+
+def test_silent_subject_gains_no_time_from_its_unanswered_auditors(harness):
+    harness.submit()
+    timeouts = set()
+    for _ in range(3):
+        timeouts.add((assignment := harness.pop_task())[1].timeout_s)
+        harness.report("unanswered", assignment)
+    assert len(timeouts) == 1 and SUBJECT_ID in harness.audits.excluded_ids

@@ -31,7 +31,7 @@ UPLOAD_SLOT_COUNT = 2  # A subject serves this many undisputed checks of one typ
 SETTLEMENT_SLOT_COUNT = 8  # Once training has ended, its whole uplink is free.
 MAX_BACKLOG_COUNT = 12  # A node with more open checks of updates gets no work, which bounds the settlement.
 MAX_EXCLUDED_SHARE = 0.34  # If more members seem unreachable, the referee is the one that is cut off.
-PROGRESS_SHARE = 1 / 16  # A failover extends a deadline by at most this share of audit_deadline_s.
+PROGRESS_SHARE = 1 / 16  # A failover extends a deadline by at most this share of it.
 SETTLEMENT_STEPS = 20  # This replaces audit_deadline_s once training has ended.
 MIN_SETTLEMENT_S = 60.0
 
@@ -161,6 +161,8 @@ class CheckTable:
                 yield from self._list_unlogged_openings(check)
                 yield closed
         min_change_s = PROGRESS_SHARE * state.config.verification.audit_deadline_s
+        if state.has_training_ended:
+            min_change_s = min(min_change_s, PROGRESS_SHARE * get_settlement_deadline_s(state.step_interval_s))
         for check in self.checks.values():
             if check.is_durable:
                 yield from self._list_unlogged_openings(check)
@@ -182,7 +184,7 @@ class CheckTable:
             check.check_id,
             check.task,
             is_urgent=check.progress.is_disputed,
-            failure_count=len(check.failures),
+            failure_count=len(check.referee_outcomes),
             attestations=check.attestations,
         )
         check.phase = WithReferee(due_s, self._stage.now) if verifier_id == REFEREE_ID else WithPeer(due_s, verifier_id)

@@ -54,7 +54,7 @@ def _follow_verdict(disputes: defaultdict[int, dict[tuple[str, str], Event]], ev
     key, is_peer = (event.task, event.check_id), event.verifier_id >= FIRST_WORKER_ID
     if is_peer and event.outcome == "failed":
         disputes[event.subject_id][key] = event
-    elif event.outcome in ("passed", "failed") and not is_peer:
+    elif event.outcome in ("passed", "failed", "withheld") and not is_peer:
         disputes[event.subject_id].pop(key, None)
         if not disputes[event.subject_id]:
             del disputes[event.subject_id]

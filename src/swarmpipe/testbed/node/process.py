@@ -116,7 +116,7 @@ def create_worker_class(plan: Plan, name: str, injector: Injector, link: ShapedL
 
     def is_active() -> bool:
         origin_time = injector.conditions.origin_time
-        return origin_time is not None and get_true_time() >= origin_time + cheat.start_s
+        return cheat.probability > 0 and origin_time is not None and get_true_time() >= origin_time + cheat.start_s
 
     def get_partner_ids() -> set[int]:
         node_ids = injector.conditions.coalition_ids

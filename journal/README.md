@@ -84,6 +84,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [ledger](ledger.md): credit as a function of the log
 - [account-suspension](account-suspension.md): what a flag costs an account, and the way back
 - [log-migration](log-migration.md): opening the logs of earlier releases
+- [log-growth](log-growth.md): a lab whose run is five months old
 - [credit-loss](credit-loss.md): honest credit under crashes and failures of the lab
 
 ## Network

@@ -154,3 +154,13 @@ def test_segments_join_to_the_tensor_and_keep_their_relative_scale():
 def test_chunk_count_must_divide_the_sequence():
     with pytest.raises(UserError, match="sequence_chunk_count=3 must divide sequence_length=128"):
         create_config({"model": "tiny", "stage_count": 2, "sequence_chunk_count": 3})
+
+
+def test_sender_of_unfinished_activations_may_send_segments_again_after_some_steps(tmp_path):
+    node = Network(tmp_path, [1, 1], 1, **ALL).nodes[200]
+    streams = node.machine.hops.streams
+    for _ in range(5):
+        streams.record_activation(100, is_abandoned=True)
+    assert not streams.accepts_segments(100)
+    node.saved_step += 3
+    assert streams.accepts_segments(100)

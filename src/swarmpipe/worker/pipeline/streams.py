@@ -3,8 +3,6 @@
 Neither is signed. They only start work early: nothing is signed or accumulated before the final message is validated.
 """
 
-from collections import defaultdict
-
 from swarmpipe.compression.segments import join_segments
 from swarmpipe.protocol.peer_messages import Backward, BackwardSegment, ExpectGradient, Forward, ForwardSegment
 from swarmpipe.runtime.errors import UnavailableError
@@ -15,6 +13,7 @@ from swarmpipe.worker.pipeline.scheduler import Scheduler
 from swarmpipe.worker.pipeline.state import PipelineState
 
 MAX_ABANDONED_SHARE = 0.3  # of a predecessor's recent activations, beyond which only its complete ones are accepted
+ABANDONED_WEIGHT = 0.1  # One activation has this weight in that share.
 MAX_GRADIENT_STREAM_COUNT = 3  # of one hop, since each costs a recomputation
 NOTICE_TIMEOUT_HOPS = 3.0  # for each stage that a notice may travel
 
@@ -23,13 +22,19 @@ class Streams:
     def __init__(self, state: PipelineState, scheduler: Scheduler) -> None:
         self._state = state
         self._scheduler = scheduler
-        self._abandoned_shares: defaultdict[int, float] = defaultdict(float)  # by predecessor id
+        self._abandoned_shares: dict[int, tuple[float, int]] = {}  # Each predecessor id has a share and its step.
 
     def accepts_segments(self, sender_id: int) -> bool:
-        return self._abandoned_shares[sender_id] < MAX_ABANDONED_SHARE
+        return self._get_abandoned_share(sender_id) < MAX_ABANDONED_SHARE
 
     def record_activation(self, sender_id: int, is_abandoned: bool) -> None:
-        self._abandoned_shares[sender_id] += 0.1 * (is_abandoned - self._abandoned_shares[sender_id])
+        share = (1 - ABANDONED_WEIGHT) * self._get_abandoned_share(sender_id) + ABANDONED_WEIGHT * is_abandoned
+        self._abandoned_shares[sender_id] = share, self._state.replica.saved_step
+
+    def _get_abandoned_share(self, sender_id: int) -> float:
+        """Each step counts as a finished activation, because a sender whose segments are refused routes elsewhere."""
+        share, step = self._abandoned_shares.get(sender_id, (0.0, 0))
+        return share * (1 - ABANDONED_WEIGHT) ** (self._state.replica.saved_step - step)
 
     def find_partial_hop(self, sender_id: int, message: Forward | ForwardSegment) -> OpenHop | None:
         """Return the hop whose activation message continues."""

@@ -67,7 +67,14 @@ def test_repeated_restarts_cost_the_wiring_unless_all_nodes_restart(stage, resta
 
 
 @pytest.mark.parametrize(
-    ("path", "signer_id", "is_offense"), [([100, 200], 100, False), ([100, 100], 100, True), ([100, 100], 101, False)]
+    ("path", "signer_id", "is_offense"),
+    [
+        ([100, 200], 100, False),
+        ([100, 100], 100, True),
+        ([100, 100], 101, False),
+        ([100, 200, 201], 100, False),
+        ([100, 200, 201, 202], 100, True),
+    ],
 )
 def test_one_report_of_an_impossible_receipt_suffices_if_its_signature_is_valid(stage, path, signer_id, is_offense):
     receipt = Receipt(0, 0, True, 0, pack_ids(path), b"", 0, b"", b"", b"", b"")

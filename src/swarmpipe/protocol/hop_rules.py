@@ -45,8 +45,9 @@ def is_receipt_possible(signed: Signed, stage_count: int) -> bool:
         return True  # it may be a statement of another type
     is_on_path = path[receipt.stage_index : receipt.stage_index + 1] == (signed.signer_id,)
     if receipt.is_backward:
+        max_length = 2 * stage_count - 1 - receipt.stage_index  # Each later stage has at most one substitute.
         has_valid_path = len(set(path)) == len(path) >= stage_count and (
-            is_on_path or signed.signer_id in path[stage_count:]
+            len(path) <= max_length if is_on_path else signed.signer_id in path[stage_count:]
         )
     else:
         has_valid_path = is_on_path and len(path) == receipt.stage_index + 1

@@ -14,7 +14,7 @@ Balances are a function of the log, and a lab may already have paid them, so an 
 | Convert old outcomes to check events, and apply today's rules | Not exact. The escrow of 0.2.0 counted updates, a mismatch voided one update, and an overturn reopened audits |
 | Store the old balances in one entry | Not built. Computing them needs the old rules anyway, and old payout periods need the balances after every step |
 | A frozen copy of the old ledger | Exact, but 470 lines that duplicate most of today's |
-| **Convert when reading, and apply the old rules in a subclass of the ledger until `LogUpgraded`** | One module of about 240 lines. No stored byte changes |
+| **Convert when reading, and apply the old rules in a subclass of the ledger until `LogUpgraded`** | One module of about 250 lines. No stored byte changes |
 
 `AuditOutcomes` starts with the format's number, so no old record can decode as a new one by accident.
 

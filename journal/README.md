@@ -18,7 +18,8 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 
 - [routing](routing.md): the choice of successor, and queue depth
 - [round-trip](round-trip.md): sequence chunks, deferred weight gradients and early recomputation
-- [operating-point](operating-point.md): how many microbatches to keep in flight
+- [operating-point](operating-point.md): the feedback controller of 0.3.0
+- [window](window.md): how many microbatches to keep in flight, the critical batch, placement, and the causes of stale hops
 - [kept-activations](kept-activations.md): keeping activations or recomputing them
 - [step-timing](step-timing.md): when updates close, steps begin and rounds time out
 
@@ -81,6 +82,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [hop-validity](hop-validity.md): one set of rules for receivers and the verifier
 - [round-offenses](round-offenses.md): making damage to a round cost the node that does it
 - [attribution](attribution.md): false paths, forks, omissions and restarts, which only one peer sees
+- [blame](blame.md): one statistical test for failures that nobody can prove
 - [ledger](ledger.md): credit as a function of the log
 - [account-suspension](account-suspension.md): what a flag costs an account, and the way back
 - [log-migration](log-migration.md): opening the logs of earlier releases

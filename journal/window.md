@@ -84,3 +84,5 @@ The run that showed 24% unpaid hops, and the one with 19 such workers among 4,00
 - **Replicas that chose the long-pass mode themselves** had 6 and 15% less goodput in two pairs of runs, and [never had a lower loss](round-trip.md#choosing-the-mechanisms-from-measurements). It is deleted.
 - **Optional backups** could take a third of a busy uplink with small presets. In idle time only, `upload_bound.toml` rose from 5,615 to 6,960 tokens/s, and its loss fell from 1.367 to 1.332.
 - **A lag of 0.2 steps** in loading a step counted as a lowered version, and suspended two honest workers on kernel links. The allowance is now half a step and two round trips.
+- **A round trip of one whole `step_interval_s`** was first exempt from the critical batch. On `peer.toml` with 8 cores, that gave the goodput of 0.3.0 in 126 steps instead of 144,
+  and a loss of 1.122 against 1.071. The exemption is now three quarters of a step.

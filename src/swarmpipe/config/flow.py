@@ -5,6 +5,7 @@ import math
 from swarmpipe.config.run import RunConfig
 
 CRITICAL_BATCH_COEFFICIENT = 12.0  # The critical batch is this many times the root of the trained tokens.
+FREE_ROUND_TRIP_STEPS = 0.75  # A mean round trip up to this share of step_interval_s does not lengthen the steps.
 LINK_DELAY_FACTOR = 2.0  # The window covers this many times the links' mean delay, because that delay varies.
 
 
@@ -22,5 +23,5 @@ def get_window_size(config: RunConfig, capacity: float, service_s: float, link_s
     path_s = service_s / config.pipeline.sequence_chunk_count
     queue_factor = config.pipeline.queue_factor or (1 if config.pipeline.sequence_chunk_count > 1 else 2)
     full_size = capacity * (path_s + queue_factor * service_s + LINK_DELAY_FACTOR * link_s)
-    min_size = capacity * max(path_s + link_s, config.optimizer.step_interval_s)
+    min_size = capacity * max(path_s + link_s, FREE_ROUND_TRIP_STEPS * config.optimizer.step_interval_s)
     return min(full_size, max(min_size, get_critical_batch_tokens(config, token_count) / config.microbatch_tokens))

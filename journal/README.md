@@ -63,6 +63,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [log](log.md): the ordered log on SQLite and etcd
 - [failure-detection](failure-detection.md): timeouts and recovery times
 - [lab-faults](lab-faults.md): broken links, resent commands, wrong clocks, and a restore that keeps the volunteers
+- [scheduled-saves](scheduled-saves.md): deadlines instead of restarts, partitions among workers, and one plan for all replicas
 - [save-time](save-time.md): where the time from a cutoff to its commit goes
 - [saturated-rounds](saturated-rounds.md): deadlines on saturated machines, saves with a flag, and the slowest joins
 - [cheap-faults](cheap-faults.md): what a flag or a departure costs

@@ -1,0 +1,165 @@
+# Saves on a schedule
+
+**Problem.** In 0.3.0, every flag restarted the round of every stage, and a save waited for the slowest screen and for open disputes. With 4,000 workers
+and 154 flags, a run saved 17 steps in 566 s, and the p99 of a save was 79 s against a median of 7.5 s. Cheaters could thus delay saves without a
+bound. A partition among the workers alone stopped saving for as long as it lasted: the two replicas on one side reported the other three
+as withholding their tiles, and the supervisor barred those three.
+
+## Deadlines
+
+| Option | Decision |
+|---|---|
+| Grace periods and timeouts that each round learns from the last (0.3.0) | An omission doubled the grace period, so a cheater could keep it at its maximum |
+| Fixed deadlines, from the bytes and the uplink alone | Hops take half of an uplink. A round of `20b` took 123 s where its own bytes need 54 s, so it would have omitted half of every contribution (arithmetic) |
+| That schedule, or twice the time until 60% of the messages have arrived | It cannot tell messages that arrive at a steady rate from those that arrive together, and waits too long for the latter |
+| **That schedule, or 1.2 times the duration that the best pace since 60% projects** | Kept. With 95% of the messages, it waits 26% longer in both cases |
+
+With one frozen replica among ten, the last two rules ended a round of 6.5 MB at 8 Mbps after 12.3 and 11.6 s (measured on a shared machine, one
+round each). Two deadlines follow each other there, one for the contribution and one for the report, and a tenth of the stage is missing from both.
+
+The supervisor still tells late aggregators to close their tiles. Without that message, a contributor could withhold from one honest aggregator,
+which would then miss the supervisor's deadline and lose its duty.
+
+Lateness within a deadline is no longer scored, and neither is one omitted contribution a round. 0.3.0 had five scores and a list of
+unawaited pairs for them. The deadline now bounds what they cost.
+
+**Saving unchanged weights at the deadline was built and removed.** A stage that could not prepare its update recorded its old weights, so that the
+other stages could commit. That makes its oldest updates stale and applies their batches only in part, and goodput counts the weakest stage. A
+repeated round costs less than a step and no work. Since only a fault of half of a stage leads there, 5% of the workers cannot use it.
+
+## Partitions among workers
+
+Blame cannot decide a partition, because each side truthfully reports the other. The supervisor instead chooses the set of tiles with the
+most copies among those that three hosts hold. The same rule handles a withholding aggregator, since dropping its few tiles makes every replica a holder.
+
+| Fault that the first version had | Fix |
+|---|---|
+| The losing side still counted as up to date in the next round, which waited for it again | A replica that lacked tiles is left out until it reports the step |
+| A replica with few tiles waited for the whole timeout before it reported them | It waits twice as long as the contributions took |
+| Stages chose different sides, so no microbatch had a path | While no stage has work, replicas may download their stage from a referee |
+| That download was first allowed during any slow save. It kept returning the losing side to the rounds | Only an empty step allows it |
+| With equal halves, both stages changed sides again and again | The first stage keeps its side for 24 step intervals |
+
+Simulated, with steps of 2 s and one seed (`tests/testbed/test_simulated_rounds.py`). Afterwards, every run saved at its usual interval.
+
+| Replicas cut off, in two stages | Longest time without a save |
+|---|---|
+| 2 of 5 in each, during the publications | 4 s |
+| 2 of 5 in each, at the cutoff | 6 s |
+| 4 of 7 in the second | 12 s |
+| 4 of 7 in the second, from each other too | 19 s |
+| 3 of 6 in each | 25 s |
+
+## A verdict during a round
+
+A verdict that arrives between a cutoff and its commit has two possible answers.
+
+- **Defer the flag.** The leader logs it directly after the commit.
+- **Publish again.** The leader logs the first verdict at once. Aggregators drop the dependent contributions, and aggregate the others again from the
+  inputs that they have (`benchmarks/alternatives/republished_rounds.py`). Later verdicts must still be deferred, or the delay would have no bound.
+
+Simulated: `scenarios/flags_during_saves.toml` with the seeds 1, 2 and 3. Times are emulated seconds. The first column also differs in its passes and its verification.
+
+| | 0.3.0 | **Defer** (kept) | Publish again |
+|---|---|---|---|
+| Median save | 55; 59; 58 | 46; 47; 47 | 46; 47; 47 |
+| Slowest save | 236; 191; 244 | 62; 100; 66 | 62; 111; 66 |
+| Rounds repeated | 31; 38; 39 | 0; 0; 0 | 4; 16; 0 |
+| Tokens a second | 4,604; 5,044; 5,111 | 5,319; 5,794; 6,112 | 5,300; 5,482; 6,112 |
+| Honest hops unpaid | 2.3; 2.3; 2.9% | 0.8; 1.0; 0.8% | 0.9; 1.0; 0.8% |
+| Saved hops with a forgery that screens recognize | 0; 0; 0 | 15; 39; 33 | 9; 49; 33 |
+| Saved hops with a forgery that only a replay finds | 411; 478; 255 | 0; 792; 618 | 1,580; 728; 618 |
+
+Publishing again keeps no more forgeries out, because few verdicts fall into a round, and a cutoff already defers the work of disputed nodes. It also needs the other mechanism
+as well, so deferring was kept.
+
+**Neither meets the condition that no more falsified hops are saved than in 0.3.0.** That release screened every replica at each cutoff and held the save for the
+answers. Now a cheater's first few microbatches can be saved before its first alarm. The last row depends on when a random audit happens to select the cheater. Its zero is
+a run in which neither of those two cheaters ever forged a hop.
+
+## Dropping a suspect's work before the verdict
+
+A cutoff defers the updates that depend on a disputed node. One hop defers its whole update, so if the dispute lasts, the other hops
+become stale. I expected it to be cheaper to treat a node as flagged once its dispute has lasted an eighth of a step, so that replicas repeat
+their other hops in time (`benchmarks/alternatives/avoided_suspects.patch`). Simulated: 12 stages of `emulated_20b.toml` for 100 s, one seed.
+
+| | Tokens a second | Honest hops unpaid | Missing pairs |
+|---|---|---|---|
+| **Deferring only** (kept), with churn and four cheaters | 2,621 | 2.2% | 1.5% |
+| Dropping, with the same faults | 2,487 | 8.2% | 4.4% |
+| Dropping, without any fault | 2,730 | 5.9% | 3.5% |
+
+The last row shows why it failed. Honest nodes got into disputes too, and each then cost as much as a flag. The false alarms that I examined came from the
+first steps, so this short run overstates them, and screens have since learned to tolerate those. The comparison was not repeated.
+
+## The plan
+
+0.3.0 sent each replica its own plan, which was 35 MB for 417 replicas of `20b`. The result, with 960 digests, was another 13 MB.
+
+| Option | Decision |
+|---|---|
+| Derive the plan from a roster that is sent as changes | The admitted updates and the state roots are new in every step, and are most of the plan |
+| Replicas fetch the plan from peers that the supervisor names | Each level costs a round trip, and fetches get only a share of a busy uplink |
+| **Replicas push it through a tree that follows from the plan, with two parents each** | Kept. With one parent, 5% cheaters would send about a tenth of the replicas to the lab (arithmetic) |
+
+Both documents together now cost the lab 0.68 MB at that size (computed from the encoded messages). A fixed wait of 2 s for the relays was too short
+on links of 10 Mbps, where the lab then sent 8.2 MB. The wait now follows the document's size.
+
+## Why many aggregators seemed expensive
+
+A `tiny` swarm lost 60% of its goodput with `tile_rows = 4`, which makes all of its replicas aggregate. The cause is the number of tiles. Each tile of
+each contribution is one message with a signature, a thread switch and a reply. Measured with `benchmarks/averaging`: 24 replicas on 4 shared cores, means of three rounds.
+
+| Tiles | Aggregators | CPU time of a replica for one round |
+|---|---|---|
+| 7 | 7 | About 0.03 s |
+| 168 | 7 | 0.20 s |
+| 168 | 24 | 0.24 s |
+
+Local updates pay a fixed cost for each tile too. About 1.2 ms a tile is 1.2 s for the 960 tiles of `20b`, whose round takes 28 s of CPU time, so messages were not batched.
+
+## Connections
+
+If 417 replicas all aggregate, each has 416 connections. Closing and reopening them would not help, because a router remembers a closed connection
+for a while. At most 160 replicas now aggregate, and one that reports a low limit is not among them. With 167 replicas this costs nothing. With
+417, an aggregator uploads 31% more than an equal share, or 11% more until the majority that a commit needs has its tiles (arithmetic). Relaying publications through the
+other replicas would remove that, but doubles their connections.
+
+## Rounds at the real size
+
+Measured with `benchmarks/averaging` on 34 machines of three cores: 960 tiles, contributions of 2 bits and publications of half a bit, shaped links with
+round trips of 50 to 200 ms, and hop traffic on half of each uplink. Two replicas freeze in each round. The network between the machines lost 0.5% of its packets, but
+the shaper adds the delay above TCP, so that loss costs far less than on a home link. The bound is the round's bytes over the uplink that the hops leave.
+
+| Replicas | Bytes; uplink | Median; last replica | Bound | Ratio | Contributions applied; those of replicas with 200 connections | The lab sent |
+|---|---|---|---|---|---|---|
+| 167, new connections | 270 MB; 40 Mbps | 123; 125 s | 107 s | 1.15 | 98.0%; 98.5% | 0.80 MB |
+| 165, the next round | The same | 121; 122 s | 107 s | 1.13 | 98.6%; 99.5% | 0.45 MB |
+| 417, new connections | 68 MB; 10 Mbps | 159; 164 s | 107 s | **1.49** | 98.9%; 99.3% | 8.2 MB, before the fix above |
+
+The limited replicas had at most 161 connections. **The round of 417 misses the target of 1.3.** The aggregators' larger upload explains a ratio of 1.31
+for the last replica. Replicas also fetched a sixth of the tiles that were still on their way to them.
+
+## What faults cost
+
+Measured, one run each, on twelve machines with 44 cores. The calm twin has no churn and no cheaters. No run had a violation or an honest flag.
+
+| | Target | `scale_model_churn.toml`; its twin | `emulated_20b.toml`; its twin |
+|---|---|---|---|
+| Tokens a second | 92% of the twin | 3,911; 5,106: **77%** | EM1 |
+| Honest hops unpaid | Under 3% | **3.7%**; 0.4% | EM2 |
+| Missing pairs | Under 2% | 1.9%; 0.1% | EM3 |
+| Optimizer states lost | None | 0; 0 | EM4 |
+| Save time, p99 over the median | At most 2 | **2.3**; 2.8 | EM5 |
+
+In the first scenario, no round was repeated and 99.9% of the contributions were applied. The goodput follows the capacity of the weakest stage, which was 78%
+of the twin's. With 8 replicas in each of 24 stages, some stage is nearly always short of one or two.
+
+Two smaller measurements used 6 stages of 8 replicas on one machine. Twelve graceful exits lost none of their last 313 hops and no optimizer state. With steps of 3 s,
+two crashes and two freezes of the leader left gaps of 5.5 to 7.4 s between saves, which is at most 1.5 lost steps.
+
+## Custody of the optimizer state
+
+Rendezvous hashing was rejected on paper. With six tiles an aggregator on average, the busiest of 160 would have about 13, and each join would move
+tiles away from their states. Three exemptions let a barred replica keep its tiles: an outage, a handover and an overdue audit. They are now one rule. A
+holder of the only newest state keeps the tile for at most four rounds.

@@ -490,3 +490,13 @@ def test_silent_subject_gains_no_time_from_its_unanswered_auditors(harness):
         timeouts.add((assignment := harness.pop_task())[1].timeout_s)
         harness.report("unanswered", assignment)
     assert len(timeouts) == 1 and SUBJECT_ID in harness.audits.excluded_ids
+
+
+def test_settlement_ends_although_most_members_have_left_gracefully(harness):
+    harness.submit()
+    harness.save_step()
+    harness.stage.state.apply_entry(TrainingEnded())
+    harness.stage.departed_ids.update(range(101, 106))
+    harness.stage.members.clear()
+    harness.advance(100)
+    assert harness.list_outcomes() == ["unverified"]

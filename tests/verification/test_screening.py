@@ -132,4 +132,4 @@ def test_alarm_needs_an_error_beyond_the_drift_of_the_other_replicas(drift, erro
         harness.report("passed", errors={"screen_activation": drift})
     harness.submit()
     harness.report("failed", errors={"screen_activation": error})
-    assert (SUBJECT_ID in harness.audits.suspect_ids) == is_suspect
+    assert (SUBJECT_ID in harness.audits.suspect_ids) == is_suspect and harness.count_tasks() == 1

@@ -82,6 +82,7 @@ class StageContext:
     is_referee_available: bool = True  # the driver sets it
     typical_service_s: float = 0.0  # the members' median at the latest status, or 0
     timeout_count: int = 0  # the rounds since the latest saved step that have failed after their timeout
+    departed_ids: set[int] = field(default_factory=set)  # the members that have sent Leave since training ended
     offenses: OffenseTracker = field(init=False)
 
     def __post_init__(self) -> None:

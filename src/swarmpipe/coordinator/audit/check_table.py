@@ -279,6 +279,7 @@ class CheckTable:
         """Return whether a referee and most of the stage are connected, so that an absence is the node's own."""
         stage = self._stage
         connected_count = sum(not member.is_silent for member in stage.members.values())
+        connected_count += len(stage.departed_ids - stage.members.keys())  # No further save would subtract them.
         saved = stage.state.stages[stage.stage_index]
         return stage.is_referee_available and 2 * connected_count > max(saved.worker_count, len(saved.holders))
 

@@ -118,7 +118,7 @@ class ScreenTable:
         self._screens_by_node[node_id].append(self.screens[task_id])
 
     def _close_screen(self, task_id: bytes, verdict: Verdict) -> None:
-        """A subject that does not serve a screen gets a check instead, one at a time, since its uplink may be full."""
+        """An unserved or inconclusive screen causes a check, one at a time, since the subject's uplink may be full."""
         screen = self.screens.pop(task_id)
         node_id = screen.task.node_id
         self._screens_by_node[node_id].remove(screen)
@@ -126,10 +126,10 @@ class ScreenTable:
         error = verdict.errors.get("screen_activation", math.inf)
         if verdict.outcome == "passed" and error <= TOLERANCES["screen_activation"]:
             self._drifts.append((node_id, screen.screener_id, error))
-        if verdict.outcome in ("passed", "deferred") or self._is_drift(node_id, verdict):
+        if verdict.outcome in ("passed", "deferred"):
             return
         origin = Origin(self._select_task(screen.task, verdict), screen.incarnation)
-        if verdict.outcome == "failed":
+        if verdict.outcome == "failed" and not self._is_drift(node_id, verdict):
             is_party = screen.screener_id in self._checks.party_ids  # One screener makes one suspect at a time.
             self._checks.open_check(origin, screener_id=0 if is_party else screen.screener_id)
         elif not any(type(check.task) is type(origin.task) for check in self._checks.list_retained_checks(node_id)):

@@ -139,6 +139,8 @@ class Supervisor:
             member.state_sizes = dict(zip(message.roots, message.sizes, strict=False))
         elif isinstance(message, messages.Leave):
             self.remove_member(node_id, "left")
+            if self.stage.state.has_training_ended:
+                self.stage.departed_ids.add(node_id)
         elif self.round and message.round_id == self.round.round_id and node_id in self.round.replicas:
             self._handle_round_message(self.round, node_id, message)
         return None

@@ -174,7 +174,7 @@ def test_fractional_prices_accumulate(log):
     assert {row.credit for row in iterate_hops(log.archive)} == {0.67}
 
 
-@pytest.mark.parametrize(("vocabulary_size", "expected_prices"), [(256, [100, 100, 96]), (8192, [100, 100, 748])])
+@pytest.mark.parametrize(("vocabulary_size", "expected_prices"), [(256, [100, 100, 128]), (8192, [100, 100, 997])])
 def test_price_follows_the_arithmetic_of_a_stage(tmp_path, vocabulary_size, expected_prices):
     state = RunLog(tmp_path, [], stage_count=3, vocabulary_size=vocabulary_size).state
     assert [compute_hop_price(state, index) for index in range(3)] == pytest.approx(expected_prices, 0.01)

@@ -7,13 +7,12 @@ from swarmpipe.model.layout import create_layout, get_block_indices
 from swarmpipe.runlog.entries import PRICE_SCALE
 from swarmpipe.runlog.state import RunState
 
-LAST_STAGE_SHARE = 0.75  # Of the four products for each matrix, the last stage saves the recomputed forward pass.
-
 
 def compute_hop_price(state: RunState, stage_index: int, version: int | None = None) -> int:
     """Return the price of a hop with the weights of step version, by default the latest, in units of 1 / PRICE_SCALE.
 
     One credit is a hop through blocks_per_stage blocks, with the microbatch that the run was created with.
+    Recomputation is not paid, since it depends on the worker's memory and nobody can verify it.
     """
     config = state.config if version is None else state.get_config(version)
     return _compute_price(config, state.get_config(-1), stage_index)
@@ -31,7 +30,7 @@ def _compute_price(config: RunConfig, initial_config: RunConfig, stage_index: in
 
     products = block_count * count_block_products(config)
     if layout.is_last:
-        products = LAST_STAGE_SHARE * (products + config.microbatch_tokens * head_products)
+        products += config.microbatch_tokens * head_products
     return max(
         1, round(PRICE_SCALE * products / (config.model.blocks_per_stage * count_block_products(initial_config)))
     )

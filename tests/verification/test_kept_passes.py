@@ -11,6 +11,7 @@ from swarmpipe.protocol.audit_messages import ReceiptTask
 from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.worker.auditor import WorkerReplayer
 from swarmpipe.worker.compute import ComputeThread
+from swarmpipe.worker.memory import BASE_HOP_COUNT, get_hop_bytes
 from tests.model.stages import NEW_BLOCK
 from tests.verification.miniature import Miniature
 
@@ -65,6 +66,21 @@ def test_trace_that_an_audit_displaced_is_recomputed(tmp_path):
     assert hops[1] not in trainer.kept_passes
     swarm.run_backward(hops)
     assert swarm.verify_update(1, swarm.close_updates()[1]).outcome == "passed"
+
+
+def test_unsaved_hops_beyond_the_estimate_count_against_the_heap_budget(tmp_path):
+    swarm = Miniature(tmp_path, sequence_length=32, microbatch_size=1)
+    trainer = swarm.trainers[1]
+    budget = trainer.context.evidence.heap_budget
+    for _ in range(BASE_HOP_COUNT):
+        swarm.run_microbatch()
+    update = swarm.close_updates()[1]
+    assert budget.count_free_bytes() == budget.max_bytes
+    swarm.run_microbatch()
+    assert budget.count_free_bytes() == budget.max_bytes - get_hop_bytes(trainer.layout)
+    trainer.context.view.min_version, trainer.context.depends_on_flagged = 0, lambda path: False
+    trainer.rebase(0, update.header.sequence)
+    assert budget.count_free_bytes() == budget.max_bytes
 
 
 @pytest.mark.parametrize(

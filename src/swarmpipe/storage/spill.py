@@ -64,8 +64,10 @@ class HeapBudget:
         """Count other memory against the budget until owner is freed. Blocking."""
         with self._lock:
             self._reservations[owner] = byte_count
+            reserved_bytes = sum(self._reservations.values())
         self.spill_excess()
-        if byte_count > MAX_HEAP_BYTES:  # Large arrays are mapped, so they cannot reuse the heap's free blocks.
+        # Large arrays are mapped, so they cannot reuse the free heap blocks that evicted traces leave.
+        if reserved_bytes > max(MAX_HEAP_BYTES, self.count_free_bytes() / 2):
             release_free_memory()
 
     def release_bytes(self, owner: object) -> None:

@@ -12,7 +12,8 @@ from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.runtime.machine import read_memory
 
 PROCESS_BYTES = 550e6  # the interpreter, torch, the connections, and up to 256 MiB of audit evidence
-HOP_BYTES_PER_VALUE = 60  # for each value of an activation: the encoded tensors of 24 open hops and one update
+HOP_BYTES_PER_VALUE = 2.5  # for each value of an activation: the four encoded tensors of a hop
+BASE_HOP_COUNT = 24  # unsaved hops; further ones count against the heap budget
 WEIGHT_BYTES: dict[Precision, int] = {"fp32": 4, "bf16": 2, "int8": 2}
 MEMORY_SHARE = 0.695  # of the machine, for this process; just under 12 GB of 16 GiB
 MAX_MEMORY_SHARE = 0.85  # if the volunteer's limit allows it; journal/disk-wear.md
@@ -28,8 +29,11 @@ def estimate_memory_bytes(layout: StageLayout, precision: Precision) -> float:
     pass_count = config.pipeline.max_open_pass_count
     trace_bytes = pass_count * (get_attention_state_size(layout) + get_deferred_size(layout)) + get_trace_size(layout)
     round_bytes = get_quantized_size(layout, config.optimizer.published_bits) + get_contribution_size(layout)
-    hop_bytes = HOP_BYTES_PER_VALUE * config.microbatch_tokens * config.model.width
-    return PROCESS_BYTES + weight_bytes + trace_bytes + round_bytes + hop_bytes
+    return PROCESS_BYTES + weight_bytes + trace_bytes + round_bytes + BASE_HOP_COUNT * get_hop_bytes(layout)
+
+
+def get_hop_bytes(layout: StageLayout) -> int:
+    return int(HOP_BYTES_PER_VALUE * layout.config.microbatch_tokens * layout.config.model.width)
 
 
 def estimate_trace_count(layout: StageLayout, total_bytes: float = 16 << 30) -> int:

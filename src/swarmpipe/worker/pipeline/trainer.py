@@ -31,6 +31,7 @@ from swarmpipe.runtime.arrays import Floats, Sums, Tokens
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.stopwatch import count_time
 from swarmpipe.worker.context import ReplicaContext
+from swarmpipe.worker.memory import BASE_HOP_COUNT, get_hop_bytes
 from swarmpipe.worker.pipeline.effects import JobKind
 from swarmpipe.worker.pipeline.kept_passes import KeptPasses, OpenPass
 from swarmpipe.worker.work_items import Hop, JobOutput, LocalUpdate, LocalWeights, Pass
@@ -255,6 +256,7 @@ class Trainer:
                 kept_updates.append(update)
         self.updates = tuple(kept_updates)
         self._update_hops = {item.header.sequence: self._update_hops[item.header.sequence] for item in kept_updates}
+        self._reserve_hop_memory()
         if reason := next(filter(None, (find_refusal(hop.version, hop.path) for hop in self.hops)), ""):
             dropped_hops += [hop.create_salvage() for hop in self.hops]
             self.hops = [hop for hop in self.hops if find_refusal(hop.version, hop.path)]
@@ -346,9 +348,14 @@ class Trainer:
         hop.backward = self._sign_pass(hop, current, loss)
         self.release_pass(hop)
         self.hops.append(hop)
+        self._reserve_hop_memory()
         self._deferred_jobs += group_slices(slices, slice_count := self.config.pipeline.weight_gradient_slice_count)
         if not slice_count:
             self.add_weight_gradients(self.deferred_job_count)
+
+    def _reserve_hop_memory(self) -> None:
+        excess_count = len(self.hops) + sum(map(len, self._update_hops.values())) - BASE_HOP_COUNT
+        self.context.evidence.heap_budget.reserve_bytes(self, max(0, excess_count) * get_hop_bytes(self.layout))
 
     def _get_weights(self) -> LocalWeights:
         if self.weights is None:

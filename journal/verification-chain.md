@@ -53,6 +53,21 @@ With a doubling suspension it saved 39 in 30 steps, and earned 43 credits where 
 A sampled update is never forgiven, not even once: at a rate of 2%, one pardon pays for 50 forged updates. An honest worker therefore loses its escrow if the power fails
 between a sampled submission and its sync. Only `--sync-evidence` prevents that, and it is not the default because of [disk wear](disk-wear.md).
 
+## False alarms
+
+With the settings of `20b` and 12 stages, honest screens of stage 0 reached errors of 0.84 in steps 4 to 6, where the tolerance is 0.55. Each alarm deferred updates in all stages.
+An alarm now makes a suspect only beyond 1.5 times the upper quartile of the stage's passed screens. None of that run's 12 alarms did.
+
 ## Measurements
 
-MEASUREMENTS
+All are at or shortly after 75c027c. Shares include audits, screens and probes. Every node is new at the start, so the first minute costs more.
+
+| Run | Share of compute after 60 s | In the whole run | 0.3.0, after 60 s |
+|---|---|---|---|
+| `trust_calm.toml`, real, 8 cores, one run | 3.2% | 5.1% | 3.6 to 4.4% |
+| `flags_during_saves.toml`, simulated `20b`, two seeds | 4.1%, 3.1% | 7.4%, 7.6% | 2.6 to 3.1% |
+
+- In those simulations, 12 of 13 cheaters were flagged after 1.3 to 5.5 s, which is one or two steps. `scaled_activation` passes screens, and lasted 58 s. The saved steps held 15 and 831 falsified hops, against 255 to 478 in 0.3.0.
+- One real run of `trust.toml` had no violation, no honest flag and no dishonest credit. Three subtle cheaters were flagged after 50, 52 and 121 s.
+- Checks download more. In `peer.toml`, `FetchChunks` rose from 510 to 909 MB, a fifth of the upload. At `20b`, one audit is about 800 MB instead of 310 MB (projected).
+- The code for verification, admission and penalties shrank from 5,702 to 4,943 lines.

@@ -3,7 +3,8 @@
     python -m benchmarks.home_links.household --buffer-ms 1000
 
 Host 0 sends tensors to six peers, and 100 small UDP packets a second to a meter. In the middle third of the run, a
-video call sends a constant --call-mbps as well. The first WARMUP_S are reported separately.
+video call sends a constant --call-mbps as well. The first WARMUP_S are reported separately. yield_s is the last time in
+the first 10 s of the call at which the median of 25 packets exceeds MAX_DELAY_MS.
 """
 
 import argparse
@@ -84,7 +85,8 @@ def run_meter(arguments):
         percentiles = statistics.quantiles([delay for time, delay in samples if start <= time < stop], n=100)
         result[name] = {f"p{rank}_ms": round(percentiles[rank - 1]) for rank in (50, 95, 99)}
     call_start = arguments.duration_s / 3
-    late_times = [time - call_start for time, delay in samples if delay > MAX_DELAY_MS and 0 < time - call_start < 5]
+    delays = [delay for time, delay in samples if 0 < time - call_start < 10]
+    late_times = [index / 100 for index in range(25, len(delays)) if statistics.median(delays[index - 25 : index]) > MAX_DELAY_MS]
     print(json.dumps(result | {"yield_s": round(max(late_times, default=0), 1)}))
 
 

@@ -86,7 +86,9 @@ def run_meter(arguments):
         result[name] = {f"p{rank}_ms": round(percentiles[rank - 1]) for rank in (50, 95, 99)}
     call_start = arguments.duration_s / 3
     delays = [delay for time, delay in samples if 0 < time - call_start < 10]
-    late_times = [index / 100 for index in range(25, len(delays)) if statistics.median(delays[index - 25 : index]) > MAX_DELAY_MS]
+    late_times = [
+        index / 100 for index in range(25, len(delays)) if statistics.median(delays[index - 25 : index]) > MAX_DELAY_MS
+    ]
     print(json.dumps(result | {"yield_s": round(max(late_times, default=0), 1)}))
 
 

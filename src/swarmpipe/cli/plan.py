@@ -12,7 +12,7 @@ if TYPE_CHECKING:
     from swarmpipe.config.run import RunConfig
     from swarmpipe.planning.roofline import Swarm
 
-DESKTOP_GFLOPS = {"CPU desktops": 1000.0, "GPU desktops": 25_000.0}
+GPU_GFLOPS = 25_000.0
 TESTBED_GFLOPS = 200.0  # `local` gives a worker one core
 DEFAULT_REPLICA_COUNT = 167
 DEFAULT_UPLOAD_MBPS = 40.0
@@ -30,7 +30,13 @@ def add_commands(subparsers: Subparsers) -> None:
     parser.add_argument("--vocabulary-size", metavar="N", type=parse_count, help="with --model (default: 256)")
     parser.add_argument("--tokens", metavar="N", type=parse_positive_number, help="(default: 20 a parameter)")
     swarm = parser.add_argument_group("the swarm", "A scenario supplies its own defaults.")
-    swarm.add_argument("--replicas", metavar="N", type=parse_count, help=f"a stage (default: {DEFAULT_REPLICA_COUNT})")
+    size = swarm.add_mutually_exclusive_group()
+    size.add_argument("--worker-count", metavar="N", type=parse_count, help="in all stages, online or not")
+    size.add_argument("--replicas", metavar="N", type=parse_count, help=f"a stage (default: {DEFAULT_REPLICA_COUNT})")
+    swarm.add_argument(
+        "--hours-per-day", metavar="H", type=parse_positive_number, default=24.0, help="that each worker offers"
+    )
+    swarm.add_argument("--monthly-traffic-gb", metavar="GB", type=parse_positive_number, help="each worker's cap")
     speed = swarm.add_mutually_exclusive_group()
     speed.add_argument(
         "--calibration",
@@ -42,7 +48,7 @@ def add_commands(subparsers: Subparsers) -> None:
         "--gflops",
         metavar="RATE",
         type=parse_positive_number,
-        help="of a worker, as `doctor` prints it (default: both 1,000 and 25,000)",
+        help="of a worker, as `doctor` prints it (default: both a measured CPU and 25,000)",
     )
     swarm.add_argument(
         "--core-share",
@@ -60,13 +66,13 @@ def run_plan(arguments: argparse.Namespace) -> None:
     from dataclasses import replace
 
     from swarmpipe.config.defaults import create_config
-    from swarmpipe.config.membership import MIN_HOLDER_COUNT
     from swarmpipe.operations.run_file import load_run_file, read_toml
     from swarmpipe.planning.calibration import calibrate_swarm, read_calibration
+    from swarmpipe.planning.part_time import create_online_swarm
     from swarmpipe.planning.report import render_plan
 
-    if arguments.replicas and arguments.replicas < MIN_HOLDER_COUNT:
-        raise UserError(f"--replicas {arguments.replicas} is below the {MIN_HOLDER_COUNT} copies that a step needs")
+    if arguments.hours_per_day > 24:
+        raise UserError(f"--hours-per-day {arguments.hours_per_day:g} is above 24")
     if arguments.core_share and arguments.core_share > 1:
         raise UserError(f"--core-share {arguments.core_share:g} is above 1; --gflops covers all of a worker's cores")
     referee_count = 1
@@ -87,12 +93,22 @@ def run_plan(arguments: argparse.Namespace) -> None:
         swarms = {"calibrated": calibrate_swarm(next(iter(swarms.values())), calibration)}
     if arguments.core_share:
         swarms = {name: replace(swarm, core_share=arguments.core_share) for name, swarm in swarms.items()}
+    monthly_bytes = arguments.monthly_traffic_gb and 1e9 * arguments.monthly_traffic_gb
+    for name, swarm in swarms.items():
+        if arguments.worker_count:
+            count, remainder = divmod(arguments.worker_count, config.model.stage_count)
+            swarm = replace(
+                swarm, replica_counts=[count + (index < remainder) for index in range(config.model.stage_count)]
+            )
+        swarms[name] = create_online_swarm(config, swarm, arguments.hours_per_day, monthly_bytes)
     print(render_plan(config, swarms, arguments.tokens, referee_count))
 
 
 def create_desktop_swarms(config: "RunConfig", arguments: argparse.Namespace) -> dict[str, "Swarm"]:
+    from swarmpipe.planning.reference_stage import REFERENCE_STAGE
     from swarmpipe.planning.roofline import Machine, Swarm
 
+    default_gflops = {"CPU desktops": REFERENCE_STAGE.operation_rate / 1e9, "GPU desktops": GPU_GFLOPS}
     upload_mbps = arguments.upload_mbps or DEFAULT_UPLOAD_MBPS
     replica_counts = [arguments.replicas or DEFAULT_REPLICA_COUNT] * config.model.stage_count
     return {
@@ -102,7 +118,7 @@ def create_desktop_swarms(config: "RunConfig", arguments: argparse.Namespace) ->
             churn_per_hour=DEFAULT_CHURN_PER_HOUR,
             flags_per_hour=CHEATER_FRACTION * DEFAULT_CHURN_PER_HOUR / 2 * sum(replica_counts),
         )
-        for name, gflops in ({"as given": arguments.gflops} if arguments.gflops else DESKTOP_GFLOPS).items()
+        for name, gflops in ({"as given": arguments.gflops} if arguments.gflops else default_gflops).items()
     }
 
 

@@ -10,6 +10,7 @@ CRASH_FRACTION = 0.25  # of the churn: half of it departs, and half of those do 
 def estimate_lost_fraction(
     config: RunConfig,
     churn_per_hour: float,
+    sessions_per_hour: float,
     flags_per_hour: float,
     replica_count: int,
     batch_rate: float,
@@ -21,7 +22,7 @@ def estimate_lost_fraction(
     churn_rate, unsaved_s = churn_per_hour / 3600, round_trip_s / 2 + interval_s
     # A crash loses the microbatches that wait on the node, in every stage, and its own unsaved updates.
     crash_share = CRASH_FRACTION * churn_rate * (config.model.stage_count * round_trip_s / 2 + interval_s)
-    join_share = churn_rate / 2 * (join_s + unsaved_s)
+    join_share = (churn_rate / 2 + sessions_per_hour / 3600) * (join_s + unsaved_s)
     # A flag discards each unsaved update that has at least one hop on a path through the flagged node.
     update_hop_count = max(1.0, batch_rate / replica_count * interval_s / config.optimizer.local_steps)
     flag_share = flags_per_hour / 3600 * unsaved_s * (1 - (1 - 1 / replica_count) ** update_hop_count)

@@ -26,6 +26,11 @@ class StageMeasurement(msgspec.Struct, frozen=True):
         return sum(self.mean_s[kind] for kind in PASS_KINDS)
 
     @property
+    def operation_rate(self) -> float:
+        """The FLOP/s of the passes."""
+        return 2 * len(PASS_KINDS) * self.parameter_count * self.microbatch_tokens / self.hop_s
+
+    @property
     def product_core_s(self) -> float:
         """The time of one core for each parameter and token of a forward pass."""
         return self.get_parameter_core_s("forward") / self.microbatch_tokens

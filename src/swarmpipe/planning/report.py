@@ -12,6 +12,10 @@ from swarmpipe.runlog.referees import assign_stages
 from swarmpipe.runtime.formatting import format_bytes, format_duration, format_table
 
 TOKENS_PER_PARAMETER = 20  # the usual compute-optimal budget
+# The lowest and highest ratio of a measured to a projected goodput; docs/benchmarks.md.
+GOODPUT_RATIOS = (0.63, 1.1)
+# The swarm's tokens over those that synchronous Muon needs for the same loss; docs/design/convergence.md.
+TOKEN_MULTIPLIERS = (2.5, 3.8)
 SECONDS_PER_MONTH = 30 * 86400
 # Pairs that need a relay if 10% of workers are behind symmetric NATs and 70% behind port-preserving ones.
 RELAYED_PAIR_FRACTION = 0.15
@@ -72,7 +76,7 @@ def _describe_swarm(
     lab = estimate_lab_requirements(config, swarm, step_count, interval_s)
     return {
         "Assumptions": "",
-        "  workers": f"{worker_count:,}",
+        "  workers online": f"{worker_count:,}",
         "  mean GFLOP/s": f"{sum(m.fraction * m.operation_rate / m.slowdown for m in machines) / 1e9:,.0f}",
         "  CPU overhead factor": f"{sum(m.fraction * m.overhead_factor for m in machines):.2f}",
         "  share of a core": f"{swarm.core_share:.3g}",
@@ -93,6 +97,12 @@ def _describe_swarm(
         "  tokens a step": f"{goodput * interval_s:,.0f}",
         "  steps (total_steps)": f"{step_count:,}" if goodput else "none",
         "  duration": format_duration(token_count / goodput) if goodput else "never: raise step_interval_s",
+        "  likely range": " to ".join(
+            format_duration(token_count / goodput / ratio) for ratio in reversed(GOODPUT_RATIOS) if goodput
+        ),
+        "  a datacentre's tokens for that loss": " to ".join(
+            f"{token_count / factor:.2g}" for factor in reversed(TOKEN_MULTIPLIERS)
+        ),
         "Traffic of a worker": "",
         "  upload for hops": _format_rate(estimate.hop_upload_rate),
         "  upload for steps, audits, joins": _format_rate(estimate.step_upload_rate),

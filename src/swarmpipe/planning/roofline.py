@@ -76,6 +76,7 @@ class Swarm:
     machines: Sequence[Machine]
     churn_per_hour: float
     flags_per_hour: float = 0.0  # in the whole swarm
+    sessions_per_hour: float = 0.0  # of a part-time worker, which starts each with a download and ends it with a drain
     newcomer_s: float = 0.0  # the duration of a run whose workers all start without escrow, and are audited more
     core_share: float = 1.0  # of a worker. Below 1, the time that one worker leaves idle goes to the others
 
@@ -186,7 +187,7 @@ class _Stage:
         return overhead_s + self.get_hop_seconds(machine) * get_screen_share(self.layout.config)
 
     def get_step_upload_rate(self, interval_s: float) -> float:
-        joins_per_s = self.swarm.churn_per_hour / 2 / 3600
+        joins_per_s = (self.swarm.churn_per_hour / 2 + self.swarm.sessions_per_hour) / 3600
         return self.step_bytes / interval_s + joins_per_s * estimate_download_bytes(self.layout)
 
     def get_hop_rates(self, machine: Machine, interval_s: float) -> dict[str, float]:
@@ -316,6 +317,7 @@ def _estimate_stages(config: RunConfig, swarm: Swarm, stages: Sequence[_Stage]) 
     lost_fraction = estimate_lost_fraction(
         config,
         swarm.churn_per_hour,
+        swarm.sessions_per_hour,
         swarm.flags_per_hour,
         bottleneck.replica_count,
         batch_rate,

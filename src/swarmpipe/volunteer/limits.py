@@ -6,13 +6,10 @@ from dataclasses import dataclass
 from datetime import date, datetime, timedelta
 from typing import Literal, NamedTuple, Self
 
+from swarmpipe.planning.part_time import DRAIN_TRAFFIC_FRACTION, MAX_JOIN_TRAFFIC_FRACTION
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.formatting import format_bytes
 
-# The rest of the monthly allowance lets the node save its work and answer its audits.
-DRAIN_TRAFFIC_FRACTION = 0.95
-# Beyond the day's allowance, a session continues until its initial download is this share of its traffic.
-MAX_JOIN_TRAFFIC_FRACTION = 0.05
 _MINUTES_PER_DAY = 24 * 60
 
 

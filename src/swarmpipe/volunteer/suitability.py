@@ -18,9 +18,9 @@ from swarmpipe.model.self_test import verify_kernels
 from swarmpipe.model.stage import StageExecutor, configure_process, select_precision
 from swarmpipe.native.kernels import list_instruction_sets
 from swarmpipe.operations.messages import DescribeRun, RunOffer
+from swarmpipe.planning.part_time import DAYS_PER_MONTH, estimate_daily_hours, estimate_join_bytes
 from swarmpipe.planning.requirements import (
     count_hop_operations,
-    estimate_download_bytes,
     estimate_requirements,
     list_distinct_layouts,
 )
@@ -32,7 +32,7 @@ from swarmpipe.runtime.formatting import escape_text, format_bytes, format_durat
 from swarmpipe.runtime.machine import read_memory
 from swarmpipe.transport.anonymous import call_anonymously
 from swarmpipe.transport.hedging import call_first_available
-from swarmpipe.volunteer.limits import DRAIN_TRAFFIC_FRACTION, MAX_JOIN_TRAFFIC_FRACTION, Limits
+from swarmpipe.volunteer.limits import Limits
 from swarmpipe.volunteer.state_files import measure_directory
 
 OFFER_TIMEOUT_S = 8.0
@@ -138,16 +138,13 @@ def check_traffic(
         text += f"; --upload-mbps {upload_mbps:g} allows {(used_mbps - step_mbps) / hop_mbps:.0%} of that speed"
     findings = [Finding("warn" if is_limited else "ok", "upload", text)]
     hourly_bytes = 2 * 3600 * 125_000 * used_mbps
-    join_bytes = max(map(estimate_download_bytes, list_distinct_layouts(config)))
+    join_bytes = estimate_join_bytes(config)
     text = f"about {format_bytes(hourly_bytes)} an hour in both directions, and {format_bytes(join_bytes)} a start"
     if monthly_bytes is None:
         return [*findings, Finding("ok", "traffic", text)]
-    usable_bytes = DRAIN_TRAFFIC_FRACTION * monthly_bytes
-    hour_count = max(0, usable_bytes - max(join_bytes, MAX_JOIN_TRAFFIC_FRACTION * usable_bytes)) / hourly_bytes
-    text += (
-        f"; --monthly-traffic-gb allows {min(720, hour_count):.3g} hours a month, {min(24, hour_count / 30):.1f} a day"
-    )
-    return [*findings, Finding("ok" if hour_count else "fail", "traffic", text)]
+    daily_hours = estimate_daily_hours(config, monthly_bytes, hourly_bytes)
+    text += f"; --monthly-traffic-gb allows {DAYS_PER_MONTH * daily_hours:.3g} hours a month, {daily_hours:.1f} a day"
+    return [*findings, Finding("ok" if daily_hours else "fail", "traffic", text)]
 
 
 def measure_operation_rate(config: RunConfig, thread_count: int, device: str) -> float:

@@ -1,0 +1,33 @@
+import re
+
+import pytest
+
+from tests.cli.commands import get_error, run_command
+
+COMMAND = ("plan", "--model", "20b", "--gflops", 2000)
+
+
+def read_plan(*options):
+    output = run_command(*COMMAND, *options)
+    return [int(re.search(rf"{label} +(\S+)", output)[1].replace(",", "")) for label in ("online", "goodput, tokens/s")]
+
+
+def test_part_time_workers_count_by_their_hours_less_their_downloads():
+    full_time = read_plan("--worker-count", 960)
+    part_time = read_plan("--worker-count", 3840, "--hours-per-day", 6)
+    assert part_time[0] == full_time[0] == 960
+    assert 0.9 < part_time[1] / full_time[1] < 1
+
+
+def test_traffic_cap_lowers_the_hours_only_if_it_is_reached():
+    options = ("--worker-count", 3840, "--hours-per-day", 6)
+    assert read_plan(*options, "--monthly-traffic-gb", 50_000) == read_plan(*options)
+    assert 150 < read_plan(*options, "--monthly-traffic-gb", 1000)[0] < 400
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [(("--hours-per-day", 25), "above 24"), (("--worker-count", 100, "--hours-per-day", 2), "0 online in a stage")],
+)
+def test_impossible_swarm_is_refused(options, expected):
+    assert expected in get_error(*COMMAND, *options)

@@ -21,12 +21,18 @@ class StageCosts:
     step_s: float  # of averaging and saving
 
 
+def get_overhead_scale(emulation: EmulationTable) -> float:
+    """Slower instruction sets lengthen the passes, but hardly the work of a step; journal/step-costs.md."""
+    return min(1.0, emulation.hop_s / REFERENCE_STAGE.hop_s)
+
+
 def compute_stage_costs(emulation: EmulationTable, stage_count: int, stage_index: int) -> StageCosts:
     middle = create_layout(emulation.create_config(max(3, stage_count)), 1)
     layout = create_layout(emulation.create_config(stage_count), stage_index)
     scale, mean_s = emulation.hop_s / REFERENCE_STAGE.hop_s / emulation.time_scale, REFERENCE_STAGE.mean_s
     pass_scale = scale * count_pass_operations(layout) / count_pass_operations(middle)
-    parameter_scale = scale * layout.parameter_count / middle.parameter_count
+    parameter_ratio = layout.parameter_count / middle.parameter_count
+    parameter_scale = parameter_ratio * get_overhead_scale(emulation) / emulation.time_scale
     round_core_s = REFERENCE_STAGE.get_round_parameter_core_s(math.inf) * REFERENCE_STAGE.parameter_count
     return StageCosts(
         layout=layout,
@@ -46,7 +52,7 @@ def describe_emulated_machine(scenario: Scenario) -> tuple[RunConfig, float, flo
     if tokens := run.pipeline.critical_batch_tokens:
         settings["critical_batch_tokens"] = tokens * emulated.microbatch_tokens // run.microbatch_tokens
     config = emulated.replace_values(step_interval_s=run.optimizer.step_interval_s * emulation.time_scale, **settings)
-    overhead_factor = emulation.hop_s / REFERENCE_STAGE.hop_s / REFERENCE_STAGE.thread_count
+    overhead_factor = get_overhead_scale(emulation) / REFERENCE_STAGE.thread_count
     middle = create_layout(emulation.create_config(max(3, run.model.stage_count)), 1)
     codec_core_s = REFERENCE_STAGE.core_s_per_step["codecs"] / REFERENCE_STAGE.hops_per_step
     passes_s = emulation.hop_s - overhead_factor * codec_core_s

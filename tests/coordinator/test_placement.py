@@ -3,6 +3,7 @@ from collections import Counter
 import msgspec
 
 from swarmpipe.coordinator.leader.placement import (
+    CapacityFilter,
     confirm_moves,
     discount_idle_replicas,
     measure_stages,
@@ -102,3 +103,15 @@ def test_slow_replica_moves_where_a_fast_one_would_only_shift_the_bottleneck():
         load.replicas[:slow_count] = [msgspec.structs.replace(r, capacity=5.0) for r in load.replicas[:slow_count]]
         load.capacity -= 5.0 * slow_count
     assert plan_moves(loads) == {1000: 1}
+
+
+def test_only_a_lasting_slowdown_moves_replicas():
+    capacities, move_counts = CapacityFilter(), []
+    for now in range(0, 200, 5):
+        statuses = {}
+        for index, load in enumerate(create_loads([8, 8])):
+            capacity = 7.0 if index and now >= 100 else 10.0
+            replicas = [msgspec.structs.replace(replica, capacity=capacity) for replica in load.replicas]
+            statuses[index] = StageStatus(index, replicas, "", 0.0, 0.0)
+        move_counts.append(len(plan_moves(measure_stages(2, capacities.smooth_statuses(statuses, now, 1.0), {}))))
+    assert (sum(move_counts[:28]), move_counts[-1]) == (0, 1)

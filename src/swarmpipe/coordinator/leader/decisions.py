@@ -6,6 +6,7 @@ from collections.abc import Mapping, Sequence
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.coordinator.leader.placement import (
+    CapacityFilter,
     StageLoad,
     confirm_moves,
     count_hosts,
@@ -61,6 +62,7 @@ class Leader:
         self._verdict_time = now
         self._finish_time = now
         self._balanced_time = now
+        self._capacities = CapacityFilter()
         self._placement_time = now
         self._planned_moves: dict[int, int] = {}  # of draining nodes
         self._move_step = self._max_move_step = 0
@@ -293,6 +295,7 @@ class Leader:
     def _measure_stages(self, now: float) -> list[StageLoad]:
         self._arrivals = {n: arrival for n, arrival in self._arrivals.items() if now < arrival[1] + ARRIVAL_TIMEOUT_S}
         arrivals = {node_id: stage_index for node_id, (stage_index, _) in self._arrivals.items()}
-        loads = measure_stages(self.state.config.model.stage_count, self._statuses, arrivals)
+        statuses = self._capacities.smooth_statuses(self._statuses, now, self.state.step_interval_s)
+        loads = measure_stages(self.state.config.model.stage_count, statuses, arrivals)
         discount_idle_replicas(loads, self._planned_moves)
         return loads

@@ -3,11 +3,15 @@
 import statistics
 from collections.abc import Iterable, Mapping
 
+from msgspec.structs import replace
+
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.protocol.hosts import count_independent
 from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
 
 IMBALANCE_TOLERANCE = 1.05
+SMOOTHING_STEPS, MIN_SMOOTHING_S = 4, 40.0  # Placement averages capacities over the longer of these times.
+MIN_SPARE_MOVERS = 1.5  # A donor must exceed the tolerance by this many times the capacity that it gives up.
 MAX_MOVE_COUNT = 64  # in one plan, unless MAX_MOVE_FRACTION allows more
 MAX_MOVE_FRACTION = 0.02  # of all replicas; a third of one stage in 24 is then replaced in one drain
 SAFE_REPLICA_COUNT = MIN_HOLDER_COUNT + 2  # a stage with fewer is two departures from pausing the run
@@ -47,6 +51,34 @@ class StageLoad:
         self.replicas.remove(replica)
         self.capacity -= replica.capacity or self.replica_capacity
         self._host_count = count_hosts(self.replicas)
+
+
+class CapacityFilter:
+    """Averages each replica's capacity over a long time, so that a passing slowdown moves nobody."""
+
+    def __init__(self) -> None:
+        self._averages: dict[tuple[int, int], tuple[float, float]] = {}  # (stage index, node id) has (mean, seconds).
+        self._time = 0.0
+
+    def smooth_statuses(
+        self, statuses: Mapping[int, StageStatus], now: float, step_interval_s: float
+    ) -> dict[int, StageStatus]:
+        previous, self._averages, elapsed_s, self._time = self._averages, {}, now - self._time, now
+        horizon_s = max(MIN_SMOOTHING_S, SMOOTHING_STEPS * step_interval_s, elapsed_s)
+
+        def smooth_replica(stage_index: int, replica: ReplicaStatus) -> ReplicaStatus:
+            if not replica.capacity:
+                return replica
+            mean, span_s = previous.get(key := (stage_index, replica.contact.node_id), (replica.capacity, 0.0))
+            if span_s := min(span_s + elapsed_s, horizon_s):
+                mean += (replica.capacity - mean) * elapsed_s / span_s
+            self._averages[key] = mean, span_s
+            return replace(replica, capacity=mean)
+
+        return {
+            index: replace(status, replicas=[smooth_replica(index, replica) for replica in status.replicas])
+            for index, status in statuses.items()
+        }
 
 
 def measure_stages(
@@ -131,6 +163,6 @@ def _select_mover(donor: StageLoad, receiver: StageLoad) -> ReplicaStatus | None
     if receiver.host_count < MIN_HOLDER_COUNT:  # A drain lasts until a later step, so its replicas stay idle meanwhile.
         movers += [replica for replica in donor.replicas if replica.condition == "idle"]
     else:
-        spare_capacity = donor.capacity - IMBALANCE_TOLERANCE * receiver.capacity
+        spare_capacity = (donor.capacity - IMBALANCE_TOLERANCE * receiver.capacity) / MIN_SPARE_MOVERS
         movers = [replica for replica in movers if (replica.capacity or donor.replica_capacity) < spare_capacity]
     return next((r for r in movers if count_hosts(o for o in working if o is not r) >= MIN_HOLDER_COUNT), None)

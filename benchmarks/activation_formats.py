@@ -25,7 +25,7 @@ from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 from swarmpipe.model.hardware import configure_process, select_precision
 from swarmpipe.model.layout import create_initial_weights, create_layout
 from swarmpipe.model.stage import StageExecutor
-from swarmpipe.optimization.outer import orthogonalize_matrix
+from swarmpipe.optimization.matrices import orthogonalize_matrix, scale_to_rms
 
 
 def round_to_levels(values, bits, block_width):
@@ -133,7 +133,9 @@ def train_model(config, dataset, link, step_count):
             momentum[:] = 0.9 * momentum + accumulator
             direction = 0.9 * momentum + accumulator
             for matrix in layout.matrices:
-                update = orthogonalize_matrix(direction[matrix.start : matrix.stop].reshape(matrix.row_count, -1))
+                update = scale_to_rms(
+                    orthogonalize_matrix(direction[matrix.start : matrix.stop].reshape(matrix.row_count, -1)), 1
+                )
                 values[matrix.start : matrix.stop] -= rate * (5 if matrix.kind == "embedding" else 1) * update.ravel()
     tokens = dataset.read_heldout(config, "report", 128)
     losses = [

@@ -1,9 +1,12 @@
 import pytest
 
+from swarmpipe.compression.activations import get_nominal_size
 from swarmpipe.config.defaults import create_config
 from swarmpipe.config.migration import migrate_values
+from swarmpipe.config.rates import TOTAL_DECAY
 from swarmpipe.config.run import RunConfig
-from swarmpipe.model.layout import create_initial_weights, create_layout
+from swarmpipe.model.layout import create_initial_weights, create_layout, get_quantized_size
+from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.optimization.schedule import get_outer_rate_ratio, get_tile_rate_ratio
 from swarmpipe.runtime.errors import UserError
 
@@ -50,15 +53,11 @@ def create_tiny_config(**values):
     ("values", "outer_ratio", "local_ratio"),
     [
         ({"width": 256}, 0.33, 0.25),
-        ({"tile_rows": 4}, 0.64, 1),
-        ({"total_steps": 3200}, 0.5, 0.5),
-        ({"total_steps": 0, "total_seconds": 6400}, 0.5, 0.5),
+        ({"total_steps": 3200}, 0.5, 0.79),
+        ({"total_steps": 0, "total_seconds": 6400}, 0.5, 0.79),
         ({"total_steps": 10}, 1, 1),
-        ({"start_worker_count": 24}, 1.07, 1),
-        ({"microbatch_size": 1}, 0.81, 1.37),
-        ({"stage_count": 24}, 0.645, 1.145),
-        ({"blocks_per_stage": 6}, 0.645, 1.145),
-        ({"block_count": 200}, 0.645, 1.145),
+        ({"tile_rows": 4}, 0.76, 1),
+        ({"microbatch_size": 1}, 1, 1.37),
     ],
 )
 def test_default_rates_follow_the_shape_and_the_length(values, outer_ratio, local_ratio):
@@ -69,14 +68,33 @@ def test_default_rates_follow_the_shape_and_the_length(values, outer_ratio, loca
     )
 
 
-@pytest.mark.parametrize(("vocabulary_size", "expected_ratio"), [(64, 8), (256, 8), (1024, 24.3), (49152, 24.3)])
-def test_embedding_rate_rises_with_the_vocabulary_within_the_tested_range(vocabulary_size, expected_ratio):
-    assert create_tiny_config(vocabulary_size=vocabulary_size).optimizer.embedding_rate_ratio == expected_ratio
+def test_embedding_rate_rises_with_the_vocabulary_within_the_tested_range():
+    ratios = [
+        create_tiny_config(vocabulary_size=size).optimizer.embedding_rate_ratio for size in (64, 256, 1024, 49152)
+    ]
+    assert ratios[0] == ratios[1] < ratios[2] == ratios[3]
 
 
-@pytest.mark.parametrize(("total_steps", "expected_ratio"), [(10, 8), (100, 8), (1000, 4.01), (100_000, 4.01)])
-def test_embedding_rate_falls_with_the_length_within_the_tested_range(total_steps, expected_ratio):
-    assert create_tiny_config(total_steps=total_steps).optimizer.embedding_rate_ratio == expected_ratio
+@pytest.mark.parametrize("values", [{"stage_count": 24}, {"blocks_per_stage": 6}, {"block_count": 200}])
+def test_deep_model_has_a_lower_rate_in_its_residual_outputs(values):
+    assert create_tiny_config(**values).optimizer.residual_rate_ratio == 0.5
+
+
+@pytest.mark.parametrize(("model", "total_steps"), [("tiny", 100), ("tiny", 4000), ("20b", 50_000)])
+def test_total_weight_decay_does_not_depend_on_the_width_or_the_length(model, total_steps):
+    optimizer = create_config({"model": model, "stage_count": 24, "total_steps": total_steps}).optimizer
+    assert optimizer.weight_decay * optimizer.learning_rate * total_steps == pytest.approx(TOTAL_DECAY, rel=0.01)
+
+
+@pytest.mark.parametrize("vocabulary_size", [32_000, 49_152])
+def test_20b_uploads_at_most_34_mbps_for_hops_and_averaging_at_55000_tokens_a_second(vocabulary_size):
+    config = create_config({"model": "20b", "stage_count": 24, "vocabulary_size": vocabulary_size})
+    hops_per_s = 55_000 / 167 / config.microbatch_tokens
+    for stage_index, directions in {0: [False], 1: [False, True], 23: [True]}.items():
+        layout = create_layout(config, stage_index)
+        hop_bytes = sum(get_nominal_size(config, is_gradient=is_gradient) for is_gradient in directions)
+        round_bytes = get_contribution_size(layout) + get_quantized_size(layout, config.optimizer.published_bits)
+        assert 8 * (hops_per_s * hop_bytes + round_bytes / config.optimizer.step_interval_s) < 34e6
 
 
 def test_large_run_without_an_end_gets_the_rates_of_a_long_run():

@@ -4,7 +4,8 @@ import pytest
 from swarmpipe.compression.tiles import decode_tile, encode_tile
 from swarmpipe.config.defaults import create_config
 from swarmpipe.model.layout import create_layout
-from swarmpipe.optimization.outer import aggregate_tile, equilibrate_matrix, orthogonalize_matrix, sum_contributions
+from swarmpipe.optimization.matrices import orthogonalize_matrix
+from swarmpipe.optimization.outer import aggregate_tile, compute_direction, encode_direction, sum_contributions
 from swarmpipe.optimization.published import (
     MAX_PUBLISHED_RMS,
     apply_published_tile,
@@ -42,7 +43,7 @@ def test_orthogonalization_approximates_the_polar_factor(shape):
     values *= np.geomspace(1, 30, shape[0], dtype=np.float32)[:, None]
     left, _, right = np.linalg.svd(values, full_matrices=False)
     expected = left @ right
-    assert measure_rms(orthogonalize_matrix(values) - expected / measure_rms(expected)) < 0.25
+    assert measure_rms(orthogonalize_matrix(values) - expected) < 0.25 * measure_rms(expected)
 
 
 @pytest.mark.parametrize("kind", ["block", "embedding", "head"])
@@ -64,11 +65,12 @@ def test_optimizer_minimizes_a_quadratic(kind):
 def test_sum_of_published_updates_tracks_the_exact_sum(published_bits, lookahead):
     config, tile = create_tile(momentum=0, published_bits=published_bits, lookahead=lookahead)
     contribution = create_contribution(config, tile, 0)
-    direction = orthogonalize_matrix(equilibrate_matrix(sum_contributions(config, tile, [contribution])[0]))
-    total, state = 0, None
+    state = decode_state(tile, None)
+    direction = compute_direction(config, tile, sum_contributions(config, tile, [contribution])[0], state)
+    total = 0
     for _ in range(30):
-        payload, state = aggregate_tile(config, tile, [contribution], state)
-        total += decode_published(config, tile, payload)
+        total += decode_published(config, tile, encode_direction(config, tile, direction, state))
+        state = decode_state(tile, encode_state(state))
     # Without a residual, the error is 0.6 at 1 bit and 0.78 at half a bit, where the residual reaches its bound.
     assert measure_rms(total / (30 + lookahead) - direction) < (0.15 if published_bits >= 1 else 0.25)
 
@@ -142,14 +144,14 @@ def test_only_an_empty_payload_changes_nothing():
 
 
 @pytest.mark.parametrize("kind", ["block", "embedding", "head"])
-@pytest.mark.parametrize("field_name", ["momentum", "residual", "gradient_rms"])
+@pytest.mark.parametrize("field_name", ["momentum", "residual", "sketch", "gradient_rms"])
 def test_forged_state_fades(kind, field_name):
     config, tile = create_tile(kind, published_bits=4)
     contributions = [create_contribution(config, tile, 0)]
     _, state = aggregate_tile(config, tile, contributions, None)
     forged = decode_state(tile, state)
-    if getattr(forged, field_name) is not None:
-        setattr(forged, field_name, np.float32(1e9) * np.abs(create_values(tile, 1)))
+    noise = np.random.default_rng(1).standard_normal(getattr(forged, field_name).shape, np.float32)
+    setattr(forged, field_name, np.float32(1e9) * np.abs(noise))
     forged.step_count, honest = 1000, decode_state(tile, state)
     honest.step_count = 1000
     results = []

@@ -15,7 +15,7 @@ from tests.cli.commands import get_error, run_command
 
 CONFIG = create_config(
     {"model": "20b", "stage_count": 24, "activation_bits": 8, "gradient_bits": 8, "step_interval_s": 600}
-).replace_values(kept_activation_mib=0)
+).replace_values(kept_activation_mib=0, local_steps=4)
 TINY_CONFIG = create_config({"model": "tiny", "stage_count": 3, "step_interval_s": 2, "kept_activation_mib": 1024})
 CPU_DESKTOP = Machine(operation_rate=1e12, upload_mbps=40, rtt_s=0.125)
 

@@ -7,6 +7,7 @@ from typing import Any
 
 import msgspec
 
+from swarmpipe.config.optimizer import OptimizerConfig
 from swarmpipe.config.presets import PRESETS
 from swarmpipe.config.rates import compute_default_rates, estimate_step_count
 from swarmpipe.config.run import RUN_KEYS, RunConfig
@@ -14,7 +15,9 @@ from swarmpipe.config.verification import HOLDING_S
 from swarmpipe.runtime.errors import UserError
 
 # Of the required keys whose defaults follow from other keys.
-PLACEHOLDER_VALUES = {"activation_bits": 8, "learning_rate": 1, "local_learning_rate": 1, "holding_steps": 1}
+PLACEHOLDER_VALUES = {"activation_bits": 8, "holding_steps": 1} | {
+    field.name: 1 for field in msgspec.structs.fields(OptimizerConfig) if field.required
+}
 LONG_RUN_WIDTH = 2048
 LONG_RUN_STEP_COUNT = 500
 

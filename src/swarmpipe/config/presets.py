@@ -15,6 +15,7 @@ PRESETS: dict[str, dict[str, Any]] = {
         # these share machines. Set it when workers are few and compute-bound; journal/kept-activations.md.
         "kept_activation_mib": 8,
         "step_interval_s": 1.0,
+        "local_steps": 2,  # Four gain 0.006 nats, but cost more goodput than that, here and in 20b.
     },
     "small": {
         "width": 256,
@@ -27,7 +28,6 @@ PRESETS: dict[str, dict[str, Any]] = {
         "microbatch_size": 2,
         "kept_activation_mib": 1024,  # like that of medium, it holds the microbatches in flight in 24 stages
         "step_interval_s": 1.0,
-        "contribution_bits": 4,  # few replicas average out little noise; journal/optimizer.md
     },
     "medium": {
         "width": 1024,
@@ -56,9 +56,10 @@ PRESETS: dict[str, dict[str, Any]] = {
         "sequence_chunk_count": 4,
         "weight_gradient_slice_count": 8,
         "notice_stage_count": 4,
-        "step_interval_s": 150.0,
+        "step_interval_s": 160.0,
         "heartbeat_timeout_s": 15.0,  # a round lasts minutes, and a session that ends leaves it
-        "contribution_bits": 1,  # journal/averaging-bits.md, like the next two
+        "local_steps": 2,
+        "contribution_bits": 2,  # journal/long-runs.md explains these three keys.
         "whiten_contributions": True,
         "published_bits": 0.5,
         "snapshot_steps": 48,  # journal/disk-wear.md

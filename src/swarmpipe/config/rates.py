@@ -1,38 +1,15 @@
-"""The rule that gives a new run its rates and initial scales. journal/learning-rates.md has the fits."""
-
-import math
+"""The rule that gives a new run its rates. journal/long-runs.md and journal/learning-rates.md have the fits."""
 
 from swarmpipe.config.run import RunConfig
 
-# The two rates below are for whole matrices of this width, and this many steps of this size.
-REFERENCE_WIDTH = 64
-REFERENCE_STEP_COUNT = 100
-REFERENCE_STEP_TOKEN_COUNT = 8192
-REFERENCE_MICROBATCH_TOKEN_COUNT = 256
-
-# No exponent is applied beyond these.
-SHALLOW_BLOCK_COUNT, DEEP_BLOCK_COUNT = 6, 24
-MAX_STEP_TOKEN_COUNT = 1 << 17
-MAX_STEP_COUNT = 100_000
-MAX_VOCABULARY_SIZE = 1024
-MAX_EMBEDDING_LENGTH_RATIO = 10
-
-# Of each key, the values at SHALLOW_BLOCK_COUNT and DEEP_BLOCK_COUNT. Those between are interpolated geometrically.
-DEPTH_VALUES = {
-    "learning_rate": (0.011, 0.0071),
-    "local_learning_rate": (1.1e-3, 1.26e-3),
-    "embedding_rate_ratio": (8.0, 14.0),
-    "head_rate_ratio": (2.0, 2.6),
-    "query_key_rate_ratio": (1.5, 1.8),
-    "residual_rate_ratio": (1.0, 0.36),
-    "depth_rate_ratio": (1.0, 2.3),
-    "gradient_weight": (0.5, 0.42),
-    "weight_decay": (1.5, 1.0),
-    "initial_embedding_rms": (0.6, 1.0),
-    "initial_input_scale": (1.0, 0.65),
-    "initial_residual_scale": (1.0, 0.4),
-    "initial_head_scale": (1.0, 1.6),
-}
+# These two rates are for whole matrices of this width, this many steps and microbatches of this many tokens.
+LEARNING_RATE, LOCAL_LEARNING_RATE = 0.012, 0.0012
+REFERENCE_WIDTH, REFERENCE_STEP_COUNT, REFERENCE_MICROBATCH_TOKENS = 64, 1000, 256
+# The weight decay follows from this product of itself, the peak rate and the step count.
+TOTAL_DECAY, MAX_WEIGHT_DECAY = 2.2, 1.3
+# The rates do not depend on a length or a depth beyond these.
+MIN_STEP_COUNT, MAX_STEP_COUNT = 100, 100_000
+MIN_BLOCK_COUNT, MAX_BLOCK_COUNT = 6, 24
 # A published update of fewer bits applies less of its direction at once, and the rest in later steps.
 LOOKAHEADS = {0.5: 0.6, 1: 0.5, 2: 0.0, 4: 0.0, 8: 0.0}
 
@@ -43,29 +20,26 @@ TOKENS_PER_PARAMETER = 20  # for a run without an end
 
 
 def compute_default_rates(config: RunConfig) -> dict[str, float]:
-    """Return defaults of run keys from the shape, tiles, bits and length in config. Its own rates are not read."""
-    depth_ratio = _clamp_value(_count_blocks(config), SHALLOW_BLOCK_COUNT, DEEP_BLOCK_COUNT) / SHALLOW_BLOCK_COUNT
-    # A trained model takes far smaller steps (model/pretrained.py), which were tuned with the shallow ratios.
-    depth = 0.0 if config.model.initial_weights else math.log(depth_ratio, DEEP_BLOCK_COUNT / SHALLOW_BLOCK_COUNT)
-    rates = {key: shallow * (deep / shallow) ** depth for key, (shallow, deep) in DEPTH_VALUES.items()}
-
-    width_ratio = config.model.width / REFERENCE_WIDTH
-    size_ratio = min(_estimate_step_tokens(config), MAX_STEP_TOKEN_COUNT) / REFERENCE_STEP_TOKEN_COUNT
-    microbatch_ratio = config.microbatch_tokens / REFERENCE_MICROBATCH_TOKEN_COUNT
-    length_ratio = (
-        _clamp_value(estimate_step_count(config), REFERENCE_STEP_COUNT, MAX_STEP_COUNT) / REFERENCE_STEP_COUNT
-    )
+    """Return defaults of run keys from the shape, bits and length in config. Its own rates are not read."""
+    step_count = _clamp_value(estimate_step_count(config), MIN_STEP_COUNT, MAX_STEP_COUNT)
+    width_ratio, length_factor = config.model.width / REFERENCE_WIDTH, (step_count / REFERENCE_STEP_COUNT) ** -0.2
+    depth_ratio = _clamp_value(_count_blocks(config), MIN_BLOCK_COUNT, MAX_BLOCK_COUNT) / MIN_BLOCK_COUNT
     tile_fraction = min(1.0, config.model.tile_rows / config.model.width)
-    rates["learning_rate"] *= width_ratio**-0.8 * tile_fraction**0.16 * size_ratio**0.1 * length_ratio**-0.2
-    rates["local_learning_rate"] *= width_ratio**-1 * microbatch_ratio**-0.15 * length_ratio**-0.2
-    rates["embedding_rate_ratio"] *= (_clamp_value(config.model.vocabulary_size, 256, MAX_VOCABULARY_SIZE) / 256) ** 0.8
-    rates["embedding_rate_ratio"] *= min(length_ratio, MAX_EMBEDDING_LENGTH_RATIO) ** -0.3
-    rates["lookahead"] = LOOKAHEADS[config.optimizer.published_bits]
-    defaults = {key: float(f"{value:.3g}") for key, value in rates.items()}
-    return defaults | {"min_offset_hop_count": 1 if config.model.initial_weights else 4}
+    learning_rate = LEARNING_RATE * width_ratio**-0.8 * tile_fraction**0.1 * length_factor
+    microbatch_factor = (config.microbatch_tokens / REFERENCE_MICROBATCH_TOKENS) ** -0.15
+    rates = {
+        "learning_rate": learning_rate,
+        "local_learning_rate": LOCAL_LEARNING_RATE / width_ratio * microbatch_factor * min(1, length_factor),
+        "weight_decay": min(MAX_WEIGHT_DECAY, TOTAL_DECAY / (learning_rate * step_count)),
+        "embedding_rate_ratio": 8 * (_clamp_value(config.model.vocabulary_size, 256, 1024) / 256) ** 0.8,
+        "residual_rate_ratio": depth_ratio**-0.5,
+        "depth_rate_ratio": depth_ratio**0.5,
+        "lookahead": LOOKAHEADS[config.optimizer.published_bits],
+    }
+    return {key: float(f"{value:.3g}") for key, value in rates.items()}
 
 
-def count_block_parameters(config: RunConfig) -> int:
+def _count_block_parameters(config: RunConfig) -> int:
     return _count_blocks(config) * config.model.width * (4 * config.model.width + 3 * config.model.feed_forward_width)
 
 
@@ -73,7 +47,7 @@ def estimate_step_count(config: RunConfig) -> float:
     return (
         config.optimizer.total_steps
         or config.optimizer.total_seconds / (STEP_INTERVAL_RATIO * config.optimizer.step_interval_s)
-        or TOKENS_PER_PARAMETER * count_block_parameters(config) / _estimate_step_tokens(config)
+        or TOKENS_PER_PARAMETER * _count_block_parameters(config) / _estimate_step_tokens(config)
     )
 
 

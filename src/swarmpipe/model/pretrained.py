@@ -28,7 +28,16 @@ HUB_FILE_PATTERNS = [*FILE_PATTERNS, TOKENIZER_NAME, "model*.safetensors", "mode
 # A preset's rates and weight decay would erase what the model has learned. journal/initial-weights.md has the runs.
 RATE_PER_WEIGHT_RMS = 1e-3
 LOCAL_RATE_RATIO = 0.03
-PRETRAINED_DEFAULTS = {"weight_decay": 0.0, "warmup_steps": 4, "embedding_rate_ratio": 1.0, "activation_bits": 8}
+PRETRAINED_DEFAULTS = {
+    "weight_decay": 0.0,
+    "warmup_steps": 4,
+    "embedding_rate_ratio": 1.0,
+    "head_rate_ratio": 2.0,
+    "residual_rate_ratio": 1.0,
+    "depth_rate_ratio": 1.0,
+    "min_offset_hop_count": 1,
+    "activation_bits": 8,
+}
 # A replica uploads about one byte a parameter in each step, which at 40 Mbps then takes 40% of the interval.
 STAGE_PARAMETERS_PER_SECOND = 2e6
 PRETRAINED_ARITHMETIC = "bf16"  # a model that was not trained in int8 starts 0.009 nats worse in it

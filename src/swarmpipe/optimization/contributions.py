@@ -4,8 +4,6 @@ A gradient has a few large singular values, which set the level of white quantiz
 amplifies the small ones, noise included. A whitened contribution is quantized after division by the Cholesky factor
 of its shorter side, and the aggregator multiplies by that factor. Every direction then has the same SNR.
 journal/averaging-bits.md has the results.
-
-Audits compare bytes, so this uses only native kernels and exactly rounded elementwise operations.
 """
 
 import contextlib
@@ -18,10 +16,10 @@ from swarmpipe.compression.factors import decode_factor, encode_factor, invert_f
 from swarmpipe.compression.norms import measure_rms
 from swarmpipe.compression.tiles import encode_tile
 from swarmpipe.config.run import RunConfig
-from swarmpipe.model.hardware import create_operations
 from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.contribution_format import get_contribution_bits, is_whitened, parse_contribution
 from swarmpipe.optimization.local import sum_updates
+from swarmpipe.optimization.matrices import multiply_matrices
 from swarmpipe.runtime.arrays import Floats, Payload
 
 WHITENING_RIDGE = 0.01  # of the mean eigenvalue, so that empty directions are not amplified
@@ -56,16 +54,14 @@ def whiten_matrix(values: Floats) -> tuple[Floats, bytes]:
     if MIN_WHITENED_RMS < rms < math.inf:
         unit = values * np.float32(1 / (rms * math.sqrt(max(values.shape))))
         rows = unit.T if _is_tall(values) else unit
-        gram = create_operations("fp32", "cpu").multiply(rows, rows.T) + np.float32(WHITENING_RIDGE) * identity
+        gram = multiply_matrices(rows, rows.T) + np.float32(WHITENING_RIDGE) * identity
         with contextlib.suppress(FloatingPointError):  # rounding errors exceeded the ridge; any factor is valid
             payload = encode_factor(gram)
     return multiply_shorter_side(values, invert_factor(decode_factor(payload, len(identity)))), payload
 
 
 def multiply_shorter_side(values: Floats, factor: Floats) -> Floats:
-    multiply = create_operations("fp32", "cpu").multiply
-    result: Floats = multiply(values, factor) if _is_tall(values) else multiply(factor.T, values)
-    return result
+    return multiply_matrices(values, factor) if _is_tall(values) else multiply_matrices(factor.T, values)
 
 
 def _is_tall(values: Floats) -> bool:

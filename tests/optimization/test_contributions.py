@@ -92,10 +92,10 @@ def test_contributions_are_identical_on_every_machine_and_have_the_planned_size(
         payload = encode_tile(integers.astype(np.float32), layout.config.optimizer.update_bits)
         contributions.append(encode_contribution(layout.config, tile, [payload, payload], [1, 3]))
         assert get_code_size(layout.config, tile) == get_tile_size(
-            tile.row_count, tile.column_count, 1 + (tile.kind != "block")
+            tile.row_count, tile.column_count, 1 if tile.kind == "block" else 4
         )
     assert sum(map(len, contributions)) == get_contribution_size(layout)
-    assert blake3(b"".join(contributions)).hexdigest(8) == "fc42ab12982cd0b5"
+    assert blake3(b"".join(contributions)).hexdigest(8) == "86674a16c2fd1c0d"
 
 
 def test_run_stored_without_the_key_keeps_its_contributions_and_encoding():

@@ -16,6 +16,7 @@ PRESETS: dict[str, dict[str, Any]] = {
         "kept_activation_mib": 8,
         "step_interval_s": 1.0,
         "local_steps": 2,  # Four gain 0.006 nats, but cost more goodput than that, here and in 20b.
+        "contribution_bits": 8,  # This gains 0.02 nats over 4 bits, and a stage has only 50,000 parameters.
     },
     "small": {
         "width": 256,

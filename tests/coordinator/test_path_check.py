@@ -4,10 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from swarmpipe.coordinator.supervisor.path_check import DEFERRAL_STEPS, PathCheck, SignedPath
+from swarmpipe.coordinator.supervisor.recent_senders import RecentSenders
 from swarmpipe.coordinator.supervisor.training_loss import REPORT_LIFETIME_STEPS, TrainingLoss
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.protocol.hop_rules import sign_path_link
 from swarmpipe.protocol.work import Lease
+from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
 from tests.worker.pipeline_network import SECRET, Network
 
 SUCCESSOR_IDS = [300, 301, 302, 303]
@@ -98,6 +100,30 @@ def test_occasional_retries_are_no_offense(stage):
             stage.claim_batch(200, [node_id])
         stage.save_step()
     assert stage.list_offenses() == set()
+
+
+def create_status(nodes):
+    return StageStatus(0, [ReplicaStatus(node.contact, "", 0, 1.0, "working") for node in nodes], "", 0.0, 0.0)
+
+
+@pytest.mark.parametrize(("condition", "expected_ids"), [("working", [0]), ("absent", []), ("barred", [])])
+def test_path_through_an_absent_or_barred_node_gets_no_grant(tmp_path, condition, expected_ids):
+    network = Network(tmp_path, [2, 1], 1)
+    network.statuses[0] = create_status(network.stages[0][condition == "absent" :])
+    if condition == "barred":
+        network.contexts[1].offenses.penalize_node(100, "")
+    network.run_until()
+    assert network.list_saved_batches() == [expected_ids] * 2
+
+
+def test_departed_node_may_be_on_a_path_for_max_staleness_steps(stage):
+    statuses, results = {0: create_status(stage.network.stages[0])}, []
+    senders = RecentSenders(stage.context, statuses)
+    for _ in range(4):
+        results.append(senders.contains_path([100]))
+        statuses[0] = create_status([])
+        stage.save_step()
+    assert results == [True, True, True, False]
 
 
 def test_loss_of_a_batch_is_accepted_once_and_only_from_its_claimant(tmp_path):

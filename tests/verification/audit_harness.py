@@ -75,7 +75,7 @@ class Harness:
         self.sent.clear()
         self.stage.offenses = OffenseTracker(self.stage.state, self.stage.emit)
         self.audits = AuditScheduler(self.stage)
-        self.admission = AdmissionControl(self.stage, GrantTable(self.stage), self.audits, self.statuses)
+        self.admission = AdmissionControl(self.stage, GrantTable(self.stage, {}), self.audits, self.statuses)
         for node_id, member in self.stage.members.items():
             member.submitted = {}
             self.audits.on_member_joined(node_id)

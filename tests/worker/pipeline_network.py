@@ -206,7 +206,8 @@ class Network:
         state.last_saved = entries.StepSaved(0, [], 0.0, 1.0, 1.0, 0.01)
         state.batches.open_lease(0, self._batch_ids.copy())
         self.contexts = [self._create_context(state, stage) for stage in self.stages]
-        self.grant_tables = list(map(GrantTable, self.contexts))
+        self.statuses = {}
+        self.grant_tables = [GrantTable(context, self.statuses) for context in self.contexts]
         for stage, successors in itertools.pairwise(self.stages):
             for node in stage:
                 self.wire_node(node, successors)

@@ -1,17 +1,19 @@
 """Grants: claims at the last stage's supervisor, substitutions at any stage's, and their check at submission."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
 
 from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
 from swarmpipe.coordinator.supervisor.path_check import PathCheck, SignedPath
+from swarmpipe.coordinator.supervisor.recent_senders import RecentSenders
 from swarmpipe.protocol import hop_rules
 from swarmpipe.protocol.encoding import decode, unpack_ids
 from swarmpipe.protocol.session_messages import Claim, ClaimRepair, ClaimReply
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import Grant, Receipt, Ticket, UpdateHeader, is_fresh
+from swarmpipe.runlog.messages import StageStatus
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 
 
@@ -26,8 +28,9 @@ class Owner(NamedTuple):
 class GrantTable:
     """The first claim of a lease wins. Admission enforces at most once even if a failover loses this table."""
 
-    def __init__(self, stage: StageContext) -> None:
+    def __init__(self, stage: StageContext, statuses: Mapping[int, StageStatus]) -> None:
         self._stage = stage
+        self._senders = RecentSenders(stage, statuses)
         self._claims: dict[int, SignedPath] = {}  # by batch id
         self._unreported_ids: set[int] = set()  # the claimed batches whose loss is not reported yet
         self._path_check = PathCheck(stage)
@@ -46,6 +49,9 @@ class GrantTable:
             return ClaimReply()
         earlier = earlier if earlier and earlier.ticket.lease_step == ticket.lease_step else None
         if not self._path_check.check_claim(signed_path, earlier) or earlier:
+            return ClaimReply()
+        if not self._senders.contains_path(unpack_ids(receipt.path)):
+            stage.emit("claim_refused", batch_id=ticket.batch_id, path=path)
             return ClaimReply()
         self._claims[ticket.batch_id] = signed_path
         self._unreported_ids.add(ticket.batch_id)

@@ -75,7 +75,7 @@ class Supervisor:
     ) -> None:
         self.stage = stage
         self.audits = self.audits_class(stage)
-        self.claims = GrantTable(stage)
+        self.claims = GrantTable(stage, statuses)
         self.admission = AdmissionControl(stage, self.claims, self.audits, statuses)
         self.flow = FlowController(stage)
         self.round: Round | None = None

@@ -81,7 +81,7 @@ class StageWiring:
         if status is None:
             return
         receivers = {replica.contact.node_id: replica for replica in status.replicas if replica.condition == "working"}
-        for node_id in self._list_barred_ids(receivers):
+        for node_id in list_unwired_ids(stage, receivers):
             del receivers[node_id]
         lifetime_s = WIRING_LIFETIME_STEPS * stage.state.step_interval_s
         wiring = sample_wiring(
@@ -103,7 +103,7 @@ class StageWiring:
         self._successors = {
             node_id: [receivers[r].contact for r in successors] for node_id, successors in wiring.items()
         }
-        barred_ids = self._list_barred_ids([n for n, member in stage.members.items() if member.is_accepting])
+        barred_ids = list_unwired_ids(stage, [n for n, member in stage.members.items() if member.is_accepting])
         self._successors |= {node_id: [] for node_id in (excluded_ids | barred_ids) & self._successors.keys()}
         if stage.layout.is_first:  # it has no predecessors to unwire it
             self._successors |= {n: [] for n, m in stage.members.items() if stage.state.step <= m.draining_until_step}
@@ -113,7 +113,8 @@ class StageWiring:
             if contacts != previous.get(node_id) or is_expiring:
                 self.resend_successors(node_id)
 
-    def _list_barred_ids(self, node_ids: Collection[int]) -> set[int]:
-        """More penalties than MAX_BARRED_SHARE indicate false reports, and applying them all would stall the run."""
-        barred_ids = self._stage.offenses.list_barred_ids(self._stage.state.nodes.keys() & node_ids, "wire")
-        return set(sorted(barred_ids)[: int(MAX_BARRED_SHARE * len(node_ids))])
+
+def list_unwired_ids(stage: StageContext, node_ids: Collection[int]) -> set[int]:
+    """More penalties than MAX_BARRED_SHARE indicate false reports, and applying them all would stall the run."""
+    barred_ids = stage.offenses.list_barred_ids((key for key in node_ids if key in stage.state.nodes), "wire")
+    return set(sorted(barred_ids)[: int(MAX_BARRED_SHARE * len(node_ids))])

@@ -32,7 +32,8 @@ Receipts now name their sources, and the signer of an unmatched one must disclos
 
 A check of 2 of an update's 14 matrices is cheaper, but finds a forged matrix once in seven. Comparing all tiles costs about 0.75% of compute (projected).
 
-Offsets are the exception. At `20b`, all terms of one offset are about 2.5 GB, or 10 Mbps of each uplink. A bound on the offset's size was too loose to stop anything.
+Offsets are the exception. At `20b`, all terms of one offset are about 2.5 GB, or 10 Mbps of each uplink. A bound on the offset's size is too loose alone, but it is needed: without it, one unsampled update that was scaled by 10,000 made all later passes true.
+The bound is a clip and not a verdict, because the 1-bit quantizer enlarges an honest sparse row by up to the square root of its length.
 The check compares 32 tiles, which are drawn by their energy with a slow hash of the offset's root, and every term must be an admitted update.
 
 ## Who checks the auditor

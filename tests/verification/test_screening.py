@@ -133,3 +133,11 @@ def test_alarm_needs_an_error_beyond_the_drift_of_the_other_replicas(drift, erro
     harness.submit()
     harness.report("failed", errors={"screen_activation": error})
     assert (SUBJECT_ID in harness.audits.suspect_ids) == is_suspect and harness.count_tasks() == 1
+
+
+def test_open_check_of_a_decoy_does_not_excuse_other_unserved_screens():
+    harness = Harness(screening=True, screen_interval_hops=1, audit_rate=0.0)
+    update_ids = [harness.submit().update_id for _ in range(2)]
+    for _ in update_ids:
+        harness.report("withheld")
+    assert harness.get_retention().checked_ids == update_ids

@@ -4,8 +4,8 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
-from swarmpipe.compression.norms import compute_rms, sum_row_squares
-from swarmpipe.compression.tiles import Term, encode_tile, sum_tiles
+from swarmpipe.compression.norms import compute_rms, measure_rms, sum_row_squares
+from swarmpipe.compression.tiles import Term, decode_magnitudes, encode_tile, sum_tiles
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout, Tile
 from swarmpipe.model.tile_threads import map_tiles
@@ -14,6 +14,7 @@ from swarmpipe.runtime.arrays import Floats, Payload, Sums
 
 # Gradient delay, not noise, limits the local step of a replica with more hops than this in each update.
 MAX_WEIGHTED_HOP_COUNT = 4
+MAX_OFFSET_RMS = 8.0  # of a tile, for each unit of its terms' weights; a true term has unit RMS in each matrix
 
 
 def get_update_weight(hop_count: int) -> float:
@@ -54,9 +55,15 @@ def sum_updates(config: RunConfig, tile: Tile, payloads: Sequence[Payload], hop_
 def combine_updates(
     config: RunConfig, tile: Tile, payloads: Sequence[Payload], hop_counts: Sequence[int], bits: int
 ) -> bytes:
-    """Quantize the weighted sum of one tile of several local updates, giving an offset."""
+    """Quantize the weighted sum of one tile of several local updates, giving an offset.
+
+    It is clipped, or one forged update that escapes sampling would justify any local weights.
+    """
     weighted_counts = [max(count, config.optimizer.min_offset_hop_count) for count in hop_counts]
-    return encode_tile(sum_updates(config, tile, payloads, weighted_counts), bits)
+    payload = encode_tile(values := sum_updates(config, tile, payloads, weighted_counts), bits)
+    rms = measure_rms(decode_magnitudes(payload, tile.row_count, tile.column_count, bits))
+    max_rms = MAX_OFFSET_RMS * math.fsum(map(get_update_weight, weighted_counts))
+    return payload if rms <= max_rms else encode_tile(values, bits, max_rms / rms)
 
 
 def compute_local_tile(

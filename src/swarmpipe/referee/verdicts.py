@@ -58,6 +58,7 @@ MAX_OPEN_PARAMETERS = 1 << 30  # of the stages of all open tasks of one urgency;
 MAX_WAITING_COUNT = 1024
 MAX_QUEUE_SHARE = 0.5  # of a assignment's timeout; the rest remains for its downloads and its replay
 LOG_WAIT_S = 5.0
+MAX_REQUEST_TIMEOUT_S = 180.0  # for a few megabytes; a silent subject occupies a slot no longer
 EVIDENCE_PART_BYTES = 4 << 20
 
 
@@ -200,7 +201,8 @@ class VerdictService:
     async def _replay_task(self, assignment: AuditAssignment, deadline: float) -> tuple[Verdict, list[Flag]]:
         """deadline includes the wait for a slot, since the supervisor attributes a late report to the referee."""
         spill_directory = self._directory / "spill"
-        requester = create_requester(self._client.endpoint, assignment.contact, deadline - time.monotonic())
+        timeout_s = min(MAX_REQUEST_TIMEOUT_S, deadline - time.monotonic())
+        requester = create_requester(self._client.endpoint, assignment.contact, timeout_s)
         fetcher = ChunkFetcher(requester, self.state.config, spill_directory, is_bulk=not assignment.is_urgent)
         stage = self._stages[assignment.task.stage_index]
         owners = self._monitor.list_owners(stage_index := stage.layout.stage_index)

@@ -37,8 +37,9 @@ async def verify_update(context: TaskContext, task: UpdateTask) -> None:
     try:
         passes = await open_passes(context, receipts)
     except MissingWeightsError as error:  # That failure is the lab's, so the subject must not choose the step.
-        if (step := max(item.weights_step for item in receipts)) - header.version > get_step_span(context.config):
-            raise WithheldError(f"an update of version={header.version} names {step=}") from error
+        for step in (item.weights_step for item in receipts):
+            if abs(step - header.version) > get_step_span(context.config):
+                raise WithheldError(f"an update of version={header.version} names {step=}") from error
         raise
     if arithmetics := {replay.arithmetic for replay in passes} - {header.arithmetic}:
         raise ProtocolError(f"an update with arithmetic={header.arithmetic} has a pass in {min(arithmetics)}")

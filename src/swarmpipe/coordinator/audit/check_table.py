@@ -14,7 +14,14 @@ from swarmpipe.coordinator.audit.sampling import Sampler
 from swarmpipe.coordinator.audit.verifiers import NO_REPORT, Verifiers
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.ledger.prices import compute_hop_price
-from swarmpipe.protocol.audit_messages import Attestation, AuditReport, ContributionTask, Verdict
+from swarmpipe.protocol.audit_messages import (
+    Attestation,
+    AuditReport,
+    ContributionTask,
+    ReceiptTask,
+    UpdateTask,
+    Verdict,
+)
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.signing import Signed
@@ -29,7 +36,7 @@ RETRY_DELAY_S = 2.0
 MAX_RETRY_DOUBLINGS = 8
 UPLOAD_SLOT_COUNT = 2  # A subject serves this many undisputed checks of one type at a time.
 SETTLEMENT_SLOT_COUNT = 8  # Once training has ended, its whole uplink is free.
-MAX_BACKLOG_COUNT = 12  # A node with more open checks of updates gets no work, which bounds the settlement.
+MAX_BACKLOG_COUNT = 12  # A node with more open checks of passes gets no work, which bounds the settlement.
 MAX_EXCLUDED_SHARE = 0.34  # If more members seem unreachable, the referee is the one that is cut off.
 PROGRESS_SHARE = 1 / 16  # A failover extends a deadline by at most this share of it.
 SETTLEMENT_STEPS = 20  # This replaces audit_deadline_s once training has ended.
@@ -184,7 +191,8 @@ class CheckTable:
             check.check_id,
             check.task,
             is_urgent=check.progress.is_disputed,
-            failure_count=len(check.referee_outcomes),
+            # Silence doubles the timeout only once, since the subject occupies one of the referee's slots meanwhile.
+            failure_count=len(check.referee_outcomes) - max(0, check.referee_outcomes.count("unanswered") - 1),
             attestations=check.attestations,
         )
         check.phase = WithReferee(due_s, self._stage.now) if verifier_id == REFEREE_ID else WithPeer(due_s, verifier_id)
@@ -306,8 +314,8 @@ class CheckTable:
         self.suspect_ids = {check.node_id for check in disputes} | self._suspicion_steps.keys()
         self.party_ids = self.suspect_ids.union(*((check.screener_id, *check.read_witnesses()) for check in disputes))
         self._overdue_ids = limit_ids({check.node_id for check in checks if check.is_overdue})
-        counts = Counter(check.node_id for check in checks if check.opened.sequence >= 0)
-        probation_ids = limit_ids(set(filter(self._needs_pass, counts)))
+        counts = Counter(check.node_id for check in checks if isinstance(check.task, UpdateTask | ReceiptTask))
+        probation_ids = limit_ids({c.node_id for c in checks if c.opened.sequence >= 0 and self._needs_pass(c.node_id)})
         backlog_ids = [key for key, count in counts.most_common() if count > MAX_BACKLOG_COUNT and key in stage.members]
         if stage.is_referee_available:
             probation_ids.update(backlog_ids[: int(MAX_EXCLUDED_SHARE * len(stage.members))])

@@ -118,7 +118,7 @@ class ScreenTable:
         self._screens_by_node[node_id].append(self.screens[task_id])
 
     def _close_screen(self, task_id: bytes, verdict: Verdict) -> None:
-        """An unserved or inconclusive screen causes a check, one at a time, since the subject's uplink may be full."""
+        """An unserved or inconclusive screen causes a check of its statement."""
         screen = self.screens.pop(task_id)
         node_id = screen.task.node_id
         self._screens_by_node[node_id].remove(screen)
@@ -132,7 +132,7 @@ class ScreenTable:
         if verdict.outcome == "failed" and not self._is_drift(node_id, verdict):
             is_party = screen.screener_id in self._checks.party_ids  # One screener makes one suspect at a time.
             self._checks.open_check(origin, screener_id=0 if is_party else screen.screener_id)
-        elif not any(type(check.task) is type(origin.task) for check in self._checks.list_retained_checks(node_id)):
+        else:
             self._checks.open_check(origin)
 
     def _is_drift(self, node_id: int, verdict: Verdict) -> bool:

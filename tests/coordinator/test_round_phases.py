@@ -103,7 +103,7 @@ def test_timeout_doubles_while_a_whole_stage_is_too_slow_and_costs_no_duty(monke
     stage.save_steps(2)
     for member in stage.members.values():
         member.handle_plan = lambda plan: timeouts_s.add(plan.schedule.timeout_s)
-    assert stage.prepare_record(timeout_s=30) is None
+    assert stage.prepare_record(timeout_s=45) is None
     assert [timeout_s / min(timeouts_s) for timeout_s in sorted(timeouts_s)] == [1, 2, 4]
     assert "could exchange most tiles" in stage.statuses[1].pause_reason and not stage.list_offenses()
 
@@ -122,6 +122,30 @@ def test_barred_holder_of_every_state_keeps_its_tiles_for_a_bounded_number_of_ro
     while not {tile.aggregator_id for tile in stage.save_steps()[0].tiles}.isdisjoint({0, CHEATER_ID}):
         assert len(stage.list_events("round_started")) <= MAX_HANDOVER_ROUND_COUNT
     assert len(stage.list_events("round_started")) <= MAX_HANDOVER_ROUND_COUNT + 1
+
+
+def test_replica_that_stores_each_step_late_still_contributes_to_the_next():
+    stage = ScriptedStage()
+    stage.save_steps(2)
+    member = stage.members[100]
+    member.handle_result = lambda result: member.send(messages.TilesMissing(result.round_id, [0]))
+    member.create_heartbeat = lambda: messages.Heartbeat(stage.state.step - 1, 0.1, 0.0, True)
+    assert all(len(record.work) == len(stage.members) for record in stage.save_steps(4))
+
+
+def test_aggregator_that_reports_some_of_its_tiles_as_empty_loses_its_duty():
+    stage = ScriptedStage()
+    stage.save_steps(2)
+    member = stage.members[CHEATER_ID]
+
+    def create_statement(plan, index):
+        is_first = index == member.list_own_indices(plan)[0]
+        member.select_contributors = lambda plan: list(plan.contributors) if is_first else []
+        return type(member).create_statement(member, plan, index)
+
+    member.create_statement = create_statement
+    assert {tile.aggregator_id for tile in stage.save_steps(6)[-1].tiles}.isdisjoint({0, CHEATER_ID})
+    assert stage.list_offenses() == {(CHEATER_ID, "aggregating")}
 
 
 def test_slow_contributor_that_delivers_most_of_its_tiles_keeps_its_wiring():

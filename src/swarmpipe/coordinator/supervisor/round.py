@@ -98,6 +98,7 @@ class Round:
         self.plan = create_plan(stage, self.round_id, replicas, self.admitted, assignments)
         self.statements: dict[int, AggregateStatement] = {}  # of the result's tiles, by index
         self.phase_times: dict[str, float] = {}  # in seconds since the cutoff
+        self.unreachable: set[Member] = set()  # the replicas outside the side that a review has chosen
         self._start_time = stage.now
         self._timeout_s = self.plan.schedule.timeout_s
         self._documents = DocumentSender(stage, self.plan)
@@ -185,8 +186,11 @@ class Round:
         if isinstance(self.phase, Storing | Prepared):
             self.phase.tally.attribute_failures()
         included_ids: dict[int, list[set[int]]] = {}  # by aggregator: the contributors of each of its tiles
-        for index, statement in self.statements.items():
-            included_ids.setdefault(self._get_owner_id(index), []).append(set(unpack_ids(statement.contributor_ids)))
+        absent_ids = self._list_aggregators_without(self.statements)
+        for index, duty in enumerate(self.plan.tiles):
+            if duty.aggregator_id not in absent_ids:
+                packed_ids = self._reported[index].contributor_ids if index in self._reported else b""
+                included_ids.setdefault(duty.aggregator_id, []).append(set(unpack_ids(packed_ids)))
         group_count = math.ceil(len(included_ids) / SCORED_PARTNER_COUNT)
         groups: dict[int, set[int]] = {}
         for node_id in self.replicas:
@@ -297,8 +301,9 @@ class Round:
             }
             statements = {index: statement for index, statement in self._reported.items() if mask >> index & 1}
             self._announce_result(statements, phase.tally.revision + 1)
+        self.unreachable = set(self.replicas.values()).difference(self._list_supplied_replicas())
         if isinstance(self.phase, Storing):
-            self.phase.tally.voter_ids &= {member.node_id for member in self.list_supplied_replicas()}
+            self.phase.tally.voter_ids -= {member.node_id for member in self.unreachable}
 
     def _list_aggregators_without(self, tile_indices: Iterable[int]) -> set[int]:
         return {duty.aggregator_id for duty in self.plan.tiles} - set(map(self._get_owner_id, tile_indices))
@@ -311,10 +316,10 @@ class Round:
                 self.stage.offenses.suspend_node("aggregating", node_id, "its tiles were late, empty or missing")
 
     def _has_supplied_majority(self) -> bool:
-        supplied = self.list_supplied_replicas()
+        supplied = self._list_supplied_replicas()
         return 2 * len(supplied) > len(self.replicas) and count_hosts(supplied) >= MIN_HOLDER_COUNT
 
-    def list_supplied_replicas(self) -> list[Member]:
+    def _list_supplied_replicas(self) -> list[Member]:
         """Return the replicas that have reported no tile of the result as missing."""
         mask = _create_mask(self.statements)
         return [member for node_id, member in self.replicas.items() if not self._missing_masks.get(node_id, 0) & mask]

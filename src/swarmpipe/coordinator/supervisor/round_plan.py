@@ -54,7 +54,8 @@ def create_schedule(
         + layout.parameter_count / SLOW_COMPUTE_RATE
         + (contribution_bytes + publication_bytes) / min(SLOW_LINK_RATE, SLOW_LINK_SHARE * median_rate)
     )
-    timeout_s *= 2 ** min(stage.timeout_count, MAX_TIMEOUT_DOUBLING_COUNT)
+    # A partition causes timeouts too, and needs up to three attempts with other aggregators but no more time.
+    timeout_s *= 2 ** min(max(0, stage.timeout_count - 2), MAX_TIMEOUT_DOUBLING_COUNT)
     rates = sorted(member.pipeline.upload_rate or median_rate for member in replicas)
     awaited_rate = max(rates[len(rates) // 4], MIN_AWAITED_UPLOAD_RATIO * median_rate)
     contribution_s, publication_s = contribution_bytes / awaited_rate, publication_bytes / median_rate

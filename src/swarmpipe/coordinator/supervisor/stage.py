@@ -1,6 +1,6 @@
 """The supervisor of one stage: sessions, submitted updates and rounds. All of its state is soft."""
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
@@ -90,9 +90,8 @@ class Supervisor:
         self._wiring = StageWiring(stage)
         self._failure = ""
         self._stop_reason = stage.state.stop_reason
-        self._unsupplied_steps: dict[
-            Member, int
-        ] = {}  # the replicas that lacked tiles in the last round, with its step
+        # Rounds leave these replicas out until they hold that step, so that they need not wait for them again.
+        self._unreachable_steps: dict[Member, int] = {}
         self._custody = TileCustody(stage)
         self._training_loss = TrainingLoss()
         # After a failover, an empty roster must not unwire the stage or produce an empty step.
@@ -160,7 +159,8 @@ class Supervisor:
             self.audits.on_step_saved(record)
             if self.round and self.round.round_id == record.round_id:
                 self.round.attribute_failures()
-                self._record_unsupplied_replicas(self.round, stage.members.values())
+                left_out = {member for member, step in self._unreachable_steps.items() if step == entry.step}
+                self._unreachable_steps = dict.fromkeys(left_out | self.round.unreachable, entry.step)
                 self._custody.record_backups(self.round.assignments, self.round.statements)
             self.round, self._record, self._failure, stage.timeout_count = None, None, "", 0
             record_saved_hops(stage.members, record)
@@ -218,7 +218,7 @@ class Supervisor:
         self._wiring.refresh(self._statuses.get(stage.stage_index + 1), self.audits.excluded_ids)
         self._recorder.tick()
         if self._is_record_empty() and is_step_empty(stage.state, self._statuses) and self._has_admissible_work():
-            self.round, self._is_roster_changed = None, True
+            self.round, self._is_roster_changed, self._unreachable_steps = None, True, {}
             self._withdraw_record()
         if self.round is None and self._is_cutoff_due() and not self._find_pause_reason():
             self._start_round()
@@ -339,12 +339,13 @@ class Supervisor:
         if stage.state.imposed_roots:
             self.round = RollbackRound(stage, replicas, {}, [])
         else:
-            connected = [member for member in replicas if member.step >= self._unsupplied_steps.pop(member, -1)]
+            connected = [member for member in replicas if member.step >= self._unreachable_steps.get(member, -1)]
             replicas = connected if count_hosts(connected) >= MIN_HOLDER_COUNT else replicas
             admissions = self.admission.select_updates(replicas)
             contributors = [stage.members[node_id] for node_id, item in admissions.items() if item.admitted]
             # A partition may have cut the last round's aggregators off from the replicas that still get microbatches.
-            candidates = contributors if stage.timeout_count and len(contributors) > 1 else replicas
+            # A sole contributor can cause one timeout by itself.
+            candidates = contributors if stage.timeout_count > (len(contributors) == 1) else replicas
             assignments = self._custody.assign_tiles(candidates, excluded_ids) if contributors else []
             self.round = Round(stage, replicas, admissions, assignments)
         stage.emit("round_started", step=self.round.step, round_id=self.round.round_id)
@@ -355,7 +356,7 @@ class Supervisor:
         current.advance_phase()
         if isinstance(current.phase, Failed):
             self._failure = current.phase.reason
-            self._record_unsupplied_replicas(current, current.replicas.values())
+            self._unreachable_steps = dict.fromkeys(current.unreachable, current.step)
             return self._abandon_round(self._failure)
         if not isinstance(current.phase, Prepared):
             return None
@@ -368,10 +369,6 @@ class Supervisor:
             self._record_send_time = stage.now
             self._send_prepared()
         return None
-
-    def _record_unsupplied_replicas(self, ended: Round, members: Iterable[Member]) -> None:
-        """The next round leaves these members out unless they have got the step, so it need not wait for them again."""
-        self._unsupplied_steps = dict.fromkeys(set(members) - set(ended.list_supplied_replicas()), ended.step)
 
     def _abandon_round(self, reason: str) -> None:
         self.stage.emit("round_restarted", reason=reason)

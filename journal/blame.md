@@ -54,6 +54,16 @@ neither version could identify such a coalition: a member sees the victim's batc
 All cheaters start at once in these runs, and most of the 19 steps pass before their first suspension ends. Over 149 steps in 7 stages, with 2 black holes among 42 workers, the goodput was 139 against 161 (86%),
 and the loss 1.863 against 1.842 at equal time. Each cheater was suspended four times.
 
+With the tolerance of 0.05, 39 steps in 24 stages had a calm goodput of 132. This scenario's window is fixed, and a lost microbatch occupies it until its timeout, which about doubles each loss.
+
+| Strategy | Share of the calm goodput | Suspensions | Victim's share of its calm credit |
+|---|---|---|---|
+| `black_hole` with probability 1; 0.2; 0.07 | 69%; 73%; 81% | 13; 6; 0 | |
+| `late_gradient` | 77% | 9 | |
+| `drop_victim_paths`; `delay_victim_paths` | 81%; 84% | 0 | 15%; 31% |
+
+Suspensions double, so the rows with them improve in a longer run. Those without do not, and **they miss the 85% that the guarantees ask for.**
+
 ## Bounds
 
 - **Fetches.** Refusing repeated chunks would still allow 47% of an uplink at `20b`, since snapshots are public and large. Each peer now has a token bucket that refills at one replica's share.
@@ -61,3 +71,5 @@ and the loss 1.863 against 1.842 at equal time. Each cheater was suspended four 
 - **The window.** A reported capacity above the median counts only as far as saved hops confirm it. With `hoard_window` in `scenarios/strategies.toml`, goodput varied more with the moves of
   replicas than with this rule (4,085 and 4,767 at two commits, against 4,270 in 0.3.0), so the rule is a bound and no measured gain.
 - **Forks** still come from the last stage's claims, since their aborts are reported on the wrong edge. One duplicate of a sender in a step is an ordinary retry.
+- **Absent signers.** An offline key could sign any activation for a colluder, since a permit outlasts its session: 41 of 68 such hops were paid. A path now gets no grant if one of its nodes has been
+  absent or unwired for more than K steps, and none of 67 did. A key that shows itself as working gets those K steps again, until its restarts suspend it.

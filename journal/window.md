@@ -42,6 +42,15 @@ Over the whole run, the shares are 61% and 68 to 70%, because the 20 moves take 
 Here 0.5 is the better factor. The default for chunked passes stays 1, because a queueing model of 167 replicas whose uplinks also limit them gained 13% from 0.6 to 1.1 microbatches a worker. No run has confirmed that.
 The unpaid hops of these rows led to two of the fixes below.
 
+## Placement
+
+A move first needed a gap of 1.8 typical replicas. Choosing the replica that best equalizes two stages, whenever the donor stayed 5% above the receiver, gave the figures above. But real capacities vary within
+seconds, and a calm swarm of 192 workers then made 157 moves in 480 s. Placement now averages each capacity over 40 s or four steps, and the donor must have half of the mover's capacity to spare.
+With 64 workers and no churn, the moves in 150 s fell from 8 to 3 at equal goodput (one pair). Neither the larger swarm nor the simulation was repeated.
+
+In `scenarios/faults/stage_refill.toml`, 40 of 120 replicas are killed and later 40 freeze. The last microbatch went to such a replica after at most 1.6 s, no later gap between saves exceeded 13 s with
+steps of 8 s or more, and the moved replicas worked after about 70 s. Joins took 16.8 s in the median and 34.3 s at most (one run of 440 workers, before the averaging above).
+
 ## The critical batch
 
 Emulated with `tiny` in 8 stages, one seed. Cells are held-out losses.
@@ -53,7 +62,7 @@ Emulated with `tiny` in 8 stages, one seed. Cells are held-out losses.
 | 16M tokens | | | 2.686 | 2.698 | 2.727 | 3.019 | 55,000 |
 
 Those are 18, 9.5 and 13.5 times the square root of the tokens, and the default is 12. Three points on one small model do not establish the exponent, and `20b` extrapolates them by four orders of magnitude.
-There the rule matters little, since it never shortens a round trip that fits in `step_interval_s`.
+There the rule matters little, since it never shortens a round trip that fits in three quarters of `step_interval_s`.
 
 An online estimate failed. The gradient noise scale, from the agreement of the contributions, followed the learning rate through one run's decay (1.76 to 1.06), and not the best batch. It would also rest on workers' statistics.
 

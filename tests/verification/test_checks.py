@@ -500,3 +500,12 @@ def test_settlement_ends_although_most_members_have_left_gracefully(harness):
     harness.stage.members.clear()
     harness.advance(100)
     assert harness.list_outcomes() == ["unverified"]
+
+
+def test_settlement_of_a_shrunken_stage_ends_while_most_of_the_swarm_is_connected(harness):
+    harness.submit()
+    harness.save_step()
+    harness.stage.state.apply_entry(TrainingEnded())
+    harness.stage.members, harness.stage.swarm_member_count = {105: harness.stage.members[105]}, 7
+    harness.advance(100)
+    assert harness.list_outcomes() == ["unverified"]

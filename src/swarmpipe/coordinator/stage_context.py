@@ -82,6 +82,7 @@ class StageContext:
     is_referee_available: bool = True  # the driver sets it
     typical_service_s: float = 0.0  # the members' median at the latest status, or 0
     timeout_count: int = 0  # the rounds since the latest saved step that have failed after their timeout
+    swarm_member_count: int = 0  # of all stages, by their latest statuses
     departed_ids: set[int] = field(default_factory=set)  # the members that have sent Leave since training ended
     offenses: OffenseTracker = field(init=False)
 

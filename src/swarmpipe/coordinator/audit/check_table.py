@@ -284,12 +284,18 @@ class CheckTable:
     # Deadlines
 
     def _is_lab_reachable(self) -> bool:
-        """Return whether a referee and most of the stage are connected, so that an absence is the node's own."""
+        """Return whether a referee and most of the stage are connected, so that an absence is the node's own.
+
+        After the last save, a stage can shrink for good, so most of the swarm suffices.
+        """
         stage = self._stage
         connected_count = sum(not member.is_silent for member in stage.members.values())
         connected_count += len(stage.departed_ids - stage.members.keys())  # No further save would subtract them.
-        saved = stage.state.stages[stage.stage_index]
-        return stage.is_referee_available and 2 * connected_count > max(saved.worker_count, len(saved.holders))
+        saved_counts = [max(saved.worker_count, len(saved.holders)) for saved in stage.state.stages]
+        has_majority = 2 * connected_count > saved_counts[stage.stage_index]
+        if stage.state.has_training_ended and connected_count:
+            has_majority |= 2 * stage.swarm_member_count > sum(saved_counts)
+        return stage.is_referee_available and has_majority
 
     def _advance_deadline(self, check: Check, elapsed_s: float) -> None:
         state, progress = self._stage.state, check.progress

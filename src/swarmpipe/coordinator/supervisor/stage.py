@@ -196,6 +196,7 @@ class Supervisor:
         stage = self.stage
         if stage.now >= self._audit_time:  # it reads every open task
             self._audit_time = stage.now + AUDIT_INTERVAL_PER_MEMBER_S * len(stage.members)
+            stage.swarm_member_count = sum(len(status.replicas) for status in self._statuses.values())
             self.audits.tick()
             published = self._statuses.get(stage.stage_index)
             self._is_roster_changed |= published is not None and set(published.suspect_ids) != self.audits.suspect_ids

@@ -64,6 +64,17 @@ def test_sender_yields_to_a_full_modem_and_recovers():
     assert modem.run(30, RATE)[0] > 0.95
 
 
+def test_burst_of_withheld_false_replies_does_not_lower_the_rate():
+    pacer = Pacer(RATE)
+    for tick in range(100):
+        for _ in range(PROBES_PER_TICK - 1):
+            pacer.add_sample(tick * TICK_S, 0.0)
+        for withheld_tick in range(tick - 9, tick + 1) if tick % 10 == 9 else ():
+            pacer.add_sample(withheld_tick * TICK_S, 100.0)
+        pacer.update_rate(tick * TICK_S, RATE)
+        assert pacer.rate >= RATE
+
+
 def test_base_delay_follows_a_drifting_clock():
     base_delay = BaseDelay()
     queues_s = [base_delay.measure_queue_s(time, 7000 + 50e-6 * time) for time in range(10 * int(BASE_WINDOW_S))]

@@ -8,6 +8,7 @@ import pytest
 
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.event_loop import run_event_loop
+from swarmpipe.transport import subflow_dialer
 from swarmpipe.transport.parallel import MAX_BUFFERED_BYTES, SEGMENT_BYTES, SubflowGroup
 from tests.transport.network import Echo, Note, add_subflows, call_until_success, wait_until
 
@@ -56,6 +57,18 @@ def test_subflows_stay_within_the_connection_limit_of_both_ends(network):
             client._subflows.request_subflows(connection)
             await wait_until(lambda: not client._subflows._requesting)
         assert 0 < connection.stream.subflow_count <= 6
+
+    network.run(run_case)
+
+
+def test_subflows_that_never_connect_are_released(network, monkeypatch):
+    monkeypatch.setattr(subflow_dialer, "CONNECT_TIMEOUT_S", 0.05)
+
+    async def run_case():
+        client, server = await network.start_node(100), await network.start_node(101)
+        request = subflow_dialer.AddSubflows(os.urandom(16), [2000])
+        assert (await client.call(server.contact, request, type(request), 30)).ports
+        await wait_until(lambda: server.get_connection(100).stream.subflow_count == 0)
 
     network.run(run_case)
 

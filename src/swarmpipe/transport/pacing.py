@@ -43,15 +43,16 @@ class Pacer:
     def __init__(self, rate: float = INITIAL_RATE) -> None:
         self.rate = rate
         self._growth = MAX_GROWTH
-        self._queues_s: deque[float] = deque(maxlen=SAMPLE_COUNT)
+        self._samples: list[tuple[float, float]] = []
         self._drained_at = -math.inf  # Earlier probes measured a queue that the latest decrease has answered.
         self._has_new_sample = False
         self._sent_rates: deque[float] = deque(maxlen=PEAK_TICK_COUNT)
         self._steady_rate = 0.0  # applies from then on
 
     def add_sample(self, sent_at: float, queue_s: float) -> None:
+        """Keep the probes that were sent last, so that no peer can displace the others' by delaying its replies."""
         if sent_at >= self._drained_at:
-            self._queues_s.append(queue_s)
+            self._samples = sorted([*self._samples, (sent_at, min(queue_s, DRAIN_S))])[-SAMPLE_COUNT:]
             self._has_new_sample = True
 
     def update_rate(self, now: float, sent_rate: float) -> None:
@@ -59,17 +60,17 @@ class Pacer:
         self._sent_rates.append(sent_rate)
         if self._steady_rate and now >= self._drained_at:
             self.rate, self._steady_rate = self._steady_rate, 0.0
-        if len(self._queues_s) < SAMPLE_COUNT or not self._has_new_sample:
+        if len(self._samples) < SAMPLE_COUNT or not self._has_new_sample:
             return
         self._has_new_sample = False
         # Retransmissions and busy peers delay single probes, and the modem all but those within the house.
-        queue_s = sorted(self._queues_s)[1]
+        queue_s = sorted(queue_s for _, queue_s in self._samples)[1]
         if queue_s > MAX_QUEUE_S:
             factor = 1 / (1 + queue_s / DRAIN_S)
             self._steady_rate = max(MIN_RATE, min(self.rate, max(self._sent_rates)) * factor)
             self.rate = max(MIN_RATE, self._steady_rate * factor**4)  # The queue has grown since the probes left.
             self._drained_at, self._growth = now + DRAIN_S, MIN_GROWTH
-            self._queues_s.clear()
+            self._samples.clear()
         elif sent_rate > MIN_UTILIZATION * self.rate:
             self.rate *= 1 + self._growth * TICK_S
             self._growth = min(MAX_GROWTH, self._growth * 2 ** (TICK_S / GROWTH_DOUBLING_S))

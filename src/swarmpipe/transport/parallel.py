@@ -116,6 +116,7 @@ class SubflowGroup:
         self.is_sending = False  # once true, the first connection carries no more of this end's bytes
         self.is_closed = False
         self._receiver = receiver
+        self._release_timer: asyncio.TimerHandle | None = None
         self._next_offset = received_byte_count
         self._segments: dict[int, bytes] = {}
         self._buffered_bytes = 0
@@ -126,6 +127,17 @@ class SubflowGroup:
     @property
     def is_full(self) -> bool:
         return not self._writable
+
+    def reserve_subflows(self, count: int, timeout_s: float) -> None:
+        """Admit count more subflows. Those that have not connected after timeout_s are released."""
+
+        def release_unused() -> None:
+            self.reserved_count = len(self.subflows)
+
+        if self._release_timer is not None:
+            self._release_timer.cancel()
+        self.reserved_count += count
+        self._release_timer = asyncio.get_running_loop().call_later(timeout_s, release_unused)
 
     def write(self, offset: int, ciphertext: bytes) -> None:
         for start in range(0, len(ciphertext), SEGMENT_BYTES):

@@ -48,7 +48,7 @@ class SubflowDialer:
                     self.request_subflows(connection)
 
     def request_subflows(self, connection: Connection) -> None:
-        if connection not in self._requesting and self._count_addable(connection.stream):
+        if connection not in self._requesting and self._count_addable(connection):
             self._requesting.add(connection)
             self._node.start_task(self._send_request(connection))
 
@@ -56,12 +56,12 @@ class SubflowDialer:
         stream = connection.stream
         if stream.is_client:
             self.request_subflows(connection)
-        if stream.is_client or not (count := min(len(request.ports), self._count_addable(stream))):
+        if stream.is_client or not (count := min(len(request.ports), self._count_addable(connection))):
             return AddSubflows(request.token, [])
         with contextlib.ExitStack() as stack:
             sockets = _bind_sockets(stack, stream, count)
         group = stream.open_subflow_group(request.token)
-        group.reserved_count += count
+        group.reserve_subflows(count, CONNECT_TIMEOUT_S)
         self._node.start_task(_connect_subflows(stream, group, sockets, request.ports))
         return AddSubflows(group.token, [raw_socket.getsockname()[1] for raw_socket in sockets])
 
@@ -69,26 +69,28 @@ class SubflowDialer:
         groups = (connection.stream.subflow_group for connection in self._node.connections)
         return next((_create_subflow(group) for group in groups if group and group.token == token), None)
 
-    def _count_addable(self, stream: Stream) -> int:
+    def _count_addable(self, connection: Connection) -> int:
         """The first request adds the subflow for probes, and later ones double the count, within the node's limit."""
-        if not stream.supports_subflows:
+        if not connection.stream.supports_subflows:
             return 0
-        used_count = sum(connection.stream.subflow_count for connection in self._node.connections)
-        free_count = self._max_connections - max(self._max_connections // 2, len(self._node.connections)) - used_count
-        count = stream.subflow_count
+        used_count = sum(other.stream.subflow_count for other in self._node.connections)
+        max_count = self._max_connections - max(self._max_connections // 2, len(self._node.connections))
+        # Any peer can dial, so those that this node has never addressed leave half of the limit to the others.
+        free_count = (max_count if connection.contacts else max_count // 2) - used_count
+        count = connection.stream.subflow_count
         return max(0, min(max(MIN_ADDED_COUNT, count) if count else 1, MAX_SUBFLOW_COUNT - count, free_count // 2))
 
     async def _send_request(self, connection: Connection) -> None:
         stream = connection.stream
-        count = self._count_addable(stream) * stream.is_client
+        count = self._count_addable(connection) * stream.is_client
         with contextlib.suppress(UnavailableError, OSError), contextlib.ExitStack() as stack:
             sockets = _bind_sockets(stack, stream, count)
             token = stream.open_subflow_group().token if count else bytes(TOKEN_BYTES)
             request = AddSubflows(token, [raw_socket.getsockname()[1] for raw_socket in sockets])
             reply = await connection.call(request, AddSubflows, CONNECT_TIMEOUT_S)
             if count and (group := stream.subflow_group):
-                ports = reply.ports[: min(count, self._count_addable(stream))]
-                group.reserved_count += len(ports)
+                ports = reply.ports[: min(count, self._count_addable(connection))]
+                group.reserve_subflows(len(ports), CONNECT_TIMEOUT_S)
                 await _connect_subflows(stream, group, sockets, ports)
         connection.stall_s = 0.0
         self._requesting.remove(connection)

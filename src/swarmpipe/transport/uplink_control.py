@@ -30,15 +30,15 @@ async def control_uplink(node: NodeState, dialer: SubflowDialer) -> None:
 
 
 def _select_probe_subflows(node: NodeState, dialer: SubflowDialer) -> list[Subflow]:
-    """Choose among the subflows to other workers, and request another while there are few."""
-    subflows, other_connections = [], []
+    """Choose among the workers that this node has addressed itself, and request another subflow while few have one."""
+    subflows, other_connections = {}, []
     for connection in node.connections:
-        stream = connection.stream
-        if connection.peer.role == "worker" and not stream.remote_host.startswith(LOOPBACK_PREFIXES):
+        stream, peer = connection.stream, connection.peer
+        if connection.contacts and peer.role == "worker" and not stream.remote_host.startswith(LOOPBACK_PREFIXES):
             if stream.subflow_group and stream.subflow_group.probe_subflow:
-                subflows.append(stream.subflow_group.probe_subflow)
+                subflows[peer.node_id] = stream.subflow_group.probe_subflow
             elif not stream.subflow_count:
                 other_connections.append(connection)
     if other_connections and len(subflows) < SAMPLE_COUNT:
         dialer.request_subflows(random.choice(other_connections))
-    return random.sample(subflows, min(len(subflows), PROBES_PER_TICK))
+    return random.sample(list(subflows.values()), min(len(subflows), PROBES_PER_TICK))

@@ -509,3 +509,13 @@ def test_settlement_of_a_shrunken_stage_ends_while_most_of_the_swarm_is_connecte
     harness.stage.members, harness.stage.swarm_member_count = {105: harness.stage.members[105]}, 7
     harness.advance(100)
     assert harness.list_outcomes() == ["unverified"]
+
+
+def test_supervisor_that_starts_during_the_settlement_connects_to_the_referee(harness):
+    harness.submit()
+    harness.save_step()
+    harness.stage.state.apply_entry(TrainingEnded())
+    del harness.stage.members[SUBJECT_ID]
+    harness.stage.is_referee_available = False
+    harness.start_scheduler()
+    assert (REFEREE_ID, RetainSteps(1, [0])) in harness.sent

@@ -41,6 +41,7 @@ MESSAGE_TYPES: dict[type[Message], tuple[Role, ...]] = {
 }
 
 MAX_LOSS_SAMPLES = 8192
+RECONNECT_INTERVAL_S = 5.0
 
 
 @dataclass
@@ -64,6 +65,7 @@ class AuditScheduler:
         self._edges = EdgeTable(stage)
         self._start_step = stage.state.step
         self._processes: dict[int, Process] = {}
+        self._reconnect_time = 0.0
         self._round_id = b""
         self._admitted: dict[int, list[SubmittedUpdate]] = {}
         self._checked_tiles: dict[bytes, tuple[int, int]] = {}  # The tile index and the saved step, by get_terms_id.
@@ -101,6 +103,8 @@ class AuditScheduler:
         self._edges.send_consumed()
         self._screens.tick()
         self._checks.tick()
+        if self._checks.checks and not self._stage.is_referee_available and self._stage.now >= self._reconnect_time:
+            self._send_retained_steps()  # After the last step, nothing else may connect to the referee.
         self._notify_subjects()
 
     def on_member_joined(self, node_id: int) -> None:
@@ -162,8 +166,7 @@ class AuditScheduler:
         self._check_unmatched_receipts()
         self._checks.changed_ids.update(stage.members)
         self.on_outcomes_recorded(record.audits)
-        steps = {check.opened.step for check in self._checks.checks.values()}
-        stage.send(REFEREE_ID, RetainSteps(stage.stage_index, sorted(steps)))
+        self._send_retained_steps()
         if self._losses:
             stage.send(REFEREE_ID, PathLosses(list(self._losses)))
             self._losses.clear()
@@ -264,6 +267,11 @@ class AuditScheduler:
             if node_id in self._checks.changed_ids:
                 self._send_retention(node_id)
             self._checks.assign_checks(node_id)
+
+    def _send_retained_steps(self) -> None:
+        stage, steps = self._stage, {check.opened.step for check in self._checks.checks.values()}
+        self._reconnect_time = stage.now + RECONNECT_INTERVAL_S
+        stage.send(REFEREE_ID, RetainSteps(stage.stage_index, sorted(steps)))
 
     def _send_retention(self, node_id: int, admissions: Sequence[Signed] = ()) -> None:
         state, tasks = self._stage.state, [check.task for check in self._checks.list_retained_checks(node_id)]

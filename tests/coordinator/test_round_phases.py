@@ -9,6 +9,7 @@ from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedU
 from swarmpipe.coordinator.supervisor.admission import NodeAdmission
 from swarmpipe.coordinator.supervisor.aggregators import MAX_HANDOVER_ROUND_COUNT, TileCustody
 from swarmpipe.coordinator.supervisor.holders import select_stored_tiles
+from swarmpipe.coordinator.supervisor.partitions import STALLED_STEP_COUNT, PartitionTracker
 from swarmpipe.coordinator.supervisor.round import Round
 from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol import session_messages as messages
@@ -67,6 +68,19 @@ def test_colluders_that_withhold_their_tiles_cannot_choose_the_root():
     (record,) = stage.save_steps()
     assert record.has_work and record.weights_root == WEIGHTS.root
     assert {node_id for node_id, _ in stage.list_offenses()} == colluder_ids
+
+
+def test_first_stage_tries_the_other_side_once_no_step_has_had_work_in_every_stage():
+    stage = ScriptedStage()
+    context, members = stage.context, list(stage.context.members.values())
+    context.layout = create_layout(context.config, 0)
+    tracker = PartitionTracker(context)
+    tracker.handle_unsaved_round(set(members[:3]))
+    assert tracker.select_replicas(members) == members[3:] and not tracker.is_stalled
+    context.now += (STALLED_STEP_COUNT + 1) * stage.state.step_interval_s
+    assert tracker.is_stalled and not tracker.try_other_side(members, has_work=lambda _: False)
+    assert tracker.try_other_side(members, has_work=lambda _: True)
+    assert tracker.select_replicas(members) == members[:3] and not tracker.is_stalled
 
 
 def test_three_hosts_save_while_most_disks_are_full():

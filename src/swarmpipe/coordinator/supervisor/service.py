@@ -50,7 +50,6 @@ STALL_THRESHOLD_S = 0.5
 STATUS_LIFETIME_S = 2.5
 LEASE_TIMEOUT_S = 2.0
 MAX_SOURCE_COUNT = 32
-FIRST_STAGE_STALLED_STEP_COUNT = 24  # in a partition, the other stages first try to join the side of the first
 EMPTY_QUOTA_STEPS = 10
 
 
@@ -294,8 +293,9 @@ class SupervisorService:
         ]
         contacts = [contact for contact in contacts if contact.node_id != connection.peer.node_id]
         contacts = random.sample(contacts, min(len(contacts), MAX_SOURCE_COUNT))
-        is_overdue = time.monotonic() > self._cutoff_time + FIRST_STAGE_STALLED_STEP_COUNT * state.step_interval_s
-        is_starved = is_step_empty(state, self._statuses) and (message.stage_index or is_overdue)
+        supervisor = self.supervisors.get(message.stage_index)
+        is_overdue = supervisor and supervisor.partitions.is_stalled
+        is_starved = is_overdue or (message.stage_index and is_step_empty(state, self._statuses))
         is_stalled = is_starved or (status and status.pause_reason)
         if (not contacts or state.rollback or is_stalled) and connection.peer.role != "referee":
             contacts += self.referees.monitor.list_owners(message.stage_index)

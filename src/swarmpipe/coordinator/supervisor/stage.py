@@ -1,6 +1,6 @@
 """The supervisor of one stage: sessions, submitted updates and rounds. All of its state is soft."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
@@ -13,6 +13,7 @@ from swarmpipe.coordinator.supervisor.flow_control import FlowController
 from swarmpipe.coordinator.supervisor.grants import GrantTable
 from swarmpipe.coordinator.supervisor.holders import count_hosts
 from swarmpipe.coordinator.supervisor.outcome_recorder import OutcomeRecorder
+from swarmpipe.coordinator.supervisor.partitions import PartitionTracker
 from swarmpipe.coordinator.supervisor.rollback import RollbackRound
 from swarmpipe.coordinator.supervisor.round import Failed, Prepared, Round
 from swarmpipe.coordinator.supervisor.stage_status import (
@@ -90,8 +91,7 @@ class Supervisor:
         self._wiring = StageWiring(stage)
         self._failure = ""
         self._stop_reason = stage.state.stop_reason
-        # Rounds leave these replicas out until they hold that step, so that they need not wait for them again.
-        self._unreachable_steps: dict[Member, int] = {}
+        self.partitions = PartitionTracker(stage)
         self._custody = TileCustody(stage)
         self._training_loss = TrainingLoss()
         # After a failover, an empty roster must not unwire the stage or produce an empty step.
@@ -159,8 +159,7 @@ class Supervisor:
             self.audits.on_step_saved(record)
             if self.round and self.round.round_id == record.round_id:
                 self.round.attribute_failures()
-                left_out = {member for member, step in self._unreachable_steps.items() if step == entry.step}
-                self._unreachable_steps = dict.fromkeys(left_out | self.round.unreachable, entry.step)
+                self.partitions.handle_step_saved(self.round.unreachable, records)
                 self._custody.record_backups(self.round.assignments, self.round.statements)
             self.round, self._record, self._failure, stage.timeout_count = None, None, "", 0
             record_saved_hops(stage.members, record)
@@ -218,9 +217,18 @@ class Supervisor:
                 self.flow.update_window({**self._statuses, 0: status})
         self._wiring.refresh(self._statuses.get(stage.stage_index + 1), self.audits.excluded_ids)
         self._recorder.tick()
-        if self._is_record_empty() and is_step_empty(stage.state, self._statuses) and self._has_admissible_work():
-            self.round, self._is_roster_changed, self._unreachable_steps = None, True, {}
+        if (
+            self._is_record_empty()
+            and is_step_empty(stage.state, self._statuses)
+            and self._has_admissible_work(self._list_replicas())
+        ):
+            self.round, self._is_roster_changed = None, True
+            self.partitions.handle_unsaved_round(set())
             self._withdraw_record()
+        if self.partitions.is_stalled and self.partitions.try_other_side(
+            self._list_replicas(), self._has_admissible_work
+        ):
+            self._abandon_round("the first stage changes to the other side of a partition")
         if self.round is None and self._is_cutoff_due() and not self._find_pause_reason():
             self._start_round()
         if self.round:
@@ -281,9 +289,8 @@ class Supervisor:
         state = self.stage.state
         return self._record is not None and not self._record.has_work and state.step >= 0 and not state.rollback
 
-    def _has_admissible_work(self) -> bool:
-        admissions = self.admission.select_updates(self._list_replicas())
-        return any(admission.admitted for admission in admissions.values())
+    def _has_admissible_work(self, replicas: Collection[Member]) -> bool:
+        return any(admission.admitted for admission in self.admission.select_updates(replicas).values())
 
     def _is_working(self, member: Member) -> bool:
         return self._get_condition(member) == "working"
@@ -340,8 +347,7 @@ class Supervisor:
         if stage.state.imposed_roots:
             self.round = RollbackRound(stage, replicas, {}, [])
         else:
-            connected = [member for member in replicas if member.step >= self._unreachable_steps.get(member, -1)]
-            replicas = connected if count_hosts(connected) >= MIN_HOLDER_COUNT else replicas
+            replicas = self.partitions.select_replicas(replicas)
             admissions = self.admission.select_updates(replicas)
             contributors = [stage.members[node_id] for node_id, item in admissions.items() if item.admitted]
             # A partition may have cut the last round's aggregators off from the replicas that still get microbatches.
@@ -357,7 +363,7 @@ class Supervisor:
         current.advance_phase()
         if isinstance(current.phase, Failed):
             self._failure = current.phase.reason
-            self._unreachable_steps = dict.fromkeys(current.unreachable, current.step)
+            self.partitions.handle_unsaved_round(current.unreachable)
             return self._abandon_round(self._failure)
         if not isinstance(current.phase, Prepared):
             return None

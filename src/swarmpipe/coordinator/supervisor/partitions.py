@@ -1,0 +1,52 @@
+"""Which side of a partition among its replicas a stage continues with."""
+
+from collections.abc import Callable, Collection, Sequence
+
+from swarmpipe.config.membership import MIN_HOLDER_COUNT
+from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.coordinator.supervisor.holders import count_hosts
+from swarmpipe.runlog.entries import StageRecord
+
+STALLED_STEP_COUNT = 24  # step intervals in which the other stages try to join the side of the first
+
+
+class PartitionTracker:
+    def __init__(self, stage: StageContext) -> None:
+        self._stage = stage
+        self._left_out_steps: dict[Member, int] = {}  # rounds do not wait for a member until it holds this step
+        self._other_side: set[Member] = set()  # the replicas that the latest review could not reach
+        self._training_time = stage.now  # of the latest step with work in every stage
+
+    @property
+    def is_stalled(self) -> bool:
+        return self._stage.now > self._training_time + STALLED_STEP_COUNT * self._stage.state.step_interval_s
+
+    def select_replicas(self, replicas: list[Member]) -> list[Member]:
+        connected = [member for member in replicas if member.step >= self._left_out_steps.get(member, -1)]
+        return connected if count_hosts(connected) >= MIN_HOLDER_COUNT else replicas
+
+    def handle_unsaved_round(self, unreachable: set[Member]) -> None:
+        self._left_out_steps = dict.fromkeys(unreachable, self._stage.state.next_step)
+        self._other_side = unreachable or self._other_side
+
+    def handle_step_saved(self, unreachable: set[Member], records: Sequence[StageRecord]) -> None:
+        step = self._stage.state.step
+        left_out = unreachable.union(
+            member for member, until_step in self._left_out_steps.items() if until_step == step
+        )
+        self._left_out_steps = dict.fromkeys(left_out, step)
+        if all(record.has_work or not record.update_root for record in records):
+            self._training_time = self._stage.now
+            self._other_side = {member for member in self._other_side if not self._stage.is_synced(member)}
+        self._other_side = left_out or self._other_side
+
+    def try_other_side(self, replicas: Sequence[Member], has_work: Callable[[Collection[Member]], bool]) -> bool:
+        """Return whether a stalled first stage changes sides, since its own may lack the hosts for a later stage."""
+        if not (self._other_side and self._stage.layout.is_first):
+            return False
+        returned = [member for member in replicas if member in self._other_side]
+        if count_hosts(returned) < MIN_HOLDER_COUNT or not has_work(returned):
+            return False
+        self._training_time = self._stage.now
+        self.handle_unsaved_round(set(replicas) - self._other_side)
+        return True

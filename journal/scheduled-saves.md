@@ -35,20 +35,15 @@ most copies among those that three hosts hold. The same rule handles a withholdi
 | Fault that the first version had | Fix |
 |---|---|
 | The losing side still counted as up to date in the next round, which waited for it again | A replica that lacked tiles is left out until it reports the step |
+| That also left out replicas that were merely late. With 2% packet loss, 19% of honest hops became stale | Only a choice between sides leaves replicas out. 6% were then unpaid (measured, one run each) |
 | A replica with few tiles waited for the whole timeout before it reported them | It waits twice as long as the contributions took |
 | Stages chose different sides, so no microbatch had a path | While no stage has work, replicas may download their stage from a referee |
 | That download was first allowed during any slow save. It kept returning the losing side to the rounds | Only an empty step allows it |
 | With equal halves, both stages changed sides again and again | The first stage keeps its side for 24 step intervals |
+| The first stage kept its larger side, which lacked three hosts in a later stage. Training stopped in 3 of 30 random cases | After those intervals, it changes to the other side |
 
-Simulated, with steps of 2 s and one seed (`tests/testbed/test_simulated_rounds.py`). Afterwards, every run saved at its usual interval.
-
-| Replicas cut off, in two stages | Longest time without a save |
-|---|---|
-| 2 of 5 in each, during the publications | 4 s |
-| 2 of 5 in each, at the cutoff | 6 s |
-| 4 of 7 in the second | 12 s |
-| 4 of 7 in the second, from each other too | 19 s |
-| 3 of 6 in each | 25 s |
+Five chosen cases passed long before a random search (`benchmarks/partitions.py`) found the last fault. [Its results](../docs/benchmarks.md#faults) still have one case in 48
+that saves but never returns to steady training. Stages choose their sides independently, and a choice by the leader for all stages would be more robust.
 
 ## A verdict during a round
 

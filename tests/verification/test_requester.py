@@ -42,3 +42,18 @@ def test_bulk_task_has_few_large_chunks_in_its_subjects_queue(tmp_path):
 
     assert asyncio.run(download_blobs()) == [blob.chunks for blob in blobs]
     assert max(queued_counts) <= 16
+
+
+def test_download_of_oversized_chunks_ends_early(tmp_path):
+    blob, requests = Blob([bytes(100_000)] * 100), []
+
+    async def request_chunks(request):
+        requests.append(request)
+        return select_chunks(blob, request)
+
+    async def download_blob():
+        await ChunkFetcher(request_chunks, CONFIG, tmp_path).fetch_range(blob.root, 100, chunk_bytes=100)
+
+    with pytest.raises(WithheldError, match="exceeds max_bytes"):
+        asyncio.run(download_blob())
+    assert len(requests) == 1

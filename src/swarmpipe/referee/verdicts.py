@@ -53,7 +53,7 @@ from swarmpipe.verification.verifier import list_convictions, verify_task
 T = TypeVar("T")
 
 URGENT_SLOT_COUNT = 16
-ROUTINE_SLOT_COUNT = 4
+ROUTINE_SLOT_COUNT = 16  # A check of a small stage mostly waits for its subject's uplink.
 MAX_OPEN_PARAMETERS = 1 << 30  # of the stages of all open tasks of one urgency; each holds downloads and gradients
 MAX_WAITING_COUNT = 1024
 MAX_QUEUE_SHARE = 0.5  # of a assignment's timeout; the rest remains for its downloads and its replay

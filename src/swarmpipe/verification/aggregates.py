@@ -1,10 +1,12 @@
 """The check of one published tile and its optimizer state."""
 
+from swarmpipe.optimization.contribution_format import get_tile_contribution_size
 from swarmpipe.optimization.outer import aggregate_tile
+from swarmpipe.optimization.state import get_state_size
 from swarmpipe.protocol.audit_messages import TileTask
 from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.encoding import decode, unpack_ids
-from swarmpipe.protocol.signing import Signed
+from swarmpipe.protocol.signing import MAX_STATEMENT_BYTES, Signed
 from swarmpipe.protocol.work import AggregateInput, AggregateStatement, ContributionStatement
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.round_rules import validate_aggregate, validate_contribution
@@ -16,8 +18,10 @@ async def verify_tile(context: TaskContext, task: TileTask) -> None:
     statement, fetcher = context.verify_statement(task.statement, AggregateStatement), context.fetcher
     tile, contributor_ids = context.layout.tiles[statement.tile_index], unpack_ids(statement.contributor_ids)
     validate_aggregate(statement, task.admitted)
-    input_download = fetcher.fetch_range(statement.inputs_root, len(contributor_ids))
-    parent_state = await fetcher.fetch_chunk(statement.parent_state_root) if statement.parent_state_root else None
+    input_bytes = get_tile_contribution_size(context.config, tile) + MAX_STATEMENT_BYTES
+    input_download = fetcher.fetch_range(statement.inputs_root, len(contributor_ids), chunk_bytes=input_bytes)
+    parent_root = statement.parent_state_root
+    parent_state = await fetcher.fetch_chunk(parent_root, get_state_size(tile)) if parent_root else None
     input_chunks = await input_download
 
     def replay_aggregate() -> list[Signed]:

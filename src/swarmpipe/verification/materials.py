@@ -16,6 +16,7 @@ from swarmpipe.model.stage import StageExecutor
 from swarmpipe.protocol.blobs import DIGEST_SIZE, Chunk, hash_bytes, hash_chunks
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
+from swarmpipe.protocol.signing import MAX_STATEMENT_BYTES
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.spill import HeapBudget, collect_blob
@@ -26,6 +27,7 @@ T = TypeVar("T")
 
 MAX_CONCURRENT_REQUESTS = 8
 MAX_REQUEST_CHUNKS = 64
+CHUNK_OVERHEAD_BYTES = 4096
 # A subject's replies share one queue. With this much of a routine task in it, a small check waits for seconds behind a
 # large one instead of minutes, and a task that ends early leaves little else to send.
 MAX_QUEUED_BYTES = 2 << 20
@@ -79,6 +81,7 @@ class ChunkFetcher:
         queued_chunk_count = max(2, MAX_QUEUED_BYTES // (ACTIVATION_CHUNK_ROWS * config.model.width))
         self._request_chunk_count = min(MAX_REQUEST_CHUNKS, queued_chunk_count // 2)
         bulk_request_count = min(MAX_CONCURRENT_REQUESTS, queued_chunk_count // self._request_chunk_count)
+        self._default_chunk_bytes = max(MAX_STATEMENT_BYTES, 5 * ACTIVATION_CHUNK_ROWS * config.model.width)
         self._budget = budget
         self.digests: dict[bytes, bytes] = {}
         self.ranges: dict[ChunkKey, Sequence[Chunk]] = {}
@@ -90,16 +93,23 @@ class ChunkFetcher:
         self._wait_s = self._wait_start_time = 0.0
         self._slots = asyncio.Semaphore(bulk_request_count if is_bulk else MAX_CONCURRENT_REQUESTS)
 
-    def fetch_range(self, root: bytes, chunk_count: int, indices: range | None = None) -> asyncio.Task[Sequence[Chunk]]:
-        """Start downloading indices (default: all) of a blob of chunk_count chunks. Awaiting is optional."""
+    def fetch_range(
+        self, root: bytes, chunk_count: int, indices: range | None = None, chunk_bytes: int = 0
+    ) -> asyncio.Task[Sequence[Chunk]]:
+        """Start downloading indices (default: all) of a blob of chunk_count chunks. Awaiting is optional.
+
+        chunk_bytes bounds the mean size of a chunk, so that a subject cannot exhaust the verifier's memory. The
+        default suffices for a statement or a tensor.
+        """
         indices = range(chunk_count) if indices is None else indices
         key = (root, indices.start, indices.stop)
         if key not in self._downloads:
-            self._downloads[key] = asyncio.create_task(self._download_range(key, chunk_count))
+            max_bytes = len(indices) * ((chunk_bytes or self._default_chunk_bytes) + CHUNK_OVERHEAD_BYTES)
+            self._downloads[key] = asyncio.create_task(self._download_range(key, chunk_count, max_bytes))
         return self._downloads[key]
 
-    async def fetch_chunk(self, root: bytes, chunk_count: int = 1, index: int = 0) -> Chunk:
-        return (await self.fetch_range(root, chunk_count, range(index, index + 1)))[0]
+    async def fetch_chunk(self, root: bytes, chunk_bytes: int = 0) -> Chunk:
+        return (await self.fetch_range(root, 1, chunk_bytes=chunk_bytes))[0]
 
     def measure_wait_s(self) -> float:
         """Return for how long at least one request has been open."""
@@ -121,7 +131,7 @@ class ChunkFetcher:
             if not self._open_request_count:
                 self._wait_s += time.monotonic() - self._wait_start_time
 
-    async def _download_range(self, key: ChunkKey, chunk_count: int) -> Sequence[Chunk]:
+    async def _download_range(self, key: ChunkKey, chunk_count: int, max_bytes: int) -> Sequence[Chunk]:
         root, start, stop = key
         chunks: list[bytes] = []
         async with self._slots:
@@ -142,6 +152,8 @@ class ChunkFetcher:
                 if not expected.startswith(hash_chunks(reply.chunks)):
                     raise WithheldError(f"chunks of blob {root.hex()[:16]} do not match their digests")
                 chunks += reply.chunks
+                if sum(map(len, chunks)) > max_bytes:
+                    raise WithheldError(f"blob {root.hex()[:16]} exceeds {max_bytes=}")
         self.ranges[key] = (
             collect_blob(chunks, self._spill_directory, self._budget).chunks if len(chunks) > 1 else chunks
         )

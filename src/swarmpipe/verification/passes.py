@@ -26,6 +26,8 @@ from swarmpipe.verification.sums import check_offset
 from swarmpipe.verification.task_context import TaskContext
 from swarmpipe.verification.tolerances import MAX_ERROR, Errors, measure_output_errors
 
+MAX_ADMISSION_BYTES = 256
+
 
 def count_activation_chunks(config: RunConfig) -> int:
     return config.microbatch_tokens // ACTIVATION_CHUNK_ROWS
@@ -111,7 +113,9 @@ async def fetch_manifests(context: TaskContext, receipt: Receipt) -> list[tuple[
     ids = [
         receipt.weights_ids[start : start + DIGEST_SIZE] for start in range(0, len(receipt.weights_ids), DIGEST_SIZE)
     ]
-    manifests = [decode(data, WeightsManifest) for data in await gather_in_order(map(context.fetcher.fetch_chunk, ids))]
+    max_bytes = MAX_ADMISSION_BYTES * context.config.max_unsaved_updates
+    chunks = await gather_in_order(context.fetcher.fetch_chunk(weights_id, max_bytes) for weights_id in ids)
+    manifests = [decode(data, WeightsManifest) for data in chunks]
     steps = [manifest.step for manifest in manifests]
     if min(steps) != receipt.weights_step or max(steps) - min(steps) > get_step_span(context.config):
         raise ProtocolError(f"the weights of batch {receipt.batch_id} have {steps=}, which contradicts its receipt")
@@ -133,7 +137,7 @@ async def fetch_weights(context: TaskContext, weights_id: bytes, manifest: Weigh
         raise UnavailableError(f"only the referee replays arithmetic={manifest.arithmetic}")
     offset = None
     if manifest.offset_root:
-        offset = await context.fetcher.fetch_range(manifest.offset_root, len(context.layout.tiles))
+        offset = await context.fetch_tiles(manifest.offset_root, config.optimizer.offset_bits)
         await check_offset(context, manifest, offset)
 
     def read_tile(tile: Tile) -> Floats:
@@ -145,7 +149,8 @@ async def fetch_weights(context: TaskContext, weights_id: bytes, manifest: Weigh
 
 
 async def fetch_tokens(context: TaskContext, receipt: Receipt) -> Tokens:
-    return decode_tokens(context.config, bytes(await context.fetcher.fetch_chunk(hash_bytes(receipt.token_digest))))
+    data = await context.fetcher.fetch_chunk(hash_bytes(receipt.token_digest), 8 * context.config.microbatch_tokens)
+    return decode_tokens(context.config, bytes(data))
 
 
 async def open_passes(context: TaskContext, receipts: Sequence[Receipt]) -> list[PassReplay]:

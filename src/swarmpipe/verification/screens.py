@@ -152,7 +152,7 @@ class Screen:
         tile_download = None
         if task.tiles_root:
             indices = range(tile.index, tile.index + 1)
-            tile_download = context.fetcher.fetch_range(task.tiles_root, len(layout.tiles), indices)
+            tile_download = context.fetch_tiles(task.tiles_root, config.optimizer.update_bits, indices)
         if not (receipt := signed.read(Receipt)).is_backward:
             raise ProtocolError(f"the backward receipt of batch {receipt.batch_id} has the wrong direction")
         if layout.is_first and tile_download is None:

@@ -86,6 +86,6 @@ async def _fetch_header(context: TaskContext, update_id: bytes) -> UpdateHeader:
 async def _fetch_tiles(context: TaskContext, header: UpdateHeader, indices: Sequence[int]) -> list[Chunk]:
     """Consecutive indices share a request."""
     starts, stops = [i for i in indices if i - 1 not in indices], [i + 1 for i in indices if i + 1 not in indices]
-    fetcher, tile_count = context.fetcher, len(context.layout.tiles)
-    downloads = [fetcher.fetch_range(header.tiles_root, tile_count, span) for span in map(range, starts, stops)]
+    bits = context.config.optimizer.update_bits
+    downloads = [context.fetch_tiles(header.tiles_root, bits, span) for span in map(range, starts, stops)]
     return list(itertools.chain(*await gather_in_order(downloads)))

@@ -4,12 +4,15 @@ All data of a task is reached by hash from a statement that its subject signed. 
 that this statement is false.
 """
 
+import asyncio
 import math
 import random
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 
 from blake3 import blake3
 
+from swarmpipe.compression.tiles import get_tile_size
+from swarmpipe.protocol.blobs import Chunk
 from swarmpipe.protocol.signing import S, Signed
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.verification.materials import Materials
@@ -40,6 +43,11 @@ class TaskContext:
             error_type = ProtocolError if self.materials.is_referee else UnavailableError  # An auditor has few keys.
             raise error_type(f"{statement_type.__name__} has the unknown signer {signed.signer_id}")
         return signed.verify(statement_type, self.materials.public_keys[signed.signer_id])
+
+    def fetch_tiles(self, root: bytes, bits: float, indices: range | None = None) -> asyncio.Task[Sequence[Chunk]]:
+        tiles = self.layout.tiles
+        sizes = (get_tile_size(tiles[i].row_count, tiles[i].column_count, bits) for i in indices or range(len(tiles)))
+        return self.fetcher.fetch_range(root, len(tiles), indices, max(sizes))
 
     async def check_errors(
         self, subject: str, errors: Errors, measure_control: Callable[[], Awaitable[Errors]] | None = None

@@ -11,6 +11,7 @@ from swarmpipe.optimization.local import encode_local_update
 from swarmpipe.protocol.audit_messages import UpdateTask
 from swarmpipe.protocol.blobs import Chunk, hash_bytes, hash_chunks
 from swarmpipe.protocol.encoding import decode
+from swarmpipe.protocol.signing import MAX_STATEMENT_BYTES
 from swarmpipe.protocol.work import HopRecord, UpdateHeader, get_step_span
 from swarmpipe.runtime.arrays import Sums
 from swarmpipe.runtime.errors import ProtocolError
@@ -20,11 +21,13 @@ from swarmpipe.verification.passes import PassReplay, check_passes, open_passes,
 from swarmpipe.verification.task_context import TaskContext
 from swarmpipe.verification.tolerances import Errors, measure_relative_error
 
+MAX_RECORD_BYTES = len(HopRecord.__struct_fields__) * MAX_STATEMENT_BYTES
+
 
 async def verify_update(context: TaskContext, task: UpdateTask) -> None:
     header = context.verify_statement(task.statement, UpdateHeader)
     context.select_settings(header.version)
-    chunks = await context.fetcher.fetch_range(header.hops_root, len(header.batch_ids))
+    chunks = await context.fetcher.fetch_range(header.hops_root, len(header.batch_ids), chunk_bytes=MAX_RECORD_BYTES)
     hops = await context.replayer.compute(
         lambda: [
             validate_hop(context, batch_id, decode(chunk, HopRecord))
@@ -83,6 +86,6 @@ async def _compare_inexact_tiles(
         await run_passes(context, "bf16", [item for item in passes if item.receipt.is_backward], control)
         return await context.replayer.compute(lambda: measure_errors(list(encode_local_update(layout, control))))
 
-    tiles = await context.fetcher.fetch_range(header.tiles_root, len(layout.tiles))
+    tiles = await context.fetch_tiles(header.tiles_root, bits)
     errors = await context.replayer.compute(lambda: measure_errors(tiles))
     await context.check_errors(f"update {header.sequence}", errors, measure_control)

@@ -14,7 +14,7 @@ from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.protocol.audit_messages import AuditReport, CheckTask, ReceiptTask, ScreenTask, UpdateTask, Verdict
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.protocol.work import HopRecord, Receipt, UpdateHeader
+from swarmpipe.protocol.work import HopRecord, Receipt, UpdateHeader, get_step_span
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.tolerances import TOLERANCES
 
@@ -149,7 +149,8 @@ class ScreenTable:
         for kind, signed in receipts.items():
             is_selected = signed == task.statement or verdict.errors.get(kind, 0.0) > TOLERANCES[kind]
             if signed and is_selected and signed.signer_id == task.node_id:
-                with contextlib.suppress(ProtocolError):  # The check of its update then finds the invalid signature.
-                    signed.verify(Receipt, public_key)
-                    return ReceiptTask(task.stage_index, signed)
+                with contextlib.suppress(ProtocolError):  # The check of its update finds an invalid signature or step.
+                    age_steps = task.step - signed.verify(Receipt, public_key).weights_step
+                    if signed == task.statement or age_steps <= get_step_span(self._stage.config):
+                        return ReceiptTask(task.stage_index, signed)
         return UpdateTask(task.stage_index, task.statement)

@@ -190,7 +190,7 @@ class CheckTable:
             verifier_id,
             check.check_id,
             check.task,
-            is_urgent=check.progress.is_disputed,
+            is_urgent=check.progress.is_disputed and "unanswered" not in check.referee_outcomes,
             # Silence doubles the timeout only once, since the subject occupies one of the referee's slots meanwhile.
             failure_count=len(check.referee_outcomes) - max(0, check.referee_outcomes.count("unanswered") - 1),
             attestations=check.attestations,

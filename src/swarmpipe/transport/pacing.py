@@ -12,13 +12,13 @@ TICK_S = 0.1
 PROBES_PER_TICK = 3
 SAMPLE_COUNT = 6
 BASE_WINDOW_S = 120.0  # Clocks that differ by 50 ppm drift by 12 ms in two windows.
-MAX_QUEUE_S = 0.026
+MAX_QUEUE_S = 0.025
 INITIAL_RATE, MIN_RATE = 1e6, 1.25e5  # bytes a second
 PEAK_TICK_COUNT = 20  # a decrease starts from the highest rate that was sent in these
 MIN_UTILIZATION = 0.3  # of a tick; a rate that is hardly used is not tested, so it does not rise
 DRAIN_S = 0.4  # a decrease also removes the measured queue within this time
 MIN_GROWTH, MAX_GROWTH = 0.01, 0.25  # relative increases a second; the first applies after a decrease
-GROWTH_DOUBLING_S = 2.0
+GROWTH_DOUBLING_S = 3.0
 
 
 class BaseDelay:

@@ -50,6 +50,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [stage-compute](stage-compute.md): from autograd to native kernels
 - [exact-replay](exact-replay.md): the same bits on every CPU
 - [integer-products](integer-products.md): int8 matrix products
+- [kernel-builds](kernel-builds.md): one module for each instruction set, the self-test, and why Winograd's products were not adopted
 - [large-stage-memory](large-stage-memory.md): a `20b` replica's memory and disk writes
 - [step-costs](step-costs.md): what a `20b` replica pays for each step
 - [disk-wear](disk-wear.md): keeping local updates off the disk within 12 GB of memory

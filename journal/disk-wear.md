@@ -111,3 +111,31 @@ Measured at 6efef53 with `--thread-count 8 --step-count 4`, one run each, side b
 The second case is the one that reached 14.6 GB in the real swarm. Its memory now fits, but a replica that aggregates a quarter of
 its stage spills those states and inputs to disk. Both cases exceed the 80 core-seconds that are 5% of eight cores; before the whitened
 contributions and the other changes here, a step cost 50 to 63. The share of that rise that is due to the machine's load was not separated.
+
+## The figures of 0.3.0
+
+Each column is one run of six steps on four threads of a busy machine, whose times vary by up to 80%.
+
+| Stage | Middle | Middle, `--memory-gb 13.5` | First | Last |
+|---|---|---|---|---|
+| Peak memory without page cache, GB | 11.9 | 13.2 | 10.9 | 9.7 |
+| Writes at a step every 200 s, GB a day | 335 | 89 | 77 | 75 |
+| Time a step in which no pass can run, s | 17 to 29 | 21 | 17 | 12 |
+| Restart from disk, s | 15 to 30 | 17 | 20 | 17 |
+
+## From 270 to 86 GB a day
+
+The benchmark now computes every hop, at a step every 160 s, with the 12 open hops of a stage in the middle of the pipeline. 0.3.0 writes 270 GB a day in it.
+
+| GB a day | 0.3.0 | Traces, and one copy of the weights | Final | The last change |
+|---|---|---|---|---|
+| Published updates, optimizer states and spilled offsets | 183 | 32 | 33 | |
+| Updates that an audit displaces | 6 to 16 | 93 | 0 | An audit waits up to one step for memory, and a step has two updates instead of four |
+| Evidence of sampled updates | 16 to 24 | 22 | 10 to 15 | |
+| Snapshots | 56 | 56 | 38 | One every 48 steps instead of 32, so a load applies 24 published updates on average instead of 16 |
+
+Dropping the second copy of the weights freed the 1.7 GB that the offsets lacked. Traces get only what is left after them: a GB of traces saves at most 8% of the compute, while a GB of offsets saves 160 GB of writes a day.
+
+The first run on eight fast cores then peaked at 13.2 GB during an audit. I suspected the buffer pool, wrongly. The tensors of 48 hops a step take 1.4 GB, where the estimate had a fixed 24 hops, and the heap
+blocks of evicted traces became resident again as later traces cycled through them. Unsaved hops now count against the budget, and the heap is trimmed after each hop while memory is short. The peak is 11.95 and 11.98 GB on two machines.
+An early stage, the end stages and a stage of few replicas were not measured again.

@@ -68,7 +68,7 @@ raised the weight gradient on eight threads from 3,300 to 4,000 GOP/s, and chang
 Attention stays in bf16, and takes 11% of that block on one thread and 14% on eight. Its gradient streams 5 MB of keys,
 values and their sums for each 32 queries, which exceeds L2. Batching four query blocks would halve that; not built.
 
-The [manual](../docs/benchmarks.md#kernels) has the resulting rates. Threads miss their goal of 3.6x and 6.5x on `20b`. On the
+[The last section](#the-rates-of-030) has the resulting rates. Threads miss their goal of 3.6x and 6.5x on `20b`. On the
 width-4,096 block, four and eight threads reach 88% and 81% of as many independent processes.
 
 A later session used an otherwise idle machine of 8 virtual cores: one `20b` block, the sizes alternated with a loop of only the
@@ -145,3 +145,17 @@ With `--thread-count`, on AVX-512, as medians of two to ten runs:
 
 In an emulated swarm of 24 `small` stages, after 7M tokens, int8 ends 0.0013 and 0.0015 nats behind bf16 (two seeds):
 `python -m benchmarks.convergence.run benchmarks/convergence/int8_plan.jsonl DATA`. No wider model was compared.
+
+## The rates of 0.3.0
+
+`python benchmarks/stage_rate.py --model 20b --kernels avx2 avx_vnni avx512_bf16 --chunk-count 4 --repeats 1` times a middle stage without
+QK-norm on one Zen 5 core. Cells are the median and range of three runs, in tokens/s.
+
+| Instruction set | 0.2.0 | int8 | Ratio |
+|---|---|---|---|
+| AVX2 | 10.9 (10.4-11.5) | 28.4 (24.9-32.7) | 2.6 |
+| AVX-VNNI | as AVX2 | 41.8 (35.2-47.4) | 3.8 |
+| AVX-512 with bf16 | 36.9 (35.5-45.0) | 75.9 (74.1-82.2) | 2.1 |
+
+Expect less from AVX2 on most Intel desktops. Four and eight threads give 3.7 and 6.6 times one thread's rate (AVX2: 3.3 and 5.9). int8 costs
+0.0015 nats against bf16 in `small` (emulated); no wider model was compared.

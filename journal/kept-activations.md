@@ -42,3 +42,66 @@ A kept microbatch takes 2.9 MiB on `tiny`, 5.7 on `small` and 22 on `medium`.
   weights with a backward pass. Reusing the forward replay's traces should recover most of that; it is not built.
 - **The roofline rises too,** by about 30%, so the share of it falls while goodput rises.
 - A large stage lends its only copy of the weights to audits, so it cannot keep passes even on a machine with spare memory.
+
+## 6-bit traces with the current weights
+
+**Problem.** The design above did not reach `20b`, where a trace took 0.69 GB and each set of old weights 1.7 GB. Recomputation was a fifth of its
+hop, and a pass that was open during a load held a second copy of the weights anyway.
+
+A backward pass now differentiates the trace of the forward pass with whatever weights are current, which is the option that the first table dismissed.
+
+### When weights may change
+
+| Option | Why not |
+|---|---|
+| Keep the old weights for begun passes | 1.7 GB, which is seven traces, and a load could wait 15 s for passes that were older still |
+| Load only when no pass is open | One slow sender would stall the whole replica; 2 to 5% even without one (computed) |
+| **Between any two segments** | Chosen. A receipt names the weights of each segment, which adds 224 bytes to a backward receipt of `20b` |
+
+An audit computes each trace once, for both the forward receipt and the backward one. It holds its own weights, for one direction at a time, and runs in
+slices that alternate with the trainer's jobs, instead of stopping them for up to 20 s. A cheater can name other weights for every segment. That makes its audit up to 2.3 times as
+expensive (computed), and it must upload every offset itself. No rule limits the number, since none that I found was safe for honest nodes during slow steps.
+
+### The format
+
+The table has the relative error of the weight gradients of SmolLM2-135M for 512 tokens, as the median and the maximum over its matrices. int8 products alone differ from fp32 by 0.144.
+Any perturbation changes their rounding, which sets a floor of about 0.045 in the first column.
+
+| 32 values share | Bits a value, with scales | Against unquantized traces | Against fp32 |
+|---|---|---|---|
+| A magnitude, along a row | 6.5 | 0.104, 0.16 | 0.179 |
+| The same after a Hadamard transform | 6.5 | 0.071, 0.20 | 0.161 |
+| A magnitude, along a column | 6.5 | 0.264, 0.73 | 0.305 |
+| A center and a range, along a column | 7 | 0.107, 0.27 | 0.183 |
+| The same with 8-bit codes | 9 | 0.046, 0.09 | 0.151 |
+| **A center and a range along a column, after dividing each row by its RMS** | **7** | **0.048, 0.11** | **0.150** |
+| The same with 5-bit codes | 6 | 0.082, 0.16 | 0.161 |
+
+I expected columns to beat rows, because of outlier channels. They were the worst, since the first token's extreme norm ruins its 31 neighbours. Scaling on both sides handles both.
+A trace of `20b` takes 0.24 GB. Packing and unpacking it take 1.6% of a hop.
+
+### The loss after 1,000 steps
+
+`benchmarks/convergence` trained `tiny` in int8 on `text`, in 8 stages of 4 replicas, for 1,000 steps of 10,240 tokens with a round trip of one step. Each row has 12 seeds (emulated).
+
+| Backward pass | Held-out loss, mean and standard deviation |
+|---|---|
+| Recomputed with the current weights; unquantized; float32 sums | 2.799, 0.020 |
+| **Kept 6-bit traces with the current weights; bfloat16 sums** | **2.799, 0.027** |
+
+The paired difference is +0.000 with a standard error of 0.009, so the three changes together cost under 0.02 nats. They were not run separately. The emulation changes
+weights only between passes, and a width of 64 has no outlier channels; the table above is the only evidence for a trained, wider model.
+
+### Memory
+
+Traces get what the heap budget leaves free, and give it back first: evicting one costs a recomputation, while spilling an update wears the disk.
+With 12 GB and two updates a step, 12 or 13 fit, and three or four during an audit. `plan` projects that 85% of a 24-stage run's hops keep theirs.
+
+| Seconds of a hop on eight cores with AVX-512, one run each | 0.3.0 | Now |
+|---|---|---|
+| Forward pass, with its codecs | 1.33 | 1.04 |
+| Recomputation | 1.04 | 0 |
+| Backward pass, with its codecs | 1.67 | 1.33 |
+| Weight gradient | 1.08 | 0.84 |
+
+Keeping the trace alone gains 1.26 times. The passes are shorter because the codecs use all threads. I did not find out why the weight gradient is, and such machines vary by 15% between runs.

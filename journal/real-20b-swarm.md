@@ -45,7 +45,7 @@ ran out their three steps, since their 200 MB get what training leaves of an upl
 
 ## Run 4: 20 steps
 
-[The manual](../docs/benchmarks.md#three-stages-on-separate-machines) has its figures. Nothing was changed or restarted during it. Of 3,853 verdicts, 2 were timeouts of a download, and 29 were deferred or unreported. Another 448 tile checks named a
+It saved 20 steps in 1,320 s, at 485 tokens/s, and the held-out loss fell from 10.99 to 5.74. There was no violation, and 7.4% of honest work was unpaid. Nothing was changed or restarted during it. Of 3,853 verdicts, 2 were timeouts of a download, and 29 were deferred or unreported. Another 448 tile checks named a
 contributor that had been killed or flagged, and 95 came after a contributor had released its updates; neither costs anyone anything.
 
 - **Goodput was 63% of `plan`'s.** The four virtual cores were 85 to 91% busy, and a worker's threads waited 1.5 s a second for one. Passes, on four polling threads, account for
@@ -62,3 +62,32 @@ contributor that had been killed or flagged, and 95 came after a contributor had
 - Middle stages ran with one block, four replicas and a quarter of the newcomers' audit rate. At the full rate, a newcomer's audits would need more than its uplink (projected).
 - An audit's replay holds the compute thread for up to 20 s, which times out the segments that a successor waits for. They are sent again.
 - The displayed training loss is the last stage's claim. In run 2 the cheater moved it from 6.9 to 4.1 until its flag.
+
+## Where the cores' time went
+
+**Problem.** Run 4 reached 63% of `plan`'s goodput, and nothing recorded why.
+
+I ran 0.3.0 on `scenarios/real_20b_steady.toml`, which has two blocks in the middle stage and the preset's audit rates, and sampled that stage's cores with `perf`. The right column is
+the same stage at 2618baa, from the workers' own [accounting](../docs/design/large-stages.md#where-the-time-goes) between the first save and the last. The methods differ: the accounting's categories include their page faults and waits.
+
+| 0.3.0, by `perf` | % | 2618baa, by `core_s` | % |
+|---|---|---|---|
+| int8 products, with recomputation and audits | 38 | `products` | 50.8 |
+| Idle | 13.6 | `audit` | 16.8 |
+| The kernel's scheduler, mostly polling threads | 7 | `other_kernels` | 7.9 |
+| Quantizers | 6.2 | `update` | 7.4 |
+| Zeroing fresh pages | 6 | `attention` | 5.8 |
+| The C library | 4.5 | `averaging`, `saving` | 3.5 |
+| Muon's float32 products | 2.4 | `network` | 3.1 |
+| Python | 2.1 | `recomputation`; `codecs`; idle | 2.4; 1.3; 0.9 |
+
+In 660 s, a middle worker of 0.3.0 used 218 s of its compute thread for passes and 134 s for audits, and 169 s of CPU time for averaging, saving and local updates. `plan` had missed three things:
+
+- **Every worker of a short run is a newcomer.** `plan` assumed the 2% floor, while audits took a third of the compute thread. An audit of 0.3.0 also loaded weights twice for each pass, and cost 11 s a hop on eight cores; it now costs 4.2.
+- **Four replicas each run a quarter of the outer optimizer,** where `plan` had assumed the share of one in 167.
+- **Page faults and polling threads** took an eighth of the four cores, which passes share with averaging and the network.
+
+`plan` now models the first two. Run 4 had a quarter of this audit rate and one block, so its shares differ, and I did not profile that scenario again.
+
+[The manual](../docs/benchmarks.md#three-stages-on-separate-machines) has the alternated runs. An earlier run of 0.3.0, on other machines, gave 399 tokens/s. The runs at fd93b8f and 2618baa set `local_steps = 2`, which the preset adopted afterwards.
+The referee joined each run after the first up to two minutes late, because its machine was still verifying the previous one. At fd93b8f, one honest replica lost the duty of aggregating for ten steps.

@@ -116,3 +116,31 @@ the timings above), and 18% with it. `small` keeps its 4 + 2 bits for averaging.
 | Quantizing a stage's output on its input's lattice, so that noise does not accumulate | It gains only if a stage changes a value by under a tenth of a step. A change of a quarter of the deviation is 2 steps at 5 bits and half a step at 3 |
 | Forwarding an earlier stage's codes beside the changes since | Two streams at the same noise take more bits than one, unless the changes are below the noise |
 | Gradient bits by the number of stages that the noise reaches | 0.17 bit of the gradient on average at 24 stages, but the last stages would upload more than now |
+
+## One format, on all threads
+
+Three formats existed: fixed-rate, that of 0.2.0, which `tiny` used, and this one. At the width of `20b` the codec took 0.5 s a hop on one thread while seven waited.
+
+| Option | Result |
+|---|---|
+| Encode and decode on another thread | 1.07 times a hop's rate. The scheduler needs a second job in flight, and a microbatch still waits for the whole codec |
+| A wavefront over the chunks of the existing format | A weight's step depended on the decoded norm of its reference, so prediction stays serial: up to a third of the time |
+| **Send each row's norm, to an octave** | Chosen. The headers then determine all weights, and prediction splits by columns. It costs 0.03 to 0.06 bit a value at width 64, and nothing measurable from 256 |
+
+The other phases split by chunks. A band of 64 columns keeps its references in the cache, the Gram matrix uses fused multiply-adds, and the low bits of four codes are written together.
+The table has the sum of encoding and decoding an activation at 5 bits and a gradient at 4, on synthetic rows with 40 clusters, as the best of 10 to 200 calls on a loaded Zen 5.
+
+| Width | Format | ns a value | Bits a value |
+|---|---|---|---|
+| 64 | 0.2.0 | 8.9 | 5.51 + 4.48 |
+| 64 | 0.3.0's prediction | 22.9 | 5.10 + 4.22 |
+| 64 | **New** | 15.9 | 5.16 + 4.25 |
+| 256 | 0.3.0's prediction; **new** | 20.2; 15.1 | 4.78 + 4.13; 4.77 + 4.13 |
+| 5,888 | 0.3.0's prediction | 31.3 | 3.94 + 4.11 |
+| 5,888 | **New,** on one thread; on four | 25.6; 9.0 | 3.94 + 4.11 |
+
+In a swarm of `tiny` workers the caches are cold, and decoding one sequence took six times as long as in this benchmark. Building the chunks' bounds with one numpy call instead of
+three took encoding and decoding from 369 + 342 µs to 304 + 236, and prefetching the coder's tables to 284 + 185. The format of 0.2.0 took 150 to 210 µs for each.
+
+**`tiny` did become slower.** In six alternated pairs on an idle machine, the median hop took 7.8 ms instead of 6.2 with eight sequences, and 1.6 instead of 1.2 with one. By a profile, the codec causes about a third of that,
+and copying and recomputing [traces](kept-activations.md#6-bit-traces-with-the-current-weights) most of the rest. It sends 6% fewer bytes. The two older formats are deleted nevertheless, so that every test runs the codec of `20b`. Release 0.3.0 has their source.

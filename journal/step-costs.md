@@ -99,3 +99,16 @@ which is too little evidence to change flow control.
 
 **Screens** were left as they are. A `20b` screen takes 0.2 core-seconds. The one at each cutoff is what keeps a constant cheat out of a save, and the
 random ones are the only ones that a cheater cannot predict, so neither can replace the other.
+
+## The time without passes, again
+
+The target was the roofline of 2 s a step. It fell from 18-25 s to [10-19 s](../docs/benchmarks.md#a-20b-stage), nearly all because a step now has three loads instead of five. **A load is no faster:** it takes 2.6 to 5.6 s, against
+2.6 to 3.6 in 0.3.0, with half as many published updates again to apply. A hop takes 4.3 to 16 s across the same instruction sets, so the emulation does not lengthen loads with `hop_s`.
+
+| Seconds on an idle machine | One thread | Eight threads | Eight, with payloads joined by numpy |
+|---|---|---|---|
+| Summing an offset | 0.7 | 0.6 | 0.6 |
+| Reading the saved step through 23 updates | 2.3 | 1.0 | 1.8 |
+
+The interpreter lock is the limit. A tile's payloads are copied into one buffer under it; numpy releases it for each copy, but 46,000 handovers cost more than they gain. The next step is one native call for a whole load, which takes lists of buffers and
+uses the kernels' thread pool. A load has 4.4 core-seconds of work, so that would give about 1 s a load, and 3 to 8% more goodput (computed).

@@ -1,7 +1,7 @@
 """Seeded simulations of the production processes. `python benchmarks/simulate.py trace --seed N` replays one."""
 
+import itertools
 import re
-from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -45,12 +45,15 @@ def test_promises_and_rules_hold_and_training_recovers(pool, first_seed):
 
 
 def test_promises_hold_under_every_fault_action_and_at_most_phases(pool, tmp_path):
-    candidates = [create_settings(seed, 100.0, fault_interval_s=2.0) for seed in range(8)]
-    outcomes = pool.map(try_simulation, candidates, chunksize=1)
-    assert [outcome for outcome in outcomes if isinstance(outcome, str)] == []
-    faults = sum((Counter(outcome.counts["faults"]) for outcome in outcomes), Counter())
-    assert Simulation(candidates[0], tmp_path).faults.actions.keys() <= faults.keys()
-    assert len(faults.keys() & PHASES) >= len(PHASES) - 2  # those of a flag
+    """Eight seeds miss a rare phase at some commits, so further ones run until all are covered."""
+    candidates, faults = [create_settings(seed, 100.0, fault_interval_s=2.0) for seed in range(24)], set()
+    expected = {*Simulation(candidates[0], tmp_path).faults.actions, *PHASES} - {"FlagNode", "NodesFlagged committed"}
+    for start, stop in itertools.pairwise([0, *range(8, len(candidates) + 1, 2)]):
+        if not expected <= faults:
+            outcomes = pool.map(try_simulation, candidates[start:stop], chunksize=1)
+            assert [outcome for outcome in outcomes if isinstance(outcome, str)] == []
+            faults.update(*(outcome.counts["faults"] for outcome in outcomes))
+    assert expected <= faults
 
 
 def test_seed_determines_the_log_in_another_process(pool):

@@ -1,0 +1,121 @@
+# Judging outcomes, and searching valid but inconsistent messages
+
+## The problem
+
+0.3.0 had 56 strategies and a search over mutated messages. A review that only read its code then found four cheats under the defaults, and `check`
+reported no violation in any of them:
+
+1. A worker sent one gradient, and submitted another.
+2. A worker forged its contributions, and withheld the evidence only from the checks that would show it.
+3. A worker resubmitted one update, until its audits displaced all other checks.
+4. An old update that was resubmitted failed screens and passed replays, which got the honest screeners penalized.
+
+The testbed missed them for two reasons. The checker applied rules 2 to 5 only to listed strategy names, so even a search that hit such a cheat would have passed.
+And a mutated field almost always makes a message invalid, which its receiver rejects. In all four cheats, every message is valid by itself.
+
+## What is the ground truth?
+
+| Option | Result |
+|---|---|
+| Add the new names to the lists | Not tried. It repeats the cause |
+| Replay every statement in the simulator | Not built. It would share the verifier's blind spots, and no real swarm could use it |
+| Record which value a cheater forged, and follow it through the log | Chosen. It costs one attribute for each class, and serves the checker, the report and real swarms alike |
+
+`testbed/forgeries.py` follows each forgery into the saved hops that consumed it, which is `falsified_saved_hop_count`. It attributes a hop by its batch, its lease
+and the record's dependencies, and does not see the bytes. A cheater that sends a forgery, has it rejected, and then sends the true value would be overcounted.
+Two of the first 549 seeds failed for that reason, so `combine_tactics` now repeats a forgery in every retry.
+
+The rules in `checker/outcome_rules.py` read no names. Two attributes keep the earlier rules as strict as they were: `is_gross`, for forgeries that a screen must
+recognize, and `is_observable`, for damage that must be penalized.
+
+## The search on 0.3.0
+
+`combine_tactics` knows four kinds of cheat, and no message type that they apply to. It finds a payload and its digest by comparing hashes, a counter by its type, and
+evidence by the digests that it has signed. It was written after the review, so this shows that the kinds generalize to those faults, and not that the search would have
+invented the kinds. The production code was that of ae0f47b, and each seed had one or two such cheaters (simulated, 14 s of CPU a seed).
+
+| Fault | Reported as | Seeds of 1,310 | The smallest tactics |
+|---|---|---|---|
+| 1 | An update passed its audit and is paid, but it sent a forged gradient | 41 | `Backward:equivocate` |
+| 2 | 11 to 16 steps saved a forged contribution at `audit_rate=1` | 2 | `Contribute:equivocate`, `UpdateHeader:withhold` |
+| 3 | A node computed 2 updates and caused 190 checks; or `admin finish` never ends | 75 | `SubmitUpdate:resubmit sequence` |
+| 4 | An honest node has the penalty `false_dispute` | 3 | `SubmitUpdate:resubmit sequence` |
+
+It also found equivocated activations, which the review had not listed. Faults 2 and 4 need several choices at once, so they take hundreds of seeds, and CI's 60 would miss them.
+The eight reviewed cases are therefore also scripted tests of 2 to 6 s each, all of which fail with 0.3.0's production code.
+
+Two failures of the lab had also passed `check`: credit that was voided during an outage, and a dispute that a restart forgot. The log of 0.3.0 shows neither, so
+`checker/lab_failures.py` reads the supervisors' events. It reports both on ae0f47b (`tests/testbed/test_lab_failure_cases.py`).
+
+## The control
+
+Rule 3 bounds goodput and loss, which one run cannot show. One seed in 64 runs 20 workers for 100 s, with and without one cheater. These runs have about 50 steps, so they
+find gross damage, and support no claim about the loss of a long run.
+
+| Attempt | What went wrong |
+|---|---|
+| The seeds' small dataset | The model overfitted it in 20 steps, and the run paused for divergence |
+| An honest worker in the cheater's place | Flagging one of five first-stage replicas costs 20% of the goodput, which no protocol can avoid. The control now lacks that worker |
+| The tuned learning rate, and 16 held-out sequences | Two honest runs differed by up to 0.05 nats |
+| Loss at equal tokens in every case | A "cheater" that only worked made steps 25% larger, and the loss 0.042 higher at equal tokens. A run with more goodput than its control now compares at equal times |
+
+With a rate of 0.004 and 64 sequences, 19 pairs of honest runs differed by at most 1% in goodput, and by 0.007 nats (standard deviation). The threshold for the loss is the rule's 0.02 plus three of those.
+
+## The search on 0.4.0
+
+SEARCH_RESULTS
+
+Reading the new verification code found more in the same time than the search did. The first two were confirmed with new strategies.
+
+| Fault | Outcome before the fix |
+|---|---|
+| A receipt's inputs were not tied to a neighbour's signature, so the true pass of an invented gradient passed its check (`substituted_gradient`) | 40 and 74 falsified saved hops in 30 steps, without a penalty |
+| A feigned restart cancelled any check of a contribution (`restart_when_checked`) | 137 and 153 falsified saved hops in 60 steps, with one suspension |
+| A source's path was not tied to its consumer's, so one of two adjacent colluders could sign its own input | Not run |
+| Screens ignored the sent receipt of a salvaged hop | Not run |
+| Withholding evidence only from peers was free, and moved all of a node's checks to the referee | Not run |
+
+## Real swarms
+
+`scenarios/long_run_cheaters.toml` ran once with each pair of cheaters among 40 workers, from 200 s on, for 1,000 steps (measured). Each run had its own saturated 8-core
+machine, so goodput is compared within a run: from 200 to 800 s, against 100 to 200 s.
+
+| Cheaters | Goodput | Tokens | Final loss | Falsified saved hops | Flags | Their pay for compute |
+|---|---|---|---|---|---|---|
+| Control | 0.97 | 8.38M | 3.120 | 0 | 0 | |
+| `equivocated_gradient`, `withheld_contribution` | 0.99 | 8.81M | 3.105 | 1,802 | 1 | 0.62 |
+| `resubmitted_update`, `audit_flood` | 1.02 | 8.78M | 3.095 | 24 | 1 | 0.88 |
+| Two of `audit_capture` | 1.07 | 9.10M | 3.098 | 24 | 1 | 0.56 |
+
+`check` found no violation, and no honest worker was flagged or suspended. Pay is relative to the honest replicas of the same stages, and includes the first 200 honest seconds.
+The runs with cheaters saved 5 to 9% more tokens than the control, so their lower losses show no gain. By mistake, one worker of the control still withheld evidence without forging
+anything, and was suspended seven times. The withholder was never flagged: it returned after each doubling suspension, and forged a few more steps.
+
+## Checks that 0.3.0 had relaxed
+
+A reviewer who had not made these changes went through them.
+
+| Change | Decision |
+|---|---|
+| 59d500c stopped tracing other replicas' saved gradients through a flagged node into momentum | Kept. Promise 4 covers the node's own contributions and aggregates, and others' *unsaved* gradients. Discarding every stage's momentum cost 0.16 nats instead of 0.02. The guarantees state the limit |
+| d7911ac excused 10 of 15 offenses of honest nodes in any seed with faults | Tightened. A suspension is excused only until 6 steps after the faults, and one for withheld evidence only if that machine lost data. This found honest aggregators that were suspended long after a fault |
+| 787fdd3 doubled the bound on a step to six round trips | Restored to three. One of 834 seeds then failed, because its window of 15 queued on three replicas at `max_staleness=1`. The round trip now includes that queueing, which is known from the settings, up to the former bound |
+| 796cdcf allowed 45% of unattributed waste at `max_staleness=1` | Restored to 20%. No seed has failed it since |
+
+CI still runs 60 seeds instead of 200, because a seed with real workers costs 6 s. The longer search runs by hand.
+
+## Checking a long log
+
+`check` kept every batch and every update: by extrapolation, 18 hours and at least 55 GB for the 20B run.
+
+| State | Now |
+|---|---|
+| Each batch's lease and stages | Kept for 32 steps beyond `max_staleness`, and then one bit |
+| Each update, for comparison with the exported hops | Kept while it must be pending. Then it is added to its node's sum of releasable credit |
+| Each node's sets and tables, about 1.3 kB | Encoded while the node is idle |
+| Bit masks of node ids for each optimizer state, 250 kB each at two million nodes | Indexed within the stage, and shared between tiles |
+
+Checking each release at its own time, from the ledger's index, would be stricter than bounding the sums, but would need a second implementation of the ledger's order of release.
+The state is pickled into the user's cache, and never read from the run's directory, so that whoever supplies a run cannot supply the verdict.
+
+CHECK_RESULTS

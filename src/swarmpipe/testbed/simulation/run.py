@@ -142,8 +142,9 @@ class Simulation:
         """The audits of a node that is absent stay open until the settlement's deadline."""
         counts, state = self.oracle.entry_counts, self.oracle.state
         assert state is not None
-        self.boundary.recovery_time = math.inf  # The command comes with one more fault.
-        self.faults.start_command(FinishRequested(), has_fault=self.settings.fault_interval_s is not None)
+        if has_fault := self.settings.fault_interval_s is not None:
+            self.boundary.recovery_time = math.inf
+        self.faults.start_command(FinishRequested(), has_fault)
         self.wait_until(lambda: counts["TrainingEnded"], lambda: "the end of training")
         deadline = self.world.scheduler.now + get_settlement_deadline_s(state.step_interval_s)
         while self.world.scheduler.now < deadline and not counts["RunFinished"]:

@@ -63,7 +63,38 @@ With a rate of 0.004 and 64 sequences, 19 pairs of honest runs differed by at mo
 
 ## The search on 0.4.0
 
-SEARCH_RESULTS
+The search ran while 0.4.0 was being written, and each row has other seeds and the fixes for most of the row before (simulated, 6 to 7 s of CPU a seed).
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 6510609 | 5,017 | 27 |
+| 06a7b94 | 4,874 | 10 |
+| 8486a37 | 7,278 | 8 |
+| 7944c3b | 2,320 | 6 |
+
+These runs, and 1,400 seeds before them, found the following faults, which are fixed.
+
+- A node that moved during a round lost the record of its open check, so a sampled update was paid without an audit.
+- After a supervisor's restart, an equivocation in that step was never checked.
+- A replica that had missed one failed round was left out of all later ones, which stalled a stage of three honest replicas.
+- One cheater could get honest aggregators suspended.
+- A replica that had refused a sender's segments never got a microbatch again.
+- A supervisor that took over after the last step never connected to the referee, so `admin finish` never ended. Another change of supervisor restarted the settlement's deadline.
+- A forger that never answered kept working for seven timeouts. It is now two.
+
+About eight failures were errors of the new rules themselves, such as a dispute of a node that was already flagged. The search is not clean. These failures remain:
+
+| Failure | Frequency |
+|---|---|
+| A silent forger is excluded after 9 to 12 steps, where the rule allows 8 at `audit_rate=1`. A single timeout would let one lying auditor idle an honest node | 3 of 9,600 |
+| An aggregator that withheld evidence aggregates again within 8 steps, after a feigned restart or under faults | 2 of 9,600 |
+| An honest first-stage node with three successors is suspended for `sending`, after few lost microbatches | 2 of 9,600 |
+| `unknown_path_node` does damage for 7 steps without a penalty, under faults | 1 of 9,600 |
+| A run ends without a verdict on a cheater's accusation, under faults | 1 of 9,600 |
+| The loss of the width-32 model diverges, at or after a flag | 2 of the last 2,320 |
+
+In the seeds that finished, cheaters earned this much for an honest hop, against the honest replicas of their stages: 0.5 to 0.6 with `mutate_messages`, 0.4 to 0.7 with `combine_tactics`, and 0.2 to 0.4
+with `mutate_and_forge`. Strategies that forge nothing earned about 1. `late_gradient` gave 2.1, 1.6 and 1.0 in three samples of 11 seeds, which is not explained.
 
 Reading the new verification code found more in the same time than the search did. The first two were confirmed with new strategies.
 
@@ -118,4 +149,5 @@ CI still runs 60 seeds instead of 200, because a seed with real workers costs 6 
 Checking each release at its own time, from the ledger's index, would be stricter than bounding the sums, but would need a second implementation of the ledger's order of release.
 The state is pickled into the user's cache, and never read from the run's directory, so that whoever supplies a run cannot supply the verdict.
 
-CHECK_RESULTS
+On the synthetic log of 100,000 steps, 2 million nodes and 26 million hops, a first `check` took 424 s and 3.3 GB at one commit, and 379 s and 3.1 GB at a later one. A second took 85 and 75 s,
+with the same memory (measured, on a shared machine). The production ledger and its two million rows therefore set both the peak and the floor.

@@ -116,3 +116,4 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [independent-strategies](independent-strategies.md): cheats written from the description alone
 - [fault-attribution](fault-attribution.md): signed proofs that a gradient was lost or delayed beyond a successor
 - [one-checker](one-checker.md): one checker, and strategies against the trust boundary
+- [outcome-search](outcome-search.md): judging any strategy by its outcome, searching inconsistent messages, and checking a long log

@@ -210,6 +210,7 @@ def test_period_of_the_last_step_closes_with_the_settlement(log):
     log.append_entry(entries.RunFinished())
     rows = export_rows(log, "--since", "2026-01-22", "--before", "2126-01-01")
     assert [(row["payable"], row["pending"], row["unverified"]) for row in rows] == [(0, 0, 14), (13, 0, 0), (13, 0, 0)]
+    assert {row["payable"] for row in export_rows(log, "--since", "2126-01-01", "--before", "2126-02-01")} == {0}
 
 
 @pytest.mark.parametrize("covers_payouts", [False, True])

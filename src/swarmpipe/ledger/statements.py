@@ -95,6 +95,8 @@ class Statements:
         state = require_period(self.state, period)
         if period == WHOLE_RUN:
             return range(state.entry_count)
+        if state.phase == "finished" and period.first_step > state.step:
+            return range(state.entry_count, state.entry_count)
         for step in filter(None, (period.first_step, period.last_step)):
             if (save := self.find_save(step)) and save.step != step:
                 raise UserError(f"step {step} was skipped by a restore; the saved step before it is {save.step}")

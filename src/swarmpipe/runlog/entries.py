@@ -329,7 +329,7 @@ class FinishRequested(BaseEntry, frozen=True):
 
 
 class TrainingEnded(BaseEntry, frozen=True):
-    """No step follows. Supervisors audit what is still in escrow."""
+    """No step follows. Supervisors close the checks that are still open."""
 
 
 class AuditsRecorded(BaseEntry, frozen=True):

@@ -79,10 +79,9 @@ class ScreenTable:
             self._close_screen(report.task_id, report.verdict)
 
     def handle_passed_check(self, check: Check) -> None:
-        """Alarms of two screeners suggest forged local weights, which only the checks of more updates reveal."""
+        """An alarm on a true pass suggests forged local weights, which only the checks of more updates reveal."""
         if check.screener_id:
-            if (earlier := self._false_alarms.get(check.node_id)) and earlier.screener_id != check.screener_id:
-                self._sampler.raise_rate(check.node_id, self._stage.config.revertible_step_count)
+            self._sampler.raise_rate(check.node_id, self._stage.config.revertible_step_count)
             self._false_alarms[check.node_id] = FalseAlarm(check.screener_id, self._stage.state.step)
 
     def tick(self) -> None:

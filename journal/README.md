@@ -74,6 +74,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 ## Verification and pay
 
 - [verification-chain](verification-chain.md): signed statements, matched edges and one kind of check
+- [trust-review](trust-review.md): attacks on that chain, their fixes, and what remains open
 - [audit-policy](audit-policy.md): replay, scores, or both
 - [audit-rates](audit-rates.md): audit rates that follow the stake
 - [audit-state-machine](audit-state-machine.md): the audit policy as a transition table

@@ -8,7 +8,13 @@ from swarmpipe.worker.pipeline.trainer import Trainer
 from tests.testbed.trust_cases import start_case
 from tests.verification.miniature import Miniature
 
-STRATEGIES_OF_SEVERAL_STEPS = ("stale_weights", "memory_fault", "returning_cheater", "padded_update")
+STRATEGIES_OF_SEVERAL_STEPS = (
+    "stale_weights",
+    "memory_fault",
+    "returning_cheater",
+    "padded_update",
+    "pruned_weights_step",
+)
 FORGERS = {
     trainer_class: strategy
     for strategy, (trainer_class, *_) in reversed(COMPONENTS.items())

@@ -42,6 +42,21 @@ class ForgedMomentum(Dishonest, Averager):
         return payload, next_state
 
 
+class EmptyTiles(Dishonest, Averager):
+    """Aggregates its first tile, and states for each other one that no contribution arrived."""
+
+    is_observable = True
+
+    def compute_aggregate(
+        self, tile: Tile, inputs: Sequence[AggregateInput], state: Blob | None
+    ) -> tuple[bytes, bytes]:
+        assert self.round and isinstance(inputs, list)
+        is_first = tile.index <= min(self.round.machine.own_indices, default=tile.index)
+        if not is_first and self.try_cheat(step=self.context.saved_step + 1):
+            inputs.clear()  # The caller signs this list.
+        return super().compute_aggregate(tile, inputs, state)
+
+
 class DeferredRandomUpdate(RandomUpdate):
     is_deferred = True
 

@@ -8,6 +8,7 @@ from swarmpipe.testbed.cheaters import (
     aggregates,
     duties,
     equivocation,
+    evasion,
     mutating,
     passes,
     reports,
@@ -97,6 +98,10 @@ COMPONENTS: dict[str, tuple[type[Dishonest], ...]] = {
     "false_notice": (waste.FalseNotice,),
     "rotate_omissions": (rounds.RotateOmissions,),
     "late_report": (rounds.LateReport,),
+    "pruned_weights_step": (evasion.PrunedWeightsStep,),
+    "inflated_offset": (evasion.InflatedOffset,),
+    "decoy_check": (aggregates.DeferredRandomUpdate, evasion.DecoyCheck),
+    "empty_tiles": (aggregates.EmptyTiles,),
     "flood_fetches": (rounds.FloodFetches,),
     "flood_downloads": (rounds.FloodDownloads,),
 }

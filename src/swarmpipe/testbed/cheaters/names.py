@@ -75,6 +75,10 @@ STRATEGIES = (
     "mutate_messages",
     "mutate_and_forge",
     "combine_tactics",
+    "pruned_weights_step",
+    "inflated_offset",
+    "decoy_check",
+    "empty_tiles",
     *TWIN_STRATEGIES,
 )
 
@@ -96,6 +100,7 @@ FORWARD_STRATEGIES = (
     "duplicate_segments",
 )
 BACKWARD_STRATEGIES = (
+    "pruned_weights_step",
     "equivocated_gradient",
     "flip_gradient",
     "black_hole",

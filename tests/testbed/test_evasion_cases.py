@@ -1,0 +1,33 @@
+"""Cheats that choose a field or a delay to evade their checks; journal/trust-review.md."""
+
+from tests.testbed.trust_cases import start_case
+
+RARE_SAMPLES = {"audit_rate": 1e-6, "probation_audit_rate": 1e-6, "screen_interval_hops": 1}
+
+
+def list_outcomes(case, task):
+    (cheater_id,) = case.list_cheater_ids()
+    verdicts = (event for event in case.list_events("audit_verdict") if event["subject_id"] == cheater_id)
+    return [event["outcome"] for event in verdicts if event["task"] == task]
+
+
+def test_step_that_the_subject_chose_is_not_a_failure_of_the_lab(tmp_path, monkeypatch):
+    monkeypatch.setattr("swarmpipe.config.run.MIN_RETAINED_STEPS", 4)
+    with start_case(tmp_path, "pruned_weights_step", RARE_SAMPLES | {"snapshot_steps": 2}, start_s=40) as case:
+        (cheater_id,) = case.list_cheater_ids()
+        case.wait_until(lambda: case.state.ledger.get_credit(cheater_id).void, lambda: "void credit")
+        assert cheater_id not in case.state.flags  # A referee that held the step would convict.
+        assert case.state.ledger.get_unverified_credit(cheater_id) == 0
+
+
+def test_open_check_does_not_excuse_unserved_screens(tmp_path):
+    with start_case(tmp_path, "decoy_check", RARE_SAMPLES, stage=0) as case:
+        (cheater_id,) = case.list_cheater_ids()
+        case.wait_until(lambda: cheater_id in case.state.penalties.nodes, lambda: "a penalty", 60)
+        assert "failed" in list_outcomes(case, "UpdateTask")
+
+
+def test_aggregator_of_empty_tiles_loses_its_duty(tmp_path):
+    with start_case(tmp_path, "empty_tiles", {"tile_rows": 16}, replica_count=[3, 6]) as case:
+        case.wait_until(lambda: case.state.penalties.nodes.keys(), lambda: "a penalty", 40)
+        assert set(case.state.penalties.nodes) == set(case.list_cheater_ids())

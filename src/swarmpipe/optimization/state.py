@@ -38,7 +38,7 @@ def get_state_size(tile: Tile) -> int:
 
 
 def get_backup_steps(layout: StageLayout, replica_count: int) -> int:
-    """Return the steps between those backups that take precedence over activations. 20b needs 1 from 64 replicas on."""
+    """Return the steps between those backups that take precedence over activations. 20b needs 1 from 45 replicas on."""
     state_bytes = sum(map(get_state_size, layout.tiles)) / replica_count
     return layout.config.membership.state_backup_steps or math.ceil(
         state_bytes / (MAX_BACKUP_FRACTION * _get_round_size(layout))

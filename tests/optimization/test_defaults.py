@@ -53,8 +53,8 @@ def create_tiny_config(**values):
     ("values", "outer_ratio", "local_ratio"),
     [
         ({"width": 256}, 0.33, 0.25),
-        ({"total_steps": 3200}, 0.5, 0.79),
-        ({"total_steps": 0, "total_seconds": 6400}, 0.5, 0.79),
+        ({"total_steps": 3200}, 0.445, 0.705),
+        ({"total_steps": 0, "total_seconds": 6400}, 0.445, 0.705),
         ({"total_steps": 10}, 1, 1),
         ({"tile_rows": 4}, 0.76, 1),
         ({"microbatch_size": 1}, 1, 1.37),

@@ -22,7 +22,8 @@ TOKENS_PER_PARAMETER = 20  # for a run without an end
 def compute_default_rates(config: RunConfig) -> dict[str, float]:
     """Return defaults of run keys from the shape, bits and length in config. Its own rates are not read."""
     step_count = _clamp_value(estimate_step_count(config), MIN_STEP_COUNT, MAX_STEP_COUNT)
-    width_ratio, length_factor = config.model.width / REFERENCE_WIDTH, (step_count / REFERENCE_STEP_COUNT) ** -0.2
+    width_ratio, length_ratio = max(1, config.model.width / REFERENCE_WIDTH), step_count / REFERENCE_STEP_COUNT
+    length_factor = length_ratio ** (-0.3 if length_ratio > 1 else -0.2)
     depth_ratio = _clamp_value(_count_blocks(config), MIN_BLOCK_COUNT, MAX_BLOCK_COUNT) / MIN_BLOCK_COUNT
     tile_fraction = min(1.0, config.model.tile_rows / config.model.width)
     learning_rate = LEARNING_RATE * width_ratio**-0.8 * tile_fraction**0.1 * length_factor

@@ -75,11 +75,18 @@ def test_sum_of_published_updates_tracks_the_exact_sum(published_bits, lookahead
     assert measure_rms(total / (30 + lookahead) - direction) < (0.15 if published_bits >= 1 else 0.25)
 
 
+def test_steps_after_a_discarded_state_grow_to_the_full_size():
+    config, tile = create_tile(published_bits=8)
+    state = None
+    for seed, expected_rms in enumerate([1 / 3, 2 / 3, 1, 1]):
+        payload, state = aggregate_tile(config, tile, [create_contribution(config, tile, seed)], state)
+        assert measure_rms(decode_published(config, tile, payload)) == pytest.approx(expected_rms, abs=0.02)
+
+
 def test_lookahead_overshoots_once_and_retracts_the_overshoot():
     config, tile = create_tile(momentum=0, published_bits=8, lookahead=0.5)
-    contributions = [create_contribution(config, tile, 0)]
-    first, state = aggregate_tile(config, tile, contributions, None)
-    second, _ = aggregate_tile(config, tile, contributions, state)
+    direction, state = np.sign(create_values(tile, 0)), decode_state(tile, None)
+    first, second = (encode_direction(config, tile, direction, state) for _ in range(2))
     assert measure_rms(decode_published(config, tile, first)) == pytest.approx(1.5, abs=0.02)
     assert measure_rms(decode_published(config, tile, second)) == pytest.approx(1.0, abs=0.02)
 

@@ -28,6 +28,7 @@ from swarmpipe.runtime.errors import ProtocolError
 Contribution = tuple[Payload, Sequence[int]]
 
 SECOND_MOMENT_DECAY = 0.93
+RESTART_WARMUP_STEPS = 3  # A state that a flag has discarded takes its first full step at this step_count.
 # An honest contribution exceeds the sum of its update weights only by quantization noise and uneven rows.
 CONTRIBUTION_RMS_MARGIN = 1.5
 # encode_tile preserves the projection onto its input. Error feedback needs the least-squares scale, which is smaller.
@@ -53,6 +54,7 @@ def aggregate_tile(
         return b"", encode_state(tile_state) if state is None else bytes(state)
     _bound_state(config, tile, tile_state, total, contributions)
     direction = compute_direction(config, tile, total, tile_state)
+    direction *= np.float32(min(1, tile_state.step_count / RESTART_WARMUP_STEPS))
     return encode_direction(config, tile, direction, tile_state), encode_state(tile_state)
 
 

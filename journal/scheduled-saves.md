@@ -131,24 +131,18 @@ the shaper adds the delay above TCP, so that loss costs far less than on a home 
 | 167, new connections | 270 MB; 40 Mbps | 123; 125 s | 107 s | 1.15 | 98.0%; 98.5% | 0.80 MB |
 | 165, the next round | The same | 121; 122 s | 107 s | 1.13 | 98.6%; 99.5% | 0.45 MB |
 | 417, new connections | 68 MB; 10 Mbps | 159; 164 s | 107 s | **1.49** | 98.9%; 99.3% | 8.2 MB, before the fix above |
+| 417 again, on 20 overloaded machines of four cores without loss | The same | 186; 226 s | About 107 s | **1.7** | 95.0%; 93.3% | 0.53 MB |
 
-The limited replicas had at most 161 connections. **The round of 417 misses the target of 1.3.** The aggregators' larger upload explains a ratio of 1.31
-for the last replica. Replicas also fetched a sixth of the tiles that were still on their way to them.
+The limited replicas had at most 162 connections. **Both rounds of 417 miss the target of 1.3.** The aggregators' larger upload explains a ratio of 1.31
+for the last replica. In the first of them, replicas also fetched a sixth of the tiles while those were still on their way. Projecting the publication's end
+from the start of the round cut that to 2.5%. The rest of the excess was not isolated.
 
 ## What faults cost
 
-Measured, one run each, on twelve machines with 44 cores. The calm twin has no churn and no cheaters. No run had a violation or an honest flag.
-
-| | Target | `scale_model_churn.toml`; its twin | `emulated_20b.toml`; its twin |
-|---|---|---|---|
-| Tokens a second | 92% of the twin | 3,911; 5,106: **77%** | EM1 |
-| Honest hops unpaid | Under 3% | **3.7%**; 0.4% | EM2 |
-| Missing pairs | Under 2% | 1.9%; 0.1% | EM3 |
-| Optimizer states lost | None | 0; 0 | EM4 |
-| Save time, p99 over the median | At most 2 | **2.3**; 2.8 | EM5 |
-
-In the first scenario, no round was repeated and 99.9% of the contributions were applied. The goodput follows the capacity of the weakest stage, which was 78%
-of the twin's. With 8 replicas in each of 24 stages, some stage is nearly always short of one or two.
+[The benchmarks](../docs/benchmarks.md#churn-and-cheaters) compare two scenarios with their calm twins.
+In `scale_model_churn.toml`, no round was repeated and 99.9% of the contributions were applied. The goodput follows the capacity of the weakest stage, which was 78%
+of the twin's. With 8 replicas in each of 24 stages, some stage is nearly always short of one or two. The two states that `emulated_20b.toml` lost were
+those of step 1, which are the first to need a backup.
 
 Two smaller measurements used 6 stages of 8 replicas on one machine. Twelve graceful exits lost none of their last 313 hops and no optimizer state. With steps of 3 s,
 two crashes and two freezes of the leader left gaps of 5.5 to 7.4 s between saves, which is at most 1.5 lost steps.

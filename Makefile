@@ -1,8 +1,8 @@
 PYTHON ?= python3
 BIN := .venv/bin
 CORE_COUNT := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
-# A test process that imports torch needs about 0.5 GB, and more than 8 of them gain nothing.
-UNIT_JOBS ?= $(shell echo $$(( $(CORE_COUNT) < 8 ? $(CORE_COUNT) : 8 )))
+# A test process that imports torch needs about 0.5 GB, and more than 16 of them gain nothing.
+UNIT_JOBS ?= $(shell echo $$(( $(CORE_COUNT) < 16 ? $(CORE_COUNT) : 16 )))
 # A swarm test averages under one core, but its deadlines need headroom. With fewer than 8 cores, they run one at a time.
 SWARM_JOBS ?= $(shell echo $$(( $(CORE_COUNT) < 8 ? 0 : $(CORE_COUNT) / 4 )))
 DEMO_DIRECTORY ?= runs/demo-$(shell date +%Y%m%d-%H%M%S)

@@ -1,0 +1,38 @@
+# Keeping the modem's queue short
+
+Figures are measured with `python -m benchmarks.home_links.household --buffer-ms 1000`: one sender with a full queue, six peers at 50 to 200 ms, and CUBIC.
+Each is one run of 90 s on shared cores, of which the last 30 s are shown. Delays are those that a UDP flow behind the same modem sees.
+
+## Problem
+
+The pacer of 0.3.0 read Linux's `TCP_INFO`, so Windows and macOS had none. Without a pacer, a worker keeps 840 ms in a modem with a second of buffer.
+The old pacer also stopped for 30 s when other traffic caused the queue, which is the opposite of giving way. Parallel connections make both faults worse.
+
+## Options
+
+Each cell gives the worker's Mbps, and then the median and the 95th percentile of the added delay in ms. The 2% column includes up to 15 ms of jitter.
+
+| Pacer | 40 Mbps | 0.5% loss | 2% loss | 10 Mbps |
+|---|---|---|---|---|
+| None, one socket a peer | 38.8; 844, 947 | 9.2; 1, 2 | 3.5; 8, 15 | 9.7; 843, 997 |
+| 0.3.0 on Linux | 37.7; 23, 74 | 8.4; 1, 2 | 3.5; 8, 15 | 7.1; 3, 44 |
+| Probes inside each connection | 37.6; 7, 30 | 14.7; 1, 10 | 6.4; 8, 15 | 8.1; 3, 37 |
+| Probes on a subflow without data, 20 ms | 34.5; 11, 31 | 33.5; 10, 35 | 27.7; 13, 30 | 6.3; 2, 45 |
+| A decrease in proportion to the queue, 22 ms | 34.9; 9, 26 | 30.5; 6, 30 | 26.3; 13, 29 | 5.7; 2, 28 |
+| The same with a threshold of 30 ms | 34.9; 12, 33 | 33.6; 11, 43 | 33.1; 15, 35 | 6.5; 2, 39 |
+| 22 ms, and nine probes instead of six | 35.6; 13, 33 | 34.3; 13, 42 | 34.1; 17, 40 | 6.7; 2, 41 |
+| 30 ms and nine probes | 36.3; 14, 38 | 35.5; 14, 50 | 33.2; 19, 47 | 7.3; 2, 45 |
+
+The product has six probes and 25 ms. In the fluid model of `tests/transport/test_pacing.py`, nine probes or 30 ms let the queue exceed 50 ms, and the household comes first.
+
+## What failed
+
+- **Probes inside a connection** wait for its retransmissions, so packet loss looked like a queue. And when every socket was full, no probe left: one run kept 997 ms in the modem for seconds.
+- **Lowering the limit from itself** did little when the worker had been sending well below it. A decrease now starts from the highest rate sent in the last two seconds.
+- **Taking the six latest replies** let one peer withhold its replies and release them together, with false times. That held a 40 Mbps uplink at 1.75 Mbps (simulated).
+  The pacer now takes the six probes that were sent last, and probes only peers that the worker has addressed itself.
+
+## What remains
+
+The first climb to the uplink's rate overshoots once, by about 100 ms at 40 Mbps and 300 ms at 10 Mbps. A 10 Mbps uplink is only two thirds used, probably because
+sockets that restart slowly after a pause release their unsent bytes in bursts, which the pacer takes for a queue. Downloads are not paced.

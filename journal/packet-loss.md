@@ -1,0 +1,70 @@
+# Packet loss: parallel TCP or QUIC
+
+All figures are measured on kernel links with 1,500-byte packets and 40 Mbps uplinks, through `benchmarks/home_links/link_emulator.c`.
+Loss is random and applies in each direction. Jitter keeps packets in order. No figure is from Windows, macOS or a real modem.
+
+## Problem
+
+Every earlier benchmark had lossless links, on machines whose TCP defaulted to BBR. Desktops use CUBIC, whose window at a loss rate `p` is about
+`1.22 / sqrt(p)` packets. At 125 ms that is 1.6 Mbps for 0.5% loss and 0.8 Mbps for 2%. A swarm of 0.3.0 kept 23% and 7% of its goodput.
+Selecting BBR needs administrator rights on Linux, and is not possible for a program on Windows or macOS.
+
+## Transports between two hosts
+
+`python -m benchmarks.home_links.transports NAME --rtt-ms 125 125`, one run each on shared cores. The cells give 0%, 0.5% and 2% loss, the last with 30 ms of jitter.
+A message's time includes its acknowledgement, and follows a second of silence.
+
+| Transport | Mbps | Seconds for 128 KiB | Seconds for 1.5 MiB | Sender's CPU, ms a MB |
+|---|---|---|---|---|
+| TCP, 1 connection | 38.6 / 1.1 / 0.7 | 0.51 / 0.77 / 1.77 | 0.66 / 7.7 / 21.4 | 16-30 |
+| TCP, 8 | 38.7 / 12.1 / 4.3 | 0.27 / 0.32 / 0.68 | 0.66 / 1.66 / 3.14 | 16-25 |
+| TCP, 16 | 38.6 / 26.8 / 9.1 | 0.15 / 0.15 / 0.45 | 0.65 / 1.02 / 2.15 | 17-24 |
+| **TCP, 32** | 38.6 / 38.4 / 19.5 | 0.15 / 0.16 / 0.56 | 0.49 / 0.76 / 1.57 | 17-21 |
+| TCP, 64 | 38.7 / 38.3 / 36.0 | 0.16 / 0.16 / 0.53 | 1.19 / 1.30 / 1.40 | 18-20 |
+| TCP, 1 with BBR | 36.5 / 35.6 / 30.8 | 0.15 / 0.16 / 0.32 | 0.59 / 0.64 / 0.73 | 8-10 |
+| qh3 2.1, its only algorithm | 14.1 / 1.4 / 0.6 | 0.16 / 0.65 / 1.33 | 0.54 / 5.4 / 16.5 | 89-250 |
+| aiopquic 0.8, BBRv3 | 37.1 / 35.8 / 24.3 | 0.15 / 0.16 / 0.32 | 0.46 / 0.58 / 1.12 | 36-59 |
+| aiopquic, BBRv1 | 37.4 / 37.3 / 27.6 | 0.16 / 0.26 / 0.32 | 0.46 / 0.56 / 0.90 | 27-60 |
+| aiopquic, C4 | 36.6 / 15.2 / 8.2 | 0.16 / 0.26 / 0.44 | 0.46 / 1.22 / 2.11 | 53-59 |
+| pywebtransport 0.21, BBR | 37.7 / 24.5 / 19.3 | 0.16 / 0.16 / 0.32 | 0.54 / 0.66 / 0.86 | 45-78 |
+
+QUIC helps only through BBR. With it, a message at 2% loss takes about 60% of the time that 32 TCP connections need, for two to three times the CPU time, and uses one port.
+No library was usable, though:
+
+| Library | Objection |
+|---|---|
+| qh3 | It has no BBR |
+| aiopquic | It has no wheel for Windows, which most volunteers run, and needs Python 3.12 |
+| pywebtransport | It needs Python 3.12, and its client and server each bind a socket of their own, so neither can punch a NAT |
+
+Either of the last two would also need TCP beside it, for relays and for networks that block UDP. Parallel TCP is therefore the product's transport.
+If aiopquic gains a Windows wheel, it is the better choice for short steps, where delay matters more than throughput.
+
+## Where to split the stream
+
+| Option | Objection |
+|---|---|
+| Several complete connections, one message on each | A tensor still has the rate of one connection, and each costs a handshake and 60 KiB |
+| Several TLS sessions, with numbered fragments | The same costs, and one introduction through a relay for each |
+| **One TLS stream, split below the encryption** | Every byte waits for all earlier ones, control messages included |
+
+The last keeps the order and the failure rules of one connection, so nothing above the transport changed. A segment names its offset in the ciphertext,
+which also makes the switch from the first socket need no marker. Segments of 2,800 bytes gave 30.8 Mbps at 2% loss, against 33.1 with 5,600.
+
+Subflows are added only while a full socket leaves the uplink idle, and that time is divided among the stalled connections. The 160 connections of
+an averaging round fill the uplink together, so they get none.
+
+## Result
+
+[The benchmarks](../docs/benchmarks.md#home-links) have the final runs. Single earlier runs of `scenarios/home_links.toml` show what each change gave, in tokens/s:
+
+| Version | 0% | 0.5% | 2% |
+|---|---|---|---|
+| 0.3.0 | 40,500 | 9,400 | 2,900 |
+| The window from capacity and the links' minimum delay, one socket | 33,800 | | |
+| Plus subflows and the new pacer | 32,400 | 29,000 | 18,000 |
+| Plus a window that follows the delay of tensors, and time to submit before a cutoff | 42,400 | 45,500 | 24,300 |
+| Plus rounds that include the replicas that stored the previous step late | | | 27,900 |
+
+At 2% the transport alone keeps about 90% of its throughput, so the swarm's remaining loss is delay. Retransmissions double the round trip and the save,
+which matters with steps of two seconds. Whether it matters with the 150 s of `20b` was not measured.

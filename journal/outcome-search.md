@@ -67,10 +67,11 @@ The search ran while 0.4.0 was being written, and each row has other seeds and t
 
 | Commit | Seeds | Failed |
 |---|---|---|
-| 6510609 | 5,017 | 27 |
+| 6510609 | 5,291 | 29 |
 | 06a7b94 | 4,874 | 10 |
 | 8486a37 | 7,278 | 8 |
-| 7944c3b | 2,320 | 6 |
+| 7944c3b | 2,944 | 8 |
+| e61a89e | 5,082 | 8 |
 
 These runs, and 1,400 seeds before them, found the following faults, which are fixed.
 
@@ -86,12 +87,18 @@ About eight failures were errors of the new rules themselves, such as a dispute 
 
 | Failure | Frequency |
 |---|---|
-| A silent forger is excluded after 9 to 12 steps, where the rule allows 8 at `audit_rate=1`. A single timeout would let one lying auditor idle an honest node | 3 of 9,600 |
-| An aggregator that withheld evidence aggregates again within 8 steps, after a feigned restart or under faults | 2 of 9,600 |
-| An honest first-stage node with three successors is suspended for `sending`, after few lost microbatches | 2 of 9,600 |
-| `unknown_path_node` does damage for 7 steps without a penalty, under faults | 1 of 9,600 |
-| A run ends without a verdict on a cheater's accusation, under faults | 1 of 9,600 |
-| The loss of the width-32 model diverges, at or after a flag | 2 of the last 2,320 |
+| A silent forger is excluded after 9 to 12 steps, where the rule allows 8 at `audit_rate=1`. A single timeout would let one lying auditor idle an honest node | 3 of 14,700 |
+| An aggregator that withheld evidence aggregates again within 8 steps, after a feigned restart or under faults | 2 of 14,700 |
+| An honest first-stage node with three successors is suspended for `sending`, after few lost microbatches | 3 of 14,700 |
+| `unknown_path_node` does damage for 7 steps without a penalty, under faults | 1 of 14,700 |
+| A run ends without a verdict on a cheater's accusation, under faults | 1 of 14,700 |
+| `abort_and_reconnect` leaves 81% of the control's goodput (seed 400511) | 1 of the last 5,082 |
+| A seed with `combine_tactics` exceeds the simulator's CPU limit (seed 100291, not diagnosed) | 1 of the last 5,082 |
+| The loss of the width-32 model diverges within 10 steps (seeds 262, 595, 100092, 400091, and 400337 without a cheater) | 5 of the last 5,082 |
+
+The last two failures at 7944c3b were not traced, and the frequencies omit that commit's last 624 seeds. Two of its other failures were divergences.
+None of the 17,000 seeds before the preconditioner and the refitted rates (1bbe627) diverged. All five at e61a89e have `local_steps=2` and the default rates.
+They pass at half the `learning_rate`, but four also pass at 98% of it, so that experiment does not identify the cause.
 
 In the seeds that finished, cheaters earned this much for an honest hop, against the honest replicas of their stages: 0.5 to 0.6 with `mutate_messages`, 0.4 to 0.7 with `combine_tactics`, and 0.2 to 0.4
 with `mutate_and_forge`. Strategies that forge nothing earned about 1. `late_gradient` gave 2.1, 1.6 and 1.0 in three samples of 11 seeds, which is not explained.

@@ -99,6 +99,7 @@ About eight failures were errors of the new rules themselves, such as a dispute 
 The last two failures at 7944c3b were not traced, and the frequencies omit that commit's last 624 seeds. Two of its other failures were divergences.
 None of the 17,000 seeds before the preconditioner and the refitted rates (1bbe627) diverged. All five at e61a89e have `local_steps=2` and the default rates.
 They pass at half the `learning_rate`, but four also pass at 98% of it, so that experiment does not identify the cause.
+The rate is now lower below width 64 (fa78d72), and warms up again after a discard. The five seeds pass with that, but the search was not repeated.
 
 In the seeds that finished, cheaters earned this much for an honest hop, against the honest replicas of their stages: 0.5 to 0.6 with `mutate_messages`, 0.4 to 0.7 with `combine_tactics`, and 0.2 to 0.4
 with `mutate_and_forge`. Strategies that forge nothing earned about 1. `late_gradient` gave 2.1, 1.6 and 1.0 in three samples of 11 seeds, which is not explained.

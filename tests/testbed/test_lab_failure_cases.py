@@ -40,3 +40,19 @@ def test_dispute_survives_a_restart_of_the_lab_during_the_settlement(tmp_path):
         wait_for_entry(case, "RunFinished")
     assert check_run(tmp_path) == []
     assert case.sum_credit(case.list_cheater_ids()) == 0
+
+
+def test_dispute_waits_for_a_referee_that_is_cut_off_from_all_workers(tmp_path):
+    settings = {"probation_audit_rate": 0.0, "audit_rate": 1e-9}
+    with start_case(tmp_path, "zero_update", settings, start_s=7.0) as case:
+        world = case.world
+        case.oracle.listeners.remove(case.boundary.check_entry)
+        case.wait_for_steps(1)
+        world.network.partitions += [Partition(world.referees, world.workers), Partition(world.workers, world.referees)]
+        case.wait_for_steps(8)
+        case.operate_run(FinishRequested())
+        wait_for_entry(case, "TrainingEnded")
+        world.scheduler.run_until(world.scheduler.now + 120)
+        world.network.partitions.clear()
+        wait_for_entry(case, "RunFinished")
+    assert list(case.state.flags) == case.list_cheater_ids() and not case.list_events("audit_unverified")

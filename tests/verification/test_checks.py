@@ -519,3 +519,8 @@ def test_supervisor_that_starts_during_the_settlement_connects_to_the_referee(ha
     harness.stage.is_referee_available = False
     harness.start_scheduler()
     assert (REFEREE_ID, RetainSteps(1, [0])) in harness.sent
+
+
+def test_update_with_many_hops_gets_the_time_that_a_lossy_link_needs(harness):
+    harness.submit(hop_count=79)
+    assert 60 <= harness.pop_task()[1].timeout_s <= 120

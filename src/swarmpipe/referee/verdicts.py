@@ -58,6 +58,7 @@ MAX_OPEN_PARAMETERS = 1 << 30  # of the stages of all open tasks of one urgency;
 MAX_WAITING_COUNT = 1024
 MAX_QUEUE_SHARE = 0.5  # of a assignment's timeout; the rest remains for its downloads and its replay
 LOG_WAIT_S = 5.0
+MAX_STEP_LAG = 2  # A referee that is further behind may be cut off, so it blames no silent subject.
 MAX_REQUEST_TIMEOUT_S = 180.0  # for a few megabytes; a silent subject occupies a slot no longer
 EVIDENCE_PART_BYTES = 4 << 20
 
@@ -221,6 +222,9 @@ class VerdictService:
             select_layout=replayer.select_layout,
         )
         verdict = await verify_task(assignment.task, assignment.seed, materials, deadline - time.monotonic())
+        max_lag = 0 if self.state.has_training_ended else MAX_STEP_LAG
+        if verdict.outcome == "unanswered" and stage.step < self.state.step - max_lag:
+            verdict = Verdict("deferred", reason=f"no worker has served this referee since step {stage.step}")
         materials, flags = dataclasses.replace(materials, layout=replayer.layout), []
         task, attestations = assignment.task, assignment.attestations
         for node_id, reason in list_convictions(task, attestations, verdict).items():

@@ -34,6 +34,7 @@ PEER_ATTEMPT_COUNT = 2  # More attempts would let a subject refuse auditors unti
 MISSING_STEP_ATTEMPT_COUNT = 5
 RETRY_DELAY_S = 2.0
 MAX_RETRY_DOUBLINGS = 8
+SETTLEMENT_RETRY_DOUBLINGS = 2
 UPLOAD_SLOT_COUNT = 2  # A subject serves this many undisputed checks of one type at a time.
 SETTLEMENT_SLOT_COUNT = 8  # Once training has ended, its whole uplink is free.
 MAX_BACKLOG_COUNT = 12  # A node with more open checks of passes gets no work, which bounds the settlement.
@@ -93,6 +94,8 @@ class CheckTable:
         """
         checks = self._checks_by_node[node_id] if node_id in self._stage.members else []
         slot_count = SETTLEMENT_SLOT_COUNT if self._stage.state.has_training_ended else UPLOAD_SLOT_COUNT
+        if any(outcome == "unanswered" for check in checks for _, outcome in check.failures):
+            slot_count = 1
         running = (check for check in checks if not isinstance(check.phase, Queued))
         running_counts = Counter((type(check.task), self._needs_referee(check)) for check in running)
         for check in checks:
@@ -191,8 +194,7 @@ class CheckTable:
             check.check_id,
             check.task,
             is_urgent=check.progress.is_disputed and "unanswered" not in check.referee_outcomes,
-            # Silence doubles the timeout only once, since the subject occupies one of the referee's slots meanwhile.
-            failure_count=len(check.referee_outcomes) - max(0, check.referee_outcomes.count("unanswered") - 1),
+            failure_count=len(check.referee_outcomes),
             attestations=check.attestations,
         )
         check.phase = WithReferee(due_s, self._stage.now) if verifier_id == REFEREE_ID else WithPeer(due_s, verifier_id)
@@ -266,7 +268,8 @@ class CheckTable:
         elif check.referee_outcomes.count("missing_step") >= MISSING_STEP_ATTEMPT_COUNT:
             self._close_unserved(check, "unverified", verdict.reason)
         else:
-            doubling_count = min(len(check.referee_outcomes) - 1, MAX_RETRY_DOUBLINGS)
+            max_count = SETTLEMENT_RETRY_DOUBLINGS if self._stage.state.has_training_ended else MAX_RETRY_DOUBLINGS
+            doubling_count = min(len(check.referee_outcomes) - 1, max_count)
             check.phase, check.is_durable = Queued(self._stage.now + RETRY_DELAY_S * (1 << doubling_count)), True
             if verdict.outcome == "failed":  # The check stays open until the flag is in the log.
                 check.progress.is_disputed = True

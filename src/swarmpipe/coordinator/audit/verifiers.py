@@ -4,6 +4,7 @@ import contextlib
 from collections import Counter
 from collections.abc import Collection, Sequence
 
+from swarmpipe.compression.activations import get_nominal_size
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.protocol.audit_messages import (
     AuditAssignment,
@@ -27,7 +28,10 @@ MIN_TIMEOUT_S = 15.0
 TIMEOUT_STEPS = 3
 SCREEN_TIMEOUT_SHARE = 0.3
 AUDITED_PARAMETERS_PER_S = 1e6  # A replay downloads about 6 bits a parameter, at what training leaves of an uplink.
+LOSSY_BYTES_PER_S = 40_000  # One connection with 2% loss gives each of two checks about this much.
+MAX_LOSSY_TIMEOUT_S = 120.0
 MAX_TIMEOUT_DOUBLINGS = 4
+MAX_DOUBLED_S = 600.0  # A longer timeout doubles only once, since the subject occupies one of the referee's slots.
 REPORT_DELAY_S = 3.0
 
 NO_REPORT = Verdict("deferred", "no report")
@@ -77,7 +81,8 @@ class Verifiers:
     ) -> float:
         """Send the assignment, and return the time at which its report is overdue."""
         stage, nodes, is_referee = self._stage, self._stage.state.nodes, verifier_id == REFEREE_ID
-        timeout_s = self._get_timeout_s(task) * (1 << min(failure_count, MAX_TIMEOUT_DOUBLINGS))
+        first_s = self._get_timeout_s(task)
+        timeout_s = min(first_s * (1 << min(failure_count, MAX_TIMEOUT_DOUBLINGS)), max(2 * first_s, MAX_DOUBLED_S))
         signer_ids = () if is_referee else _list_signer_ids(task)
         assignment = AuditAssignment(
             task_id=task_id,
@@ -118,6 +123,10 @@ class Verifiers:
 
     def _get_timeout_s(self, task: Task) -> float:
         timeout_s = max(MIN_TIMEOUT_S, TIMEOUT_STEPS * self._stage.state.step_interval_s)
+        if isinstance(task, UpdateTask):
+            hop_bytes = sum(get_nominal_size(self._stage.config, is_gradient=value) for value in (False, True))
+            tensor_bytes = hop_bytes * len(task.statement.read(UpdateHeader).batch_ids)
+            timeout_s = max(timeout_s, min(MAX_LOSSY_TIMEOUT_S, tensor_bytes / LOSSY_BYTES_PER_S))
         if isinstance(task, UpdateTask | ReceiptTask):
             return max(timeout_s, self._stage.layout.parameter_count / AUDITED_PARAMETERS_PER_S)
         return SCREEN_TIMEOUT_SHARE * timeout_s if isinstance(task, ScreenTask) else timeout_s

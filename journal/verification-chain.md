@@ -59,6 +59,11 @@ between a sampled submission and its sync. Only `--sync-evidence` prevents that,
 With the settings of `20b` and 12 stages, honest screens of stage 0 reached errors of 0.84 in steps 4 to 6, where the tolerance is 0.55. Each alarm deferred updates in all stages.
 An alarm now makes a suspect only beyond 1.5 times the upper quartile of the stage's passed screens. None of that run's 12 alarms did.
 
+## Lossy links
+
+With 2% loss (`home_links.toml`), a check of a large update took longer than its timeout, and each retry started anew. One honest node got no work for 72 s. The timeout now grows with
+the update's tensors, and the longest pause was 6 s. That run still had seven false alarms in its first 20 s, and 11% of honest hops unpaid, against 3% before (one run each; the cause is not isolated).
+
 ## Measurements
 
 All are at or shortly after 75c027c. Shares include audits, screens and probes. Every node is new at the start, so the first minute costs more.
@@ -71,4 +76,4 @@ All are at or shortly after 75c027c. Shares include audits, screens and probes. 
 - In those simulations, 12 of 13 cheaters were flagged after 1.3 to 5.5 s, which is one or two steps. `scaled_activation` passes screens, and lasted 58 s. The saved steps held 15 and 831 falsified hops, against 255 to 478 in 0.3.0.
 - One real run of `trust.toml` had no violation, no honest flag and no dishonest credit. Three subtle cheaters were flagged after 50, 52 and 121 s.
 - Checks download more. In `peer.toml`, `FetchChunks` rose from 510 to 909 MB, a fifth of the upload. At `20b`, one audit is about 800 MB instead of 310 MB (projected).
-- The code for verification, admission and penalties shrank from 5,702 to 4,943 lines.
+- The code for verification, admission and penalties shrank from 5,702 lines to about 5,020.

@@ -91,3 +91,16 @@ In 660 s, a middle worker of 0.3.0 used 218 s of its compute thread for passes a
 
 [The manual](../docs/benchmarks.md#three-stages-on-separate-machines) has the alternated runs. An earlier run of 0.3.0, on other machines, gave 399 tokens/s. The runs at fd93b8f and 2618baa set `local_steps = 2`, which the preset adopted afterwards.
 The referee joined each run after the first up to two minutes late, because its machine was still verifying the previous one. At fd93b8f, one honest replica lost the duty of aggregating for ten steps.
+
+### `plan` is now too low
+
+With the workers' mean of 1,316 GFLOP/s from `doctor`, `plan` projects 374 tokens/s for the run at e61a89e, which had 799. I did not fit it to this one run.
+
+| A middle replica's upload | `plan` | Measured |
+|---|---|---|
+| Steps and audits, Mbps | 33.3 | 33.4: 13.4 for audits, 11.9 for backups of optimizer states, and 7.9 for averaging |
+| Hops, Mbps | 3.0 | 3.2 |
+| MB a hop | 8.2 | 4.1 |
+
+The uplinks are therefore nearly full too, and the error is the size of a hop: the tensors of an untrained model compress far better than `plan` assumes. With faster uplinks it projects 497, so its compute model is also 38% too low here.
+I did not find that cause. It may overestimate the audits that finish within so short a run, and it takes the cost of a load from eight threads that mostly wait for each other.

@@ -64,6 +64,16 @@ def test_one_broken_link_between_coordinators_does_not_stop_saving(start_simulat
     assert not {first, second} <= {state.leader_index, *state.supervisor_indices}
 
 
+@pytest.mark.parametrize("index", [0, 1])
+def test_coordinator_whose_archive_blocks_gets_no_role(start_simulation, index):
+    simulation = start_simulation()
+    state = simulation.oracle.state
+    simulation.faults.set_condition(simulation.world.coordinators[index], Event(action="slow_disk", delay_s=500.0))
+    for _ in range(6):
+        wait_for_tokens(simulation, 30.0)
+        assert index not in (state.leader_index, *state.supervisor_indices)
+
+
 def test_leader_that_reaches_the_log_but_no_other_coordinator_hands_over(start_simulation, monkeypatch):
     simulation = start_simulation()
     leader, *others = simulation.world.coordinators

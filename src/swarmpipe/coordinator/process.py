@@ -256,7 +256,17 @@ class Coordinator:
             await asyncio.sleep(ANNOUNCE_INTERVAL_S)
 
     async def _announce_presence(self, supervisors: SupervisorService) -> None:
+        """A blocked archive raises no error, so this also notices a log that is neither read nor applied.
+
+        It counts iterations instead of seconds, so that a pause of the whole process is not mistaken for that.
+        """
+        progress, stalled_count = (0.0, 0), 0
         while True:
+            previous, progress = progress, (self.log_read_time, self.replica.entry_count)
+            stalled_count = stalled_count + 1 if progress == previous else 0
+            if stalled_count * ANNOUNCE_INTERVAL_S > QUORUM_TIMEOUT_S and len(self.lab.description.coordinators) > 1:
+                self._set_log_error(self.log_error or f"no read or write finished in {QUORUM_TIMEOUT_S:g} s")
+                supervisors.set_serving(False)
             if not self.log_error:
                 presence = supervisors.announce_presence(self.links)
                 self._reachability.record_redirects(presence.redirects, time.monotonic())

@@ -54,6 +54,10 @@ which also makes the switch from the first socket need no marker. Segments of 2,
 Subflows are added only while a full socket leaves the uplink idle, and that time is divided among the stalled connections. The 160 connections of
 an averaging round fill the uplink together, so they get none.
 
+With one limit for all peers, a worker's neighbours could use every subflow. On ten machines with 2% loss, uploads to the referee then fell to 0.9 Mbps, and its checks timed out.
+The first guess was that retransmitted probes had throttled the pacer, but a sender with one or two peers kept 9 and 17 Mbps with or without a filter for them.
+The likelier cause is that the referee's connection had a single socket, so a quarter of the subflows is now reserved for peers that only call the worker.
+
 ## Result
 
 [The benchmarks](../docs/benchmarks.md#home-links) have the final runs. Single earlier runs of `scenarios/home_links.toml` show what each change gave, in tokens/s:

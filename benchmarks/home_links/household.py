@@ -2,7 +2,7 @@
 
     python -m benchmarks.home_links.household --buffer-ms 1000
 
-Host 0 sends tensors to six peers, and 100 small UDP packets a second to a meter. In the middle third of the run, a
+Host 0 sends tensors to its peers, and 100 small UDP packets a second to a meter. In the middle third of the run, a
 video call sends a constant --call-mbps as well. The first WARMUP_S are reported separately. yield_s is the last time in
 the first 10 s of the call at which the median of 25 packets exceeds MAX_DELAY_MS.
 """
@@ -27,7 +27,7 @@ from swarmpipe.transport.certificates import CertificateAuthority, Credentials
 from swarmpipe.transport.endpoint import Endpoint, Priority
 from tests.transport.network import Note, issue_credentials
 
-PORT, PEER_COUNT, TENSOR_BYTES = 7000, 6, 500_000
+PORT, TENSOR_BYTES = 7000, 500_000
 WARMUP_S, MAX_DELAY_MS = 30, 50
 TIMESTAMP = struct.Struct("!d")
 
@@ -46,7 +46,7 @@ async def run_node(arguments):
                 await endpoint.call(contact, Note(0, bytes(TENSOR_BYTES)), type(None), 60, Priority.TENSOR)
                 completion_times.append(time.monotonic() - start_time)
 
-    for index in 2 * list(range(1, PEER_COUNT + 1)):
+    for index in 2 * list(range(1, arguments.peer_count + 1)):
         endpoint.start_task(send_tensors(index))
     start_cpu_s = time.process_time()
     await asyncio.sleep(arguments.duration_s)
@@ -95,6 +95,7 @@ def run_meter(arguments):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--duration-s", type=float, default=150)
+    parser.add_argument("--peer-count", type=int, default=6)
     parser.add_argument("--call-mbps", type=float, default=3)
     for name, value_type in {"--role": str, "--host-index": int, "--directory": Path}.items():
         parser.add_argument(name, type=value_type, help=argparse.SUPPRESS)
@@ -104,14 +105,14 @@ def main():
         return run_event_loop(run_node(arguments))
     if arguments.role:
         return {"caller": run_caller, "meter": run_meter}[arguments.role](arguments)
-    with tempfile.TemporaryDirectory() as directory, open_network(PEER_COUNT + 2, arguments) as start_process:
+    with tempfile.TemporaryDirectory() as directory, open_network(arguments.peer_count + 2, arguments) as start_process:
         command = sys.executable, "-m", __spec__.name, *sys.argv[1:], "--directory", directory, "--role"
         authority, nodes = CertificateAuthority.create("benchmark"), []
-        for index in range(PEER_COUNT + 1):
+        for index in range(arguments.peer_count + 1):
             issue_credentials(authority, Path(directory), 100 + index)
             nodes.append(start_process(index, *command, "node", "--host-index", index))
-        start_process(0, "nice", "-n", -15, *command, "caller", "--host-index", PEER_COUNT + 1)
-        start_process(PEER_COUNT + 1, "nice", "-n", -15, *command, "meter").wait()
+        start_process(0, "nice", "-n", -15, *command, "caller", "--host-index", arguments.peer_count + 1)
+        start_process(arguments.peer_count + 1, "nice", "-n", -15, *command, "meter").wait()
         nodes[0].wait()
 
 

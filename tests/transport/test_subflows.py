@@ -51,12 +51,23 @@ def test_lost_subflow_fails_the_open_calls_and_the_next_call_dials_again(network
 
 def test_subflows_stay_within_the_connection_limit_of_both_ends(network):
     async def run_case():
-        client, server = await network.start_node(100), await network.start_node(101, max_connections=12)
+        client, server = await network.start_node(100), await network.start_node(101, max_connections=48)
         connection = await client.connect(server.contact)
         for _ in range(10):
             client._subflows.request_subflows(connection)
             await wait_until(lambda: not client._subflows._requesting)
         assert 0 < connection.stream.subflow_count <= 6
+
+    network.run(run_case)
+
+
+def test_caller_gets_subflows_after_the_called_peers_have_used_their_share(network):
+    async def run_case():
+        node, verifier = await network.start_node(100, max_connections=64), await network.start_node(101)
+        connection = await node.connect((await network.start_node(102)).contact)
+        await add_subflows(node, connection, 23)
+        assert node._subflows._count_addable(connection) == 0
+        await add_subflows(verifier, await verifier.connect(node.contact), 7)
 
     network.run(run_case)
 

@@ -19,6 +19,9 @@ from swarmpipe.transport.sockets import prepare_socket
 from swarmpipe.transport.stream import Stream, encode_hello
 
 MIN_ADDED_COUNT = 8
+# This share of the subflows is for peers that this node calls.
+# The rest is for those that only call it, such as verifiers, so that neither kind can starve the other.
+ADDRESSED_SHARE = 0.75
 CONNECT_TIMEOUT_S = 5.0
 STALL_DECAY_S = 30.0  # the time constant of Connection.stall_s
 STALL_S_PER_SUBFLOW = 0.02  # the stall that justifies one subflow
@@ -73,10 +76,10 @@ class SubflowDialer:
         """The first request adds the subflow for probes, and later ones double the count, within the node's limit."""
         if not connection.stream.supports_subflows:
             return 0
-        used_count = sum(other.stream.subflow_count for other in self._node.connections)
-        max_count = self._max_connections - max(self._max_connections // 2, len(self._node.connections))
-        # Any peer can dial, so those that this node has never addressed leave half of the limit to the others.
-        free_count = (max_count if connection.contacts else max_count // 2) - used_count
+        connections, is_addressed = self._node.connections, bool(connection.contacts)
+        used_count = sum(other.stream.subflow_count for other in connections if bool(other.contacts) == is_addressed)
+        max_count = self._max_connections - max(self._max_connections // 2, len(connections))
+        free_count = int(max_count * (ADDRESSED_SHARE if is_addressed else 1 - ADDRESSED_SHARE)) - used_count
         count = connection.stream.subflow_count
         return max(0, min(max(MIN_ADDED_COUNT, count) if count else 1, MAX_SUBFLOW_COUNT - count, free_count // 2))
 

@@ -28,6 +28,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [optimizer](optimizer.md): the local and outer optimizers
 - [staleness-and-local-steps](staleness-and-local-steps.md): K, local steps and the step interval
 - [deep-pipelines](deep-pipelines.md): the oscillating loss of 24 stages
+- [long-runs](long-runs.md): the token multiplier, the preconditioner, the budget of bytes, and rates for 1,000 steps or more
 - [learning-rates](learning-rates.md): one rule for the rates, from width, tiles and run length
 - [short-step-tuning](short-step-tuning.md): retuning for short steps and discarded state
 - [delay-and-compression](delay-and-compression.md): attempts to close the gap to synchronous Muon, and a long run against 0.2.0

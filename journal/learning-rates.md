@@ -5,7 +5,7 @@ The wrong rate for a tile shape had cost 0.5 nats.
 
 **Method.** Emulated, one seed: English text with 1,024 tokens, 2 stages of one block and 2 replicas, 100 steps of 8,192 tokens, a round trip
 of 0.75 steps, 2 + 1 bits as in `20b`, `lookahead` 0.4. Outer rates were 1.6 times apart, and a parabola through the best three gives
-the optimum. These runs are short and shallow because they ran on CPUs. The rule is in `config/rates.py`.
+the optimum. These runs are short and shallow because they ran on CPUs. The rule is in `config/rates.py`, and [long-runs.md](long-runs.md) refits it.
 
 ## Width and tiles
 

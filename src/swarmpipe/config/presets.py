@@ -15,7 +15,7 @@ PRESETS: dict[str, dict[str, Any]] = {
         # these share machines. Set it when workers are few and compute-bound; journal/kept-activations.md.
         "kept_activation_mib": 8,
         "step_interval_s": 1.0,
-        "local_steps": 2,  # Four gain 0.006 nats, but cost more goodput than that, here and in 20b.
+        "local_steps": 2,  # Four gain under 0.01 nats, and cost 8% or more of the goodput, here and in 20b.
         "contribution_bits": 8,  # This gains 0.02 nats over 4 bits, and a stage has only 50,000 parameters.
     },
     "small": {

@@ -14,7 +14,7 @@ def is_whitened(config: RunConfig, tile: Tile) -> bool:
 
 
 def get_contribution_bits(config: RunConfig, tile: Tile) -> int:
-    """Adam updates the other kinds of tiles, so they are not whitened, and two bits cost them 0.016 nats."""
+    """Adam updates the other kinds of tiles, so they are not whitened, and two bits cost them 0.02 nats."""
     if config.optimizer.whiten_contributions and tile.kind != "block":
         return max(MIN_UNWHITENED_BITS, config.optimizer.contribution_bits)
     return config.optimizer.contribution_bits

@@ -76,7 +76,8 @@ def check_curves(directory):
         for tag in events.Tags()["tensors"]
     }
     assert max(curves["run/learning_rate"].values()) == pytest.approx(0.9)
-    assert curves["loss/heldout"][0] == pytest.approx(math.log(256), abs=0.2) and curves["loss/training"]
+    # The initial logits have a variance of 1/3, which adds half as much to the loss.
+    assert curves["loss/heldout"][0] == pytest.approx(math.log(256) + 1 / 6, abs=0.2) and curves["loss/training"]
     for name in ("gradient_norm", "update_norm", "weight_norm"):
         assert all(max(curves[f"{name}/stage_0{index}"].values()) > 0 for index in range(2))
 

@@ -83,3 +83,11 @@ def test_new_partners_in_each_step_do_not_hide_failures() -> None:
         assert table.list_unreliable_ids(str) == []
         run_steps(table, [step], [(3, 100 + 6 * step + index) for index in range(6)], lambda *_: True)
     assert table.list_unreliable_ids(str) == [3]
+
+
+def test_one_outcome_per_step_needs_five_failed_steps() -> None:
+    table = OutcomeTable()
+    for step in range(5):
+        assert table.list_unreliable_ids(str) == []
+        run_steps(table, [step], [(3, 100 + step)], lambda *_: True)
+    assert table.list_unreliable_ids(str) == [3]

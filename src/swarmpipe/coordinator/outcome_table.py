@@ -24,7 +24,8 @@ class OutcomeTable:
     """The outcomes of one activity by node pair, with a cumulative sum (CUSUM) test for each pair.
 
     Each step adds the pair's share of failures to its score, less the share among all pairs without that node. An
-    outage makes those pairs fail too, and so raises no score. The partners of one step share a weight of 1.
+    outage makes those pairs fail too, and so raises no score. The partners in a node's n outcomes of one step share a
+    weight of n / (n + 1), because a share of one or two outcomes is noisy.
     """
 
     def __init__(self) -> None:
@@ -45,10 +46,12 @@ class OutcomeTable:
         total = sum(shares.values())
         baselines = {key: (total - sum(own)) / max(1, len(shares) - len(own)) for key, own in shares_by_node.items()}
         partner_counts = Counter(node_id for node_id, partner_id in shares if partner_id is not None)
+        sample_sizes = Counter(node_id for node_id, _ in self._outcome_counts.elements())
         for (node_id, partner_id), share in shares.items():
             row = self._rows[node_id, partner_id]
             row.step, row.partner_count = step, 1 if partner_id is None else partner_counts[node_id]
-            row.score = max(0.0, row.score + (share - baselines[node_id] - TOLERATED_FAILURE_SHARE) / row.partner_count)
+            weight = 1 if partner_id is None else (1 - 1 / (sample_sizes[node_id] + 1)) / row.partner_count
+            row.score = max(0.0, row.score + weight * (share - baselines[node_id] - TOLERATED_FAILURE_SHARE))
         self._outcome_counts.clear()
         self._failure_counts.clear()
         self._remove_rows(lambda _, row: row.step + RETENTION_STEPS <= step)

@@ -19,6 +19,8 @@ Most paths met one of them, so every successor of a router looked bad, and a vot
 These were compared by reasoning and unit tests, not by runs. The other nodes' failure rate is subtracted in each step, which replaces all exceptions for outages.
 The first tolerance was 0.1. Losses add up along a path, so 5% of the workers could have dropped 12% of all microbatches for good; it is now 0.05.
 The first version also ignored only one partner of three, so two colluders could suspend a new node.
+With one or two microbatches a step, chance alone suspended an honest node in 2 of 9,600 seeds. A step with n outcomes now has the weight n / (n + 1), and both seeds pass.
+That slows detection in small swarms, and the results below predate it.
 
 ## Finding the edge
 

@@ -46,7 +46,7 @@ The unpaid hops of these rows led to two of the fixes below.
 
 A move first needed a gap of 1.8 typical replicas. Choosing the replica that best equalizes two stages, whenever the donor stayed 5% above the receiver, gave the figures above. But real capacities vary within
 seconds, and a calm swarm of 192 workers then made 157 moves in 480 s. Placement now averages each capacity over 40 s or four steps, and the donor must have half of the mover's capacity to spare.
-With 64 workers and no churn, the moves in 150 s fell from 8 to 3 at equal goodput (one pair). Neither the larger swarm nor the simulation was repeated.
+With 64 workers and no churn, the moves in 150 s fell from 8 to 3 at equal goodput (one pair). The larger swarm was not repeated. The simulation was, but only to step 11, and had 78% from step 7 on.
 
 In `scenarios/faults/stage_refill.toml`, 40 of 120 replicas are killed and later 40 freeze. The last microbatch went to such a replica after at most 1.6 s, no later gap between saves exceeded 13 s with
 steps of 8 s or more, and the moved replicas worked after about 70 s. Joins took 16.8 s in the median and 34.3 s at most (one run of 440 workers, before the averaging above).
@@ -70,6 +70,21 @@ An online estimate failed. The gradient noise scale, from the agreement of the c
 
 In `long_run.toml`, one update costs as much as 1.2 hops. Four, two and one a step took 20 to 29%, 13 to 16% and 7 to 10% of the workers' time, the load after each save included. Fewer updates also keep a new worker's
 audit rate high for longer. Four gain 0.006 nats over two in emulation, so `tiny` and `20b` use two. A count that each replica derives from its own speed was not built, because the local rate is set for a fixed count.
+
+## Results
+
+[The long runs](../docs/benchmarks.md#a-long-run) miss 0.2.0's loss in half its time. The copy of 0.2.0 detected the CPU without torch, and was otherwise unchanged.
+
+| Relative to 0.2.0: 8 stages; 24 stages | 0.3.0 | 7944c3b |
+|---|---|---|
+| CPU time in passes, per second of the run | 0.54 to 0.56; 0.68 | 0.94 to 0.96; 0.87 |
+| CPU time in passes, per saved token | 1.19 to 1.29; 1.26 | 1.42 to 1.57; 1.72 |
+
+The window therefore keeps the workers nearly as busy as 0.2.0's did, but a `tiny` hop costs more with each release. I did not find which change added the last part, and the machines' other tenants may account for some.
+
+On `upload_bound.toml`, checks exceed their timeout of 15 s and are repeated, so fetches upload 1,070 to 1,190 MB against 540 in 0.3.0. A `queue_factor` of 1 did not shorten the round trip.
+A timeout of 40 s gave 7,800 instead of 5,900 tokens/s, and losses of 1.310 and 1.314, which beats 0.3.0. It was not adopted, because checks then stayed open for over 40 s, and no fault test has run with it.
+On `peer.toml`, fetches doubled too, and audits and updates took 20% more CPU time (one pair).
 
 ## Faults that flow control caused or seemed to cause
 

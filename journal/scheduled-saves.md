@@ -41,9 +41,13 @@ most copies among those that three hosts hold. The same rule handles a withholdi
 | That download was first allowed during any slow save. It kept returning the losing side to the rounds | Only an empty step allows it |
 | With equal halves, both stages changed sides again and again | The first stage keeps its side for 24 step intervals |
 | The first stage kept its larger side, which lacked three hosts in a later stage. Training stopped in 3 of 30 random cases | After those intervals, it changes to the other side |
+| Three colluders could feign that other side. After any long pause, they then were the round's only replicas, and chose a false weights root (reproduced with 3 of 60 scripted replicas) | The other side must have a quarter of the ready replicas |
 
 Five chosen cases passed long before a random search (`benchmarks/partitions.py`) found the last fault. [Its results](../docs/benchmarks.md#faults) still have one case in 48
 that saves but never returns to steady training. Stages choose their sides independently, and a choice by the leader for all stages would be more robust.
+
+The honest aggregators of the losing side are suspended from aggregating, which earns no credit. Excusing those that also lack the winning side's
+tiles was rejected: a withholder can send that report too, and could then drop its tiles in every step.
 
 ## A verdict during a round
 

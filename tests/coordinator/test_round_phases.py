@@ -83,6 +83,20 @@ def test_first_stage_tries_the_other_side_once_no_step_has_had_work_in_every_sta
     assert tracker.select_replicas(members) == members[:3] and not tracker.is_stalled
 
 
+def test_three_of_sixty_replicas_cannot_choose_the_root_after_a_pause(monkeypatch):
+    stage, colluder_ids = ScriptedStage(member_count=60), (100, 101, 102)
+    stage.save_steps(2)
+    monkeypatch.setattr(type(stage.context.layout), "is_first", True)
+    stage.supervisor.partitions.handle_unsaved_round({stage.context.members[node_id] for node_id in colluder_ids})
+    stage.apply_entry(entries.PauseChanged(True))
+    assert stage.prepare_record(timeout_s=(STALLED_STEP_COUNT + 1) * stage.state.step_interval_s) is None
+    stage.apply_entry(entries.PauseChanged(False))
+    for member in map(stage.members.get, colluder_ids):
+        member.handle_result = lambda result, send=member.send: send(messages.StepStored(result.round_id, bytes(32)))
+    stage.prepare_record(timeout_s=1)
+    assert stage.supervisor.round.phase.tally.weights_root == WEIGHTS.root
+
+
 def test_three_hosts_save_while_most_disks_are_full():
     stage = ScriptedStage()
     stage.save_steps(2)
@@ -122,8 +136,8 @@ def test_timeout_doubles_while_a_whole_stage_is_too_slow_and_costs_no_duty(monke
     assert "could exchange most tiles" in stage.statuses[1].pause_reason and not stage.list_offenses()
 
 
-@pytest.mark.parametrize("is_silent", [False, True])
-def test_barred_holder_of_every_state_keeps_its_tiles_for_a_bounded_number_of_rounds(is_silent):
+def create_stage_with_barred_holder():
+    """CHEATER_ID may not aggregate, and alone holds every optimizer state."""
     stage = ScriptedStage(member_count=4)
     stage.save_steps(3)
     roots = set().union(*(member.roots for member in stage.members.values()))
@@ -131,8 +145,32 @@ def test_barred_holder_of_every_state_keeps_its_tiles_for_a_bounded_number_of_ro
         member.roots = roots if node_id == CHEATER_ID else set()
         member.send(messages.StatesHeld(list(member.roots)))
     stage.context.offenses.suspend_node("aggregating", CHEATER_ID, "")
-    setattr(stage.members[CHEATER_ID], "handle_plan" if is_silent else "send_backup", lambda *_: None)
     stage.events.clear()
+    return stage, stage.members[CHEATER_ID]
+
+
+def send_invalid_statement(member, plan):
+    for index in member.list_own_indices(plan)[:1]:
+        statement = member.signer.sign(member.create_statement(plan, index))
+        member.send(messages.TilesAggregated(plan.round_id, [statement, statement]))
+
+
+def test_barred_holder_that_recovers_after_a_failed_round_keeps_its_states():
+    stage, member = create_stage_with_barred_holder()
+    handle_plan = member.handle_plan
+    member.handle_plan = lambda plan: (
+        handle_plan(plan) if stage.list_events("round_restarted") else send_invalid_statement(member, plan)
+    )
+    assert {tile.aggregator_id for tile in stage.save_steps()[0].tiles} == {CHEATER_ID}
+    assert stage.state.stages[1].optimizer.reset_count == 0
+
+
+@pytest.mark.parametrize("fault", ["silence", "no_backup", "invalid_statement"])
+def test_barred_holder_of_every_state_keeps_its_tiles_for_a_bounded_number_of_rounds(fault):
+    stage, member = create_stage_with_barred_holder()
+    setattr(member, "send_backup" if fault == "no_backup" else "handle_plan", lambda *_: None)
+    if fault == "invalid_statement":
+        member.handle_plan = lambda plan: send_invalid_statement(member, plan)
     while not {tile.aggregator_id for tile in stage.save_steps()[0].tiles}.isdisjoint({0, CHEATER_ID}):
         assert len(stage.list_events("round_started")) <= MAX_HANDOVER_ROUND_COUNT
     assert len(stage.list_events("round_started")) <= MAX_HANDOVER_ROUND_COUNT + 1

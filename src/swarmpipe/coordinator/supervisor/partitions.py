@@ -8,6 +8,8 @@ from swarmpipe.coordinator.supervisor.holders import count_hosts
 from swarmpipe.runlog.entries import StageRecord
 
 STALLED_STEP_COUNT = 24  # step intervals in which the other stages try to join the side of the first
+# Three colluders can feign a side, and alone in a round they would choose its weights root and be its only holders.
+MIN_SIDE_FRACTION = 0.25
 
 
 class PartitionTracker:
@@ -45,7 +47,8 @@ class PartitionTracker:
         if not (self._other_side and self._stage.layout.is_first):
             return False
         returned = [member for member in replicas if member in self._other_side]
-        if count_hosts(returned) < MIN_HOLDER_COUNT or not has_work(returned):
+        is_large = len(returned) >= MIN_SIDE_FRACTION * len(replicas) and count_hosts(returned) >= MIN_HOLDER_COUNT
+        if not (is_large and has_work(returned)):
             return False
         self._training_time = self._stage.now
         self.handle_unsaved_round(set(replicas) - self._other_side)

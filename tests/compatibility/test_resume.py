@@ -13,11 +13,12 @@ import pytest
 
 from swarmpipe.operations.runs import open_archive
 from swarmpipe.protocol.invite import format_invite, parse_invite
+from swarmpipe.runlog.migration import MigratedLedger
 from swarmpipe.runlog.replica import load_state
 from swarmpipe.testbed.launch.preparation import find_free_ports
 from swarmpipe.verification.evidence import EarlierEvidenceError, replay_evidence
 from swarmpipe.verification.evidence_directory import get_evidence_path, read_evidence_id
-from tests.cli.commands import run_command
+from tests.cli.commands import capture_command, run_command
 from tests.compatibility.archives import assert_exports_unchanged, extract_archive, parse_rows
 from tests.testbed import local_runs
 
@@ -76,6 +77,15 @@ def assign_free_ports(directory):
 def test_stored_run_keeps_its_promises_and_weights(run, directory):
     assert "VIOLATED" not in run_command("check", directory)
     assert_weights_unchanged(run, directory)
+
+
+def test_check_applies_the_rules_of_escrow_to_the_steps_of_0_3_0(tmp_path, monkeypatch):
+    def release_all_credit(ledger, config, balance, step):
+        balance.release_lots(len(balance.pending_lots))
+
+    monkeypatch.setattr(MigratedLedger, "_release_credit", release_all_credit)
+    _, output, _ = capture_command("check", extract_archive(STORED_RUNS["0.3.0"].archive_name, tmp_path))
+    assert "was released after only" in output
 
 
 def test_ledger_exports_are_unchanged(directory):

@@ -116,6 +116,11 @@ class AuditOutcomes(Record, frozen=True, tag=LOG_FORMAT_VERSION):
     penalties: list[Penalty] = []
     hop_price: int = PRICE_SCALE  # What a hop of this stage earns, in units of 1 / PRICE_SCALE.
 
+    @property
+    def is_priced(self) -> bool:
+        """False before release 0.3.0, when a hop earned one credit and escrow counted updates."""
+        return True
+
 
 class StageRecord(Record, frozen=True):
     """One stage's part of a step's manifest. It is stored as a blob under hash_bytes of its encoding."""

@@ -71,6 +71,10 @@ class MigratedOutcomes(AuditOutcomes, frozen=True):
     is_migrated: ClassVar[bool] = True
     stored: StoredOutcomes = StoredOutcomes()
 
+    @property
+    def is_priced(self) -> bool:
+        return bool(self.stored.hop_price)
+
 
 def decode_entry(data: bytes) -> Entry:
     try:

@@ -38,7 +38,8 @@ class SavedWork(msgspec.Struct, gc=False):
     checksum: int
     credit: int
     total_credit: int  # of its node's updates up to this one
-    is_migrated: bool  # An earlier release decided when its credit became final or void.
+    is_migrated: bool  # An earlier release had further reasons to void its credit.
+    is_priced: bool  # Today's rules of escrow apply to it.
 
 
 class NodeHistory(msgspec.Struct, array_like=True):
@@ -234,7 +235,7 @@ class CreditRules:
         prices = [
             r.audits.hop_price / count_products(config, r.stage_index)
             for r in records
-            if r.has_work and not r.audits.is_migrated
+            if r.has_work and r.audits.is_priced
         ]
         if not has_new_costs and prices and not 0 < max(prices) <= MAX_PRICE_SPREAD * min(prices):
             values = [record.audits.hop_price for record in records]
@@ -289,6 +290,7 @@ class CreditRules:
                     total - previous_total,
                     total,
                     record.audits.is_migrated,
+                    record.audits.is_priced,
                 )
 
     def _find_row_fault(self, row: HopRow, node: NodeHistory) -> str:
@@ -310,7 +312,7 @@ class CreditRules:
             return "has a sampled audit that has not passed"
         if node.open_steps and work.step >= min(node.open_steps.values()) and self._config.verification.audit_rate:
             return "was released although an audit of its node has been open since it was saved"
-        return "" if self._is_settled or work.is_migrated else self._find_escrow_fault(row.sequence, work, node)
+        return "" if self._is_settled or not work.is_priced else self._find_escrow_fault(row.sequence, work, node)
 
     def _find_escrow_fault(self, sequence: int, work: SavedWork, node: NodeHistory) -> str:
         rate, later_count = (

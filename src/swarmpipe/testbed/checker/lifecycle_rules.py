@@ -69,7 +69,7 @@ class LifecycleRules:
     def _check_training_step(self, records: Sequence[StageRecord]) -> None:
         if not all(record.update_root for record in records):
             self._report(f"step {self.step} replaces the weights without a request for a rollback")
-        if not any(record.audits.is_migrated for record in records):
+        if any(record.audits.is_priced for record in records):  # 0.2.0 saved empty steps, and never ended.
             if not any(record.has_work for record in records):
                 self._report(f"step {self.step} has no work")
             if 0 < self._total_steps < self.step - self._skipped_count:

@@ -109,6 +109,17 @@ def test_run_is_administered_backed_up_and_restored_after_losing_every_machine(t
         assert [run.stop_process(name, signal.SIGTERM) for name in ("relay-0", "referee", "coordinator-0")] == [0] * 3
         run.check_logs()
 
+        # Without the workers and the authority's key, only the backup can supply the weights.
+        run.kill_processes()
+        shutil.rmtree(run.lab)
+        run_command(*restore, run.lab)
+        run.start_lab("coordinator-0", "referee", "relay-0")
+        run.start_lab_workers("new-worker")
+        run_command("admin", "resume", run.lab)
+        run.wait_for_status(lambda status: status["token_count"] > restored_status["token_count"])
+        assert run_command("ledger", "export", run.lab, "--to-step", step) == expected_ledger
+        run.check_logs()
+
 
 def test_replacement_coordinator_catches_up_and_completes_a_majority(tmp_path, dataset):
     with Deployment(tmp_path, dataset, coordinator_count=3) as run:

@@ -68,7 +68,9 @@ def test_silent_aggregator_delays_one_step(stage):
     assert stage.list_offenses() == {(CHEATER_ID, "aggregating")}
 
 
-@pytest.mark.parametrize(("kept_count", "period", "step_count"), [(1, 7, 4), (1, 8, 4), (5, 7, 8), (5, 8, 8)])
+@pytest.mark.parametrize(
+    ("kept_count", "period", "step_count"), [(1, 7, 4), (1, 8, 4), (5, 7, 7), (5, 8, 8), (7, 7, 22), (7, 8, 30)]
+)
 def test_aggregator_that_drops_contributions_loses_its_duty(stage, kept_count, period, step_count):
     member = stage.members[CHEATER_ID]
     member.select_contributors = lambda plan: sorted(
@@ -91,11 +93,11 @@ def test_isolated_omissions_cost_their_victim_no_duty(stage, cheater_ids, is_agg
     assert stage.list_offenses() == set()
 
 
-def test_contributor_that_omits_another_aggregator_in_each_round_frames_none(stage):
+def test_contributor_that_omits_another_aggregator_in_each_round_loses_its_wiring(stage):
     stage.members[CHEATER_ID].contributes_to = lambda aggregator_id: aggregator_id != 101 + stage.state.step % 7
-    for record in stage.save_steps(20):
+    for record in stage.save_steps(21):
         assert {work.delivered_share for work in record.work if work.node_id != CHEATER_ID} == {1.0}
-    assert {node_id for node_id, _ in stage.list_offenses()} <= {CHEATER_ID}
+    assert stage.list_offenses() == {(CHEATER_ID, "contributing")}
 
 
 def test_aggregator_that_restarts_after_each_report_fails_three_rounds_even_as_one_of_three_hosts():

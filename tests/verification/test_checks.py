@@ -1,9 +1,11 @@
 """The life of a check at its supervisor: verifiers, disputes, deadlines and failovers."""
 
+from typing import get_args
+
 import pytest
 from msgspec.structs import astuple, replace
 
-from swarmpipe.protocol.audit_messages import AuditReport, ContributionTask, TileTask, Verdict
+from swarmpipe.protocol.audit_messages import AuditReport, ContributionTask, Outcome, TileTask, Verdict
 from swarmpipe.protocol.contact import REFEREE_ID, Contact
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.protocol.referee_messages import RetainSteps
@@ -287,7 +289,7 @@ def test_new_supervisor_gives_a_logged_check_to_a_peer(harness):
     harness.save_step()
     harness.start_scheduler()
     verifier_id, second = harness.pop_task()
-    assert verifier_id != REFEREE_ID and second.task == first.task
+    assert verifier_id != REFEREE_ID and (second.task, second.seed) == (first.task, first.seed)
     assert harness.get_retention().checked_ids == [update.update_id]
 
 
@@ -388,10 +390,12 @@ def test_settlement_waits_for_the_referee_but_not_long_for_an_absent_node(small_
     harness.save_step()
     state.apply_entry(TrainingEnded())
     del harness.stage.members[101]
-    harness.advance(100)
-    assert harness.list_outcomes() == ["unverified"]
+    for seconds in (100, 10_000):
+        harness.advance(seconds)
+        assert harness.list_outcomes() == ["unverified"] and not harness.audits.is_settled()
     harness.sent.clear()
-    harness.advance(100)
+    harness.audits.on_referee_started()
+    harness.advance(0)
     harness.report("passed")
     assert not harness.audits.is_settled()
     harness.record_outcomes()
@@ -430,7 +434,7 @@ def test_node_that_serves_slowly_gets_no_more_work_than_it_can_settle_in_time(sm
     assert small_harness.audits.is_settled()
 
 
-@pytest.mark.parametrize(("update_count", "expected"), [(6, {"passed"}), (80, {"passed", "unverified"})])
+@pytest.mark.parametrize(("update_count", "expected"), [(6, {"passed"}), (20, {"passed", "unverified"})])
 def test_checks_of_one_node_share_the_settlement_deadline(small_harness, update_count, expected):
     attempted_ids = set()
 
@@ -524,3 +528,26 @@ def test_supervisor_that_starts_during_the_settlement_connects_to_the_referee(ha
 def test_update_with_many_hops_gets_the_time_that_a_lossy_link_needs(harness):
     harness.submit(hop_count=79)
     assert 60 <= harness.pop_task()[1].timeout_s <= 120
+
+
+@pytest.mark.parametrize("outcome", get_args(Outcome))
+@pytest.mark.parametrize("open_check", [open_update_check, *UNPAID_OPENERS])
+def test_no_report_of_a_peer_costs_the_subject_credit_or_duties(harness, open_check, outcome):
+    harness.sample_updates(2)
+    open_check(harness)
+    for _ in range(8):
+        while harness.count_tasks():
+            if (assignment := harness.pop_task())[0] != REFEREE_ID:
+                harness.report(outcome, assignment)
+        harness.advance(100)
+    harness.save_step()
+    assert not harness.get_credit().void and SUBJECT_ID not in harness.stage.state.penalties.nodes
+
+
+def test_aggregator_cannot_outlast_the_check_of_its_tile(harness):
+    open_tile_check(harness)
+    for outcome in ("unanswered", "unanswered", "withheld"):
+        harness.save_step(3)
+        assert harness.get_retention().checked_ids
+        harness.report(outcome)
+    assert not harness.is_allowed("aggregate")

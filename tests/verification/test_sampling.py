@@ -13,9 +13,9 @@ def get_rate(harness, hop_count=1):
 
 
 def test_probation_ends_quickly_and_the_rate_never_falls_below_the_floor():
-    samples = Harness().sample_updates(5000)
+    samples = Harness().sample_updates(20_000)
     assert samples[:2] == [True, True] and 5 <= sum(samples[:100]) <= 15
-    assert 0.014 < sum(samples[100:]) / len(samples) < 0.026
+    assert 0.016 < sum(samples[100:]) / len(samples) < 0.024
 
 
 def test_rate_grows_with_the_hops_of_an_update_and_survives_a_failover():

@@ -141,3 +141,16 @@ def test_open_check_of_a_decoy_does_not_excuse_other_unserved_screens():
     for _ in update_ids:
         harness.report("withheld")
     assert harness.get_retention().checked_ids == update_ids
+
+
+def test_subject_that_serves_only_the_referee_cannot_discredit_its_screener():
+    harness = Harness(node_count=4, screening=True, screen_interval_hops=1, audit_rate=0.0)
+    for _ in range(10):
+        harness.submit()
+        assert harness.report("withheld")[0] == 103
+        while harness.count_tasks():
+            assignment = harness.pop_task()
+            harness.report("passed" if assignment[0] == REFEREE_ID else "withheld", assignment)
+        harness.save_step()
+        harness.stage.offenses.handle_step_saved()
+        assert harness.is_allowed("audit", 103)

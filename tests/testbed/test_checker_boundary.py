@@ -168,6 +168,21 @@ def test_honest_credit_that_expires(run, fault):
         assert_violation(run, Rule.LAB_FAILURES_COST_NO_PAY, "forfeited its pending credit")
 
 
+@pytest.mark.parametrize("action", ["partition", "cut_links"])
+@pytest.mark.parametrize("is_long", [False, True])
+def test_cut_excuses_an_expiry_only_if_it_lasts_for_the_audit_deadline(run, action, is_long):
+    run.advance_step()
+    checks = create_check(run.path[0], -1, "expired")
+    run.edit_record(run.step, 0, audits=replace(run.records[run.step, 0].audits, checks=checks))
+    fields = {"action": action, "names": [run.nodes[run.cheater_id].name], "event_index": 0, "direction": "both"}
+    start_time = -run.config.verification.audit_deadline_s if is_long else 5
+    run.history.append({"event": "event_started", "time": start_time, **fields})
+    if is_long:
+        assert_clean(run)
+    else:
+        assert_violation(run, Rule.LAB_FAILURES_COST_NO_PAY, "forfeited its pending credit")
+
+
 def set_prices(run, prices, **fields):
     for stage_index, price in enumerate(prices):
         audits = replace(run.records[run.step, stage_index].audits, hop_price=price, **fields)

@@ -80,13 +80,16 @@ class BoundaryRules:
         """Only the node's own absence for audit_deadline_s, or the loss of its evidence, may void its credit."""
         name, end_time = self._truth.names[node_id], latest_time + TIME_TOLERANCE_S
         faults = self._truth.list_faults(name, 0.0, end_time)
-        absence_s = sum(min(fault.end, end_time) - fault.start + 2 * TIME_TOLERANCE_S for fault in faults)
+        # A cut can name either of its sides, so the duration of every cut counts.
+        faults += [fault for fault in self._truth.faults if fault.cause in CUT_ACTIONS and fault.start <= end_time]
+        intervals = {(fault.start, min(fault.end, end_time)) for fault in faults}
+        absence_s = sum(end - start + 2 * TIME_TOLERANCE_S for start, end in intervals)
         if absence_s >= self._config.verification.audit_deadline_s or node_id in self._truth.retired_ids:
             return
         message = f"the honest node {node_id} ({name}) forfeited its pending credit"
         if any(fault.cause == "killed" for fault in faults):
             self._findings.add_warning(f"{message}; only a crash between a sample and its fsync justifies that")
-        elif not any(fault.cause in CUT_ACTIONS for fault in self._truth.faults):  # which can name the other side
+        else:
             self._findings.add_violation(Rule.LAB_FAILURES_COST_NO_PAY, f"{message} after {absence_s:.0f} s of faults")
 
     def _list_faults(self, first_step: int, end_time: float) -> list[Fault]:
